@@ -1,0 +1,2 @@
+/** Exact, mergeable accumulators. */
+package io.kelvin.aggregate;

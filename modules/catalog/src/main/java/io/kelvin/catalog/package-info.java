@@ -1,0 +1,2 @@
+/** The replicated state: tiles, queries, nodes and users. */
+package io.kelvin.catalog;

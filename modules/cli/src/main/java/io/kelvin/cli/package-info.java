@@ -1,0 +1,2 @@
+/** Command line and local cluster launcher. */
+package io.kelvin.cli;

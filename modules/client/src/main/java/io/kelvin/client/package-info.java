@@ -1,0 +1,2 @@
+/** Java client of the HTTP API. */
+package io.kelvin.client;

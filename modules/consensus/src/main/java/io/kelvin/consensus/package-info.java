@@ -1,0 +1,2 @@
+/** A replicated log on Apache Ratis. */
+package io.kelvin.consensus;

@@ -1,0 +1,40 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.kelvin</groupId>
+    <artifactId>kelvin</artifactId>
+    <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>kelvin-coordinator</artifactId>
+  <description>The coordinator node: admission, repair, collection and the HTTP API</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.kelvin</groupId>
+      <artifactId>kelvin-catalog</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.kelvin</groupId>
+      <artifactId>kelvin-consensus</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.kelvin</groupId>
+      <artifactId>kelvin-cluster</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.kelvin</groupId>
+      <artifactId>kelvin-planner</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.kelvin</groupId>
+      <artifactId>kelvin-result</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,2 @@
+/** The coordinator node: admission, repair, collection and the HTTP API. */
+package io.kelvin.coordinator;

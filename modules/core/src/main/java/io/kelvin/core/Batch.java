@@ -1,0 +1,24 @@
+package io.kelvin.core;
+
+/**
+ * A reusable buffer of selected readings that all fall in one block.
+ *
+ * <p>The arrays have {@link #PADDING} elements beyond {@link #CAPACITY}, so that vector loops need
+ * no tail. Elements at or past {@link #count} are undefined.
+ */
+public final class Batch {
+  public static final int CAPACITY = 2048;
+  public static final int PADDING = 64;
+
+  /** The index of each reading's cell within its block. */
+  public final int[] cells = new int[CAPACITY + PADDING];
+
+  /** One column per input expression of the query. NaN is missing; no value is infinite. */
+  public final double[][] inputs;
+
+  public int count;
+
+  public Batch(int inputCount) {
+    inputs = new double[inputCount][CAPACITY + PADDING];
+  }
+}

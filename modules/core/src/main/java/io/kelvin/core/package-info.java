@@ -1,0 +1,2 @@
+/** Query model, grid, expressions and errors; no I/O. */
+package io.kelvin.core;

@@ -1,0 +1,2 @@
+/** Tasks, holders, merging and result writing. */
+package io.kelvin.executor;

@@ -1,0 +1,2 @@
+/** NetCDF, GeoTIFF and PNG from a Zarr result. */
+package io.kelvin.export;

@@ -1,0 +1,2 @@
+/** Tile codec. */
+package io.kelvin.format;

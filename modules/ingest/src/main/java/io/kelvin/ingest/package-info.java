@@ -1,0 +1,2 @@
+/** Readers of NetCDF, HDF5 and GeoTIFF files. */
+package io.kelvin.ingest;

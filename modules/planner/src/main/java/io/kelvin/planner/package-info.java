@@ -1,0 +1,2 @@
+/** Tasks, slices and the cost model; pure functions. */
+package io.kelvin.planner;

@@ -1,0 +1,2 @@
+/** Wire messages between nodes. */
+package io.kelvin.protocol;

@@ -1,0 +1,2 @@
+/** Zarr encoding of results, and slice packs. */
+package io.kelvin.result;

@@ -1,0 +1,2 @@
+/** Entry point of a node process. */
+package io.kelvin.server;

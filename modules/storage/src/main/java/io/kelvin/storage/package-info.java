@@ -1,0 +1,2 @@
+/** Blob store and the storage node. */
+package io.kelvin.storage;

@@ -1,0 +1,2 @@
+/** Synthetic tiles. */
+package io.kelvin.synthetic;

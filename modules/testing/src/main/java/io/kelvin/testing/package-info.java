@@ -1,0 +1,2 @@
+/** Simulation, fault injection and architecture tests. */
+package io.kelvin.testing;

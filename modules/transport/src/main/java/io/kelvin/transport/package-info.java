@@ -1,0 +1,2 @@
+/** Remote calls and HTTP serving, on Netty behind an interface. */
+package io.kelvin.transport;
