@@ -1,0 +1,18 @@
+package io.kelvin.aggregate;
+
+import java.nio.file.Path;
+
+/**
+ * The memory budget and disk space for state that grows beyond a partial's dense size.
+ *
+ * <p>Partials of different blocks may call one context concurrently.
+ */
+public interface PartialContext {
+  /** Reserves {@code bytes} of the memory budget, or returns false without waiting. */
+  boolean tryReserve(long bytes);
+
+  void release(long bytes);
+
+  /** Returns an existing directory for temporary files, which a partial deletes when closed. */
+  Path getSpillDirectory();
+}
