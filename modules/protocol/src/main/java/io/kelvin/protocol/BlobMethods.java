@@ -1,0 +1,25 @@
+package io.kelvin.protocol;
+
+import io.kelvin.protocol.proto.BlobCopy;
+import io.kelvin.protocol.proto.CopyBlobRequest;
+import io.kelvin.protocol.proto.Empty;
+import io.kelvin.protocol.proto.PutBlobRequest;
+import io.kelvin.protocol.proto.PutBlobResponse;
+import io.kelvin.protocol.proto.ReadBlobsRequest;
+import io.kelvin.protocol.proto.ReadBlobsResponse;
+import io.kelvin.protocol.proto.VerifyBlobRequest;
+import io.kelvin.transport.Method;
+
+/** Methods of a blob store, which storage nodes and compute nodes both have. */
+public final class BlobMethods {
+  public static final Method<ReadBlobsRequest, ReadBlobsResponse> READ_BLOBS =
+      new Method<>(100, "read_blobs", ReadBlobsRequest.parser(), ReadBlobsResponse.parser());
+  public static final Method<PutBlobRequest, PutBlobResponse> PUT_BLOB =
+      new Method<>(101, "put_blob", PutBlobRequest.parser(), PutBlobResponse.parser());
+  public static final Method<CopyBlobRequest, BlobCopy> COPY_BLOB =
+      new Method<>(102, "copy_blob", CopyBlobRequest.parser(), BlobCopy.parser());
+  public static final Method<VerifyBlobRequest, Empty> VERIFY_BLOB =
+      new Method<>(103, "verify_blob", VerifyBlobRequest.parser(), Empty.parser());
+
+  private BlobMethods() {}
+}

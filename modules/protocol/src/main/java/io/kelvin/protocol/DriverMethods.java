@@ -1,0 +1,20 @@
+package io.kelvin.protocol;
+
+import io.kelvin.protocol.proto.Empty;
+import io.kelvin.protocol.proto.ExplainResponse;
+import io.kelvin.protocol.proto.QuerySpec;
+import io.kelvin.protocol.proto.StartDriverRequest;
+import io.kelvin.protocol.proto.StopDriverRequest;
+import io.kelvin.transport.Method;
+
+/** Methods that the coordinator leader calls on a compute node. */
+public final class DriverMethods {
+  public static final Method<StartDriverRequest, Empty> START_DRIVER =
+      new Method<>(300, "start_driver", StartDriverRequest.parser(), Empty.parser());
+  public static final Method<StopDriverRequest, Empty> STOP_DRIVER =
+      new Method<>(301, "stop_driver", StopDriverRequest.parser(), Empty.parser());
+  public static final Method<QuerySpec, ExplainResponse> EXPLAIN =
+      new Method<>(302, "explain", QuerySpec.parser(), ExplainResponse.parser());
+
+  private DriverMethods() {}
+}

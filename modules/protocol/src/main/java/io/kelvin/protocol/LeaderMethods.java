@@ -1,0 +1,39 @@
+package io.kelvin.protocol;
+
+import io.kelvin.protocol.proto.Empty;
+import io.kelvin.protocol.proto.FinishQueryRequest;
+import io.kelvin.protocol.proto.GetMembersRequest;
+import io.kelvin.protocol.proto.GetMembersResponse;
+import io.kelvin.protocol.proto.HeartbeatRequest;
+import io.kelvin.protocol.proto.HeartbeatResponse;
+import io.kelvin.protocol.proto.ListTilesRequest;
+import io.kelvin.protocol.proto.LocateTilesRequest;
+import io.kelvin.protocol.proto.LocateTilesResponse;
+import io.kelvin.protocol.proto.ReportProgressRequest;
+import io.kelvin.protocol.proto.ReportProgressResponse;
+import io.kelvin.protocol.proto.ReserveMemoryRequest;
+import io.kelvin.protocol.proto.ReserveMemoryResponse;
+import io.kelvin.protocol.proto.TilePage;
+import io.kelvin.transport.Method;
+
+/** Methods of the coordinator leader. Any other coordinator replies NOT_LEADER. */
+public final class LeaderMethods {
+  public static final Method<HeartbeatRequest, HeartbeatResponse> HEARTBEAT =
+      new Method<>(200, "heartbeat", HeartbeatRequest.parser(), HeartbeatResponse.parser());
+  public static final Method<GetMembersRequest, GetMembersResponse> GET_MEMBERS =
+      new Method<>(201, "get_members", GetMembersRequest.parser(), GetMembersResponse.parser());
+  public static final Method<ListTilesRequest, TilePage> LIST_TILES =
+      new Method<>(202, "list_tiles", ListTilesRequest.parser(), TilePage.parser());
+  public static final Method<LocateTilesRequest, LocateTilesResponse> LOCATE_TILES =
+      new Method<>(203, "locate_tiles", LocateTilesRequest.parser(), LocateTilesResponse.parser());
+  public static final Method<ReserveMemoryRequest, ReserveMemoryResponse> RESERVE_MEMORY =
+      new Method<>(
+          204, "reserve_memory", ReserveMemoryRequest.parser(), ReserveMemoryResponse.parser());
+  public static final Method<ReportProgressRequest, ReportProgressResponse> REPORT_PROGRESS =
+      new Method<>(
+          205, "report_progress", ReportProgressRequest.parser(), ReportProgressResponse.parser());
+  public static final Method<FinishQueryRequest, Empty> FINISH_QUERY =
+      new Method<>(206, "finish_query", FinishQueryRequest.parser(), Empty.parser());
+
+  private LeaderMethods() {}
+}
