@@ -2,7 +2,10 @@ package io.kelvin.protocol;
 
 import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.CopyBlobRequest;
+import io.kelvin.protocol.proto.DeleteBlobsRequest;
 import io.kelvin.protocol.proto.Empty;
+import io.kelvin.protocol.proto.ListBlobsRequest;
+import io.kelvin.protocol.proto.ListBlobsResponse;
 import io.kelvin.protocol.proto.PutBlobRequest;
 import io.kelvin.protocol.proto.PutBlobResponse;
 import io.kelvin.protocol.proto.ReadBlobsRequest;
@@ -20,6 +23,10 @@ public final class BlobMethods {
       new Method<>(102, "copy_blob", CopyBlobRequest.parser(), BlobCopy.parser());
   public static final Method<VerifyBlobRequest, Empty> VERIFY_BLOB =
       new Method<>(103, "verify_blob", VerifyBlobRequest.parser(), Empty.parser());
+  public static final Method<ListBlobsRequest, ListBlobsResponse> LIST_BLOBS =
+      new Method<>(110, "list_blobs", ListBlobsRequest.parser(), ListBlobsResponse.parser());
+  public static final Method<DeleteBlobsRequest, Empty> DELETE_BLOBS =
+      new Method<>(111, "delete_blobs", DeleteBlobsRequest.parser(), Empty.parser());
 
   private BlobMethods() {}
 }

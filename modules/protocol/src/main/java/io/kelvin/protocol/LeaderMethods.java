@@ -1,5 +1,6 @@
 package io.kelvin.protocol;
 
+import io.kelvin.protocol.proto.CommitUploadRequest;
 import io.kelvin.protocol.proto.Empty;
 import io.kelvin.protocol.proto.FinishQueryRequest;
 import io.kelvin.protocol.proto.GetMembersRequest;
@@ -9,10 +10,14 @@ import io.kelvin.protocol.proto.HeartbeatResponse;
 import io.kelvin.protocol.proto.ListTilesRequest;
 import io.kelvin.protocol.proto.LocateTilesRequest;
 import io.kelvin.protocol.proto.LocateTilesResponse;
+import io.kelvin.protocol.proto.PlaceTileRequest;
+import io.kelvin.protocol.proto.PlaceTileResponse;
+import io.kelvin.protocol.proto.ReportLostTilesRequest;
 import io.kelvin.protocol.proto.ReportProgressRequest;
 import io.kelvin.protocol.proto.ReportProgressResponse;
 import io.kelvin.protocol.proto.ReserveMemoryRequest;
 import io.kelvin.protocol.proto.ReserveMemoryResponse;
+import io.kelvin.protocol.proto.TileAcknowledgement;
 import io.kelvin.protocol.proto.TilePage;
 import io.kelvin.transport.Method;
 
@@ -34,6 +39,13 @@ public final class LeaderMethods {
           205, "report_progress", ReportProgressRequest.parser(), ReportProgressResponse.parser());
   public static final Method<FinishQueryRequest, Empty> FINISH_QUERY =
       new Method<>(206, "finish_query", FinishQueryRequest.parser(), Empty.parser());
+  public static final Method<PlaceTileRequest, PlaceTileResponse> PLACE_TILE =
+      new Method<>(210, "place_tile", PlaceTileRequest.parser(), PlaceTileResponse.parser());
+  public static final Method<CommitUploadRequest, TileAcknowledgement> COMMIT_UPLOAD =
+      new Method<>(
+          211, "commit_upload", CommitUploadRequest.parser(), TileAcknowledgement.parser());
+  public static final Method<ReportLostTilesRequest, Empty> REPORT_LOST_TILES =
+      new Method<>(212, "report_lost_tiles", ReportLostTilesRequest.parser(), Empty.parser());
 
   private LeaderMethods() {}
 }
