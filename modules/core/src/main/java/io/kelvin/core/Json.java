@@ -1,8 +1,6 @@
 package io.kelvin.core;
 
 import java.io.StringWriter;
-import java.math.BigDecimal;
-import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
@@ -150,13 +148,15 @@ public final class Json {
 
   /** Accepts any number with an integral value, such as {@code 3} or {@code 3.0}. */
   public static long asLong(@Nullable Object value, String field) {
-    return switch (value) {
-      case Long number -> number;
-      case Integer number -> number;
-      case Double number when number == Math.rint(number) && Math.abs(number) < 0x1p63 ->
-          number.longValue();
-      case null, default -> throw createTypeError(value, field, "a 64-bit integer");
-    };
+    if (value instanceof Long || value instanceof Integer) {
+      return ((Number) value).longValue();
+    }
+    if (value instanceof Double number
+        && number == Math.rint(number)
+        && Math.abs(number) < 0x1p63) {
+      return number.longValue();
+    }
+    throw createTypeError(value, field, "a 64-bit integer");
   }
 
   public static Map<String, Object> getObject(Map<String, ?> object, String key) {
@@ -239,32 +239,35 @@ public final class Json {
     return list;
   }
 
+  // A pattern switch generates a class at first use, which would delay every command.
   private static void writeValue(JsonGenerator generator, @Nullable Object value) {
-    switch (value) {
-      case null -> generator.writeNull();
-      case CharSequence text -> generator.writeString(text.toString());
-      case Boolean flag -> generator.writeBoolean(flag);
-      case Double number -> generator.writeNumber(number);
-      case Float number -> generator.writeNumber(number);
-      case BigInteger number -> generator.writeNumber(number);
-      case BigDecimal number -> generator.writeNumber(number);
-      case Number number -> generator.writeNumber(number.longValue());
-      case Map<?, ?> object -> {
-        generator.writeStartObject();
-        for (Map.Entry<?, ?> entry : object.entrySet()) {
-          generator.writeName(String.valueOf(entry.getKey()));
-          writeValue(generator, entry.getValue());
-        }
-        generator.writeEndObject();
+    if (value == null) {
+      generator.writeNull();
+    } else if (value instanceof CharSequence text) {
+      generator.writeString(text.toString());
+    } else if (value instanceof Boolean flag) {
+      generator.writeBoolean(flag);
+    } else if (value instanceof Number number) {
+      if (Double.isFinite(number.doubleValue())) {
+        generator.writeNumber(number.toString());
+      } else {
+        generator.writeString(number.toString());
       }
-      case Collection<?> elements -> {
-        generator.writeStartArray();
-        for (Object element : elements) {
-          writeValue(generator, element);
-        }
-        generator.writeEndArray();
+    } else if (value instanceof Map<?, ?> object) {
+      generator.writeStartObject();
+      for (Map.Entry<?, ?> entry : object.entrySet()) {
+        generator.writeName(String.valueOf(entry.getKey()));
+        writeValue(generator, entry.getValue());
       }
-      default -> throw new IllegalArgumentException("no JSON form for " + value.getClass());
+      generator.writeEndObject();
+    } else if (value instanceof Collection<?> elements) {
+      generator.writeStartArray();
+      for (Object element : elements) {
+        writeValue(generator, element);
+      }
+      generator.writeEndArray();
+    } else {
+      throw new IllegalArgumentException("no JSON form for " + value.getClass());
     }
   }
 

@@ -1,0 +1,75 @@
+package io.kelvin.core;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One named reduction of the readings in each cell. */
+public sealed interface Aggregate {
+  String name();
+
+  /**
+   * Returns the expressions that the aggregate reads. It ignores a reading whose first input is
+   * missing.
+   */
+  List<Expression> getInputs();
+
+  /** Returns the names of the aggregate's result arrays. */
+  default List<String> getArrayNames() {
+    return List.of(name());
+  }
+
+  /** An aggregate of one expression. */
+  sealed interface OfValue extends Aggregate {
+    Expression value();
+
+    @Override
+    default List<Expression> getInputs() {
+      return List.of(value());
+    }
+  }
+
+  /** Without {@code value}, counts every selected reading. */
+  record Count(String name, @Nullable Expression value) implements Aggregate {
+    @Override
+    public List<Expression> getInputs() {
+      return value == null ? List.of() : List.of(value);
+    }
+  }
+
+  record Sum(String name, Expression value) implements OfValue {}
+
+  record Mean(String name, Expression value) implements OfValue {}
+
+  record Min(String name, Expression value) implements OfValue {}
+
+  record Max(String name, Expression value) implements OfValue {}
+
+  /** Equal bins over the closed range from {@code low} to {@code high}. */
+  record Histogram(String name, Expression value, double low, double high, int binCount)
+      implements OfValue {}
+
+  /** The {@code values} of the reading with the greatest {@code (score, values...)}. */
+  record Best(String name, Expression score, List<Expression> values, List<String> arrayNames)
+      implements Aggregate {
+    @Override
+    public List<Expression> getInputs() {
+      List<Expression> inputs = new ArrayList<>(values);
+      inputs.addFirst(score);
+      return inputs;
+    }
+
+    @Override
+    public List<String> getArrayNames() {
+      return arrayNames;
+    }
+  }
+
+  /** The sum of squared deviations divided by {@code count - ddof}. */
+  record Variance(String name, Expression value, int ddof) implements OfValue {}
+
+  record Std(String name, Expression value, int ddof) implements OfValue {}
+
+  /** {@code percent} is in [0, 100]. */
+  record Percentile(String name, Expression value, double percent) implements OfValue {}
+}

@@ -1,0 +1,174 @@
+package io.kelvin.core;
+
+import static io.kelvin.core.QueryFields.createError;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+
+/** Parses the {@code aggregates} of a query, and checks the names of their arrays. */
+final class AggregateParser {
+  /** The characters that Zarr v3 recommends; they are also safe in paths and URLs. */
+  private static final Pattern NODE_NAME =
+      Pattern.compile("(?!__|\\.|zarr\\.json$)[A-Za-z0-9_.-]+");
+
+  private final String name;
+  private final String field;
+  private final Map<String, Object> object;
+
+  private AggregateParser(String name, Object value) {
+    this.name = name;
+    this.field = "aggregates." + name;
+    this.object = Json.asObject(value, field);
+  }
+
+  static List<Aggregate> parseAll(Map<String, Object> objects) {
+    if (objects.isEmpty() || objects.size() > QueryLimits.MAX_AGGREGATE_COUNT) {
+      throw createError(
+          "aggregates must have 1 to %d entries, got %d",
+          QueryLimits.MAX_AGGREGATE_COUNT, objects.size());
+    }
+    Map<String, String> nameSources = new HashMap<>();
+    for (String coordinate : List.of(Expression.LATITUDE, Expression.LONGITUDE, Expression.TIME)) {
+      nameSources.put(coordinate, "a coordinate of the result");
+    }
+    List<Aggregate> aggregates = new ArrayList<>();
+    int arrayCount = 0;
+    for (Map.Entry<String, Object> entry : objects.entrySet()) {
+      checkName(entry.getKey());
+      AggregateParser parser = new AggregateParser(entry.getKey(), entry.getValue());
+      Aggregate aggregate = parser.parse();
+      for (String arrayName : aggregate.getArrayNames()) {
+        checkName(arrayName);
+        reserveName(nameSources, arrayName, "an array of " + parser.field);
+        arrayCount++;
+      }
+      if (aggregate instanceof Aggregate.Histogram) {
+        reserveName(nameSources, aggregate.name() + "_bin", "the bin dimension of " + parser.field);
+      }
+      aggregates.add(aggregate);
+    }
+    checkColumnCount("result arrays", arrayCount);
+    return List.copyOf(aggregates);
+  }
+
+  static void checkColumnCount(String quantity, int count) {
+    if (count > QueryLimits.MAX_COLUMN_COUNT) {
+      throw createError(
+          "the query has %d %s; the limit is %d", count, quantity, QueryLimits.MAX_COLUMN_COUNT);
+    }
+  }
+
+  private static void checkName(String name) {
+    if (name.length() > QueryLimits.MAX_NAME_LENGTH || !NODE_NAME.matcher(name).matches()) {
+      throw createError(
+          "aggregates: the array name %s must be 1 to %d of the characters A-Z a-z 0-9 _ - . and"
+              + " must not start with \".\" or \"__\" or be \"zarr.json\"",
+          Json.describe(name), QueryLimits.MAX_NAME_LENGTH);
+    }
+  }
+
+  private static void reserveName(Map<String, String> sources, String name, String source) {
+    String otherSource = sources.put(name, source);
+    if (otherSource != null) {
+      throw createError("the name \"%s\" is both %s and %s", name, otherSource, source);
+    }
+  }
+
+  private Aggregate parse() {
+    String op = Json.asString(object.get("op"), field + ".op");
+    return switch (op) {
+      case "count" -> {
+        checkKeys("value");
+        yield new Aggregate.Count(name, object.get("value") == null ? null : readValue());
+      }
+      case "sum" -> new Aggregate.Sum(name, readValue());
+      case "mean" -> new Aggregate.Mean(name, readValue());
+      case "min" -> new Aggregate.Min(name, readValue());
+      case "max" -> new Aggregate.Max(name, readValue());
+      case "histogram" -> parseHistogram();
+      case "best" -> parseBest();
+      case "variance" -> new Aggregate.Variance(name, readValue("ddof"), readDdof());
+      case "std" -> new Aggregate.Std(name, readValue("ddof"), readDdof());
+      case "percentile" -> new Aggregate.Percentile(name, readValue("q"), readPercent());
+      case "median" -> new Aggregate.Percentile(name, readValue(), 50);
+      default ->
+          throw createError(
+              "%s.op must be count, sum, mean, min, max, histogram, best, variance, std,"
+                  + " percentile or median, got %s",
+              field, Json.describe(op));
+    };
+  }
+
+  private Aggregate parseHistogram() {
+    Expression value = readValue("range", "bins");
+    List<Object> range =
+        QueryFields.readTuple(object.get("range"), field + ".range", "low", "high");
+    double low = Json.asDouble(range.get(0), field + ".range[0]");
+    double high = Json.asDouble(range.get(1), field + ".range[1]");
+    int binCount =
+        QueryFields.readSize(object.get("bins"), field + ".bins", QueryLimits.MAX_BIN_COUNT);
+    double scale = binCount / (high - low);
+    if (!(scale > 0 && Double.isFinite(scale))) {
+      throw createError(
+          "%s.range must have low < high and a bin width within the float64 range, got %s",
+          field, Json.describe(range));
+    }
+    return new Aggregate.Histogram(name, value, low, high, binCount);
+  }
+
+  private Aggregate parseBest() {
+    checkKeys("score", "values");
+    Expression score = readExpression("score");
+    List<Object> texts = Json.asList(object.get("values"), field + ".values");
+    if (texts.isEmpty()) {
+      throw createError("%s.values must have at least one expression, got []", field);
+    }
+    checkColumnCount("entries in " + field + ".values", texts.size());
+    List<Expression> values = new ArrayList<>();
+    List<String> arrayNames = new ArrayList<>();
+    for (int index = 0; index < texts.size(); index++) {
+      String valueField = field + ".values[" + index + "]";
+      String text = Json.asString(texts.get(index), valueField);
+      values.add(ExpressionParser.parse(text, valueField));
+      arrayNames.add(name + "_" + (ExpressionLexer.isIdentifier(text) ? text : index));
+    }
+    return new Aggregate.Best(name, score, List.copyOf(values), List.copyOf(arrayNames));
+  }
+
+  private int readDdof() {
+    Object ddof = object.get("ddof");
+    return ddof == null
+        ? 0
+        : (int) QueryFields.readInteger(ddof, field + ".ddof", 0, Integer.MAX_VALUE);
+  }
+
+  private double readPercent() {
+    double percent = Json.asDouble(object.get("q"), field + ".q");
+    if (percent < 0 || percent > 100) {
+      throw createError("%s.q must be in [0, 100], got %s", field, Json.describe(object.get("q")));
+    }
+    return percent;
+  }
+
+  /** Reads {@code value}, and checks that the aggregate has no keys but {@code otherKeys}. */
+  private Expression readValue(String... otherKeys) {
+    List<String> keys = new ArrayList<>(List.of(otherKeys));
+    keys.addFirst("value");
+    checkKeys(keys.toArray(new String[0]));
+    return readExpression("value");
+  }
+
+  private void checkKeys(String... parameterKeys) {
+    List<String> keys = new ArrayList<>(List.of(parameterKeys));
+    keys.addFirst("op");
+    QueryFields.checkKeys(object, field, keys);
+  }
+
+  private Expression readExpression(String key) {
+    String keyField = field + "." + key;
+    return ExpressionParser.parse(Json.asString(object.get(key), keyField), keyField);
+  }
+}

@@ -1,0 +1,134 @@
+package io.kelvin.core;
+
+import static io.kelvin.core.QueryFields.createError;
+
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.util.List;
+import java.util.Map;
+
+/** Parses the {@code bbox}, {@code time} and {@code grid} of a query. */
+final class GridParser {
+  private static final double RESOLUTION_TOLERANCE = 1e-9;
+
+  private final List<Object> bbox;
+  private final double west;
+  private final double south;
+  private final double north;
+  private final double span;
+
+  private GridParser(List<Object> bbox) {
+    this.bbox = bbox;
+    west = readEdge(0, "west", -180, 360);
+    south = readEdge(1, "south", -90, 90);
+    double east = readEdge(2, "east", -180, 360);
+    north = readEdge(3, "north", -90, 90);
+    span = east - west < 0 ? east - west + 360 : east - west;
+    if (south >= north) {
+      throw createError("bbox: south (%s) must be less than north (%s)", bbox.get(1), bbox.get(3));
+    }
+    if (span <= 0 || span > 360) {
+      throw createError(
+          "bbox: the span from west (%s) to east (%s) must be in (0, 360], got %s",
+          bbox.get(0), bbox.get(2), formatDegrees(span));
+    }
+  }
+
+  static Grid parse(Map<String, Object> query) {
+    GridParser parser =
+        new GridParser(
+            QueryFields.readTuple(query.get("bbox"), "bbox", "west", "south", "east", "north"));
+    Map<String, Object> grid = Json.getObject(query, "grid");
+    QueryFields.checkKeys(grid, "grid", List.of("width", "height", "resolution", "time_step"));
+    boolean hasResolution = grid.get("resolution") != null;
+    if (hasResolution == (grid.get("width") != null || grid.get("height") != null)) {
+      throw createError(
+          "grid must have either resolution, or width and height; got %s", Json.describe(grid));
+    }
+    long[] stepEdges = TimeParser.parseStepEdges(query.get("time"), grid.get("time_step"));
+    boolean hasTimeStep = grid.get("time_step") != null;
+    if (!hasResolution) {
+      return parser.createGrid(
+          QueryFields.readSize(grid.get("width"), "grid.width", QueryLimits.MAX_GRID_SIDE),
+          QueryFields.readSize(grid.get("height"), "grid.height", QueryLimits.MAX_GRID_SIDE),
+          stepEdges,
+          hasTimeStep);
+    }
+    double resolution = Json.asDouble(grid.get("resolution"), "grid.resolution");
+    parser.checkResolution(resolution);
+    return parser.createGrid(
+        (int) Math.rint(parser.span / resolution),
+        (int) Math.rint((parser.north - parser.south) / resolution),
+        stepEdges,
+        hasTimeStep);
+  }
+
+  private double readEdge(int index, String name, int min, int max) {
+    double value = Json.asDouble(bbox.get(index), "bbox: " + name);
+    if (value < min || value > max) {
+      throw createError(
+          "bbox: %s must be in [%d, %d], got %s; the order is [west, south, east, north]",
+          name, min, max, Json.describe(bbox.get(index)));
+    }
+    return value + 0.0;
+  }
+
+  private Grid createGrid(int width, int height, long[] stepEdges, boolean hasTimeStep) {
+    int stepCount = stepEdges.length - 1;
+    QueryFields.checkResultLimit(
+        "the cell count of the grid (" + stepCount + " x " + height + " x " + width + ")",
+        (double) width * height * stepCount,
+        QueryLimits.MAX_CELL_COUNT);
+    if (Double.isInfinite(width / span) || Double.isInfinite(height / (north - south))) {
+      throw createError("bbox %s is too small for float64 cell sizes", Json.describe(bbox));
+    }
+    return new Grid(west, south, span, north, width, height, stepEdges, hasTimeStep);
+  }
+
+  private void checkResolution(double resolution) {
+    if (resolution <= 0 || resolution > 180) {
+      throw createError(
+          "grid.resolution must be in (0, 180] degrees, got %s", formatDegrees(resolution));
+    }
+    double width = countCells(span, resolution, 360);
+    double height = countCells(north - south, resolution, 180);
+    String source = " at grid.resolution " + formatDegrees(resolution);
+    QueryFields.checkResultLimit("the grid's width" + source, width, QueryLimits.MAX_GRID_SIDE);
+    QueryFields.checkResultLimit("the grid's height" + source, height, QueryLimits.MAX_GRID_SIDE);
+    if (isClose(width * resolution, span) && isClose(height * resolution, north - south)) {
+      return;
+    }
+    double nearestEast = west + width * resolution;
+    boolean wraps = Json.asDouble(bbox.get(2), "bbox: east") < west;
+    if (nearestEast > 360 || (wraps && nearestEast >= 180 && nearestEast - west < 360)) {
+      nearestEast -= 360;
+    }
+    double nearestNorth = Math.min(south + height * resolution, 90);
+    throw createError(
+        "grid.resolution %s does not divide bbox %s; the nearest box that it divides is"
+            + " [%s, %s, %s, %s]",
+        formatDegrees(resolution),
+        Json.describe(bbox),
+        formatDegrees(nearestEast == west ? west - 360 : west),
+        formatDegrees(nearestNorth < 90 ? south : 90 - height * resolution),
+        formatDegrees(nearestEast),
+        formatDegrees(nearestNorth));
+  }
+
+  /** Returns the positive number of cells that is nearest to {@code extent} and fits the globe. */
+  private static double countCells(double extent, double resolution, double maxExtent) {
+    double count = Math.max(1, Math.rint(extent / resolution));
+    boolean fits = count * resolution <= maxExtent || isClose(count * resolution, maxExtent);
+    return fits ? count : count - 1;
+  }
+
+  private static boolean isClose(double value, double expected) {
+    return Math.abs(value - expected) <= RESOLUTION_TOLERANCE * expected;
+  }
+
+  private static String formatDegrees(double degrees) {
+    BigDecimal rounded =
+        BigDecimal.valueOf(degrees).round(new MathContext(14)).stripTrailingZeros();
+    return Math.abs(rounded.scale()) > 20 ? rounded.toString() : rounded.toPlainString();
+  }
+}

@@ -1,0 +1,124 @@
+package io.kelvin.core;
+
+import static io.kelvin.core.QueryFields.createError;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Parses the GeoJSON {@code mask} of a query. Members that it does not need are ignored. */
+final class MaskParser {
+  private final List<Mask.Polygon> polygons = new ArrayList<>();
+  private int vertexCount;
+
+  private MaskParser() {}
+
+  static Mask parse(Object geoJson) {
+    MaskParser parser = new MaskParser();
+    parser.addObject(geoJson, "mask");
+    if (parser.polygons.isEmpty()) {
+      throw createError("mask has no polygon: %s", Json.describe(geoJson));
+    }
+    return new Mask(List.copyOf(parser.polygons));
+  }
+
+  private void addObject(@Nullable Object value, String field) {
+    Map<String, Object> object = Json.asObject(value, field);
+    String type = Json.asString(object.get("type"), field + ".type");
+    switch (type) {
+      case "Polygon" -> addPolygon(object.get("coordinates"), field + ".coordinates");
+      case "MultiPolygon" -> {
+        List<Object> members = Json.asList(object.get("coordinates"), field + ".coordinates");
+        for (int index = 0; index < members.size(); index++) {
+          addPolygon(members.get(index), field + ".coordinates[" + index + "]");
+        }
+      }
+      case "Feature" -> {
+        if (!object.containsKey("geometry") || object.get("geometry") != null) {
+          addObject(object.get("geometry"), field + ".geometry");
+        }
+      }
+      case "FeatureCollection" -> addObjects(object.get("features"), field + ".features");
+      case "GeometryCollection" -> addObjects(object.get("geometries"), field + ".geometries");
+      default ->
+          throw createError(
+              "%s.type must be Polygon, MultiPolygon, Feature, FeatureCollection or"
+                  + " GeometryCollection, got %s",
+              field, Json.describe(type));
+    }
+  }
+
+  private void addObjects(@Nullable Object value, String field) {
+    List<Object> members = Json.asList(value, field);
+    for (int index = 0; index < members.size(); index++) {
+      addObject(members.get(index), field + "[" + index + "]");
+    }
+  }
+
+  private void addPolygon(@Nullable Object value, String field) {
+    List<double[]> rings = new ArrayList<>();
+    double west = 360;
+    double south = 90;
+    double east = -360;
+    double north = -90;
+    for (Object positions : Json.asList(value, field)) {
+      double[] ring = readRing(positions, field + "[" + rings.size() + "]");
+      rings.add(ring);
+      for (int index = 0; index < ring.length; index += 2) {
+        west = Math.min(west, ring[index]);
+        east = Math.max(east, ring[index]);
+        south = Math.min(south, ring[index + 1]);
+        north = Math.max(north, ring[index + 1]);
+      }
+    }
+    if (!rings.isEmpty()) {
+      polygons.add(new Mask.Polygon(List.copyOf(rings), west, south, east, north));
+    }
+  }
+
+  /** Reads a ring and closes it, whether or not its last position repeats the first. */
+  private double[] readRing(Object value, String field) {
+    List<Object> positions = Json.asList(value, field);
+    vertexCount += positions.size();
+    if (vertexCount > QueryLimits.MAX_VERTEX_COUNT) {
+      throw createError(
+          "mask has more than %d vertices; simplify it", QueryLimits.MAX_VERTEX_COUNT);
+    }
+    if (positions.size() < 3) {
+      throw createError("%s must have at least 3 positions, got %s", field, Json.describe(value));
+    }
+    double[] ring = new double[2 * positions.size() + 2];
+    for (int index = 0; index <= positions.size(); index++) {
+      int positionIndex = index % positions.size();
+      readPosition(
+          positions.get(positionIndex), field + "[" + positionIndex + "]", ring, 2 * index);
+      double extent = index == 0 ? 0 : Math.abs(ring[2 * index] - ring[2 * index - 2]);
+      // Tools disagree on which way round the globe such an edge runs.
+      if (extent > 180 && Math.abs(extent - 360) > 1e-6) {
+        throw createError(
+            "%s: the edge from longitude %s to %s spans more than 180 degrees, which is ambiguous."
+                + " To cross the antimeridian, continue past 180 (190 for -170) or split the"
+                + " polygon; otherwise add a vertex to the edge",
+            field, ring[2 * index - 2], ring[2 * index]);
+      }
+    }
+    return ring;
+  }
+
+  private static void readPosition(Object value, String field, double[] ring, int offset) {
+    if (value instanceof List<?> position
+        && position.size() >= 2
+        && position.get(0) instanceof Number longitude
+        && position.get(1) instanceof Number latitude
+        && Math.abs(longitude.doubleValue()) <= 360
+        && Math.abs(latitude.doubleValue()) <= 90) {
+      ring[offset] = longitude.doubleValue();
+      ring[offset + 1] = latitude.doubleValue();
+      return;
+    }
+    throw createError(
+        "%s must be [longitude, latitude] in degrees, within [-360, 360] and [-90, 90]; got %s",
+        field, Json.describe(value));
+  }
+}

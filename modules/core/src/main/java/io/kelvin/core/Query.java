@@ -1,0 +1,71 @@
+package io.kelvin.core;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A valid query, as {@link QueryParser} returns it.
+ *
+ * @param groupCount the number of groups of {@link Strategy#HYBRID}; 0 for the default
+ * @param cache whether the query may use caches and stored results
+ * @param json the text of the query, without a byte order mark
+ */
+public record Query(
+    String dataset,
+    Grid grid,
+    @Nullable Expression where,
+    List<Aggregate> aggregates,
+    Strategy strategy,
+    int groupCount,
+    OptionalLong snapshotVersion,
+    boolean cache,
+    @Nullable Mask mask,
+    String json) {
+
+  private static final Set<String> COORDINATE_NAMES =
+      Set.of(Expression.LATITUDE, Expression.LONGITUDE, Expression.TIME);
+
+  /** Returns the distinct inputs of all aggregates, in the order of {@link Batch#inputs}. */
+  public List<Expression> getInputs() {
+    Set<Expression> inputs = new LinkedHashSet<>();
+    for (Aggregate aggregate : aggregates) {
+      inputs.addAll(aggregate.getInputs());
+    }
+    return List.copyOf(inputs);
+  }
+
+  /** Returns the sorted names of the variables that the query reads, without lat, lon and time. */
+  public Set<String> getVariableNames() {
+    Set<String> names = new TreeSet<>();
+    if (where != null) {
+      where.collectVariableNames(names);
+    }
+    for (Expression input : getInputs()) {
+      input.collectVariableNames(names);
+    }
+    names.removeAll(COORDINATE_NAMES);
+    return names;
+  }
+
+  /** Throws {@link ErrorCode#INVALID_QUERY} if the query reads a variable outside the given set. */
+  public void checkVariables(Set<String> datasetVariableNames) {
+    for (String name : getVariableNames()) {
+      if (!datasetVariableNames.contains(name)) {
+        Set<String> knownNames = new TreeSet<>(datasetVariableNames);
+        knownNames.addAll(COORDINATE_NAMES);
+        throw QueryFields.createError(
+            "dataset %s has no variable %s; its variables are %s",
+            Json.describe(dataset), Json.describe(name), String.join(", ", knownNames));
+      }
+    }
+  }
+
+  /** Returns false only if the grid and the mask select no reading within the bounds. */
+  public boolean intersects(Bounds bounds) {
+    return grid.intersects(bounds) && (mask == null || mask.intersects(bounds));
+  }
+}

@@ -1,0 +1,110 @@
+package io.kelvin.core;
+
+import static io.kelvin.core.QueryFields.createError;
+
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+
+/**
+ * Parses and validates the JSON form of a query.
+ *
+ * <p>It throws {@link ErrorCode#INVALID_QUERY} for a malformed query, {@link ErrorCode#TOO_LARGE}
+ * for one past {@link QueryLimits#MAX_QUERY_BYTES}, and {@link ErrorCode#REFUSED} for one whose
+ * result is past a limit. An optional key whose value is null is absent.
+ */
+public final class QueryParser {
+  private static final List<String> KEYS =
+      List.of(
+          "dataset",
+          "bbox",
+          "time",
+          "grid",
+          "where",
+          "mask",
+          "aggregates",
+          "strategy",
+          "group_count",
+          "snapshot_version",
+          "cache");
+
+  private QueryParser() {}
+
+  /** Parses a query file or request body: UTF-8, or UTF-16 with a byte order mark. */
+  public static Query parse(byte[] bytes) {
+    checkSize(bytes.length);
+    try {
+      return parse(Json.decodeText(bytes));
+    } catch (KelvinException failure) {
+      throw convertError(failure);
+    }
+  }
+
+  public static Query parse(String text) {
+    checkSize(text.getBytes(StandardCharsets.UTF_8).length);
+    try {
+      return readQuery(Json.stripByteOrderMark(text));
+    } catch (KelvinException failure) {
+      throw convertError(failure);
+    }
+  }
+
+  private static Query readQuery(String json) {
+    Map<String, Object> object = Json.asObject(Json.parse(json), "the query");
+    QueryFields.checkKeys(object, "the query", KEYS);
+    String dataset = Json.getString(object, "dataset");
+    if (dataset.isEmpty()) {
+      throw createError("dataset must be the name of a dataset, got \"\"");
+    }
+    Strategy strategy = Strategy.fromWireName(Json.getString(object, "strategy", "auto"));
+    Object where = object.get("where");
+    Object mask = object.get("mask");
+    Object version = object.get("snapshot_version");
+    Query query =
+        new Query(
+            dataset,
+            GridParser.parse(object),
+            where == null ? null : ExpressionParser.parse(Json.asString(where, "where"), "where"),
+            AggregateParser.parseAll(Json.getObject(object, "aggregates")),
+            strategy,
+            readGroupCount(object, strategy),
+            version == null
+                ? OptionalLong.empty()
+                : OptionalLong.of(
+                    QueryFields.readInteger(version, "snapshot_version", 0, Long.MAX_VALUE)),
+            Json.getBoolean(object, "cache", true),
+            mask == null ? null : MaskParser.parse(mask),
+            json);
+    AggregateParser.checkColumnCount("distinct input expressions", query.getInputs().size());
+    AggregateParser.checkColumnCount("variables", query.getVariableNames().size());
+    return query;
+  }
+
+  private static int readGroupCount(Map<String, Object> object, Strategy strategy) {
+    Object value = object.get("group_count");
+    if (value == null) {
+      return 0;
+    }
+    if (strategy != Strategy.HYBRID) {
+      throw createError(
+          "group_count %s requires the strategy hybrid, got %s",
+          Json.describe(value), strategy.getWireName());
+    }
+    return (int) QueryFields.readInteger(value, "group_count", 1, Integer.MAX_VALUE);
+  }
+
+  private static void checkSize(int byteCount) {
+    if (byteCount > QueryLimits.MAX_QUERY_BYTES) {
+      throw new KelvinException(
+          ErrorCode.TOO_LARGE,
+          "the query has " + byteCount + " bytes; the limit is " + QueryLimits.MAX_QUERY_BYTES);
+    }
+  }
+
+  private static KelvinException convertError(KelvinException failure) {
+    return failure.getCode() == ErrorCode.INVALID_INPUT
+        ? new KelvinException(ErrorCode.INVALID_QUERY, failure.getMessage())
+        : failure;
+  }
+}
