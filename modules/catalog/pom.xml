@@ -16,5 +16,10 @@
       <artifactId>kelvin-protocol</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>io.kelvin</groupId>
+      <artifactId>kelvin-consensus</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

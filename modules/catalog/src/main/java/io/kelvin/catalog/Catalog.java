@@ -1,0 +1,109 @@
+package io.kelvin.catalog;
+
+import io.kelvin.protocol.proto.AcceptQuery;
+import io.kelvin.protocol.proto.DatasetRecord;
+import io.kelvin.protocol.proto.ListTilesRequest;
+import io.kelvin.protocol.proto.NodeRecord;
+import io.kelvin.protocol.proto.QueryRecord;
+import io.kelvin.protocol.proto.QuerySpec;
+import io.kelvin.protocol.proto.TilePage;
+import io.kelvin.protocol.proto.TileRecord;
+import io.kelvin.protocol.proto.UserRecord;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/**
+ * Reads of the replicated state, on the event loop that applies its commands. A read is current
+ * after the log's read barrier. Returned values are immutable.
+ *
+ * <p>A <em>retained</em> tile is live, or was replaced or deleted and is not yet purged. A
+ * <em>replica filter</em> receives the ascending node numbers of a tile's replicas, and must not
+ * change them.
+ */
+public interface Catalog {
+  /** The number of ids that one ReserveBlobIds command reserves. */
+  long BLOB_ID_RANGE_LENGTH = 1L << 32;
+
+  /** A pass over retained tiles, between whose steps commands can be applied. */
+  interface TileCursor {
+    /**
+     * Returns at most {@code limit} more tiles, after bounded work; can be empty before the end.
+     */
+    List<TileRecord> readNext(int limit);
+
+    boolean isDone();
+  }
+
+  /** Returns the version of the latest tile commit or deletion, or 0. */
+  long getVersion();
+
+  /** Returns the lowest snapshot version that a new query can name. */
+  long getOldestVersion();
+
+  List<DatasetRecord> getDatasets();
+
+  Optional<DatasetRecord> findDataset(String name);
+
+  Optional<TileRecord> findLiveTile(String dataset, String tileId);
+
+  /** Returns the retained tile with the given blob id. */
+  Optional<TileRecord> findTile(long blobId);
+
+  /** Returns at most {@code limit} live tiles above {@code afterVersion}, in order of version. */
+  List<TileRecord> listLiveTiles(String dataset, long afterVersion, int limit);
+
+  /**
+   * Returns one page of a query's tiles. Fails with UNAVAILABLE if this member has not reached the
+   * snapshot, and with INVALID_QUERY if tiles of the snapshot have been purged.
+   */
+  TilePage listTiles(ListTilesRequest request);
+
+  /**
+   * Counts the retained tiles that pass the filter, in time linear in the distinct replica sets.
+   */
+  long countTiles(Predicate<int[]> replicaFilter);
+
+  /** Starts a pass over the retained tiles that pass the filter when the pass reaches them. */
+  TileCursor scanTiles(Predicate<int[]> replicaFilter);
+
+  /** Returns the number of retained tiles of which the node is a replica. */
+  long getReplicaCount(int nodeNumber);
+
+  long getCollectionWatermark();
+
+  /** Returns false from a restore until the EnableCollection command. */
+  boolean isCollectionEnabled();
+
+  /**
+   * Returns whether every copy of a tile blob can be deleted: collection is enabled, and the id is
+   * below the watermark and belongs to no retained tile. Once true, this stays true.
+   */
+  boolean isCollectable(long blobId);
+
+  /** Returns the registered nodes, in order of node number. */
+  List<NodeRecord> getNodes();
+
+  Optional<NodeRecord> findNode(String nodeId);
+
+  Optional<NodeRecord> findNode(int nodeNumber);
+
+  /** Returns every query record, in order of acceptance. */
+  List<QueryRecord> getQueries();
+
+  /** Returns the queued and running queries, in order of acceptance. */
+  List<QueryRecord> getActiveQueries();
+
+  Optional<QueryRecord> findQuery(long queryId);
+
+  Optional<QueryRecord> findQuery(String user, String idempotencyKey);
+
+  /** Returns the specification that {@code command} would get now, or fails as it would. */
+  QuerySpec createSpec(AcceptQuery command);
+
+  /** Returns the users, in order of name. */
+  List<UserRecord> getUsers();
+
+  /** Returns the user whose token is {@code token}. */
+  Optional<UserRecord> findUserByToken(String token);
+}

@@ -1,0 +1,32 @@
+package io.kelvin.consensus;
+
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * The configuration of one member.
+ *
+ * @param members every member, this one included. It founds a new group; afterwards the log decides
+ *     who is a member, and this list only supplies their current addresses.
+ * @param directory holds the log and its snapshots
+ * @param allowMissingMembers lets a restarted member vote after comparing logs with a majority
+ *     instead of with all members. It gains availability while a member is down for good. It is off
+ *     by default because it loses commits if a disk of that majority is empty or old. Turn it on
+ *     for one start, when the disks are known to be intact; see journal/raft-restart.md.
+ * @param electionTimeoutMillis the shortest silence of a leader that starts an election
+ * @param snapshotThresholdBytes the least growth of the log between two snapshots
+ */
+public record RaftOptions(
+    String selfId,
+    List<RaftMember> members,
+    Path directory,
+    boolean allowMissingMembers,
+    int electionTimeoutMillis,
+    long snapshotThresholdBytes) {
+
+  /** Creates options with the default election timeout and snapshot threshold. */
+  public RaftOptions(
+      String selfId, List<RaftMember> members, Path directory, boolean allowMissingMembers) {
+    this(selfId, members, directory, allowMissingMembers, 600, 32L << 20);
+  }
+}
