@@ -50,15 +50,8 @@ final class AggregateParser {
       }
       aggregates.add(aggregate);
     }
-    checkColumnCount("result arrays", arrayCount);
+    QueryFields.checkCount("result arrays", arrayCount, QueryLimits.MAX_COLUMN_COUNT);
     return List.copyOf(aggregates);
-  }
-
-  static void checkColumnCount(String quantity, int count) {
-    if (count > QueryLimits.MAX_COLUMN_COUNT) {
-      throw createError(
-          "the query has %d %s; the limit is %d", count, quantity, QueryLimits.MAX_COLUMN_COUNT);
-    }
   }
 
   private static void checkName(String name) {
@@ -126,7 +119,8 @@ final class AggregateParser {
     if (texts.isEmpty()) {
       throw createError("%s.values must have at least one expression, got []", field);
     }
-    checkColumnCount("entries in " + field + ".values", texts.size());
+    QueryFields.checkCount(
+        "entries in " + field + ".values", texts.size(), QueryLimits.MAX_COLUMN_COUNT);
     List<Expression> values = new ArrayList<>();
     List<String> arrayNames = new ArrayList<>();
     for (int index = 0; index < texts.size(); index++) {

@@ -9,17 +9,20 @@ public final class ExpressionCost {
 
   /** Counts a repeated subexpression once, because the scan evaluates it once. */
   public static double estimate(Expression expression) {
-    return estimate(expression, new HashSet<>());
-  }
-
-  private static double estimate(Expression expression, Set<Expression> visited) {
-    if (!(expression instanceof Expression.Operation operation) || !visited.add(operation)) {
-      return 0;
-    }
-    double cost = operation.operator().getCost();
-    for (Expression operand : operation.operands()) {
-      cost += estimate(operand, visited);
+    Set<Expression.Operation> operations = new HashSet<>();
+    collectOperations(expression, operations);
+    double cost = 0;
+    for (Expression.Operation operation : operations) {
+      cost += operation.operator().getCost();
     }
     return cost;
+  }
+
+  static void collectOperations(Expression expression, Set<Expression.Operation> operations) {
+    if (expression instanceof Expression.Operation operation && operations.add(operation)) {
+      for (Expression operand : operation.operands()) {
+        collectOperations(operand, operations);
+      }
+    }
   }
 }

@@ -114,7 +114,7 @@ final class MaskParser {
         && Math.abs(longitude.doubleValue()) <= 360
         && Math.abs(latitude.doubleValue()) <= 90) {
       ring[offset] = longitude.doubleValue();
-      ring[offset + 1] = latitude.doubleValue();
+      ring[offset + 1] = latitude.doubleValue() + 0.0;
       return;
     }
     throw createError(

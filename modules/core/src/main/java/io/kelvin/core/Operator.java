@@ -5,7 +5,7 @@ import java.util.Locale;
 /**
  * The operations of the expression language, with their scalar definition.
  *
- * <p>NaN is the missing value. No operand and no result is infinite.
+ * <p>NaN is the missing value. No operand and no result is infinite or -0.0.
  */
 public enum Operator {
   NEGATE(1, 1, false),
@@ -76,7 +76,7 @@ public enum Operator {
   }
 
   /** Returns the approximate time per reading, in units of one vector addition. */
-  int getCost() {
+  public int getCost() {
     return cost;
   }
 
@@ -100,7 +100,7 @@ public enum Operator {
       case CONDITIONAL -> hasMissingOperand ? Double.NaN : first != 0 ? second : third;
       default -> {
         double result = hasMissingOperand ? Double.NaN : applyToPresent(first, second);
-        yield Double.isInfinite(result) ? Double.NaN : result;
+        yield Double.isInfinite(result) ? Double.NaN : result + 0.0;
       }
     };
   }
@@ -170,9 +170,6 @@ public enum Operator {
   /** Returns the remainder with the sign of the divisor. */
   private static double computeModulo(double dividend, double divisor) {
     double remainder = dividend % divisor;
-    if (remainder == 0) {
-      return Math.copySign(0, divisor);
-    }
-    return (remainder < 0) == (divisor < 0) ? remainder : remainder + divisor;
+    return remainder == 0 || (remainder < 0) == (divisor < 0) ? remainder : remainder + divisor;
   }
 }

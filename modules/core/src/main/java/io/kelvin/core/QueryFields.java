@@ -24,6 +24,12 @@ final class QueryFields {
     }
   }
 
+  static void checkCount(String quantity, int count, int limit) {
+    if (count > limit) {
+      throw createError("the query has %d %s; the limit is %d", count, quantity, limit);
+    }
+  }
+
   static void checkKeys(Map<String, Object> object, String field, List<String> knownKeys) {
     for (String key : object.keySet()) {
       if (!knownKeys.contains(key)) {

@@ -6,6 +6,10 @@ public final class QueryLimits {
   public static final int MAX_EXPRESSION_LENGTH = 8192;
   public static final int MAX_EXPRESSION_DEPTH = 128;
   public static final int MAX_EXPRESSION_NODE_COUNT = 1024;
+
+  /** Bounds the distinct operations of all expressions, and so the memory of a scanner. */
+  public static final int MAX_OPERATION_COUNT = 1024;
+
   public static final int MAX_AGGREGATE_COUNT = 64;
 
   /** Bounds the distinct input expressions, the result arrays and the variables that are read. */

@@ -3,9 +3,11 @@ package io.kelvin.core;
 import static io.kelvin.core.QueryFields.createError;
 
 import java.nio.charset.StandardCharsets;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 
 /**
  * Parses and validates the JSON form of a query.
@@ -76,9 +78,25 @@ public final class QueryParser {
             Json.getBoolean(object, "cache", true),
             mask == null ? null : MaskParser.parse(mask),
             json);
-    AggregateParser.checkColumnCount("distinct input expressions", query.getInputs().size());
-    AggregateParser.checkColumnCount("variables", query.getVariableNames().size());
+    checkExpressionTotals(query);
     return query;
+  }
+
+  private static void checkExpressionTotals(Query query) {
+    List<Expression> inputs = query.getInputs();
+    QueryFields.checkCount(
+        "distinct input expressions", inputs.size(), QueryLimits.MAX_COLUMN_COUNT);
+    QueryFields.checkCount(
+        "variables", query.getVariableNames().size(), QueryLimits.MAX_COLUMN_COUNT);
+    Set<Expression.Operation> operations = new HashSet<>();
+    if (query.where() != null) {
+      ExpressionCost.collectOperations(query.where(), operations);
+    }
+    for (Expression input : inputs) {
+      ExpressionCost.collectOperations(input, operations);
+    }
+    QueryFields.checkCount(
+        "distinct operations", operations.size(), QueryLimits.MAX_OPERATION_COUNT);
   }
 
   private static int readGroupCount(Map<String, Object> object, Strategy strategy) {

@@ -1,0 +1,38 @@
+package io.kelvin.scan;
+
+/**
+ * The work that one chunk needs, as far as its entry in the tile's index proves.
+ *
+ * @param decodedColumns the query's columns to decode
+ * @param tileColumns the index in the tile of each of {@code decodedColumns}
+ * @param constantColumns the query's columns for which one value can stand for all readings
+ * @param constants that value for each of {@code constantColumns}
+ * @param longitudeShift if all readings are in the grid's box, the multiple of 360 that each adds
+ *     to {@code longitude - west}; otherwise NaN
+ * @param step the time step of all readings, or -1 if it must be found per reading
+ * @param dropsMissing whether some reading may lack every primary input
+ */
+record ChunkPlan(
+    int[] decodedColumns,
+    int[] tileColumns,
+    int[] constantColumns,
+    double[] constants,
+    double longitudeShift,
+    int step,
+    boolean needsMask,
+    boolean needsWhere,
+    boolean dropsMissing) {
+
+  /** The plan of a chunk that cannot affect the result. */
+  static final ChunkPlan SKIPPED =
+      new ChunkPlan(new int[0], new int[0], new int[0], new double[0], 0, 0, false, false, false);
+
+  @SuppressWarnings("ReferenceEquality")
+  boolean isSkipped() {
+    return this == SKIPPED;
+  }
+
+  boolean isInterior() {
+    return !Double.isNaN(longitudeShift);
+  }
+}

@@ -1,0 +1,31 @@
+package io.kelvin.scan;
+
+import java.util.List;
+
+/**
+ * Straight-line code that evaluates expressions over a page.
+ *
+ * @param outputs the registers of the values, or the one selection of a condition
+ * @param columns the decoded columns that it reads; they are the first registers
+ * @param cost the time per reading, in units of one vector addition
+ */
+record Program(
+    List<Instruction> instructions,
+    int[] outputs,
+    int[] columns,
+    int registerCount,
+    int selectionCount,
+    int cost) {
+
+  /** One kernel call, bound to its registers and selections. */
+  @FunctionalInterface
+  interface Instruction {
+    void execute(double[][] registers, long[][] selections, int readingCount);
+  }
+
+  void execute(double[][] registers, long[][] selections, int readingCount) {
+    for (int index = 0; index < instructions.size(); index++) {
+      instructions.get(index).execute(registers, selections, readingCount);
+    }
+  }
+}

@@ -1,0 +1,64 @@
+package io.kelvin.scan;
+
+import io.kelvin.core.Aggregate;
+import io.kelvin.core.BlockLayout;
+import io.kelvin.core.Expression;
+import io.kelvin.core.Query;
+import io.kelvin.format.TileIndex;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a query needs from every chunk, compiled once. Immutable and thread-safe. */
+public final class ScanPlan {
+  final BlockLayout layout;
+  final ExpressionGraph graph = new ExpressionGraph();
+  final Node whereNode;
+  final List<Node> inputNodes;
+  final Program whereProgram;
+  final Program inputProgram;
+  final @Nullable MaskIndex mask;
+
+  /**
+   * The inputs that aggregates test for missing values; a reading that lacks all of them has no
+   * effect. Empty if an aggregate counts every reading.
+   */
+  final int[] primaryInputs;
+
+  public ScanPlan(Query query, BlockLayout layout) {
+    this.layout = layout;
+    List<Expression> inputs = query.getInputs();
+    whereNode = graph.add(query.where() == null ? new Expression.Constant(1) : query.where());
+    inputNodes = inputs.stream().map(graph::add).toList();
+    whereProgram = ProgramCompiler.compileCondition(graph, whereNode);
+    inputProgram = ProgramCompiler.compileValues(graph, inputNodes);
+    mask = query.mask() == null ? null : new MaskIndex(query.mask());
+    primaryInputs = findPrimaryInputs(query.aggregates(), inputs);
+  }
+
+  /** Binds the plan to a tile's columns. */
+  public TileScan bind(TileIndex index) {
+    return new TileScan(this, index);
+  }
+
+  /** Returns a scanner for one thread. Reuse it across chunks and tiles. */
+  public ChunkScanner newScanner() {
+    return new ChunkScanner(this);
+  }
+
+  /** Returns the approximate heap size of one scanner. */
+  public long getScannerBytes() {
+    int registerCount = Math.max(whereProgram.registerCount(), inputProgram.registerCount());
+    int decoderPageCount = 3 * graph.getColumnNames().size();
+    return (registerCount + decoderPageCount + inputNodes.size() + 5L) * Page.LENGTH * Double.BYTES;
+  }
+
+  private static int[] findPrimaryInputs(List<Aggregate> aggregates, List<Expression> inputs) {
+    if (aggregates.stream().anyMatch(aggregate -> aggregate.getInputs().isEmpty())) {
+      return new int[0];
+    }
+    return aggregates.stream()
+        .mapToInt(aggregate -> inputs.indexOf(aggregate.getInputs().getFirst()))
+        .distinct()
+        .toArray();
+  }
+}

@@ -1,0 +1,175 @@
+package io.kelvin.scan;
+
+import static io.kelvin.format.TileIndex.LAT_COLUMN;
+import static io.kelvin.format.TileIndex.LON_COLUMN;
+import static io.kelvin.format.TileIndex.TIME_COLUMN;
+
+import io.kelvin.core.Bounds;
+import io.kelvin.core.Grid;
+import io.kelvin.format.TileIndex;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A plan bound to one tile: decides which chunks and columns are read. Thread-safe. */
+public final class TileScan {
+  final TileIndex index;
+
+  private final ScanPlan plan;
+  private final Grid grid;
+
+  /** The index in the tile of each of the query's columns, or -1. */
+  private final int[] tileColumns;
+
+  /** Filled on first use; a race computes an equal, immutable plan twice. */
+  private final @Nullable ChunkPlan[] chunkPlans;
+
+  TileScan(ScanPlan plan, TileIndex index) {
+    this.plan = plan;
+    this.index = index;
+    grid = plan.layout.grid();
+    List<String> names = plan.graph.getColumnNames();
+    tileColumns = new int[names.size()];
+    for (int column = 0; column < tileColumns.length; column++) {
+      tileColumns[column] =
+          column <= TIME_COLUMN ? column : index.getColumnIndex(names.get(column));
+    }
+    chunkPlans = new ChunkPlan[index.getChunkCount()];
+  }
+
+  /** Returns false only if no reading of the chunk can affect the result. */
+  public boolean isChunkNeeded(int chunk) {
+    return !getChunkPlan(chunk).isSkipped();
+  }
+
+  /**
+   * Returns the tile's columns that the chunk's scan reads; the caller must not change the array.
+   * It omits what the index already determines, and can be empty even for a needed chunk.
+   */
+  public int[] getColumns(int chunk) {
+    return getChunkPlan(chunk).tileColumns();
+  }
+
+  ChunkPlan getChunkPlan(int chunk) {
+    ChunkPlan chunkPlan = chunkPlans[chunk];
+    if (chunkPlan == null) {
+      chunkPlan = createChunkPlan(chunk);
+      chunkPlans[chunk] = chunkPlan;
+    }
+    return chunkPlan;
+  }
+
+  private ChunkPlan createChunkPlan(int chunk) {
+    if (index.getMissingCount(chunk, LAT_COLUMN) == index.getReadingCount(chunk)) {
+      return ChunkPlan.SKIPPED;
+    }
+    Bounds bounds = index.getBounds(chunk);
+    if (!grid.intersects(bounds)) {
+      return ChunkPlan.SKIPPED;
+    }
+    ValueRange[] columnRanges = getColumnRanges(chunk);
+    ValueRange[] ranges = plan.graph.computeRanges(columnRanges);
+    ValueRange where = ranges[plan.whereNode.id()];
+    boolean lacksAllInputs = plan.primaryInputs.length > 0;
+    boolean mayLackAllInputs = lacksAllInputs;
+    for (int input : plan.primaryInputs) {
+      ValueRange range = ranges[plan.inputNodes.get(input).id()];
+      lacksAllInputs &= range.isAlwaysMissing();
+      mayLackAllInputs &= range.mayBeMissing();
+    }
+    if (!where.mayBeTrue() || lacksAllInputs) {
+      return ChunkPlan.SKIPPED;
+    }
+    MaskIndex.Coverage coverage =
+        plan.mask == null ? MaskIndex.Coverage.INSIDE : plan.mask.classifyBounds(bounds);
+    if (coverage == MaskIndex.Coverage.OUTSIDE) {
+      return ChunkPlan.SKIPPED;
+    }
+    int firstStep = grid.findStep(bounds.minTimeMillis());
+    return chooseColumns(
+        columnRanges,
+        firstStep == grid.findStep(bounds.maxTimeMillis()) ? firstStep : -1,
+        coverage == MaskIndex.Coverage.PARTIAL,
+        !where.isAlwaysTrue(),
+        mayLackAllInputs);
+  }
+
+  private ValueRange[] getColumnRanges(int chunk) {
+    ValueRange[] ranges = new ValueRange[tileColumns.length];
+    for (int column = 0; column < ranges.length; column++) {
+      int tileColumn = tileColumns[column];
+      ranges[column] =
+          tileColumn < 0
+              ? ValueRange.MISSING
+              : new ValueRange(
+                  index.getMin(chunk, tileColumn),
+                  index.getMax(chunk, tileColumn),
+                  index.getMissingCount(chunk, tileColumn) > 0);
+    }
+    return ranges;
+  }
+
+  private ChunkPlan chooseColumns(
+      ValueRange[] ranges, int step, boolean needsMask, boolean needsWhere, boolean dropsMissing) {
+    ValueRange latitudes = ranges[LAT_COLUMN];
+    ValueRange longitudes = ranges[LON_COLUMN];
+    double shift = findInteriorShift(latitudes, longitudes);
+    boolean isInterior = !Double.isNaN(shift);
+    boolean[] isNeeded = new boolean[ranges.length];
+    isNeeded[LAT_COLUMN] =
+        needsMask || !isInterior || grid.findRow(latitudes.min()) != grid.findRow(latitudes.max());
+    isNeeded[LON_COLUMN] =
+        needsMask
+            || !isInterior
+            || grid.findColumn(longitudes.min()) != grid.findColumn(longitudes.max());
+    isNeeded[TIME_COLUMN] = step < 0;
+    for (int column : plan.inputProgram.columns()) {
+      isNeeded[column] = true;
+    }
+    if (needsWhere) {
+      for (int column : plan.whereProgram.columns()) {
+        isNeeded[column] = true;
+      }
+    }
+    int[] decodedColumns = new int[ranges.length];
+    int[] decodedTileColumns = new int[ranges.length];
+    int[] constantColumns = new int[ranges.length];
+    double[] constants = new double[ranges.length];
+    int decodedCount = 0;
+    int constantCount = 0;
+    for (int column = 0; column < ranges.length; column++) {
+      if (isNeeded[column] && !ranges[column].isConstant()) {
+        decodedTileColumns[decodedCount] = tileColumns[column];
+        decodedColumns[decodedCount++] = column;
+      } else if (isNeeded[column] || column <= LON_COLUMN) {
+        // A coordinate that stays within one row or column maps as its least value does.
+        constants[constantCount] = ranges[column].getConstant();
+        constantColumns[constantCount++] = column;
+      }
+    }
+    return new ChunkPlan(
+        Arrays.copyOf(decodedColumns, decodedCount),
+        Arrays.copyOf(decodedTileColumns, decodedCount),
+        Arrays.copyOf(constantColumns, constantCount),
+        constants,
+        shift,
+        step,
+        needsMask,
+        needsWhere,
+        dropsMissing);
+  }
+
+  /** Returns {@link ChunkPlan#longitudeShift}. The mapping is monotonic, so the ends decide. */
+  private double findInteriorShift(ValueRange latitudes, ValueRange longitudes) {
+    double minOffset = longitudes.min() - grid.west();
+    double maxOffset = longitudes.max() - grid.west();
+    double shift = maxOffset < 0 ? 360 : minOffset >= 360 ? -360 : 0;
+    boolean isInterior =
+        !latitudes.mayBeMissing()
+            && grid.findRow(latitudes.min()) >= 0
+            && grid.findRow(latitudes.max()) >= 0
+            && minOffset + shift >= 0
+            && maxOffset + shift < grid.span();
+    return isInterior ? shift : Double.NaN;
+  }
+}
