@@ -1,31 +1,103 @@
 package io.kelvin.format;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Decodes one column of one chunk, a page at a time. Reusable; not thread-safe. Missing values are
- * NaN. A reading with an invalid lat, lon or time is NaN in every column. All columns of a chunk
- * have the same page lengths.
+ * Decodes one column of one chunk, a page at a time. Reusable; not thread-safe.
+ *
+ * <p>Missing values are NaN; no value is infinite or -0.0. A reading with an invalid lat, lon or
+ * time is NaN in every column. All columns of a chunk have the same page lengths. Malformed bytes
+ * cause CORRUPT_DATA.
  */
 public final class ColumnDecoder {
   /** The largest number of values that one read returns. */
   public static final int MAX_PAGE_LENGTH = 1024;
 
   /** The least length of an output array. Elements past the returned count are undefined. */
-  public static final int OUTPUT_LENGTH = MAX_PAGE_LENGTH + 64;
+  public static final int OUTPUT_LENGTH = MAX_PAGE_LENGTH + Simd.PADDING;
 
-  /** Starts on the remaining bytes, which the caller has verified. Keeps the buffer's position. */
+  private static final ByteReader NO_INPUT = new ByteReader(ByteBuffer.allocate(0));
+
+  private final ValidityReader validity = new ValidityReader();
+  private final PlaneDecoder lowPlane = new PlaneDecoder();
+  private final float[] floats = new float[OUTPUT_LENGTH];
+  private @Nullable PlaneDecoder highPlane;
+  private ByteReader input = NO_INPUT;
+  private ValueConverter converter = new ValueConverter(PackedType.INT8, 1, 0, false);
+  private boolean isAllMissing;
+  private int pageLength;
+  private int unreadCount;
+
+  /**
+   * Starts on the remaining bytes of {@code bytes}, which the caller has checked with {@link
+   * TileIndex#verify} and may not change before the last read. The buffer's position is unchanged.
+   */
   public void open(TileIndex index, int chunk, int column, ByteBuffer bytes) {
-    throw new UnsupportedOperationException();
+    ChunkShape shape = index.getChunkShape(chunk);
+    int presentCount = shape.readingCount() - index.getMissingCount(chunk, column);
+    unreadCount = 0;
+    input = new ByteReader(bytes);
+    converter = index.getConverter(column);
+    isAllMissing = presentCount == 0;
+    validity.open(input, shape.readingCount(), presentCount);
+    if (!isAllMissing) {
+      lowPlane.open(input, shape, presentCount);
+      if (converter.type().getPlaneCount() == 2) {
+        getHighPlane().open(input, shape, presentCount);
+      }
+    }
+    Corruption.checkRange("a column's trailing byte count", input.getRemainingLength(), 0, 0);
+    pageLength = shape.getPageLength();
+    unreadCount = shape.readingCount();
   }
 
   /** Decodes the next page and returns its length, or 0 at the end of the chunk. */
   public int read(double[] output) {
-    throw new UnsupportedOperationException();
+    int length = advancePage();
+    if (isAllMissing) {
+      Arrays.fill(output, 0, length, Double.NaN);
+    } else if (length > 0) {
+      int[] keys = lowPlane.readKeys(input, validity, length);
+      int[] highKeys =
+          converter.type().getPlaneCount() == 2
+              ? getHighPlane().readKeys(input, validity, length)
+              : keys;
+      converter.convertToDoubles(keys, highKeys, length, floats, output);
+      validity.markMissing(output);
+    }
+    return length;
   }
 
   /** As {@link #read(double[])}, for a column for which {@link TileIndex#isFloat32} holds. */
   public int read(float[] output) {
-    throw new UnsupportedOperationException();
+    if (!converter.isFloat32()) {
+      throw new IllegalStateException("the column does not decode to float32: " + converter);
+    }
+    int length = advancePage();
+    if (isAllMissing) {
+      Arrays.fill(output, 0, length, Float.NaN);
+    } else if (length > 0) {
+      converter.convertToFloats(lowPlane.readKeys(input, validity, length), length, output);
+      validity.markMissing(output);
+    }
+    return length;
+  }
+
+  private int advancePage() {
+    int length = Math.min(pageLength, unreadCount);
+    if (length > 0) {
+      unreadCount -= length;
+      validity.readPage(length);
+    }
+    return length;
+  }
+
+  private PlaneDecoder getHighPlane() {
+    if (highPlane == null) {
+      highPlane = new PlaneDecoder();
+    }
+    return highPlane;
   }
 }

@@ -2,6 +2,7 @@ package io.kelvin.format;
 
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
+import java.lang.reflect.Array;
 
 /**
  * One coordinate or variable of a tile, as its source file stores it.
@@ -38,5 +39,22 @@ public record PackedColumn(
         unixMillis,
         strides,
         Packing.IDENTITY.withMissingValues(MISSING_TIME));
+  }
+
+  /** Returns every element of {@code values} decoded, in array order, with NaN where missing. */
+  public double[] decodeValues() {
+    double[] decoded = new double[Array.getLength(values)];
+    PackedColumn elements =
+        new PackedColumn(name, units, type, values, Strides.PER_COLUMN, packing);
+    int stepLength = Math.min(decoded.length, TileIndex.MAX_CHUNK_READINGS);
+    ColumnLoader loader = new ColumnLoader(stepLength);
+    ColumnChunk buffer = new ColumnChunk(stepLength);
+    MissingValueFilter filter = MissingValueFilter.forVariable(this);
+    for (int start = 0; start < decoded.length; start += stepLength) {
+      int length = Math.min(stepLength, decoded.length - start);
+      loader.loadColumn(elements, filter, new Chunk.Rectangle(0, 1, 0, 1, start, length), buffer);
+      System.arraycopy(buffer.values, 0, decoded, start, length);
+    }
+    return decoded;
   }
 }

@@ -24,6 +24,15 @@ public enum PackedType {
     return arrayClass;
   }
 
+  public int getByteCount() {
+    return switch (this) {
+      case INT8, UINT8 -> 1;
+      case INT16, UINT16 -> 2;
+      case INT32, UINT32, FLOAT32 -> 4;
+      case INT64, UINT64, FLOAT64 -> 8;
+    };
+  }
+
   public boolean isFloatingPoint() {
     return this == FLOAT32 || this == FLOAT64;
   }

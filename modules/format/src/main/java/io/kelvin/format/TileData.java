@@ -50,6 +50,10 @@ public record TileData(
       }
       checkExtent(variable, shape);
     }
+    if (time.type() != PackedType.INT64 || !ValueConverter.forColumn(time).isIdentity()) {
+      throw new KelvinException(
+          ErrorCode.INVALID_INPUT, "time must be unscaled INT64 milliseconds, not " + time.type());
+    }
     checkExtent(lat, shape);
     checkExtent(lon, shape);
     checkExtent(time, shape);

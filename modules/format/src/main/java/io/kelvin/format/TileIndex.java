@@ -1,10 +1,20 @@
 package io.kelvin.format;
 
 import io.kelvin.core.Bounds;
+import io.kelvin.core.VariableStats;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.zip.CRC32C;
 
-/** The index at the start of a tile. Immutable. No method changes a buffer's position. */
+/**
+ * The index at the start of a tile, in the layout that {@link TileWriter} documents. Immutable. No
+ * method changes a buffer's position, and malformed bytes cause CORRUPT_DATA.
+ */
 public final class TileIndex {
   public static final int LAT_COLUMN = 0;
   public static final int LON_COLUMN = 1;
@@ -16,88 +26,277 @@ public final class TileIndex {
   public static final int PREFIX_LENGTH = 12;
 
   public static final int MAX_TILE_BYTES = 1 << 30;
+  public static final int MAX_INDEX_BYTES = 16 << 20;
   public static final int MAX_CHUNK_READINGS = 16_384;
+
+  /** Exceeds the length of any column chunk: two incompressible planes and their headers. */
+  public static final int MAX_COLUMN_CHUNK_BYTES = MAX_CHUNK_READINGS * Long.BYTES + 4096;
+
   static final List<String> COORDINATE_NAMES = List.of("lat", "lon", "time");
+  static final List<String> COORDINATE_UNITS = List.of("degrees_north", "degrees_east", "ms");
 
-  private TileIndex() {}
+  /** "KLVT" as a little-endian integer. */
+  static final int MAGIC = 0x54564C4B;
 
+  static final int VERSION = 1;
+  static final int HEADER_BYTES = 20;
+  static final int CHUNK_BYTES = 20;
+  static final int ENTRY_BYTES = 26;
+
+  /** Keeps differences between times exact in float64. */
+  private static final double MAX_TIME_MILLIS = 0x1p52;
+
+  private final ByteBuffer bytes;
+  private final int chunkCount;
+  private final int sourceReadingCount;
+  private final int entriesStart;
+  private final ColumnDescriptor[] descriptors;
+  private final Map<String, Integer> columnIndices = new HashMap<>();
+
+  private TileIndex(ByteBuffer bytes) {
+    this.bytes = bytes;
+    ByteReader input = new ByteReader(bytes);
+    input.skipBytes(Integer.BYTES + Short.BYTES);
+    int columnCount =
+        Corruption.checkRange(
+            "the column count",
+            input.readUnsignedShort(),
+            COORDINATE_NAMES.size(),
+            COORDINATE_NAMES.size() + TileData.MAX_VARIABLE_COUNT);
+    int maxChunkCount = input.readInt() / (CHUNK_BYTES + columnCount * ENTRY_BYTES);
+    chunkCount = Corruption.checkRange("the chunk count", input.readInt(), 0, maxChunkCount);
+    sourceReadingCount =
+        Corruption.checkRange("the reading count", input.readInt(), 0, Shape.MAX_READING_COUNT);
+    input.skipBytes(chunkCount * CHUNK_BYTES);
+    entriesStart = input.skipBytes(chunkCount * columnCount * ENTRY_BYTES);
+    descriptors = new ColumnDescriptor[columnCount];
+    for (int column = 0; column < columnCount; column++) {
+      descriptors[column] = ColumnDescriptor.readFrom(input);
+      String name = descriptors[column].name();
+      if (columnIndices.put(name, column) != null
+          || (column <= TIME_COLUMN && !name.equals(COORDINATE_NAMES.get(column)))) {
+        throw Corruption.createError("column " + column + " has a repeated or unexpected name");
+      }
+    }
+    Corruption.checkRange(
+        "the index's trailing byte count", input.getRemainingLength() - Integer.BYTES, 0, 0);
+  }
+
+  /** Returns the length of the index, from at least {@link #PREFIX_LENGTH} bytes of a tile. */
   public static int getIndexLength(ByteBuffer firstBytes) {
-    throw new UnsupportedOperationException();
+    ByteReader input = new ByteReader(firstBytes);
+    if (firstBytes.remaining() < PREFIX_LENGTH || input.readInt() != MAGIC) {
+      throw Corruption.createError("it does not start with a tile header");
+    }
+    Corruption.checkRange("the format version", input.readUnsignedShort(), VERSION, VERSION);
+    input.skipBytes(Short.BYTES);
+    return Corruption.checkRange(
+        "the index length", input.readInt(), HEADER_BYTES + Integer.BYTES, MAX_INDEX_BYTES);
   }
 
   public int getIndexLength() {
-    throw new UnsupportedOperationException();
+    return bytes.capacity();
   }
 
-  /** Copies what it needs; bytes after the index are ignored. */
+  /** Copies and checks the index at the buffer's position; bytes after the index are ignored. */
   public static TileIndex parse(ByteBuffer indexBytes) {
-    throw new UnsupportedOperationException();
+    int length = getIndexLength(indexBytes);
+    Corruption.checkRange("the index length", length, 0, indexBytes.remaining());
+    ByteBuffer copy = ByteBuffer.allocate(length).order(ByteOrder.LITTLE_ENDIAN);
+    copy.put(0, indexBytes, indexBytes.position(), length);
+    int checksumOffset = length - Integer.BYTES;
+    if (computeChecksum(copy.slice(0, checksumOffset)) != copy.getInt(checksumOffset)) {
+      throw Corruption.createError("the index does not match its checksum");
+    }
+    TileIndex index = new TileIndex(copy);
+    TileIndexChecker.checkIndex(index);
+    return index;
   }
 
   public int getTileLength() {
-    throw new UnsupportedOperationException();
+    return getEntryStart(chunkCount * descriptors.length);
   }
 
   public int getChunkCount() {
-    throw new UnsupportedOperationException();
+    return chunkCount;
   }
 
   public int getColumnCount() {
-    throw new UnsupportedOperationException();
+    return descriptors.length;
   }
 
   /** Returns the index of the named column, or -1 if the tile has none. */
   public int getColumnIndex(String name) {
-    throw new UnsupportedOperationException();
+    return columnIndices.getOrDefault(name, -1);
   }
 
   public String getColumnName(int column) {
-    throw new UnsupportedOperationException();
+    return descriptors[column].name();
   }
 
   /** Returns whether {@link ColumnDecoder#read(float[])} can decode the column. */
   public boolean isFloat32(int column) {
-    throw new UnsupportedOperationException();
+    return getConverter(column).isFloat32();
   }
 
   /** Returns the number of readings that a decoder yields, including invalid ones. */
   public int getReadingCount(int chunk) {
-    throw new UnsupportedOperationException();
+    return bytes.getChar(getChunkRecord(chunk));
   }
 
+  /** Returns bounds on the chunk's valid readings, of which it has at least one. */
   public Bounds getBounds(int chunk) {
-    throw new UnsupportedOperationException();
+    LongitudeRange longitudes = getLongitudeRange(chunk);
+    return new Bounds(
+        longitudes.west(),
+        getMin(chunk, LAT_COLUMN),
+        longitudes.east(),
+        getMax(chunk, LAT_COLUMN),
+        (long) getMin(chunk, TIME_COLUMN),
+        (long) getMax(chunk, TIME_COLUMN));
   }
 
+  /** Returns the offset of a column chunk from the start of the tile. */
   public int getOffset(int chunk, int column) {
-    throw new UnsupportedOperationException();
+    return getEntryStart(getEntryIndex(chunk, column, chunkCount));
   }
 
   public int getLength(int chunk, int column) {
-    throw new UnsupportedOperationException();
-  }
-
-  /** Returns the least decoded value, or positive infinity if all are missing. */
-  public double getMin(int chunk, int column) {
-    throw new UnsupportedOperationException();
-  }
-
-  /** Returns the greatest decoded value, or negative infinity if all are missing. */
-  public double getMax(int chunk, int column) {
-    throw new UnsupportedOperationException();
+    return bytes.getInt(getEntry(chunk, column)) - getOffset(chunk, column);
   }
 
   /** Returns how many readings decode to NaN. */
   public int getMissingCount(int chunk, int column) {
-    throw new UnsupportedOperationException();
+    return bytes.getChar(getEntry(chunk, column) + 8);
+  }
+
+  /** Returns the least decoded value, or positive infinity if all are missing. */
+  public double getMin(int chunk, int column) {
+    return bytes.getDouble(getEntry(chunk, column) + 10);
+  }
+
+  /** Returns the greatest decoded value, or negative infinity if all are missing. */
+  public double getMax(int chunk, int column) {
+    return bytes.getDouble(getEntry(chunk, column) + 18);
   }
 
   /** Throws CORRUPT_DATA unless the remaining bytes have the recorded length and CRC32C. */
-  public void verify(int chunk, int column, ByteBuffer bytes) {
-    throw new UnsupportedOperationException();
+  public void verify(int chunk, int column, ByteBuffer columnBytes) {
+    if (columnBytes.remaining() != getLength(chunk, column)
+        || computeChecksum(columnBytes) != bytes.getInt(getEntry(chunk, column) + 4)) {
+      throw Corruption.createError(describe(chunk, column) + " does not match its checksum");
+    }
   }
 
   public TileSummary getSummary() {
-    throw new UnsupportedOperationException();
+    List<TileSummary.Section> sections = new ArrayList<>();
+    int sectionCount = Math.min(chunkCount, TileSummary.MAX_SECTION_COUNT);
+    for (int i = 0; i < sectionCount; i++) {
+      sections.add(
+          summarizeChunks(chunkCount * i / sectionCount, chunkCount * (i + 1) / sectionCount));
+    }
+    List<VariableStats> variables = new ArrayList<>();
+    for (int column = 0; column < descriptors.length; column++) {
+      if (column != TIME_COLUMN) {
+        variables.add(summarizeColumn(column));
+      }
+    }
+    return new TileSummary(sourceReadingCount, List.copyOf(sections), List.copyOf(variables));
+  }
+
+  private TileSummary.Section summarizeChunks(int firstChunk, int endChunk) {
+    Bounds bounds = getBounds(firstChunk);
+    long readingCount = getReadingCount(firstChunk);
+    for (int chunk = firstChunk + 1; chunk < endChunk; chunk++) {
+      bounds = bounds.union(getBounds(chunk));
+      readingCount += getReadingCount(chunk);
+    }
+    return new TileSummary.Section(firstChunk, endChunk - firstChunk, readingCount, bounds);
+  }
+
+  private VariableStats summarizeColumn(int column) {
+    double min = Double.POSITIVE_INFINITY;
+    double max = Double.NEGATIVE_INFINITY;
+    long storedBytes = 0;
+    for (int chunk = 0; chunk < chunkCount; chunk++) {
+      min = Math.min(min, getMin(chunk, column));
+      max = Math.max(max, getMax(chunk, column));
+      storedBytes += getLength(chunk, column);
+    }
+    ColumnDescriptor descriptor = descriptors[column];
+    return new VariableStats(
+        descriptor.name(),
+        descriptor.units(),
+        min,
+        max,
+        descriptor.lowestBitExponent(),
+        descriptor.hasFloat32Values(),
+        storedBytes);
+  }
+
+  int getSourceReadingCount() {
+    return sourceReadingCount;
+  }
+
+  ChunkShape getChunkShape(int chunk) {
+    return new ChunkShape(getReadingCount(chunk), bytes.getChar(getChunkRecord(chunk) + 2));
+  }
+
+  LongitudeRange getLongitudeRange(int chunk) {
+    int start = getChunkRecord(chunk);
+    return new LongitudeRange(bytes.getDouble(start + 4), bytes.getDouble(start + 12));
+  }
+
+  ColumnDescriptor getDescriptor(int column) {
+    return descriptors[column];
+  }
+
+  ValueConverter getConverter(int column) {
+    return descriptors[column].converter();
+  }
+
+  String describe(int chunk, int column) {
+    return "column " + getColumnName(column) + " of chunk " + chunk;
+  }
+
+  /** Returns the least value that a column may hold. */
+  static double getLeastValue(int column) {
+    return column == LON_COLUMN ? -180 : -getGreatestValue(column);
+  }
+
+  static double getGreatestValue(int column) {
+    return switch (column) {
+      case LAT_COLUMN -> 90;
+      case LON_COLUMN -> 360;
+      case TIME_COLUMN -> MAX_TIME_MILLIS;
+      default -> Double.MAX_VALUE;
+    };
+  }
+
+  /** Returns the position of a column chunk in file order. */
+  static int getEntryIndex(int chunk, int column, int chunkCount) {
+    Objects.checkIndex(chunk, chunkCount);
+    return column <= LON_COLUMN ? 2 * chunk + column : column * chunkCount + chunk;
+  }
+
+  static int computeChecksum(ByteBuffer buffer) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(buffer.duplicate());
+    return (int) checksum.getValue();
+  }
+
+  private int getChunkRecord(int chunk) {
+    return HEADER_BYTES + Objects.checkIndex(chunk, chunkCount) * CHUNK_BYTES;
+  }
+
+  private int getEntry(int chunk, int column) {
+    Objects.checkIndex(column, descriptors.length);
+    return entriesStart + getEntryIndex(chunk, column, chunkCount) * ENTRY_BYTES;
+  }
+
+  private int getEntryStart(int entryIndex) {
+    return entryIndex == 0
+        ? getIndexLength()
+        : bytes.getInt(entriesStart + (entryIndex - 1) * ENTRY_BYTES);
   }
 }

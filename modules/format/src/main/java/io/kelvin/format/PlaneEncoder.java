@@ -1,0 +1,219 @@
+package io.kelvin.format;
+
+import static io.kelvin.format.Simd.INTS;
+import static io.kelvin.format.Simd.INT_LANES;
+
+import java.util.Arrays;
+import java.util.List;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.VectorOperators;
+
+/**
+ * Chooses the smallest encoding of one plane of a column chunk, and writes it.
+ *
+ * <pre>
+ * u8  the {@link PlaneKind}, followed by
+ * CONSTANT:    i32    the key
+ * PER_ROW:     i32[]  one key for each row
+ * PER_COLUMN:  i32[]  one key for each position in a row
+ * otherwise:   u8 memory, u8 shift, i32 base, and for TREND f32 jump threshold ({@link Predictor}),
+ *              then the residuals of the present readings ({@link BitPacker})
+ * </pre>
+ */
+final class PlaneEncoder {
+  private record Candidate(PlaneKind kind, int memory) {}
+
+  /**
+   * Ordered by how far each extrapolates, so that the encoded size usually has one minimum along
+   * the list. The TREND candidates apply to float32 only.
+   */
+  private static final List<Candidate> CANDIDATES =
+      List.of(
+          new Candidate(PlaneKind.OFFSET, 0),
+          new Candidate(PlaneKind.AVERAGE, 3),
+          new Candidate(PlaneKind.AVERAGE, 2),
+          new Candidate(PlaneKind.AVERAGE, 1),
+          new Candidate(PlaneKind.AVERAGE, 0),
+          new Candidate(PlaneKind.LINEAR, 0),
+          new Candidate(PlaneKind.TREND, 2),
+          new Candidate(PlaneKind.TREND, 3),
+          new Candidate(PlaneKind.TREND, 5),
+          new Candidate(PlaneKind.TREND, 8),
+          new Candidate(PlaneKind.TREND, 14),
+          new Candidate(PlaneKind.TREND, 28));
+
+  private static final int INTEGER_CANDIDATE_COUNT = 6;
+
+  /** The number of chunks after which a plane's search covers all candidates again. */
+  private static final int FULL_SEARCH_INTERVAL = 16;
+
+  private static final float MAX_JUMP_THRESHOLD = 1e30f;
+
+  /** The outcome of the searches for one plane of one column, in earlier chunks of the tile. */
+  static final class SearchHistory {
+    private int searchCount;
+    private int bestCandidate;
+  }
+
+  private final PredictorState state = new PredictorState();
+  private final BitPacker packer;
+  private int[] residuals;
+  private int[] bestResiduals;
+
+  PlaneEncoder(int capacity) {
+    packer = new BitPacker(capacity);
+    residuals = new int[capacity];
+    bestResiduals = new int[capacity];
+  }
+
+  /**
+   * Writes a plane that has at least one present reading.
+   *
+   * @param floatSpread the range of the keys as float32 values, or NaN if they are not float32
+   */
+  void writePlane(
+      int[] keys,
+      ValidityBitmap validity,
+      ChunkShape shape,
+      double floatSpread,
+      SearchHistory history,
+      ByteWriter output) {
+    int base = keys[validity.findPresentIndex(shape.rowLength() / 2)];
+    int varyingBits = findVaryingBits(keys, validity, shape.readingCount(), base);
+    if (varyingBits == 0) {
+      output.writeByte(PlaneKind.CONSTANT.ordinal()).writeInt(base);
+    } else if (hasConstantRows(keys, shape)) {
+      output.writeByte(PlaneKind.PER_ROW.ordinal());
+      for (int row = 0; row < shape.getRowCount(); row++) {
+        output.writeInt(keys[row * shape.rowLength()]);
+      }
+    } else if (hasEqualRows(keys, shape)) {
+      output.writeByte(PlaneKind.PER_COLUMN.ordinal()).writeInts(keys, shape.rowLength());
+    } else {
+      int shift = Integer.numberOfTrailingZeros(varyingBits);
+      Predictor predictor =
+          new Search(keys, validity, shape, base, shift, floatSpread).run(history);
+      predictor.writeTo(output.writeByte(predictor.kind().ordinal()));
+      validity.removeMissing(bestResiduals);
+      packer.writeResiduals(
+          bestResiduals, validity.getPresentCount(), predictor.kind().hasSignedResiduals(), output);
+    }
+  }
+
+  /** Finds a predictor for one plane, and leaves its residuals in {@link #bestResiduals}. */
+  private final class Search {
+    private final int[] keys;
+    private final ValidityBitmap validity;
+    private final ChunkShape shape;
+    private final int base;
+    private final int shift;
+    private final double floatSpread;
+    private int bestCandidate;
+    private int bestSize = Integer.MAX_VALUE;
+
+    Search(
+        int[] keys,
+        ValidityBitmap validity,
+        ChunkShape shape,
+        int base,
+        int shift,
+        double floatSpread) {
+      this.keys = keys;
+      this.validity = validity;
+      this.shape = shape;
+      this.base = base;
+      this.shift = shift;
+      this.floatSpread = floatSpread;
+    }
+
+    /** Descends from the previous chunk's choice, or periodically tries every candidate. */
+    Predictor run(SearchHistory history) {
+      int candidateCount = Double.isNaN(floatSpread) ? INTEGER_CANDIDATE_COUNT : CANDIDATES.size();
+      if (history.searchCount++ % FULL_SEARCH_INTERVAL == 0) {
+        for (int candidate = 0; candidate < candidateCount; candidate++) {
+          tryCandidate(candidate);
+        }
+      } else {
+        int start = history.bestCandidate;
+        tryCandidate(start);
+        for (int step = 1; step >= -1 && bestCandidate == start; step -= 2) {
+          int candidate = start + step;
+          while (candidate >= 0 && candidate < candidateCount && tryCandidate(candidate)) {
+            candidate += step;
+          }
+        }
+      }
+      history.bestCandidate = bestCandidate;
+      return createPredictor(CANDIDATES.get(bestCandidate));
+    }
+
+    /** Returns whether the candidate is the best so far. */
+    private boolean tryCandidate(int candidate) {
+      Predictor predictor = createPredictor(CANDIDATES.get(candidate));
+      state.reset(predictor, shape.rowLength());
+      state.encodeRows(keys, validity, shape.readingCount(), residuals);
+      int size =
+          packer.measureWidths(
+              residuals, shape.readingCount(), predictor.kind().hasSignedResiduals());
+      if (size >= bestSize) {
+        return false;
+      }
+      bestSize = size;
+      bestCandidate = candidate;
+      int[] previousBest = bestResiduals;
+      bestResiduals = residuals;
+      residuals = previousBest;
+      return true;
+    }
+
+    private Predictor createPredictor(Candidate candidate) {
+      PlaneKind kind = candidate.kind();
+      return switch (kind) {
+        case OFFSET ->
+            new Predictor(kind, 0, shift, findMinKey(keys, validity, shape.readingCount()), 0);
+        case TREND -> {
+          // Above the step from one row to the next, and below a jump across the chunk's range.
+          double threshold = floatSpread * Math.max(1.0 / 16, 4.0 / shape.getRowCount());
+          yield new Predictor(
+              kind, candidate.memory(), 0, base, (float) Math.min(threshold, MAX_JUMP_THRESHOLD));
+        }
+        default -> new Predictor(kind, candidate.memory(), shift, base, 0);
+      };
+    }
+  }
+
+  /** Returns the bits in which any present key differs from {@code base}. */
+  private static int findVaryingBits(int[] keys, ValidityBitmap validity, int count, int base) {
+    IntVector bits = IntVector.zero(INTS);
+    for (int i = 0; i < count; i += INT_LANES) {
+      IntVector difference = IntVector.fromArray(INTS, keys, i).lanewise(VectorOperators.XOR, base);
+      bits = bits.or(difference.blend(0, Simd.toIntMask(~validity.getWord(i))));
+    }
+    return bits.reduceLanes(VectorOperators.OR);
+  }
+
+  private static int findMinKey(int[] keys, ValidityBitmap validity, int count) {
+    IntVector min = IntVector.broadcast(INTS, Integer.MAX_VALUE);
+    for (int i = 0; i < count; i += INT_LANES) {
+      IntVector key = IntVector.fromArray(INTS, keys, i);
+      min = min.min(key.blend(Integer.MAX_VALUE, Simd.toIntMask(~validity.getWord(i))));
+    }
+    return min.reduceLanes(VectorOperators.MIN);
+  }
+
+  private static boolean hasConstantRows(int[] keys, ChunkShape shape) {
+    for (int start = 0; start < shape.readingCount(); start += shape.rowLength()) {
+      int end = Math.min(start + shape.rowLength(), shape.readingCount());
+      if (!Arrays.equals(keys, start, end - 1, keys, start + 1, end)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean hasEqualRows(int[] keys, ChunkShape shape) {
+    int count = shape.readingCount();
+    int rowLength = shape.rowLength();
+    return count >= rowLength && Arrays.equals(keys, 0, count - rowLength, keys, rowLength, count);
+  }
+}

@@ -1,0 +1,27 @@
+package io.kelvin.format;
+
+/** How a plane stores its keys. The ordinal is the code in the plane's first byte. */
+enum PlaneKind {
+  /** One key for all readings. */
+  CONSTANT,
+  /** One key for each row. */
+  PER_ROW,
+  /** One key for each position in a row. */
+  PER_COLUMN,
+  /** Unsigned residuals from the least key. */
+  OFFSET,
+  /** Residuals from an exponential moving average of the keys above. */
+  AVERAGE,
+  /** Residuals from the line through the two keys above, modulo 2^32. */
+  LINEAR,
+  /** Residuals, in units in the last place, from an alpha-beta filter on the float32s above. */
+  TREND;
+
+  boolean hasResiduals() {
+    return compareTo(OFFSET) >= 0;
+  }
+
+  boolean hasSignedResiduals() {
+    return this != OFFSET;
+  }
+}

@@ -1,0 +1,55 @@
+package io.kelvin.format;
+
+/**
+ * The parameters with which a plane's keys are predicted. Each position in a row has its own state,
+ * a level and a slope, so that a whole row is predicted with vector operations.
+ *
+ * @param memory for AVERAGE, the base 2 logarithm of the number of rows averaged; for TREND, the
+ *     number of rows fitted
+ * @param shift the number of low bits that all keys share; 0 for TREND
+ * @param base the prediction for the first row
+ * @param jumpThreshold for TREND, the least prediction error that resets the level and leaves the
+ *     slope unchanged, as at the antimeridian
+ */
+record Predictor(PlaneKind kind, int memory, int shift, int base, float jumpThreshold) {
+
+  /** Returns the number of bits by which AVERAGE shifts a residual to update the level. */
+  int getAverageShift(int row) {
+    return Math.min(memory, 31 - Integer.numberOfLeadingZeros(row + 1));
+  }
+
+  /** Returns the slope's share of a LINEAR residual, as a bit mask. */
+  static int getSlopeMask(int row) {
+    return row == 0 ? 0 : -1;
+  }
+
+  /** Returns 1 - alpha, where the gains are those of a least-squares line through k rows. */
+  float getLevelDamping(int row) {
+    int k = Math.min(row + 1, memory);
+    return (float) ((k - 1) * (k - 2)) / (k * (k + 1));
+  }
+
+  /** Returns beta. */
+  float getSlopeGain(int row) {
+    int k = Math.min(row + 1, memory);
+    return row == 0 ? 0 : 6f / (k * (k + 1));
+  }
+
+  void writeTo(ByteWriter output) {
+    output.writeByte(memory).writeByte(shift).writeInt(base);
+    if (kind == PlaneKind.TREND) {
+      output.writeInt(Float.floatToRawIntBits(jumpThreshold));
+    }
+  }
+
+  static Predictor readFrom(PlaneKind kind, ByteReader input) {
+    boolean isTrend = kind == PlaneKind.TREND;
+    return new Predictor(
+        kind,
+        Corruption.checkRange(
+            "a predictor's memory", input.readUnsignedByte(), isTrend ? 2 : 0, 64),
+        Corruption.checkRange("a predictor's shift", input.readUnsignedByte(), 0, isTrend ? 0 : 31),
+        input.readInt(),
+        isTrend ? Float.intBitsToFloat(input.readInt()) : 0);
+  }
+}

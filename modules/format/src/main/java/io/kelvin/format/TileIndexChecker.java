@@ -1,0 +1,70 @@
+package io.kelvin.format;
+
+import static io.kelvin.format.Corruption.checkRange;
+import static io.kelvin.format.TileIndex.LAT_COLUMN;
+import static io.kelvin.format.TileIndex.TIME_COLUMN;
+
+/** Checks that the records of an index are consistent, so that its accessors cannot fail. */
+final class TileIndexChecker {
+  private TileIndexChecker() {}
+
+  static void checkIndex(TileIndex index) {
+    ValueConverter time = index.getConverter(TIME_COLUMN);
+    if (time.type() != PackedType.INT64 || !time.isIdentity()) {
+      throw Corruption.createError("the time column has the packing " + time);
+    }
+    int unclaimedCount = index.getSourceReadingCount();
+    for (int chunk = 0; chunk < index.getChunkCount(); chunk++) {
+      int maxReadingCount = Math.min(unclaimedCount, TileIndex.MAX_CHUNK_READINGS);
+      unclaimedCount -=
+          checkRange("a chunk's reading count", index.getReadingCount(chunk), 1, maxReadingCount);
+      checkChunk(index, chunk);
+      for (int column = 0; column < index.getColumnCount(); column++) {
+        checkColumnChunk(index, chunk, column);
+      }
+    }
+    checkRange("the tile length", index.getTileLength(), 0, TileIndex.MAX_TILE_BYTES);
+  }
+
+  private static void checkChunk(TileIndex index, int chunk) {
+    ChunkShape shape = index.getChunkShape(chunk);
+    checkRange(
+        "a row length", shape.rowLength(), ChunkShape.MIN_ROW_LENGTH, ChunkShape.MAX_ROW_LENGTH);
+    checkRange("a row count", shape.getRowCount(), 1, ChunkShape.MAX_ROW_COUNT);
+    LongitudeRange range = index.getLongitudeRange(chunk);
+    boolean isValid =
+        range.west() >= -180
+            && range.west() < 180
+            && range.east() >= range.west()
+            && range.east() <= range.west() + 360;
+    if (!isValid) {
+      throw Corruption.createError("chunk " + chunk + " has the invalid " + range);
+    }
+  }
+
+  private static void checkColumnChunk(TileIndex index, int chunk, int column) {
+    checkRange("a column's offset", index.getOffset(chunk, column), 0, TileIndex.MAX_TILE_BYTES);
+    checkRange(
+        "a column's length", index.getLength(chunk, column), 1, TileIndex.MAX_COLUMN_CHUNK_BYTES);
+    int readingCount = index.getReadingCount(chunk);
+    int invalidCount = Math.min(index.getMissingCount(chunk, LAT_COLUMN), readingCount - 1);
+    int missingCount =
+        checkRange(
+            "a missing count",
+            index.getMissingCount(chunk, column),
+            invalidCount,
+            column <= TIME_COLUMN ? invalidCount : readingCount);
+    double min = index.getMin(chunk, column);
+    double max = index.getMax(chunk, column);
+    boolean isValid =
+        missingCount == readingCount
+            ? min == Double.POSITIVE_INFINITY && max == Double.NEGATIVE_INFINITY
+            : min >= TileIndex.getLeastValue(column)
+                && min <= max
+                && max <= TileIndex.getGreatestValue(column);
+    if (!isValid) {
+      throw Corruption.createError(
+          index.describe(chunk, column) + " has the invalid range " + min + " to " + max);
+    }
+  }
+}
