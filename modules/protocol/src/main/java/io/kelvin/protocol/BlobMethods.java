@@ -28,5 +28,9 @@ public final class BlobMethods {
   public static final Method<DeleteBlobsRequest, Empty> DELETE_BLOBS =
       new Method<>(111, "delete_blobs", DeleteBlobsRequest.parser(), Empty.parser());
 
+  /** Shows that a node is reachable, while calls with payloads wait in its queues. */
+  public static final Method<Empty, Empty> PING =
+      new Method<>(104, "ping", Empty.parser(), Empty.parser());
+
   private BlobMethods() {}
 }

@@ -1,14 +1,41 @@
 package io.kelvin.protocol;
 
-/** The division of a compute node's memory budget. */
+/**
+ * The division of a compute node's memory budget.
+ *
+ * <p>The buffers form separate pools. A task waits for a holder, but a holder waits for nothing, so
+ * the pools cannot deadlock.
+ */
 public record MemoryBudget(long totalBytes) {
+  private static final long AMPLE_BUFFER_BYTES = 128L << 20;
+
   /** Returns what queries can reserve for accumulators, which are on the heap. */
   public long getAccumulatorBytes() {
     return totalBytes - getBufferBytes();
   }
 
-  /** Returns what all queries share for tile bytes, contributions and slice packs. */
+  /** Returns the size of all pools together. About half is on the heap and half is direct. */
   public long getBufferBytes() {
-    return totalBytes / 4;
+    return Math.min(totalBytes / 4, Math.max(AMPLE_BUFFER_BYTES, totalBytes / 16));
+  }
+
+  /** Returns the pool for the tile bytes and outgoing contributions of running tasks. */
+  public long getTaskPoolBytes() {
+    return getBufferBytes() / 2;
+  }
+
+  /** Returns the pool for incoming contributions. */
+  public long getReceivePoolBytes() {
+    return getBufferBytes() / 8;
+  }
+
+  /** Returns the pool for merging and encoding slices. */
+  public long getFinishPoolBytes() {
+    return getBufferBytes() / 4;
+  }
+
+  /** Returns the capacity of the cache of tile indexes. */
+  public long getIndexCacheBytes() {
+    return getBufferBytes() / 8;
   }
 }
