@@ -1,0 +1,116 @@
+package io.kelvin.aggregate;
+
+import io.kelvin.core.Batch;
+import io.kelvin.core.DatasetStats;
+import io.kelvin.core.Query;
+import io.kelvin.core.ResultArray;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/**
+ * The state that a query keeps per cell, and the arrays that it yields. Immutable and thread-safe.
+ *
+ * <p>The layout is a function of the query and the dataset's statistics, so every node derives the
+ * same one. The statistics must bound every reading that is added.
+ */
+public final class AccumulatorLayout {
+  private final List<ValueRange> inputRanges;
+  private final List<AccumulatorSpec> specs;
+  private final List<ResultArray> resultArrays;
+  private final List<Finisher> finishers;
+  private final RowCodec rowCodec;
+  private final int bytesPerCell;
+
+  private AccumulatorLayout(LayoutBuilder builder) {
+    inputRanges = List.copyOf(builder.inputRanges);
+    specs = List.copyOf(builder.specs);
+    resultArrays = List.copyOf(builder.resultArrays);
+    finishers = List.copyOf(builder.finishers);
+    rowCodec = new RowCodec(inputRanges);
+    bytesPerCell = specs.stream().mapToInt(AccumulatorSpec::getBytesPerCell).sum();
+  }
+
+  public static AccumulatorLayout create(Query query, DatasetStats stats) {
+    return new AccumulatorLayout(new LayoutBuilder(query, stats));
+  }
+
+  /**
+   * Returns the bytes of state per cell. Apart from a constant of about 1 KiB per aggregate, a
+   * partial reserves all further memory through its {@link PartialContext}.
+   */
+  public int getBytesPerCell() {
+    return bytesPerCell;
+  }
+
+  /** Returns the bytes per cell of the buffers that {@link BlockPartial#finish} returns. */
+  public int getResultBytesPerCell() {
+    return resultArrays.stream().mapToInt(ResultArray::getBytesPerCell).sum();
+  }
+
+  /**
+   * Returns the most bytes of state that each reading adds, which is 0 without percentiles. They
+   * are in reserved memory or in spill files, and they are part of the exported pieces.
+   */
+  public int getVariableBytesPerReading() {
+    return specs.stream().mapToInt(AccumulatorSpec::getVariableBytesPerReading).sum();
+  }
+
+  /** Returns the most bytes of one reading in a {@link RowBuffer}; each batch adds up to 7. */
+  public int getRowBytes() {
+    return rowCodec.getRowBytes();
+  }
+
+  /**
+   * Returns the time to accumulate a reading, in units of {@link io.kelvin.core.ExpressionCost}.
+   */
+  public double getCostPerReading() {
+    return specs.stream().mapToDouble(AccumulatorSpec::getCostPerReading).sum();
+  }
+
+  public List<ResultArray> getResultArrays() {
+    return resultArrays;
+  }
+
+  /** Allocates the state of an empty block; the caller has reserved its dense size. */
+  public BlockPartial newPartial(int cellCount, PartialContext context) {
+    Accumulator[] accumulators = new Accumulator[specs.size()];
+    for (int index = 0; index < accumulators.length; index++) {
+      accumulators[index] = specs.get(index).createAccumulator(cellCount, context);
+    }
+    return new CompositePartial(this, cellCount, accumulators);
+  }
+
+  public RowBuffer newRowBuffer() {
+    return rowCodec.createBuffer();
+  }
+
+  RowCodec getRowCodec() {
+    return rowCodec;
+  }
+
+  boolean hasSameState(AccumulatorLayout other) {
+    return this == other || specs.equals(other.specs);
+  }
+
+  ByteBuffer[] finishAccumulators(Accumulator[] accumulators) {
+    ByteBuffer[] results = new ByteBuffer[resultArrays.size()];
+    for (Finisher finisher : finishers) {
+      finisher.finishArrays(accumulators, results);
+    }
+    return results;
+  }
+
+  /** Returns true, or throws if a value contradicts the statistics. It is slow: for assertions. */
+  boolean checkInputRanges(Batch batch) {
+    for (int input = 0; input < inputRanges.size(); input++) {
+      for (int index = 0; index < batch.count; index++) {
+        double value = batch.inputs[input][index];
+        if (!inputRanges.get(input).contains(value)) {
+          throw new AssertionError(
+              "value " + value + " of input " + input + " is outside " + inputRanges.get(input));
+        }
+      }
+    }
+    return true;
+  }
+}

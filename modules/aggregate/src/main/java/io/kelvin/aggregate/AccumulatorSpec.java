@@ -1,0 +1,128 @@
+package io.kelvin.aggregate;
+
+import java.util.List;
+
+/** Describes an accumulator. Aggregates whose specifications are equal share one. */
+sealed interface AccumulatorSpec {
+  Accumulator createAccumulator(int cellCount, PartialContext context);
+
+  /** Returns the memory per cell that the accumulator uses without a reservation. */
+  int getBytesPerCell();
+
+  /** Returns the time per reading, in the units of {@link io.kelvin.core.ExpressionCost}. */
+  double getCostPerReading();
+
+  /** Returns an upper bound on the memory or disk space that each reading takes. */
+  default int getVariableBytesPerReading() {
+    return 0;
+  }
+
+  record Counts(CounterIndexer indexer, boolean isNarrow) implements AccumulatorSpec {
+    @Override
+    public Accumulator createAccumulator(int cellCount, PartialContext context) {
+      return isNarrow
+          ? new ShortCounters(indexer, cellCount, context)
+          : new IntCounters(indexer, cellCount, context);
+    }
+
+    @Override
+    public int getBytesPerCell() {
+      return indexer.getCountersPerCell() * (isNarrow ? Short.BYTES : Integer.BYTES);
+    }
+
+    @Override
+    public double getCostPerReading() {
+      return indexer instanceof HistogramIndexer ? 16 : 6;
+    }
+  }
+
+  record FixedPoint(int input, int unitExponent) implements AccumulatorSpec {
+    @Override
+    public Accumulator createAccumulator(int cellCount, PartialContext context) {
+      return new FixedPointSum(input, unitExponent, cellCount, context);
+    }
+
+    @Override
+    public int getBytesPerCell() {
+      return Long.BYTES;
+    }
+
+    @Override
+    public double getCostPerReading() {
+      return 10;
+    }
+  }
+
+  record DoubleDouble(int input, SumTerm term) implements AccumulatorSpec {
+    @Override
+    public Accumulator createAccumulator(int cellCount, PartialContext context) {
+      return new DoubleDoubleSum(input, term, cellCount, context);
+    }
+
+    @Override
+    public int getBytesPerCell() {
+      return 2 * Double.BYTES;
+    }
+
+    @Override
+    public double getCostPerReading() {
+      return 35;
+    }
+  }
+
+  record Extreme(KeyField field) implements AccumulatorSpec {
+    @Override
+    public Accumulator createAccumulator(int cellCount, PartialContext context) {
+      return new FloatExtreme(field, cellCount);
+    }
+
+    @Override
+    public int getBytesPerCell() {
+      return Integer.BYTES;
+    }
+
+    @Override
+    public double getCostPerReading() {
+      return 10;
+    }
+  }
+
+  record Tuple(List<KeyField> fields) implements AccumulatorSpec {
+    @Override
+    public Accumulator createAccumulator(int cellCount, PartialContext context) {
+      return new TupleMaximum(fields, cellCount);
+    }
+
+    @Override
+    public int getBytesPerCell() {
+      return TupleMaximum.getWordCount(fields) * Long.BYTES;
+    }
+
+    @Override
+    public double getCostPerReading() {
+      return 5 + 10.0 * fields.size();
+    }
+  }
+
+  record Values(KeyField field) implements AccumulatorSpec {
+    @Override
+    public Accumulator createAccumulator(int cellCount, PartialContext context) {
+      return new ValueCollector(field, cellCount, context);
+    }
+
+    @Override
+    public int getBytesPerCell() {
+      return PercentileSelector.BYTES_PER_CELL;
+    }
+
+    @Override
+    public double getCostPerReading() {
+      return 200;
+    }
+
+    @Override
+    public int getVariableBytesPerReading() {
+      return Integer.BYTES + field.getDataType().getByteCount();
+    }
+  }
+}

@@ -1,0 +1,194 @@
+package io.kelvin.aggregate;
+
+import static io.kelvin.aggregate.Species.DOUBLES;
+import static io.kelvin.aggregate.Species.DOUBLE_LANES;
+
+import io.kelvin.core.Batch;
+import java.nio.ByteBuffer;
+import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorOperators;
+
+/**
+ * Sums of arbitrary doubles. An element is a running sum and the sum of its rounding errors. If the
+ * second sum rounds too, or the first overflows, the remainder goes to the overflow table.
+ */
+final class DoubleDoubleSum extends SumAccumulator {
+  private static final int MIN_MEAN_RUN_LENGTH = Integer.getInteger("ddrun", 5);
+
+  /** The width of a fixed-point limb whose sum over a batch is still exact as a double. */
+  private static final int LIMB_BITS =
+      Double.PRECISION - Integer.numberOfTrailingZeros(Batch.CAPACITY);
+
+  private final int input;
+  private final SumTerm term;
+
+  /** Pairs of a running sum and its error. */
+  private final double[] pairs;
+
+  DoubleDoubleSum(int input, SumTerm term, int cellCount, PartialContext context) {
+    super(cellCount, context);
+    this.input = input;
+    this.term = term;
+    pairs = new double[2 * getElementCount()];
+  }
+
+  /** Returns the rounding error of {@code sum = left + right}, by Knuth's two-sum algorithm. */
+  static double getSumError(double left, double right, double sum) {
+    double rightPart = sum - left;
+    return (left - (sum - rightPart)) + (right - rightPart);
+  }
+
+  @Override
+  public void add(Workspace workspace) {
+    Batch batch = workspace.getBatch();
+    double[] terms = workspace.doubles;
+    double maxMagnitude =
+        copyPresentTerms(term.computeTerms(workspace, input, overflow), batch.count, terms);
+    CellRuns runs = workspace.getRuns();
+    if (!runs.hasMeanLength(MIN_MEAN_RUN_LENGTH) || !tryAddRuns(workspace, maxMagnitude)) {
+      addTerms(batch.cells, terms, batch.count);
+    }
+  }
+
+  /** Copies the terms with 0 for NaN and for the padding, and returns the largest magnitude. */
+  private static double copyPresentTerms(double[] source, int length, double[] target) {
+    System.arraycopy(source, 0, target, 0, length);
+    DoubleVector zeros = DoubleVector.zero(DOUBLES);
+    zeros.intoArray(target, length);
+    DoubleVector maxima = zeros;
+    for (int index = 0; index < length; index += DOUBLE_LANES) {
+      DoubleVector vector = DoubleVector.fromArray(DOUBLES, target, index);
+      vector = zeros.blend(vector, vector.eq(vector));
+      vector.intoArray(target, index);
+      maxima = maxima.blend(vector.abs(), maxima.lt(vector.abs()));
+    }
+    return maxima.reduceLanes(VectorOperators.MAX);
+  }
+
+  /** Adds one sum per run and limb, unless the terms need more than two fixed-point limbs. */
+  private boolean tryAddRuns(Workspace workspace, double maxMagnitude) {
+    int highExponent = Math.getExponent(maxMagnitude) + 1 - LIMB_BITS;
+    if (Math.abs(highExponent) > FixedPointSum.MAX_UNIT_EXPONENT) {
+      return maxMagnitude == 0;
+    }
+    double[] terms = workspace.doubles;
+    long[][] limbs = workspace.getLongColumns(2);
+    if (!trySplitTerms(terms, workspace.getBatch().count, highExponent, limbs[0], limbs[1])) {
+      return false;
+    }
+    CellRuns runs = workspace.getRuns();
+    int runCount = runs.getRunCount();
+    for (int limb = 0; limb < 2; limb++) {
+      long[] sums = limbs[limb];
+      runs.sumByRun(sums);
+      double unit = Math.scalb(1.0, highExponent - limb * LIMB_BITS);
+      for (int run = 0; run < runCount; run++) {
+        terms[run] = (double) sums[run] * unit;
+      }
+      addTerms(runs.cells, terms, runCount);
+    }
+    return true;
+  }
+
+  private static boolean trySplitTerms(
+      double[] terms, int length, int highExponent, long[] highLimbs, long[] lowLimbs) {
+    DoubleVector highBias =
+        DoubleVector.broadcast(DOUBLES, FixedPointSum.getConversionBias(highExponent));
+    DoubleVector lowBias =
+        DoubleVector.broadcast(DOUBLES, FixedPointSum.getConversionBias(highExponent - LIMB_BITS));
+    LongVector residueBits = LongVector.zero(Species.LONGS);
+    for (int index = 0; index < length; index += DOUBLE_LANES) {
+      DoubleVector vector = DoubleVector.fromArray(DOUBLES, terms, index);
+      DoubleVector high = vector.add(highBias);
+      DoubleVector remainder = vector.sub(high.sub(highBias));
+      DoubleVector low = remainder.add(lowBias);
+      residueBits = residueBits.or(remainder.sub(low.sub(lowBias)).reinterpretAsLongs());
+      high.reinterpretAsLongs().sub(highBias.reinterpretAsLongs()).intoArray(highLimbs, index);
+      low.reinterpretAsLongs().sub(lowBias.reinterpretAsLongs()).intoArray(lowLimbs, index);
+    }
+    // The shift drops the sign bit of -0.0.
+    return residueBits.reduceLanes(VectorOperators.OR) << 1 == 0;
+  }
+
+  private void addTerms(int[] cells, double[] terms, int length) {
+    for (int index = 0; index < length; index++) {
+      addToElement(cells[index], terms[index]);
+    }
+  }
+
+  private void addToElement(int cell, double addend) {
+    double[] pairs = this.pairs;
+    double oldSum = pairs[2 * cell];
+    double oldError = pairs[2 * cell + 1];
+    double sum = oldSum + addend;
+    double sumError = getSumError(oldSum, addend, sum);
+    double error = oldError + sumError;
+    double remainder = getSumError(oldError, sumError, error);
+    if (remainder != 0) {
+      // An overflow in any step makes the remainder NaN or infinite.
+      if (!Double.isFinite(remainder)) {
+        overflow.addDouble(cell, addend);
+        return;
+      }
+      overflow.addDouble(cell, remainder);
+    }
+    pairs[2 * cell] = sum;
+    pairs[2 * cell + 1] = error;
+  }
+
+  @Override
+  public void mergeElements(Accumulator other) {
+    double[] otherPairs = ((DoubleDoubleSum) other).pairs;
+    for (int index = 0; index < otherPairs.length; index++) {
+      addToElement(index / 2, otherPairs[index]);
+    }
+  }
+
+  @Override
+  public int getElementBytes() {
+    return 2 * Double.BYTES;
+  }
+
+  @Override
+  public long getOccupancy(int start) {
+    long mask = 0;
+    for (int offset = 0; offset < GROUP_SIZE; offset++) {
+      int cell = start + offset;
+      mask |= (pairs[2 * cell] != 0 || pairs[2 * cell + 1] != 0 ? 1L : 0L) << offset;
+    }
+    return mask;
+  }
+
+  @Override
+  public void exportGroup(int start, long mask, ByteBuffer target) {
+    for (; mask != 0; mask &= mask - 1) {
+      int cell = start + Long.numberOfTrailingZeros(mask);
+      target.putDouble(pairs[2 * cell]).putDouble(pairs[2 * cell + 1]);
+    }
+  }
+
+  @Override
+  public void importGroup(int start, long mask, ByteBuffer source) {
+    for (; mask != 0; mask &= mask - 1) {
+      int cell = start + Long.numberOfTrailingZeros(mask);
+      addToElement(cell, source.getDouble());
+      addToElement(cell, source.getDouble());
+    }
+  }
+
+  @Override
+  double getRoundedElement(int cell) {
+    return pairs[2 * cell] + pairs[2 * cell + 1];
+  }
+
+  @Override
+  double getRoundingError(int cell) {
+    return getSumError(pairs[2 * cell], pairs[2 * cell + 1], getRoundedElement(cell));
+  }
+
+  @Override
+  ExactNumber getExactElement(int cell) {
+    return ExactNumber.valueOf(pairs[2 * cell]).add(ExactNumber.valueOf(pairs[2 * cell + 1]));
+  }
+}

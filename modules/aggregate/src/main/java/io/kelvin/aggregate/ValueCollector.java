@@ -1,0 +1,64 @@
+package io.kelvin.aggregate;
+
+import java.nio.ByteBuffer;
+
+/** Keeps every value of an input with its cell, for exact percentiles. It has no elements. */
+final class ValueCollector implements Accumulator {
+  private final KeyField field;
+  private final int cellCount;
+  private final PartialContext context;
+  private final SegmentStore store;
+
+  ValueCollector(KeyField field, int cellCount, PartialContext context) {
+    this.field = field;
+    this.cellCount = cellCount;
+    this.context = context;
+    store = new SegmentStore(context);
+  }
+
+  @Override
+  public void add(Workspace workspace) {
+    ByteBuffer segment = KeySegment.getForCurrentThread().encodeBatch(workspace.getBatch(), field);
+    if (segment.hasRemaining()) {
+      store.importPiece(segment);
+    }
+  }
+
+  /** Returns one dense array per entry of {@code percents}. */
+  ByteBuffer[] finishPercentiles(double[] percents) {
+    return new PercentileSelector(store, field, cellCount, context).selectPercentiles(percents);
+  }
+
+  @Override
+  public VariableState getVariableState() {
+    return store;
+  }
+
+  @Override
+  public void mergeElements(Accumulator other) {}
+
+  @Override
+  public int getElementCount() {
+    return 0;
+  }
+
+  @Override
+  public int getElementBytes() {
+    return 0;
+  }
+
+  @Override
+  public long getOccupancy(int start) {
+    throw new IndexOutOfBoundsException(start);
+  }
+
+  @Override
+  public void exportGroup(int start, long mask, ByteBuffer target) {
+    throw new IndexOutOfBoundsException(start);
+  }
+
+  @Override
+  public void importGroup(int start, long mask, ByteBuffer source) {
+    throw new IndexOutOfBoundsException(start);
+  }
+}
