@@ -16,7 +16,8 @@ import io.kelvin.transport.Method;
 /** Methods of a blob store, which storage nodes and compute nodes both have. */
 public final class BlobMethods {
   public static final Method<ReadBlobsRequest, ReadBlobsResponse> READ_BLOBS =
-      new Method<>(100, "read_blobs", ReadBlobsRequest.parser(), ReadBlobsResponse.parser());
+      new Method<>(100, "read_blobs", ReadBlobsRequest.parser(), ReadBlobsResponse.parser())
+          .asBulk();
   public static final Method<PutBlobRequest, PutBlobResponse> PUT_BLOB =
       new Method<>(101, "put_blob", PutBlobRequest.parser(), PutBlobResponse.parser());
   public static final Method<CopyBlobRequest, BlobCopy> COPY_BLOB =
@@ -24,7 +25,8 @@ public final class BlobMethods {
   public static final Method<VerifyBlobRequest, Empty> VERIFY_BLOB =
       new Method<>(103, "verify_blob", VerifyBlobRequest.parser(), Empty.parser());
   public static final Method<ListBlobsRequest, ListBlobsResponse> LIST_BLOBS =
-      new Method<>(110, "list_blobs", ListBlobsRequest.parser(), ListBlobsResponse.parser());
+      new Method<>(110, "list_blobs", ListBlobsRequest.parser(), ListBlobsResponse.parser())
+          .asBulk();
   public static final Method<DeleteBlobsRequest, Empty> DELETE_BLOBS =
       new Method<>(111, "delete_blobs", DeleteBlobsRequest.parser(), Empty.parser());
 

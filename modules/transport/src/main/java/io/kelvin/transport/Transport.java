@@ -1,6 +1,7 @@
 package io.kelvin.transport;
 
 import com.google.protobuf.MessageLite;
+import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -24,6 +25,11 @@ public interface Transport {
 
   <Q extends MessageLite, R extends MessageLite> void register(
       Method<Q, R> method, Handler<Q, R> handler);
+
+  /** Returns a payload to fill through its buffer and then send, which spares a copy. */
+  default Payload allocate(int length) {
+    return Payload.wrap(ByteBuffer.allocate(length));
+  }
 
   /** Calls a method that has no payloads. */
   default <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(

@@ -1,0 +1,111 @@
+package io.kelvin.cluster;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.proto.NodeRole;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Locale;
+import java.util.zip.CRC32C;
+
+/**
+ * A data directory that one process has locked. Its file {@code identity} has one line: {@code
+ * kelvin-data VERSION ROLE NODE_ID CRC32C}, where the checksum covers the text before its space.
+ */
+public final class DataDirectory implements AutoCloseable {
+  private static final String MAGIC = "kelvin-data";
+  private static final String VERSION = "1";
+
+  private final FileChannel lockFile;
+
+  /** Creates the directory if needed; refuses one that is in use or belongs to another node. */
+  public DataDirectory(Path directory, NodeRole role, String nodeId) {
+    try {
+      Files.createDirectories(directory);
+      lockFile =
+          FileChannel.open(
+              directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+      try {
+        lock(directory);
+        String roleName = role.name().substring("NODE_ROLE_".length()).toLowerCase(Locale.ROOT);
+        checkIdentity(directory, String.join(" ", MAGIC, VERSION, roleName, nodeId));
+      } catch (IOException | RuntimeException failure) {
+        lockFile.close();
+        throw failure;
+      }
+    } catch (IOException failure) {
+      throw createError(directory, "is not usable: " + failure);
+    }
+  }
+
+  /** Makes the contents of a file, or the entries of a directory, durable. */
+  public static void sync(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
+      channel.force(true);
+    }
+  }
+
+  @Override
+  public void close() {
+    try {
+      lockFile.close();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private void lock(Path directory) throws IOException {
+    try {
+      if (lockFile.tryLock() != null) {
+        return;
+      }
+    } catch (OverlappingFileLockException _) {
+      // A node in this process holds the lock.
+    }
+    throw createError(directory, "is in use by a running node");
+  }
+
+  private static void checkIdentity(Path directory, String identity) throws IOException {
+    Path file = directory.resolve("identity");
+    if (!Files.exists(file)) {
+      Path temporary = directory.resolve("identity.tmp");
+      Files.writeString(temporary, appendChecksum(identity) + "\n", ISO_8859_1);
+      sync(temporary);
+      Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
+      sync(directory);
+      sync(directory.toAbsolutePath().resolveSibling(""));
+      return;
+    }
+    String line = Files.readString(file, ISO_8859_1).strip();
+    String[] fields = line.split(" ", -1);
+    if (fields.length > 1 && fields[0].equals(MAGIC) && !fields[1].equals(VERSION)) {
+      throw createError(directory, "has format version " + fields[1] + "; expected " + VERSION);
+    }
+    if (fields.length != 5 || !line.equals(appendChecksum(line.replaceFirst(" [^ ]*$", "")))) {
+      throw createError(
+          directory, "has a corrupt file 'identity'; delete it if the directory is this node's");
+    }
+    if (!line.equals(appendChecksum(identity))) {
+      throw createError(directory, "belongs to the " + fields[2] + " node " + fields[3]);
+    }
+  }
+
+  private static String appendChecksum(String text) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(text.getBytes(ISO_8859_1));
+    return text + " " + Long.toHexString(checksum.getValue());
+  }
+
+  private static KelvinException createError(Path directory, String problem) {
+    return new KelvinException(
+        ErrorCode.INVALID_INPUT, "the data directory " + directory + " " + problem);
+  }
+}

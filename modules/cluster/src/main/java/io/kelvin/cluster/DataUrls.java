@@ -1,0 +1,84 @@
+package io.kelvin.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.kelvin.protocol.proto.BlobId;
+import io.kelvin.protocol.proto.BlobKind;
+import io.kelvin.transport.Secret;
+import io.kelvin.transport.http.HttpRequest;
+import java.net.URLEncoder;
+import java.util.List;
+
+/** The URLs of compute nodes' data routes: coordinators create them, compute nodes check them. */
+public final class DataUrls {
+  public static final String UPLOAD_ROUTE = "/v1/datasets/{dataset}/tiles";
+  public static final String DOWNLOAD_ROUTE = "/v1/results/{result}/{slice}";
+  public static final long LIFETIME_MILLIS = 15 * 60_000;
+
+  /** What an upload URL permits. */
+  public record Upload(String dataset, String user) {}
+
+  /**
+   * What a download URL permits.
+   *
+   * @param sourceAddresses the transport addresses of the nodes that have the slice pack
+   */
+  public record Download(BlobId blob, int length, List<String> sourceAddresses) {}
+
+  private final Secret secret;
+
+  public DataUrls(Secret secret) {
+    this.secret = secret;
+  }
+
+  /** Returns a URL, with a query string, on the compute node at {@code httpUrl}. */
+  public String createUploadUrl(String httpUrl, String dataset, String user, long epochMillis) {
+    return httpUrl + appendTicket(getUploadPath(dataset), user, epochMillis);
+  }
+
+  /** Returns a URL, with a query string, on the compute node at {@code httpUrl}. */
+  public String createDownloadUrl(
+      String httpUrl,
+      long resultId,
+      int slice,
+      int length,
+      List<String> sourceAddresses,
+      long epochMillis) {
+    String path = "/v1/results/" + Long.toHexString(resultId) + "/" + slice;
+    return httpUrl
+        + appendTicket(path, length + " " + String.join(" ", sourceAddresses), epochMillis);
+  }
+
+  /** Checks the ticket of a request to {@link #UPLOAD_ROUTE}. */
+  public Upload authorizeUpload(HttpRequest request, long epochMillis) {
+    String dataset = request.getPathParameter("dataset");
+    return new Upload(dataset, readClaims(request, getUploadPath(dataset), epochMillis));
+  }
+
+  /** Checks the ticket of a request to {@link #DOWNLOAD_ROUTE}. */
+  public Download authorizeDownload(HttpRequest request, long epochMillis) {
+    List<String> claims = List.of(readClaims(request, request.getPath(), epochMillis).split(" "));
+    BlobId blob =
+        BlobId.newBuilder()
+            .setKind(BlobKind.BLOB_KIND_RESULT)
+            .setId(Long.parseUnsignedLong(request.getPathParameter("result"), 16))
+            .setPart(Integer.parseInt(request.getPathParameter("slice")))
+            .build();
+    return new Download(
+        blob, Integer.parseInt(claims.getFirst()), claims.subList(1, claims.size()));
+  }
+
+  private static String getUploadPath(String dataset) {
+    return "/v1/datasets/" + URLEncoder.encode(dataset, UTF_8).replace("+", "%20") + "/tiles";
+  }
+
+  private String appendTicket(String path, String claims, long epochMillis) {
+    return path
+        + "?ticket="
+        + new Ticket(path, claims, epochMillis + LIFETIME_MILLIS).encode(secret);
+  }
+
+  private String readClaims(HttpRequest request, String path, long epochMillis) {
+    return Ticket.decode(request.getParameter("ticket"), secret, path, epochMillis).claims();
+  }
+}

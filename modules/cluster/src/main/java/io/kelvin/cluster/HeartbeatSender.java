@@ -1,0 +1,85 @@
+package io.kelvin.cluster;
+
+import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.Leader;
+import io.kelvin.protocol.LeaderMethods;
+import io.kelvin.protocol.proto.HeartbeatRequest;
+import io.kelvin.protocol.proto.HeartbeatResponse;
+import io.kelvin.transport.EventLoop;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Sends a node's heartbeats, one at a time, at the interval that the leader asks for. */
+public final class HeartbeatSender implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(HeartbeatSender.class);
+  private static final long TIMEOUT_MILLIS = 2500;
+  private static final long MIN_INTERVAL_MILLIS = 10;
+  private static final long MAX_INTERVAL_MILLIS = 10_000;
+  private static final long RETRY_MILLIS = 100;
+
+  private final Leader leader;
+  private final EventLoop loop;
+  private final Supplier<HeartbeatRequest> requests;
+  private final Consumer<HeartbeatResponse> listener;
+  private boolean isFailing;
+  private volatile boolean isLive;
+  private volatile boolean isClosed;
+
+  /** Creates a sender that calls {@code requests} and {@code listener} on {@code loop}. */
+  public HeartbeatSender(
+      Leader leader,
+      EventLoop loop,
+      Supplier<HeartbeatRequest> requests,
+      Consumer<HeartbeatResponse> listener) {
+    this.leader = leader;
+    this.loop = loop;
+    this.requests = requests;
+    this.listener = listener;
+  }
+
+  public void start() {
+    loop.execute(this::send);
+  }
+
+  /** Returns whether the leader counted the node as live at the last heartbeat. */
+  public boolean isLive() {
+    return isLive;
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+  }
+
+  private void send() {
+    if (!isClosed) {
+      leader
+          .call(LeaderMethods.HEARTBEAT, requests.get(), TIMEOUT_MILLIS)
+          .whenComplete((response, failure) -> loop.execute(() -> receive(response, failure)));
+    }
+  }
+
+  private void receive(HeartbeatResponse response, @Nullable Throwable failure) {
+    if (failure != null) {
+      if (!isFailing) {
+        LOG.warn("heartbeats are failing: {}", KelvinException.from(failure).getMessage());
+      }
+      isFailing = true;
+      isLive = false;
+      loop.schedule(RETRY_MILLIS, this::send);
+      return;
+    }
+    if (response.getIsLive() && !isLive) {
+      LOG.info("the leader counts this node as live");
+    }
+    isFailing = false;
+    isLive = response.getIsLive();
+    loop.schedule(
+        Math.clamp(response.getIntervalMillis(), MIN_INTERVAL_MILLIS, MAX_INTERVAL_MILLIS),
+        this::send);
+    listener.accept(response);
+  }
+}

@@ -1,0 +1,137 @@
+package io.kelvin.cluster;
+
+import io.kelvin.core.Json;
+import io.kelvin.protocol.proto.NodeRole;
+import io.kelvin.transport.HostPort;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+
+/**
+ * The configuration of one node: the cluster's, and the {@code node.*} keys.
+ *
+ * @param host the name or address that other nodes and clients use
+ * @param port the transport's port; 0 selects a free one, as it does for {@code httpPort}
+ * @param memoryBudgetBytes a compute node's budget for accumulators and buffers
+ * @param isMissingMembersAllowed lets a restarted coordinator vote although a peer is absent, which
+ *     can lose commits if its disk is older than it was
+ */
+public record NodeConfig(
+    ClusterConfig cluster,
+    String nodeId,
+    NodeRole role,
+    Path dataDirectory,
+    String host,
+    String bindHost,
+    int port,
+    int httpPort,
+    long memoryBudgetBytes,
+    int coreCount,
+    boolean isMissingMembersAllowed) {
+
+  private static final Pattern NODE_ID = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,63}");
+  private static final long MIN_MEMORY_BYTES = 8 << 20;
+  private static final long DEFAULT_MEMORY_BYTES = 256 << 20;
+  private static final int MAX_PORT = 65_535;
+
+  /**
+   * Reads a properties file, then applies {@code overrides}, each of the form {@code key=value}.
+   * Relative paths start at the file's directory.
+   */
+  public static NodeConfig load(Path file, List<String> overrides) {
+    Map<String, String> values = ConfigValues.readProperties(file);
+    for (String override : overrides) {
+      String[] fields = override.split("=", 2);
+      if (fields.length < 2) {
+        throw ConfigValues.createError("expected key=value, got " + Json.describe(override));
+      }
+      values.put(fields[0], fields[1]);
+    }
+    return parse(values, file.toAbsolutePath().resolveSibling(""));
+  }
+
+  public static NodeConfig parse(Map<String, String> properties, Path baseDirectory) {
+    ConfigValues values = new ConfigValues(properties, baseDirectory);
+    ClusterConfig cluster = ClusterConfig.read(values);
+    String nodeId = values.getString("node.id");
+    if (!NODE_ID.matcher(nodeId).matches()) {
+      throw ConfigValues.createError(
+          "node.id must match " + NODE_ID + ", got " + Json.describe(nodeId));
+    }
+    NodeRole role = parseRole(values.getString("node.role"));
+    HostPort address = new HostPort("127.0.0.1", 0);
+    int httpPort = 0;
+    if (role == NodeRole.NODE_ROLE_COORDINATOR) {
+      ClusterConfig.Coordinator self = findCoordinator(cluster, nodeId);
+      address = HostPort.parse(self.address());
+      httpPort = self.httpPort();
+    }
+    String host = values.getString("node.host", address.host());
+    NodeConfig config =
+        new NodeConfig(
+            cluster,
+            nodeId,
+            role,
+            values.getPath("node.data_directory"),
+            host,
+            values.getString("node.bind_host", host),
+            (int) values.getNumber("node.port", address.port(), 0, MAX_PORT),
+            (int) values.getNumber("node.http_port", httpPort, 0, MAX_PORT),
+            values.getNumber("node.memory", DEFAULT_MEMORY_BYTES, MIN_MEMORY_BYTES, Long.MAX_VALUE),
+            (int)
+                values.getNumber(
+                    "node.core_count", Runtime.getRuntime().availableProcessors(), 1, 4096),
+            values.getBoolean("node.allow_missing_members"));
+    values.rejectUnknownKeys();
+    config.checkAddresses();
+    return config;
+  }
+
+  private static NodeRole parseRole(String text) {
+    return switch (text) {
+      case "coordinator" -> NodeRole.NODE_ROLE_COORDINATOR;
+      case "storage" -> NodeRole.NODE_ROLE_STORAGE;
+      case "compute" -> NodeRole.NODE_ROLE_COMPUTE;
+      default ->
+          throw ConfigValues.createError(
+              "node.role must be coordinator, storage or compute, got " + Json.describe(text));
+    };
+  }
+
+  private static ClusterConfig.Coordinator findCoordinator(ClusterConfig cluster, String nodeId) {
+    return cluster.coordinators().stream()
+        .filter(coordinator -> coordinator.id().equals(nodeId))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                ConfigValues.createError(
+                    "the configuration lacks coordinator." + nodeId + ".address"));
+  }
+
+  private void checkAddresses() {
+    if (host.equals("0.0.0.0") || host.equals("::")) {
+      throw ConfigValues.createError(
+          "node.host must be an address that other nodes can reach, got %s; see node.bind_host"
+              .formatted(host));
+    }
+    boolean hasPlainHttp = role != NodeRole.NODE_ROLE_STORAGE && cluster.tls() == null;
+    if (hasPlainHttp && !cluster.isInsecureHttpAllowed() && !isLoopback(bindHost)) {
+      throw ConfigValues.createError(
+          "HTTP on the non-loopback address "
+              + bindHost
+              + " would send tokens in clear text; set tls.certificate_file and tls.key_file, or"
+              + " http.allow_insecure=true on a trusted network");
+    }
+  }
+
+  private static boolean isLoopback(String host) {
+    try {
+      return InetAddress.getByName(host).isLoopbackAddress();
+    } catch (UnknownHostException _) {
+      throw ConfigValues.createError("cannot resolve the node's host " + Json.describe(host));
+    }
+  }
+}

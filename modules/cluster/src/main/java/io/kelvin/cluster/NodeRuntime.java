@@ -1,0 +1,159 @@
+package io.kelvin.cluster;
+
+import io.kelvin.protocol.Leader;
+import io.kelvin.protocol.MemoryBudget;
+import io.kelvin.protocol.proto.NodeInfo;
+import io.kelvin.protocol.proto.NodeRole;
+import io.kelvin.transport.EventLoop;
+import io.kelvin.transport.HostPort;
+import io.kelvin.transport.IoThreads;
+import io.kelvin.transport.NettyTransport;
+import io.kelvin.transport.PayloadPool;
+import io.kelvin.transport.ThreadEventLoop;
+import io.kelvin.transport.Transport;
+import io.kelvin.transport.http.HttpHandler;
+import io.kelvin.transport.http.HttpServer;
+import java.security.SecureRandom;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What a process of any role starts with: a locked data directory, a listening transport, an event
+ * loop and a client of the leader. Closing it closes everything that it owns, newest first.
+ */
+public final class NodeRuntime implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeRuntime.class);
+  private static final int MAX_BULK_THREADS = 4;
+  private static final int STORAGE_BUFFER_BYTES = 8 << 20;
+  private static final int MAX_REQUEST_BYTES = 1 << 30;
+  private static final int COORDINATOR_BUFFER_BYTES = 32 << 20;
+  private static final int IDLE_THREAD_SECONDS = 30;
+
+  private final NodeConfig config;
+  private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+  private final long incarnation = new SecureRandom().nextLong() | 1;
+  private final IoThreads threads;
+  private final NettyTransport transport;
+  private final ThreadEventLoop loop;
+  private final Leader leader;
+  private volatile String httpUrl = "";
+
+  public NodeRuntime(NodeConfig config) {
+    this.config = config;
+    ClusterConfig cluster = config.cluster();
+    boolean isStorage = config.role() == NodeRole.NODE_ROLE_STORAGE;
+    long bufferBytes =
+        switch (config.role()) {
+          case NODE_ROLE_STORAGE -> STORAGE_BUFFER_BYTES;
+          case NODE_ROLE_COMPUTE -> new MemoryBudget(config.memoryBudgetBytes()).getBufferBytes();
+          default -> COORDINATOR_BUFFER_BYTES;
+        };
+    try {
+      own(new DataDirectory(config.dataDirectory(), config.role(), config.nodeId()));
+      // A storage node's threads block on the disk, so it has several even on one core.
+      int threadCount =
+          isStorage ? MAX_BULK_THREADS : Math.clamp(config.coreCount() / 2, 1, MAX_BULK_THREADS);
+      threads = own(new IoThreads(threadCount, bufferBytes));
+      NettyTransport.Options options =
+          new NettyTransport.Options(
+              new HostPort(config.bindHost(), config.port()),
+              config.host(),
+              cluster.secret(),
+              cluster.isTlsBetweenNodes() ? cluster.tls() : null,
+              bufferBytes,
+              isStorage ? STORAGE_BUFFER_BYTES : MAX_REQUEST_BYTES);
+      transport = own(new NettyTransport(threads, options));
+    } catch (RuntimeException failure) {
+      close();
+      throw failure;
+    }
+    loop = createEventLoop("node");
+    leader = new LeaderClient(transport, loop, cluster.getCoordinatorAddresses());
+  }
+
+  public NodeConfig getConfig() {
+    return config;
+  }
+
+  public Transport getTransport() {
+    return transport;
+  }
+
+  public PayloadPool getPayloadPool() {
+    return threads.getPayloadPool();
+  }
+
+  /** Returns the loop of heartbeats and leader calls, on which nothing slow may run. */
+  public EventLoop getLoop() {
+    return loop;
+  }
+
+  public Leader getLeader() {
+    return leader;
+  }
+
+  /** Returns the node's description, which has an HTTP URL once that server has started. */
+  public NodeInfo getInfo() {
+    boolean isCompute = config.role() == NodeRole.NODE_ROLE_COMPUTE;
+    return NodeInfo.newBuilder()
+        .setNodeId(config.nodeId())
+        .setRole(config.role())
+        .setAddress(transport.getAddress())
+        .setHttpUrl(httpUrl)
+        .setHost(config.host())
+        .setIncarnation(incarnation)
+        .setMemoryBudgetBytes(isCompute ? config.memoryBudgetBytes() : 0)
+        .setCoreCount(config.coreCount())
+        .build();
+  }
+
+  public void startHttpServer(HttpHandler handler) {
+    HostPort address = new HostPort(config.bindHost(), config.httpPort());
+    httpUrl =
+        own(new HttpServer(threads, address, config.cluster().tls(), handler))
+            .getUrl(config.host());
+  }
+
+  public ThreadEventLoop createEventLoop(String threadName) {
+    return own(new ThreadEventLoop(threadName));
+  }
+
+  /** Returns an executor whose threads exist only while it has work. Callers bound its queue. */
+  public Executor createThreadPool(String threadName, int threadCount) {
+    ThreadPoolExecutor executor =
+        new ThreadPoolExecutor(
+            threadCount,
+            threadCount,
+            IDLE_THREAD_SECONDS,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().name(threadName + "-", 0).daemon().factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
+    executor.allowCoreThreadTimeOut(true);
+    this.<AutoCloseable>own(executor::shutdown);
+    return executor;
+  }
+
+  /** Returns {@code resource}, which is closed with the runtime. */
+  public synchronized <T extends AutoCloseable> T own(T resource) {
+    resources.push(resource);
+    return resource;
+  }
+
+  @Override
+  public synchronized void close() {
+    while (!resources.isEmpty()) {
+      try {
+        resources.pop().close();
+      } catch (Exception failure) {
+        LOG.warn("a resource failed to close", failure);
+      }
+    }
+  }
+}

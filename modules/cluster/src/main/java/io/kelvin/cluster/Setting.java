@@ -1,0 +1,43 @@
+package io.kelvin.cluster;
+
+import java.util.Locale;
+
+/** The numeric settings of a cluster. Each one's key is its name in lower case. */
+public enum Setting {
+  REPLICA_COUNT(2, 2, 16),
+  RESULT_RETENTION_SECONDS(24 * 3600, 1, Integer.MAX_VALUE),
+  SNAPSHOT_RETENTION_SECONDS(7 * 24 * 3600, 0, Integer.MAX_VALUE),
+  /** The largest dense result of a query. */
+  MAX_RESULT_BYTES(256L << 30, 1, Long.MAX_VALUE),
+  /** The largest JSON body of a query. */
+  MAX_QUERY_BYTES(1 << 20, 1024, 4 << 20),
+  MAX_QUEUE_LENGTH(1000, 1, 1_000_000),
+  /** The rate at which a storage node rereads its tiles; 0 turns the scrub off. */
+  SCRUB_BYTES_PER_SECOND(8 << 20, 0, Long.MAX_VALUE),
+  /** Disk space that blobs never take. */
+  MIN_FREE_DISK_BYTES(256 << 20, 0, Long.MAX_VALUE),
+  /** The most that one node stores in blobs; by default only the disk limits it. */
+  MAX_STORED_BYTES(Long.MAX_VALUE, 0, Long.MAX_VALUE);
+
+  private final long defaultValue;
+  private final long min;
+  private final long max;
+
+  Setting(long defaultValue, long min, long max) {
+    this.defaultValue = defaultValue;
+    this.min = min;
+    this.max = max;
+  }
+
+  public String getKey() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+
+  public long getDefaultValue() {
+    return defaultValue;
+  }
+
+  long read(ConfigValues values) {
+    return values.getNumber(getKey(), defaultValue, min, max);
+  }
+}

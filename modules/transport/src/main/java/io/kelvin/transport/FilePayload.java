@@ -1,0 +1,88 @@
+package io.kelvin.transport;
+
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Concatenated ranges of open files. They are sent with {@code sendfile}, and read into memory only
+ * if {@link #getBuffer} is called.
+ */
+public final class FilePayload implements Payload {
+  /** Bytes of a file that stays open until the payload is closed. */
+  public record Range(FileChannel file, long offset, int length) {
+    /** Appends the range to {@code destination}. */
+    public void readInto(ByteBuffer destination) throws IOException {
+      ByteBuffer window = destination.slice(destination.position(), length);
+      while (window.hasRemaining()) {
+        if (file.read(window, offset + window.position()) < 0) {
+          throw new EOFException("the file ends before offset " + (offset + length));
+        }
+      }
+      destination.position(destination.position() + length);
+    }
+  }
+
+  private final List<Range> ranges;
+  private final int length;
+  private final PayloadPool pool;
+  private final Runnable onClose;
+  private @Nullable Payload contents;
+  private boolean isClosed;
+
+  /** Creates a payload whose {@code onClose} releases the files. */
+  public FilePayload(List<Range> ranges, PayloadPool pool, Runnable onClose) {
+    this.ranges = ranges;
+    this.pool = pool;
+    this.onClose = onClose;
+    int totalLength = 0;
+    for (Range range : ranges) {
+      totalLength = Math.addExact(totalLength, range.length());
+    }
+    length = totalLength;
+  }
+
+  List<Range> getRanges() {
+    return ranges;
+  }
+
+  @Override
+  public int getLength() {
+    return length;
+  }
+
+  @Override
+  public synchronized ByteBuffer getBuffer() {
+    if (contents == null) {
+      Payload target = pool.allocate(length);
+      try {
+        ByteBuffer buffer = target.getBuffer();
+        for (Range range : ranges) {
+          range.readInto(buffer);
+        }
+      } catch (IOException failure) {
+        target.close();
+        throw new KelvinException(ErrorCode.CORRUPT_DATA, "file read failed: " + failure, failure);
+      }
+      contents = target;
+    }
+    return contents.getBuffer();
+  }
+
+  @Override
+  public synchronized void close() {
+    if (isClosed) {
+      return;
+    }
+    isClosed = true;
+    if (contents != null) {
+      contents.close();
+    }
+    onClose.run();
+  }
+}

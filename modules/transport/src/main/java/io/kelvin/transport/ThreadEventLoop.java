@@ -1,0 +1,60 @@
+package io.kelvin.transport;
+
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * An event loop on one daemon thread. An exception that escapes an action goes to the uncaught
+ * exception handler, which stops a node's process. Actions submitted after close are discarded.
+ */
+public final class ThreadEventLoop implements EventLoop, AutoCloseable {
+  private final ScheduledThreadPoolExecutor executor;
+
+  public ThreadEventLoop(String threadName) {
+    executor =
+        new ScheduledThreadPoolExecutor(
+            1,
+            Thread.ofPlatform().name(threadName).daemon().factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
+    executor.setRemoveOnCancelPolicy(true);
+    executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+  }
+
+  @Override
+  public void execute(Runnable action) {
+    executor.execute(() -> runAction(action));
+  }
+
+  @Override
+  public Timer schedule(long delayMillis, Runnable action) {
+    ScheduledFuture<?> future =
+        executor.schedule(() -> runAction(action), delayMillis, TimeUnit.MILLISECONDS);
+    return () -> future.cancel(false);
+  }
+
+  @Override
+  public long getNanos() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public long getEpochMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public void close() {
+    executor.shutdown();
+  }
+
+  private static void runAction(Runnable action) {
+    try {
+      action.run();
+    } catch (Throwable failure) {
+      Thread thread = Thread.currentThread();
+      thread.getUncaughtExceptionHandler().uncaughtException(thread, failure);
+    }
+  }
+}
