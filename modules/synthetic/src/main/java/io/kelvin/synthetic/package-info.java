@@ -1,2 +1,2 @@
-/** Synthetic tiles. */
+/** Deterministic synthetic tiles, for demonstrations and benchmarks. */
 package io.kelvin.synthetic;
