@@ -205,9 +205,9 @@ final class ExpressionParser {
   }
 
   private void enterNesting() {
-    if (++nesting > QueryLimits.MAX_EXPRESSION_DEPTH) {
+    if (++nesting > QueryLimits.MAX_EXPRESSION_NESTING) {
       throw lexer.createError(
-          "the nesting is more than " + QueryLimits.MAX_EXPRESSION_DEPTH + " levels deep");
+          "the nesting is more than " + QueryLimits.MAX_EXPRESSION_NESTING + " levels deep");
     }
   }
 

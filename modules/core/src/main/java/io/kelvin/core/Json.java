@@ -54,7 +54,10 @@ public final class Json {
     } catch (JacksonException failure) {
       // The parser appends notes on its own configuration, which mean nothing to a user.
       String reason =
-          failure.getOriginalMessage().split(" \\(start marker|: enable `|, from `| \\(for ", 2)[0];
+          failure
+              .getOriginalMessage()
+              .replaceAll(" \\((start marker|for |not recognized).*|, from `[^`]*`", "")
+              .replaceAll(":[^:]*`JsonReadFeature.*", "");
       throw createSyntaxError(reason, failure.getLocation());
     }
   }

@@ -5,6 +5,10 @@ public final class QueryLimits {
   public static final int MAX_QUERY_BYTES = 1 << 20;
   public static final int MAX_EXPRESSION_LENGTH = 8192;
   public static final int MAX_EXPRESSION_DEPTH = 128;
+
+  /** Bounds the parser's recursion, so that it fits a 256 KiB stack. */
+  public static final int MAX_EXPRESSION_NESTING = 48;
+
   public static final int MAX_EXPRESSION_NODE_COUNT = 1024;
 
   /** Bounds the distinct operations of all expressions, and so the memory of a scanner. */

@@ -72,9 +72,20 @@ final class ExpressionGraph {
       }
     }
     Operator operator = operation.operator();
-    return constantCount == operands.size()
-        ? new Node.Constant(nodes.size(), operator.apply(constants[0], constants[1], constants[2]))
-        : new Node.Operation(nodes.size(), operator, operands);
+    if (constantCount == operands.size()) {
+      return new Node.Constant(
+          nodes.size(), operator.apply(constants[0], constants[1], constants[2]));
+    }
+    // StrictMath.pow computes these two powers in the same way.
+    Node base = operands.getFirst();
+    double exponent = operands.getLast() instanceof Node.Constant constant ? constant.value() : 0;
+    if (operator == Operator.POWER && exponent == 2) {
+      return new Node.Operation(nodes.size(), Operator.MULTIPLY, List.of(base, base));
+    }
+    if (operator == Operator.POWER && exponent == 0.5) {
+      return new Node.Operation(nodes.size(), Operator.SQRT, List.of(base));
+    }
+    return new Node.Operation(nodes.size(), operator, operands);
   }
 
   private Node createVariable(String name) {

@@ -1,0 +1,91 @@
+package io.kelvin.scan;
+
+import io.kelvin.format.PackedColumn;
+import io.kelvin.format.PackedType;
+import io.kelvin.format.Packing;
+import io.kelvin.format.Shape;
+import io.kelvin.format.TileData;
+import io.kelvin.format.TileEncoder;
+import io.kelvin.format.TileIndex;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** Readings as plain arrays, together with their encoded tile. */
+final class TestTile {
+  final double[] latitudes;
+  final double[] longitudes;
+  final long[] timesMillis;
+  final Map<String, double[]> variables;
+  final TileIndex index;
+  private final ByteBuffer bytes;
+
+  TestTile(
+      Shape shape,
+      double[] latitudes,
+      double[] longitudes,
+      long[] timesMillis,
+      Map<String, double[]> variables) {
+    this.latitudes = latitudes;
+    this.longitudes = longitudes;
+    this.timesMillis = timesMillis;
+    this.variables = variables;
+    List<PackedColumn> columns = new ArrayList<>();
+    variables.forEach((name, values) -> columns.add(createColumn(name, values, shape)));
+    TileData data =
+        new TileData(
+            shape,
+            createColumn("lat", latitudes, shape),
+            createColumn("lon", longitudes, shape),
+            PackedColumn.ofTime(timesMillis, shape.getDenseStrides()),
+            columns);
+    bytes = ByteBuffer.wrap(TileEncoder.encode(data).bytes());
+    index = TileIndex.parse(bytes);
+  }
+
+  /** Returns points at time 0, from triples of latitude, longitude and the variable {@code x}. */
+  static TestTile ofPoints(double... triples) {
+    double[][] columns = new double[3][triples.length / 3];
+    for (int position = 0; position < triples.length; position++) {
+      columns[position % 3][position / 3] = triples[position];
+    }
+    int count = columns[0].length;
+    return new TestTile(
+        Shape.ofPoints(count), columns[0], columns[1], new long[count], Map.of("x", columns[2]));
+  }
+
+  double getValue(String name, int reading) {
+    return switch (name) {
+      case "lat" -> latitudes[reading] + 0.0;
+      case "lon" -> longitudes[reading] + 0.0;
+      case "time" -> timesMillis[reading] / 1000.0;
+      default -> variables.containsKey(name) ? variables.get(name)[reading] + 0.0 : Double.NaN;
+    };
+  }
+
+  void scanChunks(ScanPlan plan, ChunkScanner scanner, BatchSink sink) {
+    TileScan scan = plan.bind(index);
+    for (int chunk = 0; chunk < index.getChunkCount(); chunk++) {
+      if (scan.isChunkNeeded(chunk)) {
+        scanner.scanChunk(scan, chunk, sliceColumns(scan, chunk), sink);
+      }
+    }
+  }
+
+  ByteBuffer[] sliceColumns(TileScan scan, int chunk) {
+    int[] columns = scan.getColumns(chunk);
+    ByteBuffer[] slices = new ByteBuffer[columns.length];
+    for (int position = 0; position < columns.length; position++) {
+      slices[position] =
+          bytes.slice(
+              index.getOffset(chunk, columns[position]), index.getLength(chunk, columns[position]));
+    }
+    return slices;
+  }
+
+  private static PackedColumn createColumn(String name, double[] values, Shape shape) {
+    return new PackedColumn(
+        name, "", PackedType.FLOAT64, values, shape.getDenseStrides(), Packing.IDENTITY);
+  }
+}
