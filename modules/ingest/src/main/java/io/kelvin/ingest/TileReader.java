@@ -1,21 +1,28 @@
 package io.kelvin.ingest;
 
-import io.kelvin.core.ErrorCode;
-import io.kelvin.core.KelvinException;
 import io.kelvin.format.TileData;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.regex.Pattern;
 
-/** Reads NetCDF, HDF5 and GeoTIFF files as tiles. Thread-safe. */
+/**
+ * Reads NetCDF, HDF5 and GeoTIFF files as tiles. Thread-safe. Every failure is a {@link
+ * io.kelvin.core.KelvinException} whose message starts with the file's path.
+ */
 public final class TileReader {
   private static final Pattern SUPPORTED_NAME =
-      Pattern.compile("[^.].*\\.(nc[34]?|netcdf|cdf|h5|he5|hdf5|tiff?)");
+      Pattern.compile("[^.].*\\.(nc[34]?|netcdf|cdf|h5|he5|hdf5?|tiff?)");
 
   private TileReader() {}
 
+  /**
+   * Returns whether a directory walk should ingest {@code path}: it has a known extension and is
+   * not hidden. Reading itself recognizes a format by content alone.
+   */
   public static boolean isSupportedName(Path path) {
-    return SUPPORTED_NAME.matcher(String.valueOf(path.getFileName()).toLowerCase(Locale.ROOT)).matches();
+    return SUPPORTED_NAME
+        .matcher(String.valueOf(path.getFileName()).toLowerCase(Locale.ROOT))
+        .matches();
   }
 
   public static TileData read(Path path, IngestOptions options) {
@@ -30,7 +37,8 @@ public final class TileReader {
     }
   }
 
+  /** Parses the file's metadata once, for a caller that needs its description and its data. */
   public static TileSource open(Path path, IngestOptions options) {
-    throw new KelvinException(ErrorCode.INVALID_INPUT, path + ": unsupported file format");
+    return TileSource.open(path, options);
   }
 }

@@ -1,14 +1,140 @@
 package io.kelvin.ingest;
 
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
 import io.kelvin.format.TileData;
+import io.kelvin.ingest.cf.CfTilePlan;
+import io.kelvin.ingest.geotiff.GeoTiffPlan;
+import io.kelvin.ingest.hdf5.Hdf5Reader;
+import io.kelvin.ingest.netcdf3.ClassicReader;
+import io.kelvin.ingest.source.Container;
+import io.kelvin.ingest.source.Failures;
+import io.kelvin.ingest.source.InputFile;
+import io.kelvin.ingest.source.TilePlan;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.BufferOverflowException;
+import java.nio.BufferUnderflowException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** An open file whose metadata has been parsed. One thread at a time may use it. */
-public interface TileSource extends AutoCloseable {
-  FileDescription getDescription();
+public final class TileSource implements AutoCloseable {
+  /** The share of the heap that one file may take; the rest is for encoding it. */
+  private static final double MAX_HEAP_FRACTION = 0.7;
 
-  /** Decodes the coordinates and variables. */
-  TileData read();
+  private final Path path;
+  private final InputFile file;
+  private final TilePlan plan;
+
+  private TileSource(Path path, InputFile file, TilePlan plan) {
+    this.path = path;
+    this.file = file;
+    this.plan = plan;
+  }
+
+  static TileSource open(Path path, IngestOptions options) {
+    InputFile file = translateFailures(path, () -> openFile(path));
+    try {
+      String fileName = String.valueOf(path.getFileName());
+      return new TileSource(
+          path, file, translateFailures(path, () -> createPlan(file, fileName, options)));
+    } catch (RuntimeException e) {
+      file.close();
+      throw e;
+    }
+  }
+
+  public FileDescription getDescription() {
+    return plan.getDescription();
+  }
+
+  /** Decodes the coordinates and variables, unless they would not fit in the heap. */
+  public TileData read() {
+    return translateFailures(
+        path,
+        () -> {
+          long neededBytes = getDescription().estimatedHeapBytes();
+          long availableBytes = (long) (Runtime.getRuntime().maxMemory() * MAX_HEAP_FRACTION);
+          if (neededBytes > availableBytes) {
+            throw Failures.createTooLarge(
+                "reading needs %d MiB of heap, but %d MiB are available; select fewer --variables or split the file"
+                    .formatted(neededBytes >> 20, availableBytes >> 20));
+          }
+          return plan.read();
+        });
+  }
 
   @Override
-  void close();
+  public void close() {
+    file.close();
+  }
+
+  private static InputFile openFile(Path path) {
+    if (!Files.isRegularFile(path)) {
+      throw Failures.createInvalid(Files.exists(path) ? "not a regular file" : "no such file");
+    }
+    try {
+      return new InputFile(path);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static TilePlan createPlan(InputFile file, String fileName, IngestOptions options) {
+    String magic =
+        StandardCharsets.ISO_8859_1
+            .decode(file.readMetadata(0, Math.min(file.getSize(), 16)))
+            .toString();
+    if (Stream.of("II*\0", "MM\0*", "II+\0", "MM\0+").anyMatch(magic::startsWith)) {
+      return new GeoTiffPlan(file, fileName, options);
+    }
+    Container container =
+        magic.startsWith("CDF")
+            ? ClassicReader.parse(file)
+            : Hdf5Reader.parse(file)
+                .orElseThrow(() -> Failures.createInvalid(describeUnsupported(magic)));
+    return new CfTilePlan(container, fileName, options);
+  }
+
+  private static String describeUnsupported(String magic) {
+    if (magic.isEmpty()) {
+      return "file is empty";
+    } else if (magic.startsWith("\016\003\023\001")) {
+      return "HDF4 is not supported; convert the file with h4toh5 or gdal_translate";
+    } else if (magic.startsWith("GRIB")) {
+      return "GRIB is not supported; convert the file to NetCDF";
+    } else if (Stream.of("\037\213", "BZh", "PK\003\004").anyMatch(magic::startsWith)) {
+      return "file is a gzip, bzip2 or zip archive; decompress it first";
+    } else if (magic.startsWith("version https")) {
+      return "file is a Git LFS pointer; fetch its content with `git lfs pull`";
+    } else if (magic.stripLeading().startsWith("<")) {
+      return "file is HTML or XML, as a failed download may leave";
+    }
+    return "unsupported format: expected NetCDF, HDF5 or GeoTIFF";
+  }
+
+  /** Names the file in every failure. The parsers rely on bounds checks to detect bad fields. */
+  private static <T> T translateFailures(Path path, Supplier<T> action) {
+    try {
+      return action.get();
+    } catch (KelvinException e) {
+      throw Failures.addContext(path.toString(), e);
+    } catch (UncheckedIOException e) {
+      throw new KelvinException(
+          ErrorCode.INVALID_INPUT, path + ": cannot read file: " + e.getCause(), e);
+    } catch (BufferUnderflowException
+        | BufferOverflowException
+        | IndexOutOfBoundsException
+        | IllegalArgumentException
+        | ArithmeticException e) {
+      throw new KelvinException(
+          ErrorCode.INVALID_INPUT,
+          path + ": file is corrupt: a field is out of range (" + e + ")",
+          e);
+    }
+  }
 }

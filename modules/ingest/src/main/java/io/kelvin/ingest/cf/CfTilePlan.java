@@ -1,0 +1,189 @@
+package io.kelvin.ingest.cf;
+
+import io.kelvin.format.PackedColumn;
+import io.kelvin.format.Shape;
+import io.kelvin.format.TileData;
+import io.kelvin.ingest.FileDescription;
+import io.kelvin.ingest.FileDescription.Skipped;
+import io.kelvin.ingest.IngestOptions;
+import io.kelvin.ingest.cf.VariableSelector.Selection;
+import io.kelvin.ingest.source.Container;
+import io.kelvin.ingest.source.Dimension;
+import io.kelvin.ingest.source.Failures;
+import io.kelvin.ingest.source.Overrides;
+import io.kelvin.ingest.source.SourceVariable;
+import io.kelvin.ingest.source.TilePlan;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/** The coordinates, time and variables that a NetCDF or HDF5 file contributes to its tile. */
+public final class CfTilePlan implements TilePlan {
+  private final ReadingSpace space;
+  private final Shape shape;
+  private final TimeRule timeRule;
+  private final List<Selection> selections;
+  private final Map<SourceVariable, ColumnReader> readers = new LinkedHashMap<>();
+  private final FileDescription description;
+
+  public CfTilePlan(Container container, String fileName, IngestOptions options) {
+    VariableCatalog catalog = new VariableCatalog(container);
+    List<String> warnings = new ArrayList<>();
+    List<Skipped> skipped = new ArrayList<>(container.unreadable());
+    List<SourceVariable> requested =
+        options.variables().stream().map(name -> catalog.resolve("--variables", name)).toList();
+    GeolocationFinder finder = new GeolocationFinder(catalog);
+    Geolocation geolocation = finder.choose(options, requested);
+    ReadingSpace extended = ReadingSpace.create(geolocation, catalog);
+    timeRule =
+        new TimeFinder(container, catalog, extended, fileName, warnings).find(options.time());
+    for (SourceVariable input : timeRule.inputs()) {
+      extended = extended.extendByTime(input);
+    }
+    space = extended;
+    shape = space.createShape();
+
+    Set<SourceVariable> coordinates = new HashSet<>(List.of(geolocation.lat(), geolocation.lon()));
+    if (timeRule.inputs().size() == 1) {
+      coordinates.addAll(timeRule.inputs());
+    }
+    timeRule.inputs().stream()
+        .filter(input -> input.getName().equals("time"))
+        .forEach(coordinates::add);
+    VariableSelector selector =
+        new VariableSelector(catalog, space, finder.findAll(), skipped, warnings);
+    selections = selector.select(requested, coordinates);
+
+    Overrides overrides =
+        new Overrides(options, (flag, name) -> catalog.resolve(flag, name).path());
+    List<SourceVariable> inputs = new ArrayList<>(List.of(geolocation.lat(), geolocation.lon()));
+    inputs.addAll(timeRule.inputs());
+    inputs.forEach(input -> readers.put(input, ColumnReader.create(input, overrides, true)));
+    for (Selection selection : selections) {
+      readers.computeIfAbsent(
+          selection.binding().variable(),
+          variable -> ColumnReader.create(variable, overrides, false));
+    }
+
+    if (options.lat() == null
+        && requested.isEmpty()
+        && !selector.getOtherGeolocations().isEmpty()) {
+      warnings.add(
+          "used "
+              + geolocation
+              + "; the file also has "
+              + Failures.formatList(selector.getOtherGeolocations()));
+    }
+    addDimensionWarnings(warnings);
+    description = createDescription(container.format(), skipped, warnings);
+  }
+
+  @Override
+  public FileDescription getDescription() {
+    return description;
+  }
+
+  @Override
+  public TileData read() {
+    Map<SourceVariable, PackedColumn> columns = new HashMap<>();
+    List<PackedColumn> timeInputs =
+        timeRule.inputs().stream()
+            .map(input -> readView(space.bind(input), 0, "time", columns))
+            .toList();
+    List<PackedColumn> variables = new ArrayList<>();
+    for (Selection selection : selections) {
+      for (int component = 0; component < selection.names().size(); component++) {
+        variables.add(
+            readView(selection.binding(), component, selection.names().get(component), columns));
+      }
+    }
+    return new TileData(
+        shape,
+        readView(space.bind(space.geolocation().lat()), 0, "lat", columns),
+        readView(space.bind(space.geolocation().lon()), 0, "lon", columns),
+        timeRule.evaluate(shape, timeInputs),
+        variables);
+  }
+
+  private PackedColumn readView(
+      Binding binding, int component, String name, Map<SourceVariable, PackedColumn> cache) {
+    PackedColumn whole =
+        cache.computeIfAbsent(binding.variable(), variable -> getReader(variable).read());
+    return binding.createView(whole, component, name);
+  }
+
+  private ColumnReader getReader(SourceVariable variable) {
+    return Objects.requireNonNull(readers.get(variable));
+  }
+
+  private void addDimensionWarnings(List<String> warnings) {
+    List<SourceVariable> matchedByOrder =
+        readers.keySet().stream()
+            .filter(variable -> space.bind(variable).isMatchedByOrder())
+            .toList();
+    if (!matchedByOrder.isEmpty()) {
+      warnings.add(
+          "dimensions without names have equal lengths; took them in the order of rows, then columns, for "
+              + Failures.formatList(matchedByOrder));
+    }
+    if (selections.isEmpty()) {
+      warnings.add("no variable has the dimensions " + space.dimensions() + " of the coordinates");
+    }
+  }
+
+  private FileDescription createDescription(
+      String format, List<Skipped> skipped, List<String> warnings) {
+    List<FileDescription.Variable> variables = new ArrayList<>();
+    for (Selection selection : selections) {
+      ColumnReader reader = getReader(selection.binding().variable());
+      String dataType = reader.type().name().toLowerCase(Locale.ROOT);
+      for (String name : selection.names()) {
+        variables.add(
+            new FileDescription.Variable(
+                name, reader.variable().path(), dataType, reader.getUnits()));
+      }
+    }
+    int horizontalRank = space.dimensions().size() - space.timeRank();
+    return new FileDescription(
+        format,
+        space.isGrid() ? "grid" : horizontalRank > 1 ? "swath" : "points",
+        space.dimensions().stream().map(Dimension::length).toList(),
+        shape.getReadingCount(),
+        space.geolocation().lat().path(),
+        space.geolocation().lon().path(),
+        timeRule.description(),
+        List.copyOf(variables),
+        List.copyOf(skipped),
+        List.copyOf(warnings),
+        estimateHeapBytes());
+  }
+
+  private long estimateHeapBytes() {
+    double arrayBytes = 0;
+    double bufferBytes = 0;
+    for (ColumnReader reader : readers.values()) {
+      SourceVariable variable = reader.variable();
+      Binding binding = space.bind(variable);
+      double copyCount =
+          binding.needsCopy() ? (double) binding.getComponentCount() * shape.getReadingCount() : 0;
+      arrayBytes += reader.getByteCount() + copyCount * reader.type().getByteCount();
+      bufferBytes =
+          Math.max(
+              bufferBytes, variable.storage().getBufferBytes() + variable.getElementCount() / 8.0);
+    }
+    double timeCount = 1;
+    for (SourceVariable input : timeRule.inputs()) {
+      double elementCount =
+          space.bind(input).needsCopy() ? shape.getReadingCount() : input.getElementCount();
+      arrayBytes += elementCount * Double.BYTES;
+      timeCount = Math.min(timeCount * elementCount, shape.getReadingCount());
+    }
+    return (long) (arrayBytes + bufferBytes + timeCount * Long.BYTES);
+  }
+}

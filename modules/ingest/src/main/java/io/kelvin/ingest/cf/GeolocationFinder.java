@@ -1,0 +1,137 @@
+package io.kelvin.ingest.cf;
+
+import static io.kelvin.ingest.cf.VariableCatalog.getLowerCaseName;
+import static io.kelvin.ingest.cf.VariableCatalog.listsCoordinate;
+import static io.kelvin.ingest.cf.VariableCatalog.prefer;
+import static io.kelvin.ingest.cf.VariableCatalog.preferHighest;
+
+import io.kelvin.ingest.IngestOptions;
+import io.kelvin.ingest.source.Failures;
+import io.kelvin.ingest.source.SourceVariable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
+
+/** Finds the latitude and longitude pairs of a file, and chooses one or reports the ambiguity. */
+final class GeolocationFinder {
+  private record Axis(String standardName, Pattern name, Pattern units) {
+    static Axis create(String standardName, String shortNames, String direction) {
+      return new Axis(
+          standardName,
+          Pattern.compile("(.*[_ .-])?(" + standardName + "|" + shortNames + ")s?([_ .-].*|\\d*)"),
+          Pattern.compile("deg(rees?)?[_ ]?" + direction));
+    }
+
+    boolean matches(SourceVariable variable) {
+      String unitsText = variable.getUnits().toLowerCase(Locale.ROOT);
+      String declaredName = variable.attributes().getText("standard_name");
+      String lowerCaseName = getLowerCaseName(variable);
+      if (declaredName.equals(standardName) || units.matcher(unitsText).matches()) {
+        return true;
+      }
+      boolean isPlain = standardName.startsWith(lowerCaseName);
+      return name.matcher(lowerCaseName).matches()
+          && !declaredName.startsWith("grid_")
+          && (isPlain || unitsText.isEmpty() || unitsText.startsWith("deg"));
+    }
+  }
+
+  private static final Axis LATITUDE = Axis.create("latitude", "lat", "n(orth)?");
+  private static final Axis LONGITUDE = Axis.create("longitude", "lon|long", "e(ast)?");
+
+  private final VariableCatalog catalog;
+  private final List<SourceVariable> lats;
+  private final List<SourceVariable> lons;
+
+  GeolocationFinder(VariableCatalog catalog) {
+    this.catalog = catalog;
+    lats = catalog.findAll(variable -> LATITUDE.matches(variable) && !catalog.isBounds(variable));
+    lons = catalog.findAll(variable -> LONGITUDE.matches(variable) && !catalog.isBounds(variable));
+  }
+
+  List<Geolocation> findAll() {
+    return findPairs(lats, lons);
+  }
+
+  /** Chooses the pair for {@code requested}, the variables of {@code --variables}. */
+  Geolocation choose(IngestOptions options, List<SourceVariable> requested) {
+    List<SourceVariable> latChoices =
+        options.lat() == null ? lats : List.of(catalog.resolve("--lat", options.lat()));
+    List<SourceVariable> lonChoices =
+        options.lon() == null ? lons : List.of(catalog.resolve("--lon", options.lon()));
+    List<Geolocation> pairs = findPairs(latChoices, lonChoices);
+    if (pairs.isEmpty()) {
+      throw Failures.createInvalid(
+          "found no latitude and longitude; give --lat PATH and --lon PATH from the variables "
+              + Failures.formatList(catalog.getAll()));
+    }
+    pairs = prefer(pairs, pair -> !pair.isScalar());
+    for (SourceVariable variable : requested) {
+      pairs = prefer(pairs, pair -> variable.dimensions().containsAll(pair.lat().dimensions()));
+      pairs = prefer(pairs, pair -> listsCoordinate(variable, pair.lat()));
+      pairs = prefer(pairs, pair -> pair.hasPlainNames());
+      pairs = preferHighest(pairs, pair -> variable.countSharedGroups(pair.lat()));
+    }
+    pairs =
+        prefer(pairs, pair -> pair.lat().path().equals("/lat") && pair.lon().path().equals("/lon"));
+    pairs = prefer(pairs, Geolocation::hasPlainNames);
+    pairs = prefer(pairs, pair -> catalog.isListedAsCoordinate(pair.lat()));
+    pairs = prefer(pairs, this::isProductDefault);
+    if (pairs.size() > 1) {
+      throw Failures.createInvalid(
+          "the coordinates are ambiguous; give one of: " + Failures.formatList(pairs));
+    }
+    Geolocation chosen = pairs.getFirst();
+    if (chosen.lat().equals(chosen.lon())) {
+      throw Failures.createInvalid("--lat and --lon are both " + chosen.lat());
+    }
+    for (SourceVariable coordinate : List.of(chosen.lat(), chosen.lon())) {
+      if (coordinate
+          .getUnits()
+          .toLowerCase(Locale.ROOT)
+          .matches("rad(ians?)?|k?m|(kilo)?met(er|re)s?")) {
+        throw Failures.createInvalid(
+            "coordinate %s has units '%s'; expected degrees"
+                .formatted(coordinate, coordinate.getUnits()));
+      }
+    }
+    return chosen;
+  }
+
+  /**
+   * GLM's events are what its groups and flashes are built from; MLS's a priori is no retrieval.
+   */
+  private boolean isProductDefault(Geolocation pair) {
+    String path = pair.lat().path();
+    if (path.startsWith("/HDFEOS/SWATHS/")) {
+      return !path.contains("-APriori/");
+    }
+    return path.equals("/event_lat") && catalog.findSibling(pair.lat(), "flash_lat").isPresent();
+  }
+
+  private static List<Geolocation> findPairs(List<SourceVariable> lats, List<SourceVariable> lons) {
+    List<Geolocation> pairs = new ArrayList<>();
+    for (SourceVariable lat : lats) {
+      List<SourceVariable> partners = preferHighest(lons, lat::countSharedGroups);
+      partners = prefer(partners, lon -> lon.getGroupPath().equals(lat.getGroupPath()));
+      partners = prefer(partners, lon -> haveMatchingNames(lat, lon));
+      partners = prefer(partners, lon -> lon.dimensions().equals(lat.dimensions()));
+      partners.forEach(lon -> pairs.add(new Geolocation(lat, lon)));
+    }
+    // A longitude that has a latitude of matching name is not also the partner of another.
+    List<Geolocation> named =
+        pairs.stream().filter(pair -> haveMatchingNames(pair.lat(), pair.lon())).toList();
+    pairs.removeIf(
+        pair ->
+            !named.contains(pair)
+                && named.stream().anyMatch(other -> other.lon().equals(pair.lon())));
+    return pairs;
+  }
+
+  private static boolean haveMatchingNames(SourceVariable lat, SourceVariable lon) {
+    String latPattern = getLowerCaseName(lat).replace("latitude", "*").replace("lat", "*");
+    return latPattern.equals(
+        getLowerCaseName(lon).replace("longitude", "*").replace("long", "*").replace("lon", "*"));
+  }
+}

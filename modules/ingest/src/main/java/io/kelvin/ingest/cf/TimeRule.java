@@ -1,0 +1,70 @@
+package io.kelvin.ingest.cf;
+
+import io.kelvin.format.PackedColumn;
+import io.kelvin.format.Shape;
+import io.kelvin.format.Strides;
+import io.kelvin.ingest.source.FileTime;
+import io.kelvin.ingest.source.Instants;
+import io.kelvin.ingest.source.SourceVariable;
+import java.util.List;
+import java.util.function.ToDoubleFunction;
+
+/**
+ * How to compute the time of a reading.
+ *
+ * @param inputs the variables that it depends on
+ * @param formula maps the decoded values of the inputs to whole Unix milliseconds, or to NaN
+ */
+record TimeRule(
+    String description, List<SourceVariable> inputs, ToDoubleFunction<double[]> formula) {
+  /** The years 0000 to 9999. Times outside them come from undeclared fill values. */
+  private static final double MIN_MILLIS = -62_167_219_200_000.0;
+
+  private static final double MAX_MILLIS = 253_402_300_799_999.0;
+
+  static TimeRule ofConstant(FileTime time) {
+    long millis = Instants.roundToMillis(time.instant());
+    return new TimeRule(time.toString(), List.of(), _ -> millis);
+  }
+
+  /** Evaluates the rule along only those axes of {@code shape} on which an input varies. */
+  PackedColumn evaluate(Shape shape, List<PackedColumn> columns) {
+    if (shape.getReadingCount() == 0) {
+      return PackedColumn.ofTime(new long[0], Strides.PER_TILE);
+    }
+    Strides[] strides = columns.stream().map(PackedColumn::strides).toArray(Strides[]::new);
+    double[][] decoded = columns.stream().map(PackedColumn::decodeValues).toArray(double[][]::new);
+    int layerCount = 1;
+    int rowCount = 1;
+    int columnCount = 1;
+    for (Strides input : strides) {
+      layerCount = input.layer() == 0 ? layerCount : shape.layerCount();
+      rowCount = input.row() == 0 ? rowCount : shape.rowCount();
+      columnCount = input.column() == 0 ? columnCount : shape.columnCount();
+    }
+    long[] times = new long[layerCount * rowCount * columnCount];
+    double[] values = new double[decoded.length];
+    int index = 0;
+    for (int layer = 0; layer < layerCount; layer++) {
+      for (int row = 0; row < rowCount; row++) {
+        for (int column = 0; column < columnCount; column++) {
+          for (int input = 0; input < values.length; input++) {
+            values[input] = decoded[input][strides[input].getElementIndex(layer, row, column)];
+          }
+          double millis = formula.applyAsDouble(values);
+          times[index++] =
+              millis >= MIN_MILLIS && millis <= MAX_MILLIS
+                  ? (long) millis
+                  : PackedColumn.MISSING_TIME;
+        }
+      }
+    }
+    return PackedColumn.ofTime(
+        times,
+        new Strides(
+            0,
+            layerCount > 1 ? rowCount * columnCount : 0,
+            rowCount > 1 ? columnCount : 0,
+            columnCount > 1 ? 1 : 0));
+  }
+}

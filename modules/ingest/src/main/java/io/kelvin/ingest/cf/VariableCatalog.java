@@ -1,0 +1,122 @@
+package io.kelvin.ingest.cf;
+
+import io.kelvin.ingest.FileDescription.Skipped;
+import io.kelvin.ingest.source.Container;
+import io.kelvin.ingest.source.Failures;
+import io.kelvin.ingest.source.SourceVariable;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
+
+/** Look-ups among the variables of a file, and the steps that narrow a list of candidates. */
+final class VariableCatalog {
+  private final Container container;
+  private final Set<String> boundsNames = new HashSet<>();
+
+  VariableCatalog(Container container) {
+    this.container = container;
+    for (SourceVariable variable : container.variables()) {
+      boundsNames.add(getLastSegment(variable.attributes().getText("bounds", "climatology")));
+    }
+  }
+
+  List<SourceVariable> getAll() {
+    return container.variables();
+  }
+
+  List<SourceVariable> findAll(Predicate<SourceVariable> condition) {
+    return getAll().stream().filter(condition).toList();
+  }
+
+  /**
+   * Finds a variable in the group of {@code neighbor} by the first of {@code names} that exists.
+   */
+  Optional<SourceVariable> findSibling(SourceVariable neighbor, String... names) {
+    for (String name : names) {
+      String path = neighbor.getGroupPath() + name;
+      for (SourceVariable variable : getAll()) {
+        if (variable.path().equalsIgnoreCase(path)) {
+          return Optional.of(variable);
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Returns the variable that the user gave with {@code flag}, by path or by a unique suffix. */
+  SourceVariable resolve(String flag, String reference) {
+    String path = reference.startsWith("/") ? reference : "/" + reference;
+    List<SourceVariable> matches =
+        prefer(
+            findAll(variable -> variable.path().endsWith(path)),
+            variable -> variable.path().equals(path));
+    if (matches.size() == 1) {
+      return matches.getFirst();
+    }
+    if (matches.size() > 1) {
+      throw Failures.createInvalid(
+          "%s %s is ambiguous; give one of the paths %s"
+              .formatted(flag, reference, Failures.formatList(matches)));
+    }
+    for (Skipped object : container.unreadable()) {
+      if (object.path().endsWith(path)) {
+        throw Failures.createInvalid(
+            "%s %s cannot be read: %s".formatted(flag, reference, object.reason()));
+      }
+    }
+    throw Failures.createInvalid(
+        "%s %s is not a variable of the file, which has %s"
+            .formatted(flag, reference, Failures.formatList(getAll())));
+  }
+
+  /** Returns whether {@code variable} holds the cell boundaries of a coordinate. */
+  boolean isBounds(SourceVariable variable) {
+    String name = getLowerCaseName(variable);
+    return boundsNames.contains(variable.getName())
+        || name.endsWith("_bnds")
+        || name.endsWith("_bounds");
+  }
+
+  /**
+   * Returns whether the {@code coordinates} attribute of {@code variable} lists {@code coordinate}.
+   */
+  static boolean listsCoordinate(SourceVariable variable, SourceVariable coordinate) {
+    String text = variable.attributes().getText("coordinates");
+    return text.contains(coordinate.getName())
+        && Arrays.stream(text.split("[\\s,]+"))
+            .anyMatch(
+                entry ->
+                    entry.startsWith("/")
+                        ? entry.equals(coordinate.path())
+                        : getLastSegment(entry).equals(coordinate.getName()));
+  }
+
+  boolean isListedAsCoordinate(SourceVariable coordinate) {
+    return getAll().stream().anyMatch(variable -> listsCoordinate(variable, coordinate));
+  }
+
+  static String getLowerCaseName(SourceVariable variable) {
+    return variable.getName().toLowerCase(Locale.ROOT);
+  }
+
+  /** Returns the {@code candidates} that meet {@code condition}, or all of them if none does. */
+  static <T> List<T> prefer(List<T> candidates, Predicate<T> condition) {
+    List<T> preferred =
+        candidates.size() < 2 ? candidates : candidates.stream().filter(condition).toList();
+    return preferred.isEmpty() ? candidates : preferred;
+  }
+
+  static <T> List<T> preferHighest(List<T> candidates, ToIntFunction<T> score) {
+    int highest = candidates.stream().mapToInt(score).max().orElse(0);
+    return prefer(candidates, candidate -> score.applyAsInt(candidate) == highest);
+  }
+
+  private static String getLastSegment(String path) {
+    return path.substring(path.lastIndexOf('/') + 1);
+  }
+}

@@ -1,0 +1,266 @@
+package io.kelvin.ingest.geotiff;
+
+import io.kelvin.format.PackedColumn;
+import io.kelvin.format.PackedType;
+import io.kelvin.format.Packing;
+import io.kelvin.format.Shape;
+import io.kelvin.format.Strides;
+import io.kelvin.format.TileData;
+import io.kelvin.ingest.FileDescription;
+import io.kelvin.ingest.FileDescription.Skipped;
+import io.kelvin.ingest.IngestOptions;
+import io.kelvin.ingest.source.Failures;
+import io.kelvin.ingest.source.FileTime;
+import io.kelvin.ingest.source.InputFile;
+import io.kelvin.ingest.source.Instants;
+import io.kelvin.ingest.source.MapProjection;
+import io.kelvin.ingest.source.NumericArray;
+import io.kelvin.ingest.source.Overrides;
+import io.kelvin.ingest.source.TilePlan;
+import io.kelvin.ingest.source.UnwrittenElements;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A GeoTIFF's full-resolution image as a tile: one reading at the centre of each pixel. */
+public final class GeoTiffPlan implements TilePlan {
+  private static final int DATE_TIME_TAG = 306;
+
+  private record Band(int index, String name, String units, Packing packing) {}
+
+  private record Plane(NumericArray array, BitSet omitted) {}
+
+  private final TiffRaster raster;
+  private final @Nullable TiffRaster mask;
+  private final PixelTransform transform;
+  private final @Nullable MapProjection projection;
+  private final GdalMetadata metadata;
+  private final FileTime time;
+  private final List<Band> bands = new ArrayList<>();
+  private final List<Skipped> skipped = new ArrayList<>();
+  private final List<String> warnings = new ArrayList<>();
+
+  public GeoTiffPlan(InputFile file, String fileName, IngestOptions options) {
+    if (options.lat() != null || options.lon() != null) {
+      throw Failures.createInvalid(
+          "--lat and --lon do not apply to GeoTIFF, whose tags give the coordinates");
+    }
+    List<TiffDirectory> directories = TiffDirectory.readAll(file);
+    List<TiffDirectory> images =
+        directories.stream().filter(image -> !image.isOverview() && !image.isMask()).toList();
+    if (images.isEmpty()) {
+      throw Failures.createInvalid("the TIFF file has no full-resolution image");
+    } else if (images.size() > 1) {
+      warnings.add("only the first of the file's " + images.size() + " images is ingested");
+    }
+    TiffDirectory image = images.getFirst();
+    raster = new TiffRaster(image);
+    mask =
+        directories.stream()
+            .filter(directory -> directory.isMask() && !directory.isOverview())
+            .map(TiffRaster::new)
+            .filter(
+                candidate ->
+                    candidate.rowCount == raster.rowCount
+                        && candidate.columnCount == raster.columnCount)
+            .findFirst()
+            .orElse(null);
+    GeoKeys keys = new GeoKeys(image);
+    transform = PixelTransform.parse(image, keys.isPixelPoint());
+    projection = keys.createProjection().orElse(null);
+    metadata = new GdalMetadata(image);
+    time = findTime(options.time(), image, fileName);
+    selectBands(options);
+    if (directories.stream().anyMatch(TiffDirectory::isOverview)) {
+      skipped.add(new Skipped("overviews", "they repeat the image at lower resolutions"));
+    }
+  }
+
+  private FileTime findTime(@Nullable String flag, TiffDirectory image, String fileName) {
+    if (flag != null) {
+      return FileTime.parseFlag(flag)
+          .orElseThrow(
+              () ->
+                  Failures.createInvalid(
+                      "--time " + flag + " is not an ISO 8601 instant, as GeoTIFF needs"));
+    }
+    Optional<FileTime> declared = FileTime.findInAttributes(metadata.getFileAttributes());
+    if (declared.isPresent()) {
+      return declared.get();
+    }
+    FileTime inferred =
+        FileTime.findInProductName(fileName)
+            .or(
+                () ->
+                    Instants.parse(image.getText(DATE_TIME_TAG))
+                        .map(instant -> new FileTime(instant, "the TIFF DateTime tag")))
+            .orElseThrow(
+                () ->
+                    Failures.createInvalid(
+                        "the file has no time; give one, as in --time 2026-01-01T00:00:00Z"));
+    warnings.add("all readings get the time " + inferred + "; give --time to change that");
+    return inferred;
+  }
+
+  private void selectBands(IngestOptions options) {
+    List<String> names =
+        IntStream.rangeClosed(1, raster.bandCount).mapToObj(number -> "band_" + number).toList();
+    options.variables().forEach(name -> checkBandName("--variables", name, names));
+    Overrides overrides = new Overrides(options, (flag, name) -> checkBandName(flag, name, names));
+    for (int index = 0; index < names.size(); index++) {
+      String name = names.get(index);
+      if (options.variables().isEmpty() || options.variables().contains(name)) {
+        Packing packing = overrides.apply(metadata.createPacking(index, raster.type), name, false);
+        bands.add(new Band(index, name, metadata.getUnits(index), packing));
+      } else {
+        skipped.add(new Skipped(name, "it is not in --variables"));
+      }
+    }
+  }
+
+  private static String checkBandName(String flag, String name, List<String> names) {
+    if (!names.contains(name)) {
+      throw Failures.createInvalid(
+          "%s %s is not a band of the file, which has %s"
+              .formatted(flag, name, Failures.formatList(names)));
+    }
+    return name;
+  }
+
+  @Override
+  public FileDescription getDescription() {
+    String dataType = raster.type.name().toLowerCase(Locale.ROOT);
+    String origin = "pixel centres in " + (projection == null ? "degrees" : projection);
+    long pixelCount = (long) raster.rowCount * raster.columnCount;
+    long planeCount =
+        bands.stream().map(band -> raster.getPlaneIndex(band.index)).distinct().count();
+    double bytesPerSample =
+        raster.type.getByteCount() + (mask == null ? 0 : Double.BYTES) + 1.0 / 8;
+    double coordinateBytes = isRegularGrid() ? 0 : 2.0 * Double.BYTES * pixelCount;
+    return new FileDescription(
+        "GeoTIFF",
+        isRegularGrid() ? "grid" : "swath",
+        List.of((long) raster.rowCount, (long) raster.columnCount),
+        pixelCount,
+        origin,
+        origin,
+        time.toString(),
+        bands.stream()
+            .map(band -> new FileDescription.Variable(band.name, band.name, dataType, band.units))
+            .toList(),
+        List.copyOf(skipped),
+        List.copyOf(warnings),
+        (long)
+            (bytesPerSample * planeCount * raster.getPlaneLength()
+                + coordinateBytes
+                + raster.getBufferBytes()));
+  }
+
+  @Override
+  public TileData read() {
+    Shape shape = Shape.ofRows(raster.rowCount, raster.columnCount);
+    List<PackedColumn> variables = readBands();
+    if (isRegularGrid()) {
+      PackedColumn lat =
+          createCoordinate("lat", raster.rowCount, row -> transform.getY(row, 0), Strides.PER_ROW);
+      PackedColumn lon =
+          createCoordinate(
+              "lon", raster.columnCount, column -> getLongitude(0, column), Strides.PER_COLUMN);
+      return new TileData(shape, lat, lon, time.toColumn(), variables);
+    }
+    int width = raster.columnCount;
+    Strides dense = shape.getDenseStrides();
+    if (projection == null) {
+      PackedColumn lat =
+          createCoordinate(
+              "lat",
+              shape.getReadingCount(),
+              index -> transform.getY(index / width, index % width),
+              dense);
+      PackedColumn lon =
+          createCoordinate(
+              "lon",
+              shape.getReadingCount(),
+              index -> getLongitude(index / width, index % width),
+              dense);
+      return new TileData(shape, lat, lon, time.toColumn(), variables);
+    }
+    MapProjection.Coordinates coordinates =
+        projection.computeCoordinates(
+            raster.rowCount,
+            width,
+            (row, column, position) -> {
+              position[0] = transform.getX(row, column);
+              position[1] = transform.getY(row, column);
+            });
+    return new TileData(
+        shape,
+        createCoordinate("lat", coordinates.lats(), dense),
+        createCoordinate("lon", coordinates.lons(), dense),
+        time.toColumn(),
+        variables);
+  }
+
+  private List<PackedColumn> readBands() {
+    BitSet maskedPixels = readMaskedPixels();
+    Map<Integer, Plane> planes = new HashMap<>();
+    List<PackedColumn> columns = new ArrayList<>();
+    for (Band band : bands) {
+      Plane plane = planes.computeIfAbsent(raster.getPlaneIndex(band.index), this::readPlane);
+      Strides strides = raster.getStrides(band.index);
+      // GDAL omits the blocks that hold only nodata or, if there is no such value, only zeros.
+      BitSet missing = metadata.hasNodata() ? (BitSet) plane.omitted.clone() : new BitSet();
+      maskedPixels.stream()
+          .forEach(pixel -> missing.set(strides.offset() + pixel * strides.column()));
+      PackedColumn column =
+          new PackedColumn(
+              band.name, band.units, raster.type, plane.array.values(), strides, band.packing);
+      columns.add(UnwrittenElements.markMissing(column, missing));
+    }
+    return columns;
+  }
+
+  private Plane readPlane(int index) {
+    BitSet omitted = new BitSet();
+    return new Plane(raster.readPlane(index, omitted), omitted);
+  }
+
+  private BitSet readMaskedPixels() {
+    BitSet masked = new BitSet();
+    if (mask != null) {
+      NumericArray values = mask.readPlane(0, new BitSet());
+      int stride = mask.getStrides(0).column();
+      for (int pixel = 0; pixel < mask.rowCount * mask.columnCount; pixel++) {
+        masked.set(pixel, values.getNumber(pixel * stride).intValue() == 0);
+      }
+    }
+    return masked;
+  }
+
+  private boolean isRegularGrid() {
+    return projection == null && transform.isAxisAligned();
+  }
+
+  /** A raster that crosses the antimeridian may run past the longitudes that a tile accepts. */
+  private double getLongitude(int row, int column) {
+    double longitude = transform.getX(row, column);
+    return longitude < -180 ? longitude + 360 : longitude > 360 ? longitude - 360 : longitude;
+  }
+
+  private static PackedColumn createCoordinate(
+      String name, int length, IntToDoubleFunction function, Strides strides) {
+    return createCoordinate(
+        name, IntStream.range(0, length).mapToDouble(function).toArray(), strides);
+  }
+
+  private static PackedColumn createCoordinate(String name, double[] degrees, Strides strides) {
+    return new PackedColumn(name, "", PackedType.FLOAT64, degrees, strides, Packing.IDENTITY);
+  }
+}

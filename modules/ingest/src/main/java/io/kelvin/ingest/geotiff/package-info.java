@@ -1,0 +1,2 @@
+/** A reader of GeoTIFF and BigTIFF rasters. */
+package io.kelvin.ingest.geotiff;

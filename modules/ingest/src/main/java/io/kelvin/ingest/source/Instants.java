@@ -1,0 +1,107 @@
+package io.kelvin.ingest.source;
+
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Parses dates and times as flags, attributes and CF units spell them. The default zone is UTC. */
+public final class Instants {
+  private static final Pattern DATE_TIME =
+      Pattern.compile(
+          """
+          (?: (?<year>[+-]?\\d{1,4}) [-/:] (?<month>\\d{1,2}) [-/:] (?<day>\\d{1,2})
+            | (?<compactYear>\\d{4}) (?<compactMonth>\\d\\d) (?<compactDay>\\d\\d)
+            | (?<ordinalYear>\\d{4}) -? (?<dayOfYear>\\d{3}) )
+          (?: (?: \\s*[T_]\\s* | \\s+ )
+              (?: (?<compactHour>\\d\\d) (?<compactMinute>\\d\\d) (?<compactSecond>\\d\\d (?:\\.\\d*)?)?
+                | (?<hour>\\d{1,2}) (?: :(?<minute>\\d{1,2}) (?: :(?<second>\\d{1,2} (?:[.,]\\d*)?) )? )? ) )?
+          \\s* (?: Z | UTC | GMT | UT )? (?: \\s* (?<zoneSign>[+-] | (?<=\\s)) (?<zoneHour>\\d{1,2}?) (?: :? (?<zoneMinute>\\d\\d) )? )?
+          \\s* (?: Z | UTC | \\(UTC\\) )?
+          """,
+          Pattern.COMMENTS | Pattern.CASE_INSENSITIVE);
+
+  private static final int GREGORIAN_REFORM_DATE = 1582_10_15;
+
+  private Instants() {}
+
+  /** Parses {@code text} in the proleptic Gregorian calendar. */
+  public static Optional<Instant> parse(String text) {
+    return parse(text, false);
+  }
+
+  /**
+   * Parses {@code text}.
+   *
+   * @param isMixedCalendar whether dates before 15 October 1582 are Julian
+   */
+  public static Optional<Instant> parse(String text, boolean isMixedCalendar) {
+    Matcher match = DATE_TIME.matcher(text.strip());
+    if (!match.matches()) {
+      return Optional.empty();
+    }
+    try {
+      BigDecimal second =
+          new BigDecimal(getGroup(match, "second", "compactSecond").replace(',', '.'));
+      LocalTime minute =
+          LocalTime.of(
+              getInt(match, "hour", "compactHour"), getInt(match, "minute", "compactMinute"));
+      int zoneSign = "-".equals(match.group("zoneSign")) ? -1 : 1;
+      ZoneOffset zone =
+          ZoneOffset.ofHoursMinutes(
+              zoneSign * getInt(match, "zoneHour"), zoneSign * getInt(match, "zoneMinute"));
+      if (second.intValue() > 60) {
+        return Optional.empty();
+      }
+      Instant start = parseDate(match, isMixedCalendar).atTime(minute).toInstant(zone);
+      return Optional.of(start.plusNanos(second.movePointRight(9).longValue()));
+    } catch (DateTimeException _) {
+      return Optional.empty();
+    }
+  }
+
+  /** Returns {@code instant} in Unix milliseconds, rounded half-even. */
+  public static long roundToMillis(Instant instant) {
+    return BigDecimal.valueOf(instant.getEpochSecond(), -3)
+        .add(BigDecimal.valueOf(instant.getNano(), 6))
+        .setScale(0, RoundingMode.HALF_EVEN)
+        .longValueExact();
+  }
+
+  private static LocalDate parseDate(Matcher match, boolean isMixedCalendar) {
+    if (match.group("ordinalYear") != null) {
+      return LocalDate.ofYearDay(getInt(match, "ordinalYear"), getInt(match, "dayOfYear"));
+    }
+    int year = getInt(match, "year", "compactYear");
+    int month = getInt(match, "month", "compactMonth");
+    int day = getInt(match, "day", "compactDay");
+    if (!isMixedCalendar || year * 10_000 + month * 100 + day >= GREGORIAN_REFORM_DATE) {
+      return LocalDate.of(year, month, day);
+    }
+    // The mixed calendar has no year 0. The Julian leap days that the Gregorian calendar omits
+    // shift the date.
+    int astronomicalYear = year < 0 ? year + 1 : year;
+    int century = Math.floorDiv(month > 2 ? astronomicalYear : astronomicalYear - 1, 100);
+    return LocalDate.of(astronomicalYear, month, 1)
+        .plusDays(day - 1L + century - Math.floorDiv(century, 4) - 2);
+  }
+
+  private static int getInt(Matcher match, String... groupNames) {
+    return Integer.parseInt(getGroup(match, groupNames));
+  }
+
+  private static String getGroup(Matcher match, String... groupNames) {
+    for (String name : groupNames) {
+      if (match.group(name) != null) {
+        return match.group(name);
+      }
+    }
+    return "0";
+  }
+}

@@ -1,0 +1,25 @@
+package io.kelvin.ingest.source;
+
+import io.kelvin.format.Shape;
+import io.kelvin.format.TileData;
+import io.kelvin.ingest.FileDescription;
+import java.util.Arrays;
+
+/** The decisions about one file, made from its metadata alone. */
+public interface TilePlan {
+  FileDescription getDescription();
+
+  TileData read();
+
+  /** Returns the number of readings in {@code shape}, or throws if a tile cannot have so many. */
+  static int checkReadingCount(long... shape) {
+    long count = NumericArray.countElements(shape);
+    if (count > Shape.MAX_READING_COUNT
+        || Arrays.stream(shape).anyMatch(length -> length > Shape.MAX_READING_COUNT)) {
+      throw Failures.createTooLarge(
+          "shape %s exceeds the limit of %d readings in a tile; split the file"
+              .formatted(Arrays.toString(shape), Shape.MAX_READING_COUNT));
+    }
+    return (int) count;
+  }
+}
