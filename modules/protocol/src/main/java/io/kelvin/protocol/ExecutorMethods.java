@@ -23,10 +23,12 @@ public final class ExecutorMethods {
   public static final Method<ContributeRequest, Empty> CONTRIBUTE =
       new Method<>(403, "contribute", ContributeRequest.parser(), Empty.parser());
   public static final Method<FetchContributionRequest, Empty> FETCH_CONTRIBUTION =
-      new Method<>(404, "fetch_contribution", FetchContributionRequest.parser(), Empty.parser());
+      new Method<>(404, "fetch_contribution", FetchContributionRequest.parser(), Empty.parser())
+          .asBulk();
   public static final Method<FetchPartialRequest, FetchPartialResponse> FETCH_PARTIAL =
       new Method<>(
-          405, "fetch_partial", FetchPartialRequest.parser(), FetchPartialResponse.parser());
+              405, "fetch_partial", FetchPartialRequest.parser(), FetchPartialResponse.parser())
+          .asBulk();
 
   private ExecutorMethods() {}
 }
