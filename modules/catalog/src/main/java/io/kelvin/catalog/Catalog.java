@@ -1,6 +1,7 @@
 package io.kelvin.catalog;
 
 import io.kelvin.protocol.proto.AcceptQuery;
+import io.kelvin.protocol.proto.CommitTile;
 import io.kelvin.protocol.proto.DatasetRecord;
 import io.kelvin.protocol.proto.ListTilesRequest;
 import io.kelvin.protocol.proto.NodeRecord;
@@ -47,6 +48,13 @@ public interface Catalog {
 
   Optional<TileRecord> findLiveTile(String dataset, String tileId);
 
+  /**
+   * Returns the acknowledgement that {@code command} would get without storing anything, or nothing
+   * if it would add a version; fails with CONFLICT as it would. Reads only the fields from {@code
+   * dataset} to {@code request_id}.
+   */
+  Optional<TileRecord> findAcknowledgement(CommitTile command);
+
   /** Returns the retained tile with the given blob id. */
   Optional<TileRecord> findTile(long blobId);
 
@@ -77,7 +85,9 @@ public interface Catalog {
 
   /**
    * Returns whether every copy of a tile blob can be deleted: collection is enabled, and the id is
-   * below the watermark and belongs to no retained tile. Once true, this stays true.
+   * below the watermark and belongs to no retained tile. Once true, this stays true. Ids below the
+   * first one that this catalog reserved are never collectable, so a catalog that was lost and
+   * started empty does not delete the archive.
    */
   boolean isCollectable(long blobId);
 

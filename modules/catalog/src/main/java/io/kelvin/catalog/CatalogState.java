@@ -1,0 +1,277 @@
+package io.kelvin.catalog;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Parser;
+import io.kelvin.catalog.Dataset.NumberedSegment;
+import io.kelvin.consensus.ReplicatedState;
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.Json;
+import io.kelvin.protocol.proto.AcceptQuery;
+import io.kelvin.protocol.proto.Command;
+import io.kelvin.protocol.proto.CommandResult;
+import io.kelvin.protocol.proto.CommitTile;
+import io.kelvin.protocol.proto.DatasetRecord;
+import io.kelvin.protocol.proto.Expire;
+import io.kelvin.protocol.proto.ListTilesRequest;
+import io.kelvin.protocol.proto.NodeRecord;
+import io.kelvin.protocol.proto.QueryRecord;
+import io.kelvin.protocol.proto.QuerySpec;
+import io.kelvin.protocol.proto.TilePage;
+import io.kelvin.protocol.proto.TileRecord;
+import io.kelvin.protocol.proto.UserRecord;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/** The catalog's state machine. Its state is a function of the applied commands alone. */
+public final class CatalogState implements Catalog, ReplicatedState<Command, CommandResult> {
+  private CatalogTables tables = new CatalogTables();
+
+  /** Returns the value of {@code UserRecord.token_hash} for {@code token}. */
+  public static ByteString hashToken(String token) {
+    return ByteString.copyFrom(Hashes.computeSha256(token));
+  }
+
+  @Override
+  public Parser<Command> getCommandParser() {
+    return Command.parser();
+  }
+
+  @Override
+  public CommandResult apply(Command command) {
+    long time = command.getTimeMillis();
+    TileCommands tiles = tables.tileCommands;
+    NodeRegistry nodes = tables.nodes;
+    QueryTable queries = tables.queries;
+    CommandResult.Builder result = CommandResult.newBuilder();
+    switch (command.getKindCase()) {
+      case RESERVE_BLOB_IDS ->
+          result.setFirstBlobId(
+              tables.blobIds.reserveRange(command.getReserveBlobIds().getMinBlobId(), time));
+      case COMMIT_TILE -> result.setTile(tiles.commitTile(command.getCommitTile(), time));
+      case DELETE_TILE -> result.setTile(tiles.deleteTile(command.getDeleteTile(), time));
+      case ADD_REPLICAS -> result.addAllChangedBlobIds(tiles.addReplicas(command.getAddReplicas()));
+      case REMOVE_REPLICAS ->
+          result.addAllChangedBlobIds(tiles.removeReplicas(command.getRemoveReplicas()));
+      case REGISTER_NODE -> result.setNode(nodes.registerNode(command.getRegisterNode().getInfo()));
+      case DROP_NODE -> result.setNode(nodes.dropNode(command.getDropNode()));
+      case SET_DRAINING -> result.setNode(nodes.setDraining(command.getSetDraining()));
+      case REMOVE_NODE ->
+          nodes.removeNode(command.getRemoveNode().getNodeId(), tables.tiles.getReplicaSets());
+      case ACCEPT_QUERY ->
+          result.setQuery(queries.acceptQuery(command.getAcceptQuery(), this::createSpec, time));
+      case ASSIGN_DRIVER -> result.setQuery(queries.assignDriver(command.getAssignDriver()));
+      case CHECKPOINT_QUERY ->
+          result.setQuery(queries.checkpointQuery(command.getCheckpointQuery()));
+      case FINISH_QUERY -> result.setQuery(queries.finishQuery(command.getFinishQuery(), time));
+      case CANCEL_QUERY ->
+          result.setQuery(queries.cancelQuery(command.getCancelQuery().getQueryId(), time));
+      case EXPIRE -> applyExpire(command.getExpire(), time, result);
+      case ADVANCE_WATERMARK ->
+          tables.blobIds.advanceWatermark(command.getAdvanceWatermark().getBlobId());
+      case ENABLE_COLLECTION -> tables.blobIds.setCollectionEnabled(true);
+      case PUT_USER -> tables.users.putUser(command.getPutUser().getUser());
+      case REMOVE_USER -> tables.users.removeUser(command.getRemoveUser().getName());
+      case KIND_NOT_SET -> {
+        if (!command.getUnknownFields().isEmpty()) {
+          // Skipping a command that newer members apply would make this replica diverge.
+          throw new IllegalStateException("the log has a command from a newer version of Kelvin");
+        }
+        throw Rejections.create(ErrorCode.INVALID_INPUT, "the command has no kind");
+      }
+    }
+    return result.build();
+  }
+
+  private void applyExpire(Expire command, long timeMillis, CommandResult.Builder result) {
+    result.addAllExpiredQueries(tables.queries.expireQueries(command, timeMillis));
+    tables.history.expireVersions(timeMillis - command.getSnapshotRetentionMillis());
+    tables.tileCommands.purgeTiles(
+        Math.min(getOldestVersion(), tables.queries.getOldestPinnedVersion()), result);
+  }
+
+  @Override
+  public Snapshot captureSnapshot() {
+    return tables.captureSnapshot();
+  }
+
+  @Override
+  public Runnable readSnapshot(InputStream input) throws IOException {
+    CatalogTables restored = CatalogTables.read(input);
+    return () -> tables = restored;
+  }
+
+  @Override
+  public long getVersion() {
+    return tables.history.getVersion();
+  }
+
+  @Override
+  public long getOldestVersion() {
+    return tables.history.getOldestVersion();
+  }
+
+  @Override
+  public List<DatasetRecord> getDatasets() {
+    return tables.tiles.getDatasets().values().stream()
+        .map(dataset -> dataset.summary().toRecord())
+        .toList();
+  }
+
+  @Override
+  public Optional<DatasetRecord> findDataset(String name) {
+    return Optional.ofNullable(tables.tiles.getDatasets().get(name))
+        .map(dataset -> dataset.summary().toRecord());
+  }
+
+  @Override
+  public Optional<TileRecord> findLiveTile(String dataset, String tileId) {
+    return Optional.ofNullable(tables.tiles.findLatest(dataset, tileId))
+        .filter(Tile::isLive)
+        .map(tables.tiles::toRecord);
+  }
+
+  @Override
+  public Optional<TileRecord> findAcknowledgement(CommitTile command) {
+    return Optional.ofNullable(tables.tileCommands.findAcknowledged(command))
+        .map(tables.tiles::toRecord);
+  }
+
+  @Override
+  public Optional<TileRecord> findTile(long blobId) {
+    return Optional.ofNullable(tables.tiles.findByBlobId(blobId)).map(tables.tiles::toRecord);
+  }
+
+  @Override
+  public List<TileRecord> listLiveTiles(String datasetName, long afterVersion, int limit) {
+    List<TileRecord> records = new ArrayList<>();
+    Dataset dataset = tables.tiles.getDatasets().get(datasetName);
+    if (dataset == null || afterVersion >= getVersion()) {
+      return records;
+    }
+    for (NumberedSegment owner : dataset.getSegmentsFrom(afterVersion)) {
+      Segment segment = owner.segment();
+      for (int row = segment.findRow(afterVersion + 1); row < segment.getRowCount(); row++) {
+        if (records.size() >= limit) {
+          return records;
+        }
+        if (segment.getEndVersion(row) == 0) {
+          records.add(tables.tiles.toRecord(new Tile(owner, row)));
+        }
+      }
+    }
+    return records;
+  }
+
+  @Override
+  public TilePage listTiles(ListTilesRequest request) {
+    return tables.tileSelector.listTiles(request);
+  }
+
+  @Override
+  public long countTiles(Predicate<int[]> replicaFilter) {
+    return tables.tiles.getReplicaSets().countTiles(replicaFilter);
+  }
+
+  @Override
+  public TileCursor scanTiles(Predicate<int[]> replicaFilter) {
+    return new ReplicaCursor(() -> tables.tiles, replicaFilter);
+  }
+
+  @Override
+  public long getReplicaCount(int nodeNumber) {
+    return tables.tiles.getReplicaSets().getReplicaCount(nodeNumber);
+  }
+
+  @Override
+  public long getCollectionWatermark() {
+    return tables.blobIds.getWatermark();
+  }
+
+  @Override
+  public boolean isCollectionEnabled() {
+    return tables.blobIds.isCollectionEnabled();
+  }
+
+  @Override
+  public boolean isCollectable(long blobId) {
+    return tables.blobIds.isInCollectionRange(blobId) && tables.tiles.findByBlobId(blobId) == null;
+  }
+
+  @Override
+  public List<NodeRecord> getNodes() {
+    return tables.nodes.getNodes();
+  }
+
+  @Override
+  public Optional<NodeRecord> findNode(String nodeId) {
+    return tables.nodes.findNode(nodeId);
+  }
+
+  @Override
+  public Optional<NodeRecord> findNode(int nodeNumber) {
+    return tables.nodes.findNode(nodeNumber);
+  }
+
+  @Override
+  public List<QueryRecord> getQueries() {
+    return tables.queries.getQueries();
+  }
+
+  @Override
+  public List<QueryRecord> getActiveQueries() {
+    return tables.queries.getActiveQueries();
+  }
+
+  @Override
+  public Optional<QueryRecord> findQuery(long queryId) {
+    return tables.queries.findQuery(queryId);
+  }
+
+  @Override
+  public Optional<QueryRecord> findQuery(String user, String idempotencyKey) {
+    return tables.queries.findQuery(user, idempotencyKey);
+  }
+
+  @Override
+  public QuerySpec createSpec(AcceptQuery command) {
+    long version = command.hasSnapshotVersion() ? command.getSnapshotVersion() : getVersion();
+    if (version < getOldestVersion() || version > getVersion()) {
+      throw Rejections.create(
+          ErrorCode.INVALID_QUERY,
+          "snapshot_version must be among the retained versions %d to %d, got %d",
+          getOldestVersion(),
+          getVersion(),
+          version);
+    }
+    Dataset dataset = tables.tiles.getDatasets().get(command.getDataset());
+    if (dataset == null) {
+      throw Rejections.create(
+          ErrorCode.INVALID_QUERY,
+          "dataset %s does not exist; the datasets include %s",
+          Json.describe(command.getDataset()),
+          tables.tiles.getDatasets().keySet().stream().limit(20).toList());
+    }
+    QuerySpec.Builder spec =
+        QuerySpec.newBuilder()
+            .setQueryId(command.getQueryId())
+            .setQueryJson(command.getQueryJson())
+            .setSnapshotVersion(version)
+            .setUser(command.getUser());
+    dataset.summary().addStats(command.getVariableNamesList(), spec);
+    return spec.build();
+  }
+
+  @Override
+  public List<UserRecord> getUsers() {
+    return tables.users.getUsers();
+  }
+
+  @Override
+  public Optional<UserRecord> findUserByToken(String token) {
+    return tables.users.findUser(hashToken(token));
+  }
+}

@@ -1,0 +1,79 @@
+package io.kelvin.catalog;
+
+import io.kelvin.consensus.ReplicatedState;
+import io.kelvin.protocol.proto.QueryRecord;
+import io.kelvin.protocol.proto.StoredCatalog;
+import io.kelvin.protocol.proto.StoredDataset;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * Everything that the catalog stores, and its snapshot format. The {@link SnapshotFrames frames} of
+ * a snapshot are one StoredCatalog, each QueryRecord, and each StoredDataset followed by its {@link
+ * Segment#capture segments}. Indexes are rebuilt on reading.
+ */
+final class CatalogTables {
+  final TileTable tiles = new TileTable();
+  final VersionHistory history = new VersionHistory();
+  final BlobIds blobIds = new BlobIds();
+  final NodeRegistry nodes = new NodeRegistry();
+  final QueryTable queries = new QueryTable();
+  final UserTable users = new UserTable();
+  final TileCommands tileCommands = new TileCommands(tiles, history, nodes, blobIds);
+  final TileSelector tileSelector = new TileSelector(tiles, history);
+
+  ReplicatedState.Snapshot captureSnapshot() {
+    List<QueryRecord> queryRecords = queries.getQueries();
+    StoredCatalog.Builder stored =
+        StoredCatalog.newBuilder()
+            .addAllUsers(users.getUsers())
+            .setQueryCount(queryRecords.size())
+            .setDatasetCount(tiles.getDatasets().size());
+    history.save(stored);
+    blobIds.save(stored);
+    nodes.save(stored);
+    tiles.getReplicaSets().save(stored);
+
+    List<Supplier<byte[]>> frames = new ArrayList<>();
+    frames.add(stored.build()::toByteArray);
+    queryRecords.forEach(query -> frames.add(query::toByteArray));
+    for (Dataset dataset : tiles.getDatasets().values()) {
+      int segmentCount = dataset.segments().size();
+      frames.add(dataset.summary().save().setSegmentCount(segmentCount).build()::toByteArray);
+      dataset.segments().values().forEach(owner -> frames.add(owner.segment().capture()));
+    }
+    return output -> {
+      SnapshotFrames.writeHeader(output);
+      for (Supplier<byte[]> frame : frames) {
+        SnapshotFrames.writeFrame(output, frame.get());
+      }
+    };
+  }
+
+  /** Reads a snapshot; fails with CORRUPT_DATA if it is damaged or of another format version. */
+  static CatalogTables read(InputStream input) throws IOException {
+    SnapshotFrames.readHeader(input);
+    StoredCatalog stored = StoredCatalog.parseFrom(SnapshotFrames.readFrame(input));
+    CatalogTables tables = new CatalogTables();
+    tables.history.load(stored);
+    tables.blobIds.load(stored);
+    tables.nodes.load(stored);
+    tables.tiles.getReplicaSets().load(stored);
+    stored.getUsersList().forEach(tables.users::putUser);
+    for (int index = 0; index < stored.getQueryCount(); index++) {
+      tables.queries.putQuery(QueryRecord.parseFrom(SnapshotFrames.readFrame(input)));
+    }
+    for (int index = 0; index < stored.getDatasetCount(); index++) {
+      StoredDataset storedDataset = StoredDataset.parseFrom(SnapshotFrames.readFrame(input));
+      Dataset dataset = new Dataset(new DatasetSummary(storedDataset));
+      for (int segment = 0; segment < storedDataset.getSegmentCount(); segment++) {
+        tables.tiles.loadSegment(dataset, Segment.decode(SnapshotFrames.readFrame(input)));
+      }
+    }
+    SnapshotFrames.readEnd(input);
+    return tables;
+  }
+}

@@ -1,0 +1,208 @@
+package io.kelvin.catalog;
+
+import io.kelvin.core.ErrorCode;
+import io.kelvin.protocol.proto.AcceptQuery;
+import io.kelvin.protocol.proto.AssignDriver;
+import io.kelvin.protocol.proto.CheckpointQuery;
+import io.kelvin.protocol.proto.Expire;
+import io.kelvin.protocol.proto.FinishQueryRequest;
+import io.kelvin.protocol.proto.QueryPhase;
+import io.kelvin.protocol.proto.QueryRecord;
+import io.kelvin.protocol.proto.QuerySpec;
+import io.kelvin.protocol.proto.SliceResult;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/** The query records, and the snapshots that they pin. */
+final class QueryTable {
+  private record IdempotencyKey(String user, String key) {}
+
+  private final Map<Long, QueryRecord> queries = new LinkedHashMap<>();
+  private final Map<Long, QueryRecord> activeQueries = new LinkedHashMap<>();
+  private final Map<IdempotencyKey, Long> queryIdsByKey = new HashMap<>();
+
+  List<QueryRecord> getQueries() {
+    return List.copyOf(queries.values());
+  }
+
+  List<QueryRecord> getActiveQueries() {
+    return List.copyOf(activeQueries.values());
+  }
+
+  Optional<QueryRecord> findQuery(long queryId) {
+    return Optional.ofNullable(queries.get(queryId));
+  }
+
+  Optional<QueryRecord> findQuery(String user, String idempotencyKey) {
+    return Optional.ofNullable(queryIdsByKey.get(new IdempotencyKey(user, idempotencyKey)))
+        .flatMap(this::findQuery);
+  }
+
+  /** Accepts a query; {@code createSpec} runs only if it is new. */
+  QueryRecord acceptQuery(
+      AcceptQuery command, Function<AcceptQuery, QuerySpec> createSpec, long timeMillis) {
+    Optional<QueryRecord> known =
+        findQuery(command.getQueryId())
+            .or(() -> findQuery(command.getUser(), command.getIdempotencyKey()));
+    if (known.isPresent()) {
+      return known.get();
+    }
+    QueryRecord.Builder query =
+        QueryRecord.newBuilder()
+            .setSpec(createSpec.apply(command))
+            .setPhase(QueryPhase.QUERY_PHASE_ACTIVE)
+            .setIdempotencyKey(command.getIdempotencyKey())
+            .setAcceptTimeMillis(timeMillis);
+    if (command.hasDriver()) {
+      query.setEpoch(1).setDriver(command.getDriver());
+    }
+    return putQuery(query.build());
+  }
+
+  QueryRecord assignDriver(AssignDriver command) {
+    QueryRecord query = getQuery(command.getQueryId());
+    if (!isActive(query) || command.getEpoch() <= query.getEpoch()) {
+      return query;
+    }
+    return putQuery(
+        query.toBuilder().setEpoch(command.getEpoch()).setDriver(command.getDriver()).build());
+  }
+
+  QueryRecord checkpointQuery(CheckpointQuery command) {
+    QueryRecord query = getQuery(command.getQueryId());
+    boolean isSamePlan = command.getShape().getPlanHash() == query.getShape().getPlanHash();
+    checkEpoch(query, command.getEpoch(), isActive(query) || (hasResult(query) && isSamePlan));
+    Map<Integer, SliceResult> slices = new TreeMap<>();
+    if (isSamePlan) {
+      query.getSlicesList().forEach(slice -> slices.put(slice.getSlice(), slice));
+    }
+    command.getSlicesList().forEach(slice -> slices.put(slice.getSlice(), slice));
+    return putQuery(
+        query.toBuilder()
+            .setShape(command.getShape())
+            .clearSlices()
+            .addAllSlices(slices.values())
+            .build());
+  }
+
+  QueryRecord finishQuery(FinishQueryRequest command, long timeMillis) {
+    QueryRecord query = getQuery(command.getQueryId());
+    checkEpoch(query, command.getEpoch(), query.getPhase() != QueryPhase.QUERY_PHASE_CANCELLED);
+    if (!isActive(query)) {
+      return query;
+    }
+    QueryRecord.Builder finished =
+        query.toBuilder()
+            .setEndTimeMillis(timeMillis)
+            .setStrategy(command.getStrategy())
+            .setStatsJson(command.getStatsJson())
+            .setPlanJson(command.getPlanJson())
+            .clearSlices();
+    if (command.hasShape()) {
+      finished.setShape(command.getShape());
+    }
+    if (command.getErrorCode().isEmpty()) {
+      finished.setPhase(QueryPhase.QUERY_PHASE_SUCCEEDED).addAllSlices(command.getSlicesList());
+    } else {
+      finished
+          .setPhase(QueryPhase.QUERY_PHASE_FAILED)
+          .setErrorCode(command.getErrorCode())
+          .setErrorMessage(command.getErrorMessage());
+    }
+    return putQuery(finished.build());
+  }
+
+  QueryRecord cancelQuery(long queryId, long timeMillis) {
+    QueryRecord query = getQuery(queryId);
+    if (isActive(query)) {
+      return putQuery(
+          query.toBuilder()
+              .setPhase(QueryPhase.QUERY_PHASE_CANCELLED)
+              .setEndTimeMillis(timeMillis)
+              .clearSlices()
+              .build());
+    }
+    return hasResult(query) ? releaseResult(query) : query;
+  }
+
+  /** Releases old results and forgets old records; returns the released queries as they were. */
+  List<QueryRecord> expireQueries(Expire command, long timeMillis) {
+    List<QueryRecord> expired = new ArrayList<>();
+    for (QueryRecord query : getQueries()) {
+      long ageMillis = timeMillis - query.getEndTimeMillis();
+      if (hasResult(query)) {
+        if (ageMillis >= command.getResultRetentionMillis()) {
+          expired.add(query);
+          releaseResult(query);
+        }
+      } else if (!isActive(query) && ageMillis >= command.getRecordRetentionMillis()) {
+        queries.remove(query.getSpec().getQueryId());
+        queryIdsByKey.remove(getIdempotencyKey(query));
+      }
+    }
+    return expired;
+  }
+
+  /** Returns the lowest pinned snapshot version, or {@code Long.MAX_VALUE} if there is none. */
+  long getOldestPinnedVersion() {
+    return queries.values().stream()
+        .filter(query -> isActive(query) || hasResult(query))
+        .mapToLong(query -> query.getSpec().getSnapshotVersion())
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  QueryRecord putQuery(QueryRecord query) {
+    long queryId = query.getSpec().getQueryId();
+    queries.put(queryId, query);
+    if (isActive(query)) {
+      activeQueries.put(queryId, query);
+    } else {
+      activeQueries.remove(queryId);
+    }
+    if (!query.getIdempotencyKey().isEmpty()) {
+      queryIdsByKey.put(getIdempotencyKey(query), queryId);
+    }
+    return query;
+  }
+
+  private QueryRecord releaseResult(QueryRecord query) {
+    return putQuery(query.toBuilder().setIsReleased(true).clearSlices().build());
+  }
+
+  private QueryRecord getQuery(long queryId) {
+    return findQuery(queryId)
+        .orElseThrow(
+            () -> Rejections.create(ErrorCode.NOT_FOUND, "query %016x does not exist", queryId));
+  }
+
+  private static void checkEpoch(QueryRecord query, int epoch, boolean isPhaseAllowed) {
+    if (epoch != query.getEpoch() || !isPhaseAllowed) {
+      throw Rejections.create(
+          ErrorCode.FENCED,
+          "epoch %d cannot change query %016x, which is at epoch %d in phase %s",
+          epoch,
+          query.getSpec().getQueryId(),
+          query.getEpoch(),
+          query.getPhase());
+    }
+  }
+
+  private static IdempotencyKey getIdempotencyKey(QueryRecord query) {
+    return new IdempotencyKey(query.getSpec().getUser(), query.getIdempotencyKey());
+  }
+
+  private static boolean isActive(QueryRecord query) {
+    return query.getPhase() == QueryPhase.QUERY_PHASE_ACTIVE;
+  }
+
+  private static boolean hasResult(QueryRecord query) {
+    return query.getPhase() == QueryPhase.QUERY_PHASE_SUCCEEDED && !query.getIsReleased();
+  }
+}

@@ -1,0 +1,63 @@
+package io.kelvin.catalog;
+
+import io.kelvin.catalog.Dataset.NumberedSegment;
+import io.kelvin.protocol.proto.TileRecord;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/** A pass over the tiles whose replicas pass a filter, in order of dataset and version. */
+final class ReplicaCursor implements Catalog.TileCursor {
+  private static final int MAX_SCANNED_ROW_COUNT = 1 << 19;
+
+  /** Supplies the current table, which an installed snapshot can replace between two steps. */
+  private final Supplier<TileTable> tableSupplier;
+
+  private final Predicate<int[]> filter;
+  private String datasetName = "";
+  private long nextVersion;
+  private boolean isDone;
+
+  ReplicaCursor(Supplier<TileTable> tableSupplier, Predicate<int[]> filter) {
+    this.tableSupplier = tableSupplier;
+    this.filter = filter;
+  }
+
+  @Override
+  public List<TileRecord> readNext(int limit) {
+    List<TileRecord> records = new ArrayList<>();
+    if (isDone) {
+      return records;
+    }
+    TileTable table = tableSupplier.get();
+    IntPredicate isSelectedSet = table.getReplicaSets().memoize(filter);
+    int scannedCount = 0;
+    for (Dataset dataset : table.getDatasets().tailMap(datasetName, true).values()) {
+      if (!dataset.summary().getName().equals(datasetName)) {
+        datasetName = dataset.summary().getName();
+        nextVersion = 0;
+      }
+      for (NumberedSegment owner : dataset.getSegmentsFrom(nextVersion)) {
+        Segment segment = owner.segment();
+        for (int row = segment.findRow(nextVersion); row < segment.getRowCount(); row++) {
+          if (records.size() >= limit || ++scannedCount > MAX_SCANNED_ROW_COUNT) {
+            nextVersion = segment.getVersion(row);
+            return records;
+          }
+          if (!segment.isPurged(row) && isSelectedSet.test(segment.getReplicaSetId(row))) {
+            records.add(table.toRecord(new Tile(owner, row)));
+          }
+        }
+      }
+    }
+    isDone = true;
+    return records;
+  }
+
+  @Override
+  public boolean isDone() {
+    return isDone;
+  }
+}

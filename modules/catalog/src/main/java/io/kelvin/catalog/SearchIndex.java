@@ -1,0 +1,131 @@
+package io.kelvin.catalog;
+
+import io.kelvin.core.Bounds;
+import io.kelvin.core.Grid;
+import io.kelvin.protocol.PackedBox;
+import java.util.Arrays;
+import java.util.function.IntConsumer;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Two bounding-volume trees over the rows of a segment, one ordered by time and one by location.
+ * They make the cost of a search independent of the order in which tiles were ingested; see
+ * journal/catalog-layout.md.
+ */
+final class SearchIndex {
+  private static final int LEAF_SIZE = 16;
+
+  /** The time tree serves a query that covers less than this share of the segment's period. */
+  private static final double MAX_TIME_SELECTIVITY = 1.0 / 16;
+
+  private final int rowCount;
+  private final Tree timeTree;
+  private final Tree locationTree;
+
+  SearchIndex(Segment segment) {
+    rowCount = segment.getRowCount();
+    // Dividing by 2^10 makes any time of the next million years fit beside a row number.
+    timeTree = new Tree(segment, bounds -> bounds.minTimeMillis() >> 10);
+    locationTree = new Tree(segment, SearchIndex::getMortonCode);
+  }
+
+  int getRowCount() {
+    return rowCount;
+  }
+
+  /** Visits a superset of the rows that intersect {@code grid}, each once. */
+  void visitCandidates(Grid grid, IntConsumer visitor) {
+    if (timeTree.rows.length == 0) {
+      return;
+    }
+    double start = (double) timeTree.minTimes[1];
+    double end = (double) timeTree.maxTimes[1];
+    double overlap =
+        Math.min(end, (double) grid.endMillis()) - Math.max(start, (double) grid.startMillis());
+    Tree tree = overlap < (end - start) * MAX_TIME_SELECTIVITY ? timeTree : locationTree;
+    tree.visitNode(1, grid, visitor);
+  }
+
+  private static long getMortonCode(Bounds bounds) {
+    int column = (int) (((bounds.west() + bounds.east()) / 2 + 180) % 360 * 64);
+    int row = (int) (((bounds.south() + bounds.north()) / 2 + 90) * 64);
+    return Integer.expand(column, 0x55555555) | Integer.expand(row, 0xaaaaaaaa);
+  }
+
+  /** A complete binary tree in arrays: node 1 is the root, and n has children 2n and 2n + 1. */
+  private static final class Tree {
+    private final char[] rows;
+    private final int firstLeaf;
+    private final long[] boxes;
+
+    /** An empty node has a minimum time above its maximum. */
+    private final long[] minTimes;
+
+    private final long[] maxTimes;
+
+    Tree(Segment segment, ToLongFunction<Bounds> sortKey) {
+      rows = sortRows(segment, sortKey);
+      firstLeaf = Integer.highestOneBit(Math.max(1, 2 * Math.ceilDiv(rows.length, LEAF_SIZE) - 1));
+      boxes = new long[2 * firstLeaf];
+      minTimes = new long[2 * firstLeaf];
+      maxTimes = new long[2 * firstLeaf];
+      buildNode(1, segment);
+    }
+
+    private static char[] sortRows(Segment segment, ToLongFunction<Bounds> sortKey) {
+      long[] keys = new long[segment.getRowCount()];
+      int count = 0;
+      for (int row = 0; row < keys.length; row++) {
+        Bounds bounds = segment.getBounds(row);
+        if (bounds != null) {
+          keys[count++] = sortKey.applyAsLong(bounds) << Character.SIZE | row;
+        }
+      }
+      Arrays.sort(keys, 0, count);
+      char[] rows = new char[count];
+      for (int index = 0; index < count; index++) {
+        rows[index] = (char) keys[index];
+      }
+      return rows;
+    }
+
+    private @Nullable Bounds buildNode(int node, Segment segment) {
+      Bounds bounds = null;
+      if (node < firstLeaf) {
+        bounds = unite(buildNode(2 * node, segment), buildNode(2 * node + 1, segment));
+      } else {
+        for (int index = getLeafStart(node); index < getLeafStart(node + 1); index++) {
+          bounds = unite(bounds, segment.getBounds(rows[index]));
+        }
+      }
+      boxes[node] = bounds == null ? 0 : PackedBox.pack(bounds);
+      minTimes[node] = bounds == null ? Long.MAX_VALUE : bounds.minTimeMillis();
+      maxTimes[node] = bounds == null ? Long.MIN_VALUE : bounds.maxTimeMillis();
+      return bounds;
+    }
+
+    void visitNode(int node, Grid grid, IntConsumer visitor) {
+      if (minTimes[node] > maxTimes[node]
+          || !grid.intersects(PackedBox.unpack(boxes[node], minTimes[node], maxTimes[node]))) {
+        return;
+      }
+      if (node < firstLeaf) {
+        visitNode(2 * node, grid, visitor);
+        visitNode(2 * node + 1, grid, visitor);
+      } else {
+        for (int index = getLeafStart(node); index < getLeafStart(node + 1); index++) {
+          visitor.accept(rows[index]);
+        }
+      }
+    }
+
+    private int getLeafStart(int node) {
+      return Math.min(rows.length, (node - firstLeaf) * LEAF_SIZE);
+    }
+
+    private static @Nullable Bounds unite(@Nullable Bounds first, @Nullable Bounds second) {
+      return first == null ? second : second == null ? first : first.union(second);
+    }
+  }
+}

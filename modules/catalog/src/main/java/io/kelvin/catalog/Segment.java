@@ -1,0 +1,315 @@
+package io.kelvin.catalog;
+
+import com.google.protobuf.CodedInputStream;
+import io.kelvin.core.Bounds;
+import io.kelvin.core.Grid;
+import io.kelvin.protocol.PackedBox;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Up to {@link #CAPACITY} tiles of one dataset, as columns, in order of version. Rows are only
+ * appended, and the three mutable columns are copied on write after a {@link #capture}, so a
+ * snapshot shares the arrays.
+ */
+final class Segment {
+  static final int CAPACITY_LOG2 = 14;
+  static final int CAPACITY = 1 << CAPACITY_LOG2;
+
+  /** The replica set id of a purged row. */
+  private static final int PURGED = -1;
+
+  private static final long[] NO_VALUES = {};
+  private static final int BYTES_PER_ROW = 5 * Long.BYTES + 3 * Integer.BYTES;
+
+  private int rowCount;
+  private int purgedCount;
+  private long[] versions = NO_VALUES;
+  private long[] blobIds = NO_VALUES;
+  private long[] boxes = NO_VALUES;
+
+  /** A tile without sections has a minimum time above its maximum. */
+  private long[] minTimes = NO_VALUES;
+
+  private long[] maxTimes = NO_VALUES;
+  private int[] tileIdHashes = {};
+  private int[] recordEnds = {};
+  private byte[] records = {};
+
+  private int[] replicaSetIds = {};
+
+  /** These two are as long as the last ended row needs: empty in most segments. */
+  private long[] endVersions = NO_VALUES;
+
+  private long[] endRequestHashes = NO_VALUES;
+  private boolean isShared;
+
+  /** Covers a prefix of the rows. */
+  private @Nullable SearchIndex searchIndex;
+
+  /** Appends a live row, and returns its number. {@code bounds} is null without sections. */
+  int append(
+      long version,
+      long blobId,
+      @Nullable Bounds bounds,
+      int tileIdHash,
+      byte[] record,
+      int replicaSetId) {
+    int row = rowCount++;
+    if (row == versions.length) {
+      resizeColumns(Math.min(CAPACITY, Math.max(4, row * 2)));
+    }
+    versions[row] = version;
+    blobIds[row] = blobId;
+    boxes[row] = bounds == null ? 0 : PackedBox.pack(bounds);
+    minTimes[row] = bounds == null ? Long.MAX_VALUE : bounds.minTimeMillis();
+    maxTimes[row] = bounds == null ? Long.MIN_VALUE : bounds.maxTimeMillis();
+    tileIdHashes[row] = tileIdHash;
+    replicaSetIds[row] = replicaSetId;
+    int start = getRecordStart(row);
+    recordEnds[row] = start + record.length;
+    if (recordEnds[row] > records.length) {
+      records = Arrays.copyOf(records, recordEnds[row] * 2);
+    }
+    System.arraycopy(record, 0, records, start, record.length);
+    if (rowCount == CAPACITY) {
+      seal();
+    }
+    return row;
+  }
+
+  private void resizeColumns(int capacity) {
+    versions = Arrays.copyOf(versions, capacity);
+    blobIds = Arrays.copyOf(blobIds, capacity);
+    boxes = Arrays.copyOf(boxes, capacity);
+    minTimes = Arrays.copyOf(minTimes, capacity);
+    maxTimes = Arrays.copyOf(maxTimes, capacity);
+    tileIdHashes = Arrays.copyOf(tileIdHashes, capacity);
+    recordEnds = Arrays.copyOf(recordEnds, capacity);
+    replicaSetIds = Arrays.copyOf(replicaSetIds, capacity);
+  }
+
+  /** Releases spare capacity, and indexes the present rows. */
+  private void seal() {
+    if (versions.length > rowCount) {
+      resizeColumns(rowCount);
+    }
+    if (records.length > getRecordStart(rowCount)) {
+      records = Arrays.copyOf(records, getRecordStart(rowCount));
+    }
+    searchIndex = new SearchIndex(this);
+  }
+
+  int getRowCount() {
+    return rowCount;
+  }
+
+  int getPurgedCount() {
+    return purgedCount;
+  }
+
+  long getVersion(int row) {
+    return versions[row];
+  }
+
+  /** Returns the first row whose version is at least {@code version}, or the row count. */
+  int findRow(long version) {
+    int row = Arrays.binarySearch(versions, 0, rowCount, version);
+    return row >= 0 ? row : -row - 1;
+  }
+
+  long getBlobId(int row) {
+    return blobIds[row];
+  }
+
+  int getTileIdHash(int row) {
+    return tileIdHashes[row];
+  }
+
+  /** Returns the union of the row's sections, or null if it has none. */
+  @Nullable Bounds getBounds(int row) {
+    return minTimes[row] > maxTimes[row]
+        ? null
+        : PackedBox.unpack(boxes[row], minTimes[row], maxTimes[row]);
+  }
+
+  TileDetails getDetails(int row) {
+    return TileDetails.decode(openRecord(row));
+  }
+
+  /** Passes each section of the row to {@code visitor}, and returns the tile's index length. */
+  int visitSections(int row, TileDetails.SectionVisitor visitor) {
+    return TileDetails.decodeSections(openRecord(row), minTimes[row], visitor);
+  }
+
+  private CodedInputStream openRecord(int row) {
+    int start = getRecordStart(row);
+    return CodedInputStream.newInstance(records, start, recordEnds[row] - start);
+  }
+
+  private int getRecordStart(int row) {
+    return row == 0 ? 0 : recordEnds[row - 1];
+  }
+
+  int getReplicaSetId(int row) {
+    return replicaSetIds[row];
+  }
+
+  void setReplicaSetId(int row, int replicaSetId) {
+    unshareColumns();
+    replicaSetIds[row] = replicaSetId;
+  }
+
+  /** Returns the version that replaced or deleted the row, or 0 if it is live. */
+  long getEndVersion(int row) {
+    return row < endVersions.length ? endVersions[row] : 0;
+  }
+
+  /** Returns the hash of the id of the request that deleted the row, or 0. */
+  long getEndRequestHash(int row) {
+    return row < endRequestHashes.length ? endRequestHashes[row] : 0;
+  }
+
+  void setEndVersion(int row, long endVersion, long endRequestHash) {
+    unshareColumns();
+    if (row >= endVersions.length) {
+      int length = Math.min(CAPACITY, 2 * row + 1);
+      endVersions = Arrays.copyOf(endVersions, length);
+      endRequestHashes = Arrays.copyOf(endRequestHashes, length);
+    }
+    endVersions[row] = endVersion;
+    endRequestHashes[row] = endRequestHash;
+  }
+
+  boolean isPurged(int row) {
+    return replicaSetIds[row] == PURGED;
+  }
+
+  void markPurged(int row) {
+    setReplicaSetId(row, PURGED);
+    purgedCount++;
+  }
+
+  private void unshareColumns() {
+    if (isShared) {
+      replicaSetIds = replicaSetIds.clone();
+      endVersions = endVersions.clone();
+      endRequestHashes = endRequestHashes.clone();
+      isShared = false;
+    }
+  }
+
+  /** Sets the bits of the rows that intersect {@code grid} and that the snapshot sees. */
+  void selectRows(Grid grid, long snapshotVersion, BitSet selectedRows) {
+    IntConsumer testRow =
+        row -> {
+          long endVersion = getEndVersion(row);
+          if (versions[row] <= snapshotVersion
+              && (endVersion == 0 || endVersion > snapshotVersion)
+              && maxTimes[row] >= grid.startMillis()
+              && minTimes[row] < grid.endMillis()) {
+            Bounds bounds = getBounds(row);
+            if (bounds != null && grid.intersects(bounds)) {
+              selectedRows.set(row);
+            }
+          }
+        };
+    int firstUnindexedRow = 0;
+    if (searchIndex != null) {
+      searchIndex.visitCandidates(grid, testRow);
+      firstUnindexedRow = searchIndex.getRowCount();
+    }
+    for (int row = firstUnindexedRow; row < rowCount; row++) {
+      testRow.accept(row);
+    }
+  }
+
+  /** Returns a segment of the rows that are not purged. */
+  Segment compact() {
+    Segment compacted = new Segment();
+    for (int row = 0; row < rowCount; row++) {
+      if (!isPurged(row)) {
+        byte[] record = Arrays.copyOfRange(records, getRecordStart(row), recordEnds[row]);
+        int newRow =
+            compacted.append(
+                versions[row],
+                blobIds[row],
+                getBounds(row),
+                tileIdHashes[row],
+                record,
+                replicaSetIds[row]);
+        if (getEndVersion(row) != 0) {
+          compacted.setEndVersion(newRow, endVersions[row], endRequestHashes[row]);
+        }
+      }
+    }
+    compacted.seal();
+    return compacted;
+  }
+
+  /**
+   * Returns an encoder of the present rows, which any thread can run later. The encoding is the row
+   * count, the length of the end columns and that of the records, and then each column.
+   */
+  Supplier<byte[]> capture() {
+    isShared = true;
+    int count = rowCount;
+    int recordLength = getRecordStart(count);
+    byte[] recordBytes = records;
+    List<long[]> longColumns = List.of(versions, blobIds, boxes, minTimes, maxTimes);
+    List<int[]> intColumns = List.of(tileIdHashes, recordEnds, replicaSetIds);
+    List<long[]> endColumns = List.of(endVersions, endRequestHashes);
+    int endLength = endVersions.length;
+    return () -> {
+      int length = 12 + count * BYTES_PER_ROW + endLength * 2 * Long.BYTES + recordLength;
+      ByteBuffer output = ByteBuffer.allocate(length).order(ByteOrder.LITTLE_ENDIAN);
+      output.putInt(count).putInt(endLength).putInt(recordLength);
+      longColumns.forEach(
+          column -> advance(output, count * 8).asLongBuffer().put(column, 0, count));
+      intColumns.forEach(column -> advance(output, count * 4).asIntBuffer().put(column, 0, count));
+      endColumns.forEach(column -> advance(output, endLength * 8).asLongBuffer().put(column));
+      return output.put(recordBytes, 0, recordLength).array();
+    };
+  }
+
+  /** Decodes what {@link #capture} encoded. */
+  static Segment decode(byte[] bytes) {
+    ByteBuffer input = ByteBuffer.wrap(bytes);
+    Segment segment = new Segment();
+    int count = input.order(ByteOrder.LITTLE_ENDIAN).getInt();
+    segment.rowCount = count;
+    segment.resizeColumns(count);
+    segment.endVersions = new long[input.getInt()];
+    segment.endRequestHashes = new long[segment.endVersions.length];
+    segment.records = new byte[input.getInt()];
+    for (long[] column :
+        List.of(
+            segment.versions, segment.blobIds, segment.boxes, segment.minTimes, segment.maxTimes)) {
+      advance(input, count * 8).asLongBuffer().get(column);
+    }
+    for (int[] column : List.of(segment.tileIdHashes, segment.recordEnds, segment.replicaSetIds)) {
+      advance(input, count * 4).asIntBuffer().get(column);
+    }
+    for (long[] column : List.of(segment.endVersions, segment.endRequestHashes)) {
+      advance(input, column.length * 8).asLongBuffer().get(column);
+    }
+    input.get(segment.records);
+    segment.purgedCount = (int) IntStream.range(0, count).filter(segment::isPurged).count();
+    segment.seal();
+    return segment;
+  }
+
+  /** Returns a view of the next {@code length} bytes of {@code buffer}, and skips them. */
+  private static ByteBuffer advance(ByteBuffer buffer, int length) {
+    ByteBuffer view = buffer.slice(buffer.position(), length).order(buffer.order());
+    buffer.position(buffer.position() + length);
+    return view;
+  }
+}

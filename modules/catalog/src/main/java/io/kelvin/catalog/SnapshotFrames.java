@@ -1,0 +1,81 @@
+package io.kelvin.catalog;
+
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+
+/**
+ * The framing of a snapshot file, in big-endian 32-bit integers: the magic {@code KCAT} and the
+ * format version, and then frames. A frame is its length, the length's complement, the CRC32C of
+ * its bytes, and the bytes.
+ */
+final class SnapshotFrames {
+  static final int FORMAT_VERSION = 1;
+
+  private static final int MAGIC = 0x4b434154;
+
+  private SnapshotFrames() {}
+
+  static void writeHeader(OutputStream output) throws IOException {
+    output.write(ByteBuffer.allocate(8).putInt(MAGIC).putInt(FORMAT_VERSION).array());
+  }
+
+  static void readHeader(InputStream input) throws IOException {
+    ByteBuffer header = ByteBuffer.wrap(readBytes(input, 8));
+    if (header.getInt() != MAGIC) {
+      throw createCorruptionError("it does not start with KCAT");
+    }
+    int version = header.getInt();
+    if (version != FORMAT_VERSION) {
+      throw createCorruptionError(
+          "its format version is %d, but this build reads %d".formatted(version, FORMAT_VERSION));
+    }
+  }
+
+  static void writeFrame(OutputStream output, byte[] frame) throws IOException {
+    ByteBuffer prefix = ByteBuffer.allocate(12).putInt(frame.length).putInt(~frame.length);
+    output.write(prefix.putInt(computeChecksum(frame)).array());
+    output.write(frame);
+  }
+
+  static byte[] readFrame(InputStream input) throws IOException {
+    ByteBuffer prefix = ByteBuffer.wrap(readBytes(input, 12));
+    int length = prefix.getInt();
+    if (length < 0 || prefix.getInt() != ~length) {
+      throw createCorruptionError("a frame has an invalid length");
+    }
+    byte[] frame = readBytes(input, length);
+    if (prefix.getInt() != computeChecksum(frame)) {
+      throw createCorruptionError("a frame fails its checksum");
+    }
+    return frame;
+  }
+
+  static void readEnd(InputStream input) throws IOException {
+    if (input.read() >= 0) {
+      throw createCorruptionError("it has bytes after the last frame");
+    }
+  }
+
+  private static byte[] readBytes(InputStream input, int length) throws IOException {
+    byte[] bytes = new byte[length];
+    if (input.readNBytes(bytes, 0, length) < length) {
+      throw createCorruptionError("it is truncated");
+    }
+    return bytes;
+  }
+
+  private static int computeChecksum(byte[] bytes) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes);
+    return (int) checksum.getValue();
+  }
+
+  private static KelvinException createCorruptionError(String reason) {
+    return new KelvinException(ErrorCode.CORRUPT_DATA, "invalid catalog snapshot: " + reason);
+  }
+}

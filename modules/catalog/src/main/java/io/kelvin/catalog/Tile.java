@@ -1,0 +1,40 @@
+package io.kelvin.catalog;
+
+/** A reference to one row of a segment, which is valid until the next purge. */
+record Tile(Dataset.NumberedSegment owner, int row) {
+  Segment getSegment() {
+    return owner.segment();
+  }
+
+  int getHandle() {
+    return owner.getHandle(row);
+  }
+
+  long getVersion() {
+    return getSegment().getVersion(row);
+  }
+
+  long getEndVersion() {
+    return getSegment().getEndVersion(row);
+  }
+
+  boolean isLive() {
+    return getEndVersion() == 0;
+  }
+
+  long getBlobId() {
+    return getSegment().getBlobId(row);
+  }
+
+  int getTileIdHash() {
+    return getSegment().getTileIdHash(row);
+  }
+
+  int getReplicaSetId() {
+    return getSegment().getReplicaSetId(row);
+  }
+
+  TileDetails getDetails() {
+    return getSegment().getDetails(row);
+  }
+}

@@ -1,0 +1,261 @@
+package io.kelvin.catalog;
+
+import io.kelvin.catalog.Dataset.NumberedSegment;
+import io.kelvin.core.Bounds;
+import io.kelvin.protocol.proto.CommitTile;
+import io.kelvin.protocol.proto.TileRecord;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The retained tiles of all datasets, indexed by blob id and by tile id. */
+final class TileTable {
+  /** The handles of this many segments fit in 31 bits. */
+  private static final int MAX_SEGMENT_COUNT = (1 << (31 - Segment.CAPACITY_LOG2)) - 1;
+
+  private record EndedTile(long endVersion, long blobId) {}
+
+  private final NavigableMap<String, Dataset> datasets = new TreeMap<>();
+  private final List<@Nullable NumberedSegment> segmentsByNumber = new ArrayList<>();
+  private final Deque<Integer> freeSegmentNumbers = new ArrayDeque<>();
+  private final HandleIndex blobIndex = new HandleIndex();
+
+  /** Holds the latest version of each tile id. */
+  private final HandleIndex tileIdIndex = new HandleIndex();
+
+  private final ReplicaSets replicaSets = new ReplicaSets();
+  private final Queue<EndedTile> endedTiles =
+      new PriorityQueue<>(Comparator.comparingLong(EndedTile::endVersion));
+  private long compactionCount;
+
+  NavigableMap<String, Dataset> getDatasets() {
+    return datasets;
+  }
+
+  ReplicaSets getReplicaSets() {
+    return replicaSets;
+  }
+
+  /** Returns a number that changes whenever handles change their meaning. */
+  long getCompactionCount() {
+    return compactionCount;
+  }
+
+  boolean isFull() {
+    return segmentsByNumber.size() == MAX_SEGMENT_COUNT && freeSegmentNumbers.isEmpty();
+  }
+
+  Tile getTile(int handle) {
+    NumberedSegment owner = segmentsByNumber.get(handle >>> Segment.CAPACITY_LOG2);
+    return new Tile(Objects.requireNonNull(owner), handle & (Segment.CAPACITY - 1));
+  }
+
+  @Nullable Tile findByBlobId(long blobId) {
+    return find(blobIndex, Hashes.hashBlobId(blobId), tile -> tile.getBlobId() == blobId);
+  }
+
+  /** Returns the latest retained version of a tile id, live or not. */
+  @Nullable Tile findLatest(String dataset, String tileId) {
+    return find(
+        tileIdIndex,
+        Hashes.hashTileId(dataset, tileId),
+        tile ->
+            tile.owner().dataset().summary().getName().equals(dataset)
+                && tile.getDetails().tileId().equals(tileId));
+  }
+
+  private @Nullable Tile find(HandleIndex index, int hash, Predicate<Tile> hasKey) {
+    int handle = index.find(hash, candidate -> hasKey.test(getTile(candidate)));
+    return handle == HandleIndex.ABSENT ? null : getTile(handle);
+  }
+
+  /** Returns the preceding version of the same tile id, if it is retained. */
+  @Nullable Tile findPrevious(Tile tile) {
+    long version = tile.getDetails().previousVersion();
+    Map.Entry<Long, NumberedSegment> entry = tile.owner().dataset().segments().floorEntry(version);
+    if (entry == null) {
+      return null;
+    }
+    Segment segment = entry.getValue().segment();
+    int row = segment.findRow(version);
+    boolean isRetained =
+        row < segment.getRowCount() && segment.getVersion(row) == version && !segment.isPurged(row);
+    return isRetained ? new Tile(entry.getValue(), row) : null;
+  }
+
+  /** Adds a live tile after {@code previous}, the latest version of its tile id. */
+  Tile add(
+      CommitTile commit,
+      @Nullable Bounds bounds,
+      long version,
+      int[] nodeNumbers,
+      @Nullable Tile previous) {
+    Dataset dataset =
+        datasets.computeIfAbsent(
+            commit.getDataset(), name -> new Dataset(new DatasetSummary(name)));
+    TileDetails details =
+        new TileDetails(
+            commit.getTileId(),
+            commit.getContentHash(),
+            Hashes.hashRequestId(commit.getRequestId()),
+            previous == null ? 0 : previous.getVersion(),
+            commit.getLength(),
+            commit.getReadingCount(),
+            dataset.summary().addTile(commit, bounds, version));
+    byte[] record =
+        details.encodeRecord(
+            commit.getIndexLength(),
+            commit.getSectionsList(),
+            bounds == null ? 0 : bounds.minTimeMillis());
+    Map.Entry<Long, NumberedSegment> last = dataset.segments().lastEntry();
+    NumberedSegment owner =
+        last != null && last.getValue().segment().getRowCount() < Segment.CAPACITY
+            ? last.getValue()
+            : addSegment(dataset, version, new Segment());
+    int tileIdHash = Hashes.hashTileId(commit.getDataset(), commit.getTileId());
+    int setId = replicaSets.intern(nodeNumbers);
+    int row =
+        owner.segment().append(version, commit.getBlobId(), bounds, tileIdHash, record, setId);
+    Tile tile = new Tile(owner, row);
+    replicaSets.addTiles(setId, 1);
+    blobIndex.add(Hashes.hashBlobId(commit.getBlobId()), tile.getHandle());
+    if (previous != null) {
+      tileIdIndex.remove(tileIdHash, previous.getHandle());
+    }
+    tileIdIndex.add(tileIdHash, tile.getHandle());
+    return tile;
+  }
+
+  private NumberedSegment addSegment(Dataset dataset, long firstVersion, Segment segment) {
+    if (freeSegmentNumbers.isEmpty()) {
+      freeSegmentNumbers.push(segmentsByNumber.size());
+      segmentsByNumber.add(null);
+    }
+    NumberedSegment numbered = new NumberedSegment(freeSegmentNumbers.pop(), dataset, segment);
+    segmentsByNumber.set(numbered.number(), numbered);
+    dataset.segments().put(firstVersion, numbered);
+    return numbered;
+  }
+
+  /** Ends a live tile: snapshots from {@code endVersion} on do not see it. */
+  void markEnded(Tile tile, long endVersion, long requestHash) {
+    tile.getSegment().setEndVersion(tile.row(), endVersion, requestHash);
+    tile.owner().dataset().summary().removeTile(tile.getDetails(), endVersion);
+    endedTiles.add(new EndedTile(endVersion, tile.getBlobId()));
+  }
+
+  int[] getReplicas(Tile tile) {
+    return replicaSets.getNodeNumbers(tile.getReplicaSetId());
+  }
+
+  void setReplicas(Tile tile, int[] nodeNumbers) {
+    replicaSets.addTiles(tile.getReplicaSetId(), -1);
+    tile.getSegment().setReplicaSetId(tile.row(), replicaSets.intern(nodeNumbers));
+    replicaSets.addTiles(tile.getReplicaSetId(), 1);
+  }
+
+  /** Returns the tile that ended first, if its end version is at most {@code maxEndVersion}. */
+  @Nullable Tile findPurgeable(long maxEndVersion) {
+    EndedTile first = endedTiles.peek();
+    return first == null || first.endVersion() > maxEndVersion
+        ? null
+        : findByBlobId(first.blobId());
+  }
+
+  /** Removes the tile that {@link #findPurgeable} returned. */
+  void purge(Tile tile) {
+    endedTiles.remove();
+    replicaSets.addTiles(tile.getReplicaSetId(), -1);
+    blobIndex.remove(Hashes.hashBlobId(tile.getBlobId()), tile.getHandle());
+    tileIdIndex.remove(tile.getTileIdHash(), tile.getHandle());
+    Segment segment = tile.getSegment();
+    segment.markPurged(tile.row());
+    if (segment.getPurgedCount() * 2 > segment.getRowCount()) {
+      compactSegment(tile.owner());
+    }
+  }
+
+  private void compactSegment(NumberedSegment old) {
+    compactionCount++;
+    Dataset dataset = old.dataset();
+    Segment compacted = old.segment().compact();
+    dataset.segments().remove(old.segment().getVersion(0));
+    segmentsByNumber.set(old.number(), null);
+    freeSegmentNumbers.push(old.number());
+    if (compacted.getRowCount() == 0) {
+      if (dataset.segments().isEmpty()) {
+        datasets.remove(dataset.summary().getName());
+      }
+      return;
+    }
+    NumberedSegment replacement = addSegment(dataset, compacted.getVersion(0), compacted);
+    // Rows only move down, so a new handle never equals an old one that is still indexed.
+    for (int row = 0; row < compacted.getRowCount(); row++) {
+      int oldHandle = old.getHandle(old.segment().findRow(compacted.getVersion(row)));
+      int newHandle = replacement.getHandle(row);
+      moveHandle(blobIndex, Hashes.hashBlobId(compacted.getBlobId(row)), oldHandle, newHandle);
+      moveHandle(tileIdIndex, compacted.getTileIdHash(row), oldHandle, newHandle);
+    }
+  }
+
+  private static void moveHandle(HandleIndex index, int hash, int oldHandle, int newHandle) {
+    if (index.remove(hash, oldHandle)) {
+      index.add(hash, newHandle);
+    }
+  }
+
+  /** Adds the next segment of {@code dataset} from a snapshot, and indexes its rows. */
+  void loadSegment(Dataset dataset, Segment segment) {
+    datasets.put(dataset.summary().getName(), dataset);
+    NumberedSegment owner = addSegment(dataset, segment.getVersion(0), segment);
+    for (int row = 0; row < segment.getRowCount(); row++) {
+      if (segment.isPurged(row)) {
+        continue;
+      }
+      Tile tile = new Tile(owner, row);
+      replicaSets.addTiles(tile.getReplicaSetId(), 1);
+      blobIndex.add(Hashes.hashBlobId(tile.getBlobId()), tile.getHandle());
+      Tile previous =
+          find(
+              tileIdIndex,
+              tile.getTileIdHash(),
+              candidate -> candidate.getVersion() == tile.getDetails().previousVersion());
+      if (previous != null) {
+        tileIdIndex.remove(tile.getTileIdHash(), previous.getHandle());
+      }
+      tileIdIndex.add(tile.getTileIdHash(), tile.getHandle());
+      if (!tile.isLive()) {
+        endedTiles.add(new EndedTile(tile.getEndVersion(), tile.getBlobId()));
+      }
+    }
+  }
+
+  TileRecord toRecord(Tile tile) {
+    TileDetails details = tile.getDetails();
+    TileRecord.Builder record =
+        TileRecord.newBuilder()
+            .setDataset(tile.owner().dataset().summary().getName())
+            .setTileId(details.tileId())
+            .setVersion(tile.getVersion())
+            .setEndVersion(tile.getEndVersion())
+            .setContentHash(details.contentHash())
+            .setBlobId(tile.getBlobId())
+            .setLength(details.length())
+            .setIndexLength(tile.getSegment().visitSections(tile.row(), (_, _, _, _, _, _) -> {}))
+            .setReadingCount(details.readingCount());
+    for (int nodeNumber : getReplicas(tile)) {
+      record.addReplicaNodeNumbers(nodeNumber);
+    }
+    return record.build();
+  }
+}
