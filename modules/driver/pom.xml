@@ -18,12 +18,8 @@
     </dependency>
     <dependency>
       <groupId>io.kelvin</groupId>
-      <artifactId>kelvin-cluster</artifactId>
+      <artifactId>kelvin-protocol</artifactId>
       <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>org.roaringbitmap</groupId>
-      <artifactId>RoaringBitmap</artifactId>
     </dependency>
   </dependencies>
 </project>

@@ -28,12 +28,8 @@
     </dependency>
     <dependency>
       <groupId>io.kelvin</groupId>
-      <artifactId>kelvin-storage</artifactId>
+      <artifactId>kelvin-protocol</artifactId>
       <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>org.roaringbitmap</groupId>
-      <artifactId>RoaringBitmap</artifactId>
     </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,10 @@
+package io.kelvin.driver;
+
+import java.util.List;
+
+/** A command that a participant has yet to report on. */
+sealed interface Attempt {
+  record OfTask(int task, List<Partial> bindings, long startMillis) implements Attempt {}
+
+  record OfSlice(SliceState slice, long id) implements Attempt {}
+}

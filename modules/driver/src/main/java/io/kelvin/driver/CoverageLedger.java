@@ -1,0 +1,232 @@
+package io.kelvin.driver;
+
+import io.kelvin.planner.Decomposition;
+import io.kelvin.planner.HomeAssigner;
+import io.kelvin.planner.Plan;
+import io.kelvin.planner.Task;
+import io.kelvin.protocol.TaskSets;
+import io.kelvin.protocol.proto.ExecutorCommand;
+import io.kelvin.protocol.proto.OpenQueryResponse;
+import io.kelvin.protocol.proto.PartialInfo;
+import io.kelvin.protocol.proto.SliceResult;
+import io.kelvin.protocol.proto.UntouchedTasks;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeSet;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Which (task, slice) pairs are bound to which partial, which are missing, and what memory the
+ * partials take. A pair is bound to at most one existing partial, so partials stay disjoint.
+ */
+final class CoverageLedger {
+  private final QueryScope scope;
+  private final Plan plan;
+  private final List<Task> tasks;
+  private final List<SliceState> slices = new ArrayList<>();
+  private final TreeSet<Integer> pendingSlices = new TreeSet<>();
+  private long pendingBytes;
+  private int finishedCount;
+  private long finishedPairCount;
+  private long pairCount;
+
+  CoverageLedger(QueryScope scope, Plan plan, Decomposition decomposition) {
+    this.scope = scope;
+    this.plan = plan;
+    tasks = decomposition.tasks();
+    decomposition.slices().forEach(slice -> slices.add(new SliceState(slices.size(), slice)));
+    for (int task = 0; task < tasks.size(); task++) {
+      for (int slice : tasks.get(task).slices()) {
+        slices.get(slice).possibleTasks.add(task);
+        pairCount++;
+      }
+    }
+    for (SliceState slice : slices) {
+      slice.possibleTasks.runOptimize();
+      slice.missingTasks.or(slice.possibleTasks);
+      markPending(slice);
+    }
+  }
+
+  List<SliceState> getSlices() {
+    return slices;
+  }
+
+  boolean isFinished() {
+    return finishedCount == slices.size();
+  }
+
+  long getPendingBytes() {
+    return pendingBytes;
+  }
+
+  int getPendingCount() {
+    return pendingSlices.size();
+  }
+
+  int getOpenCount() {
+    return slices.size() - finishedCount - pendingSlices.size();
+  }
+
+  double getProgress() {
+    return (double) (finishedPairCount + finishedCount) / (double) (pairCount + slices.size());
+  }
+
+  List<SliceResult> getResults() {
+    return slices.stream().map(slice -> slice.result).filter(Objects::nonNull).toList();
+  }
+
+  /** Returns the open slices that miss the task. */
+  List<SliceState> findSlicesNeeding(int task) {
+    return Arrays.stream(tasks.get(task).slices())
+        .mapToObj(slices::get)
+        .filter(slice -> slice.needsTask(task))
+        .toList();
+  }
+
+  /** Gives homes to as many pending slices as fit, and returns those. */
+  List<SliceState> openSlices(List<Participant> participants) {
+    List<SliceState> pending = pendingSlices.stream().map(slices::get).toList();
+    int[] homes =
+        HomeAssigner.assignHomes(
+            pending.stream().map(slice -> slice.definition).toList(),
+            participants.stream().mapToLong(participant -> participant.freeBytes).toArray());
+    for (int index = 0; index < homes.length; index++) {
+      addPartial(pending.get(index), scope.createId(), participants.get(homes[index]));
+    }
+    return pending.subList(0, homes.length);
+  }
+
+  /** Returns the partial that gets the task's readings for the slice if {@code runner} runs it. */
+  Partial bindTask(int task, SliceState slice, Participant runner) {
+    Partial own = null;
+    for (Partial partial : slice.partials) {
+      if (partial.boundTasks.contains(task)) {
+        return partial;
+      }
+      own = partial.holder == runner ? partial : own;
+    }
+    boolean mayHold =
+        runner.group == slice.getHome().group
+            || slice.definition.readingCount() > plan.hotSliceReadingCount();
+    if (own == null && mayHold && runner.freeBytes >= slice.definition.denseBytes()) {
+      own = addPartial(slice, scope.createId(), runner);
+    }
+    Partial chosen = own != null ? own : slice.partials.get(task % slice.partials.size());
+    chosen.boundTasks.add(task);
+    return chosen;
+  }
+
+  /** Records that the partial contains the task, unless the partial has been dropped since. */
+  void recordApplied(int task, Partial partial) {
+    if (partial.slice.partials.contains(partial) && removeMissing(task, partial.slice)) {
+      Task definition = tasks.get(task);
+      int position = Arrays.binarySearch(definition.slices(), partial.slice.index);
+      partial.readingCount += definition.sliceReadingCounts()[position];
+    }
+  }
+
+  void recordUntouched(int task, SliceState slice) {
+    slice.untouchedTasks.add(task);
+    removeMissing(task, slice);
+  }
+
+  /** Takes over what a participant holds from an earlier driver, as far as it is disjoint. */
+  void adoptPartials(Participant participant, OpenQueryResponse response) {
+    for (UntouchedTasks untouched : response.getUntouchedList()) {
+      SliceState slice = slices.get(untouched.getSlice());
+      TaskSets.decode(untouched.getTasks()).forEach((int task) -> recordUntouched(task, slice));
+    }
+    for (PartialInfo info : response.getPartialsList()) {
+      SliceState slice = slices.get(info.getSlice());
+      RoaringBitmap coverage = TaskSets.decode(info.getCoverage());
+      if (slice.result != null
+          || slice.partials.stream()
+              .anyMatch(other -> RoaringBitmap.intersects(other.boundTasks, coverage))) {
+        sendRelease(new Partial(slice, info.getPartialId(), participant));
+      } else {
+        Partial partial = addPartial(slice, info.getPartialId(), participant);
+        partial.boundTasks.or(coverage);
+        coverage.forEach((int task) -> recordApplied(task, partial));
+      }
+    }
+  }
+
+  /** Abandons the participant's partials, whose pairs are missing again, and returns them. */
+  List<Partial> dropPartials(Participant holder) {
+    List<Partial> dropped =
+        slices.stream()
+            .flatMap(slice -> slice.partials.stream())
+            .filter(partial -> partial.holder == holder)
+            .toList();
+    for (Partial partial : dropped) {
+      SliceState slice = partial.slice;
+      slice.partials.remove(partial);
+      slice.finishAttempt = null;
+      addMissing(partial.boundTasks, slice);
+      if (!slice.isOpen()) {
+        markPending(slice);
+      }
+    }
+    return dropped;
+  }
+
+  /** Records the result of an unfinished slice, and frees its partials. */
+  void finishSlice(SliceState slice, SliceResult result) {
+    unmarkPending(slice);
+    for (Partial partial : slice.partials) {
+      partial.holder.freeBytes += slice.definition.denseBytes();
+      sendRelease(partial);
+    }
+    slice.partials.clear();
+    finishedPairCount += slice.missingTasks.getLongCardinality();
+    slice.missingTasks.clear();
+    slice.finishAttempt = null;
+    slice.result = result;
+    finishedCount++;
+  }
+
+  /** Makes a finished slice pending, after its result has been lost. */
+  void resetSlice(SliceState slice) {
+    slice.result = null;
+    finishedCount--;
+    addMissing(slice.possibleTasks, slice);
+    markPending(slice);
+  }
+
+  private Partial addPartial(SliceState slice, long id, Participant holder) {
+    unmarkPending(slice);
+    Partial partial = new Partial(slice, id, holder);
+    slice.partials.add(partial);
+    holder.freeBytes -= slice.definition.denseBytes();
+    return partial;
+  }
+
+  private static void sendRelease(Partial partial) {
+    partial.holder.channel.send(
+        ExecutorCommand.newBuilder().setReleasePartial(partial.createRef(partial.holder)).build());
+  }
+
+  private boolean removeMissing(int task, SliceState slice) {
+    boolean wasMissing = slice.missingTasks.checkedRemove(task);
+    finishedPairCount += wasMissing ? 1 : 0;
+    return wasMissing;
+  }
+
+  private void addMissing(RoaringBitmap lostTasks, SliceState slice) {
+    finishedPairCount += slice.missingTasks.getLongCardinality();
+    slice.missingTasks.or(RoaringBitmap.andNot(lostTasks, slice.untouchedTasks));
+    finishedPairCount -= slice.missingTasks.getLongCardinality();
+  }
+
+  private void markPending(SliceState slice) {
+    pendingSlices.add(slice.index);
+    pendingBytes += slice.definition.denseBytes();
+  }
+
+  private void unmarkPending(SliceState slice) {
+    pendingBytes -= pendingSlices.remove(slice.index) ? slice.definition.denseBytes() : 0;
+  }
+}

@@ -1,0 +1,38 @@
+package io.kelvin.driver;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the node to evict when two participants reach the driver but not each other. */
+final class LinkFaults {
+  /** A failure older than this says nothing about the link now. */
+  private static final long MEMORY_MILLIS = 60_000;
+
+  private record Link(Participant from, Participant to) {}
+
+  private final Map<Link, Long> firstFailureMillis = new HashMap<>();
+
+  /** Records a failed call, and returns the end to evict if the link has failed before. */
+  @Nullable Participant recordFailure(Participant from, Participant to, long nowMillis) {
+    firstFailureMillis.values().removeIf(millis -> nowMillis - millis > MEMORY_MILLIS);
+    Long earlierMillis = firstFailureMillis.putIfAbsent(new Link(from, to), nowMillis);
+    // A node that has died since is evicted for its silence, and its peer is not to blame.
+    if (earlierMillis == null || to.channel.getLastResponseMillis() <= earlierMillis + 100) {
+      return null;
+    }
+    return countLinks(from) > countLinks(to) ? from : to;
+  }
+
+  void removeLinks(Participant participant) {
+    firstFailureMillis.keySet().removeIf(link -> isEnd(link, participant));
+  }
+
+  private long countLinks(Participant participant) {
+    return firstFailureMillis.keySet().stream().filter(link -> isEnd(link, participant)).count();
+  }
+
+  private static boolean isEnd(Link link, Participant participant) {
+    return link.from() == participant || link.to() == participant;
+  }
+}

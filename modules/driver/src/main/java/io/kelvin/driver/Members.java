@@ -1,0 +1,90 @@
+package io.kelvin.driver;
+
+import io.kelvin.planner.ClusterProfile;
+import io.kelvin.protocol.LeaderMethods;
+import io.kelvin.protocol.proto.GetMembersRequest;
+import io.kelvin.protocol.proto.GetMembersResponse;
+import io.kelvin.protocol.proto.Member;
+import io.kelvin.protocol.proto.NodeRole;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A node's copy of the leader's member list. Confined to the event loop. */
+final class Members {
+  private static final long TIMEOUT_MILLIS = 5_000;
+
+  /** Loads and speeds change without a new version. */
+  private static final long MAX_AGE_MILLIS = 3_000;
+
+  private final DriverContext context;
+  private final Map<Integer, Member> byNumber = new HashMap<>();
+  private final Map<String, Member> byId = new HashMap<>();
+  private List<Member> members = List.of();
+  private List<Member> availableStorage = List.of();
+  private long version;
+  private long fullResponseMillis;
+  private @Nullable CompletableFuture<Void> refresh;
+
+  Members(DriverContext context) {
+    this.context = context;
+  }
+
+  /** Fetches the list, unless a fetch is under way. */
+  CompletableFuture<Void> refresh() {
+    if (refresh == null || refresh.isDone()) {
+      boolean isOld = context.loop().getMillis() - fullResponseMillis > MAX_AGE_MILLIS;
+      GetMembersRequest request =
+          GetMembersRequest.newBuilder().setKnownVersion(isOld ? 0 : version).build();
+      refresh =
+          context
+              .leader()
+              .call(LeaderMethods.GET_MEMBERS, request, TIMEOUT_MILLIS)
+              .whenCompleteAsync((response, failure) -> {}, context.loop())
+              .thenAccept(this::acceptResponse);
+    }
+    return refresh;
+  }
+
+  long getVersion() {
+    return version;
+  }
+
+  List<Member> getAll() {
+    return members;
+  }
+
+  List<Member> getAvailable(NodeRole role) {
+    return role == NodeRole.NODE_ROLE_STORAGE ? availableStorage : filterAvailable(role);
+  }
+
+  @Nullable Member findByNumber(int nodeNumber) {
+    return byNumber.get(nodeNumber);
+  }
+
+  @Nullable Member findById(String nodeId) {
+    return byId.get(nodeId);
+  }
+
+  private List<Member> filterAvailable(NodeRole role) {
+    return members.stream().filter(member -> ClusterProfile.isAvailable(member, role)).toList();
+  }
+
+  private void acceptResponse(GetMembersResponse response) {
+    if (response.getMembersCount() == 0) {
+      return;
+    }
+    version = response.getVersion();
+    fullResponseMillis = context.loop().getMillis();
+    members = response.getMembersList();
+    availableStorage = filterAvailable(NodeRole.NODE_ROLE_STORAGE);
+    byNumber.clear();
+    byId.clear();
+    for (Member member : members) {
+      byNumber.put(member.getNodeNumber(), member);
+      byId.put(member.getInfo().getNodeId(), member);
+    }
+  }
+}

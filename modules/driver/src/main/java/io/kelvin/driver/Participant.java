@@ -1,0 +1,29 @@
+package io.kelvin.driver;
+
+import io.kelvin.protocol.proto.NodeInfo;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** One session of a compute node in a query. A node that is evicted and returns is a new one. */
+final class Participant {
+  final NodeInfo node;
+  final int group;
+  final long denseBytes;
+  final ExecutorChannel channel;
+  final Deque<Integer> queuedTasks = new ArrayDeque<>();
+  final Map<Long, Attempt> attempts = new LinkedHashMap<>();
+  int runningTaskCount;
+
+  /** The memory for slices that is not in use. Adopted partials can make it negative. */
+  long freeBytes;
+
+  Participant(NodeInfo node, int group, ExecutorChannel channel, long denseBytes) {
+    this.node = node;
+    this.group = group;
+    this.channel = channel;
+    this.denseBytes = denseBytes;
+    freeBytes = denseBytes;
+  }
+}

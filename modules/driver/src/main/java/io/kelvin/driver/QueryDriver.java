@@ -1,0 +1,223 @@
+package io.kelvin.driver;
+
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.Json;
+import io.kelvin.core.KelvinException;
+import io.kelvin.planner.Planner;
+import io.kelvin.protocol.LeaderMethods;
+import io.kelvin.protocol.proto.FinishQueryRequest;
+import io.kelvin.protocol.proto.ReportProgressRequest;
+import io.kelvin.protocol.proto.SliceResult;
+import io.kelvin.protocol.proto.StartDriverRequest;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One epoch of a query, as the leader sees it: plan, execute, report progress, and finish. */
+final class QueryDriver implements Execution.Listener {
+  private static final long REPORT_INTERVAL_MILLIS = 400;
+  private static final long LEADER_TIMEOUT_MILLIS = 5_000;
+  private static final long RETRY_DELAY_MILLIS = 100;
+  private static final long PLANNING_TIMEOUT_MILLIS = 60_000;
+
+  /** After this long without a leader the driver stops; a leader that returns starts another. */
+  private static final long MAX_LEADER_SILENCE_MILLIS = 600_000;
+
+  private final DriverContext context;
+  private final Members members;
+  private final StartDriverRequest request;
+  private final Consumer<QueryDriver> onStop;
+  private final QueryScope reporting;
+  private final QueryScope running;
+  private final QueryStats stats;
+  private final Map<Integer, SliceResult> unreportedSlices = new TreeMap<>();
+  private final long startMillis;
+  private long lastLeaderMillis;
+  private @Nullable Planner planner;
+  private @Nullable Execution execution;
+  private String statsJson = "{}";
+  private boolean needsFullReport = true;
+  private boolean isReportDue;
+  private boolean isReporting;
+  private boolean isFinishing;
+
+  QueryDriver(
+      DriverContext context,
+      Members members,
+      StartDriverRequest request,
+      Consumer<QueryDriver> onStop) {
+    this.context = context;
+    this.members = members;
+    this.request = request;
+    this.onStop = onStop;
+    reporting = new QueryScope(context, request.getSpec(), request.getEpoch(), error -> stop());
+    running = new QueryScope(context, request.getSpec(), request.getEpoch(), this::finishQuery);
+    stats = new QueryStats(context.loop(), request.getEpoch());
+    startMillis = running.getMillis();
+    lastLeaderMillis = startMillis;
+  }
+
+  void start() {
+    planQuery();
+    reporting.schedule(REPORT_INTERVAL_MILLIS, this::reportPeriodically);
+  }
+
+  /** Ends this epoch. The executors keep their partials for a successor. */
+  void stop() {
+    running.close();
+    reporting.close();
+    onStop.accept(this);
+  }
+
+  @Override
+  public void onSliceFinished(SliceResult result) {
+    unreportedSlices.put(result.getSlice(), result);
+    if (!isReportDue) {
+      isReportDue = true;
+      reporting.execute(this::sendReport);
+    }
+  }
+
+  @Override
+  public void onQueryFinished() {
+    finishQuery(null);
+  }
+
+  private void planQuery() {
+    running.await(
+        new QueryPlanning(context, members, request.getSpec())
+            .planQuery(request.hasShape() ? request.getShape() : null),
+        this::startExecution,
+        failure -> {
+          if (!isTransient(failure)
+              || running.getMillis() - startMillis > PLANNING_TIMEOUT_MILLIS) {
+            throw failure;
+          }
+          running.schedule(RETRY_DELAY_MILLIS, this::planQuery);
+        });
+  }
+
+  private void startExecution(Planner planned) {
+    planner = planned;
+    stats.endPlanning(planned);
+    boolean hasSamePlan =
+        request.getShape().getPlanHash() == planned.getDecomposition().shape().getPlanHash();
+    needsFullReport = true;
+    execution = new Execution(running, members, planned, stats, this);
+    execution.start(hasSamePlan ? request.getFinishedSlicesList() : List.of());
+    isReportDue = true;
+    sendReport();
+  }
+
+  private void reportPeriodically() {
+    if (reporting.getMillis() - lastLeaderMillis > MAX_LEADER_SILENCE_MILLIS) {
+      stop();
+      return;
+    }
+    statsJson = Json.write(stats.describe());
+    isReportDue = true;
+    sendReport();
+    reporting.schedule(REPORT_INTERVAL_MILLIS, this::reportPeriodically);
+  }
+
+  private void sendReport() {
+    if (isReporting || !isReportDue) {
+      return;
+    }
+    isReporting = true;
+    isReportDue = false;
+    ReportProgressRequest report = createReport();
+    reporting.await(
+        context.leader().call(LeaderMethods.REPORT_PROGRESS, report, LEADER_TIMEOUT_MILLIS),
+        response -> {
+          isReporting = false;
+          lastLeaderMillis = reporting.getMillis();
+          needsFullReport |= response.getNeedsFullReport() && planner != null;
+          isReportDue |= needsFullReport && planner != null;
+          sendReport();
+        },
+        failure -> {
+          isReporting = false;
+          needsFullReport = true;
+          if (isFenced(failure)) {
+            stop();
+          }
+        });
+  }
+
+  private ReportProgressRequest createReport() {
+    ReportProgressRequest.Builder report =
+        ReportProgressRequest.newBuilder()
+            .setQueryId(request.getSpec().getQueryId())
+            .setEpoch(request.getEpoch())
+            .setStatsJson(statsJson);
+    if (planner == null || execution == null) {
+      return report.build();
+    }
+    report
+        .setProgress(execution.getProgress())
+        .setStrategy(planner.getPlan().strategy().getWireName())
+        .setShape(planner.getDecomposition().shape())
+        .setIsFullReport(needsFullReport)
+        .addAllFinishedSlices(needsFullReport ? execution.getResults() : unreportedSlices.values());
+    if (needsFullReport) {
+      report.setPlanJson(Json.write(planner.explain()));
+    }
+    needsFullReport = false;
+    unreportedSlices.clear();
+    return report.build();
+  }
+
+  private void finishQuery(@Nullable KelvinException error) {
+    if (isFinishing) {
+      return;
+    }
+    isFinishing = true;
+    running.close();
+    FinishQueryRequest.Builder finish =
+        FinishQueryRequest.newBuilder()
+            .setQueryId(request.getSpec().getQueryId())
+            .setEpoch(request.getEpoch())
+            .setStatsJson(Json.write(stats.describe()));
+    if (planner != null && execution != null) {
+      execution.closeSessions();
+      finish
+          .setStrategy(planner.getPlan().strategy().getWireName())
+          .setPlanJson(Json.write(planner.explain()))
+          .setShape(planner.getDecomposition().shape())
+          .addAllSlices(error == null ? execution.getResults() : List.of());
+    }
+    if (error != null) {
+      finish.setErrorCode(error.getCode().getWireName()).setErrorMessage(error.getMessage());
+    }
+    // The client downloads the last slices while the commit is under way.
+    sendReport();
+    sendFinish(finish.build());
+  }
+
+  private void sendFinish(FinishQueryRequest finish) {
+    reporting.await(
+        context.leader().call(LeaderMethods.FINISH_QUERY, finish, LEADER_TIMEOUT_MILLIS),
+        response -> stop(),
+        failure -> {
+          if (isTransient(failure)) {
+            reporting.schedule(RETRY_DELAY_MILLIS, () -> sendFinish(finish));
+          } else {
+            stop();
+          }
+        });
+  }
+
+  private static boolean isFenced(KelvinException failure) {
+    return failure.getCode() == ErrorCode.FENCED;
+  }
+
+  private static boolean isTransient(KelvinException failure) {
+    return switch (failure.getCode()) {
+      case UNAVAILABLE, TIMEOUT, NOT_LEADER -> true;
+      default -> false;
+    };
+  }
+}

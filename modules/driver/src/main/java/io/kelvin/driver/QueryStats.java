@@ -1,0 +1,127 @@
+package io.kelvin.driver;
+
+import io.kelvin.core.Json;
+import io.kelvin.planner.Planner;
+import io.kelvin.protocol.proto.WorkStats;
+import io.kelvin.transport.EventLoop;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+
+/** What one driver's part of a query has cost. */
+final class QueryStats {
+  private static final class NodeLoad {
+    long readingCount;
+    long busyNanos;
+  }
+
+  long taskAttemptCount;
+  long duplicateAttemptCount;
+  long stolenTaskCount;
+  long lostNodeCount;
+  long passCount;
+  long peakMemoryBytes;
+  long resultBytes;
+
+  /** An estimate of the readings whose contributions were lost with their holders. */
+  double redoneReadingCount;
+
+  private final EventLoop loop;
+  private final int epoch;
+  private final long startNanos;
+  private final WorkStats.Builder work = WorkStats.newBuilder();
+  private final Map<String, NodeLoad> nodeLoads = new TreeMap<>();
+  private long plannedNanos = Long.MAX_VALUE;
+  private long admittedNanos = Long.MAX_VALUE;
+  private long taskCount;
+  private double predictedSeconds;
+
+  QueryStats(EventLoop loop, int epoch) {
+    this.loop = loop;
+    this.epoch = epoch;
+    startNanos = loop.getNanos();
+  }
+
+  void endPlanning(Planner planner) {
+    plannedNanos = loop.getNanos();
+    taskCount = planner.getDecomposition().tasks().size();
+    predictedSeconds = planner.getPlan().prediction().seconds();
+  }
+
+  void endQueueing() {
+    admittedNanos = Math.min(admittedNanos, loop.getNanos());
+  }
+
+  void addWork(String nodeId, WorkStats added) {
+    work.setBytesRead(work.getBytesRead() + added.getBytesRead())
+        .setBytesShuffled(work.getBytesShuffled() + added.getBytesShuffled())
+        .setBytesMerged(work.getBytesMerged() + added.getBytesMerged())
+        .setReadNanos(work.getReadNanos() + added.getReadNanos())
+        .setScanNanos(work.getScanNanos() + added.getScanNanos())
+        .setShuffleNanos(work.getShuffleNanos() + added.getShuffleNanos())
+        .setMergeNanos(work.getMergeNanos() + added.getMergeNanos())
+        .setEncodeNanos(work.getEncodeNanos() + added.getEncodeNanos())
+        .setStoreNanos(work.getStoreNanos() + added.getStoreNanos());
+    NodeLoad load = nodeLoads.computeIfAbsent(nodeId, key -> new NodeLoad());
+    load.readingCount += added.getReadingsScanned();
+    load.busyNanos += added.getScanNanos() + added.getEncodeNanos();
+  }
+
+  /** Returns the statistics as a JSON object. */
+  Map<String, Object> describe() {
+    long nowNanos = loop.getNanos();
+    long planned = Math.min(plannedNanos, nowNanos);
+    long admitted = Math.min(admittedNanos, nowNanos);
+    return Json.createObject(
+        "bytes_read", work.getBytesRead(),
+        "bytes_shuffled", work.getBytesShuffled(),
+        "bytes_merged", work.getBytesMerged(),
+        "result_bytes", resultBytes,
+        "peak_memory_bytes", peakMemoryBytes,
+        "reading_count", sumLoads(load -> load.readingCount),
+        "redone_reading_count", (long) redoneReadingCount,
+        "task_count", taskCount,
+        "task_attempt_count", taskAttemptCount,
+        "duplicate_attempt_count", duplicateAttemptCount,
+        "stolen_task_count", stolenTaskCount,
+        "lost_node_count", lostNodeCount,
+        "pass_count", passCount,
+        "driver_epoch", epoch,
+        "predicted_seconds", predictedSeconds,
+        "phase_seconds",
+            Json.createObject(
+                "plan", toSeconds(planned - startNanos),
+                "queue", toSeconds(admitted - planned),
+                "execute", toSeconds(nowNanos - admitted)),
+        "work_seconds",
+            Json.createObject(
+                "read", toSeconds(work.getReadNanos()),
+                "scan", toSeconds(work.getScanNanos()),
+                "shuffle", toSeconds(work.getShuffleNanos()),
+                "merge", toSeconds(work.getMergeNanos()),
+                "encode", toSeconds(work.getEncodeNanos()),
+                "store", toSeconds(work.getStoreNanos())),
+        "nodes",
+            nodeLoads.entrySet().stream()
+                .map(entry -> describeLoad(entry.getKey(), entry.getValue()))
+                .toList());
+  }
+
+  private long sumLoads(ToLongFunction<NodeLoad> field) {
+    return nodeLoads.values().stream().mapToLong(field).sum();
+  }
+
+  private static Map<String, Object> describeLoad(String nodeId, NodeLoad load) {
+    return Json.createObject(
+        "id",
+        nodeId,
+        "reading_count",
+        load.readingCount,
+        "busy_seconds",
+        toSeconds(load.busyNanos));
+  }
+
+  private static double toSeconds(long nanos) {
+    return (double) (nanos / 10_000) / 1e5;
+  }
+}

@@ -1,0 +1,52 @@
+package io.kelvin.driver;
+
+import io.kelvin.planner.Slice;
+import io.kelvin.protocol.proto.SliceResult;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * The progress of one slice. It is pending until it has a partial, open until it has a result, and
+ * then finished. Losing every partial, or every copy of the result, makes it pending again.
+ */
+final class SliceState {
+  final int index;
+  final Slice definition;
+
+  /** The tasks whose bounds reach the slice. */
+  final RoaringBitmap possibleTasks = new RoaringBitmap();
+
+  /** Those that are known to have no reading in it. */
+  final RoaringBitmap untouchedTasks = new RoaringBitmap();
+
+  /** Those that are neither untouched nor known to be in a partial. */
+  final RoaringBitmap missingTasks = new RoaringBitmap();
+
+  /** The first is the home, to which any task can be bound. */
+  final List<Partial> partials = new ArrayList<>();
+
+  /** The attempt to finish it whose sources are the present partials. */
+  @Nullable Attempt finishAttempt;
+
+  @Nullable SliceResult result;
+
+  SliceState(int index, Slice definition) {
+    this.index = index;
+    this.definition = definition;
+  }
+
+  boolean isOpen() {
+    return !partials.isEmpty();
+  }
+
+  /** Returns whether the task should run for this slice now. */
+  boolean needsTask(int task) {
+    return isOpen() && missingTasks.contains(task);
+  }
+
+  Participant getHome() {
+    return partials.getFirst().holder;
+  }
+}

@@ -1,0 +1,211 @@
+package io.kelvin.driver;
+
+import io.kelvin.planner.Task;
+import io.kelvin.protocol.proto.ExecutorCommand;
+import io.kelvin.protocol.proto.RunTask;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which node runs which task. A task waits at the home of the slice that it lies in; a node
+ * without work takes the far half of the longest queue, so that it too works in one region.
+ */
+final class TaskDispatcher {
+  /** Enough to keep the node's task slots full for one round trip. */
+  private static final int WINDOW_PER_CORE = 3;
+
+  private static final long MIN_STRAGGLER_MILLIS = 500;
+  private static final double STRAGGLER_LATENCY_RATIO = 4;
+
+  private final QueryScope scope;
+  private final List<Task> tasks;
+  private final CoverageLedger ledger;
+  private final TileLocations locations;
+  private final List<Participant> participants;
+  private final QueryStats stats;
+  private final boolean[] isQueued;
+  private final int[] runningCounts;
+  private int queuedCount;
+  private double meanLatencyMillis = Double.NaN;
+
+  TaskDispatcher(
+      QueryScope scope,
+      List<Task> tasks,
+      CoverageLedger ledger,
+      TileLocations locations,
+      List<Participant> participants,
+      QueryStats stats) {
+    this.scope = scope;
+    this.tasks = tasks;
+    this.ledger = ledger;
+    this.locations = locations;
+    this.participants = participants;
+    this.stats = stats;
+    isQueued = new boolean[tasks.size()];
+    runningCounts = new int[tasks.size()];
+  }
+
+  boolean hasQueuedTasks() {
+    return queuedCount > 0;
+  }
+
+  /** Queues the task, if an open slice needs it and it is neither queued nor running. */
+  void enqueueTask(int task) {
+    Participant home = findHome(task);
+    if (home != null) {
+      markQueued(task);
+      home.queuedTasks.addLast(task);
+    }
+  }
+
+  /** Like {@link #enqueueTask}, but first in line, and away from the node where it failed. */
+  void retryTask(int task, @Nullable Participant failedRunner) {
+    Participant runner = findHome(task);
+    if (runner == null) {
+      return;
+    }
+    if (runner == failedRunner) {
+      runner = participants.get(scope.context.random().nextInt(participants.size()));
+    }
+    markQueued(task);
+    runner.queuedTasks.addFirst(task);
+  }
+
+  /** Keeps the task out of the queues until the matching {@link #releaseTask}. */
+  void holdTask(int task) {
+    runningCounts[task]++;
+  }
+
+  void releaseTask(int task) {
+    runningCounts[task]--;
+  }
+
+  void endAttempt(Participant runner, Attempt.OfTask attempt) {
+    runner.runningTaskCount--;
+    releaseTask(attempt.task());
+    double latencyMillis = (double) (scope.getMillis() - attempt.startMillis());
+    meanLatencyMillis =
+        Double.isNaN(meanLatencyMillis)
+            ? latencyMillis
+            : meanLatencyMillis + (latencyMillis - meanLatencyMillis) / 16;
+  }
+
+  /** Takes back the tasks of an evicted node, and returns them. */
+  List<Integer> reclaimTasks(Participant evicted) {
+    List<Integer> reclaimed = new ArrayList<>(evicted.queuedTasks);
+    reclaimed.forEach(this::unmarkQueued);
+    for (Attempt attempt : evicted.attempts.values()) {
+      if (attempt instanceof Attempt.OfTask ofTask) {
+        releaseTask(ofTask.task());
+        reclaimed.add(ofTask.task());
+      }
+    }
+    return reclaimed;
+  }
+
+  /** Fills every window: first from the node's own queue, and only then from the others. */
+  void fillWindows() {
+    participants.forEach(runner -> fillWindow(runner, false));
+    participants.forEach(runner -> fillWindow(runner, true));
+  }
+
+  void fillWindow(Participant runner, boolean maySteal) {
+    while (runner.runningTaskCount < WINDOW_PER_CORE * runner.node.getCoreCount()
+        && (!runner.queuedTasks.isEmpty() || (maySteal && stealTasks(runner)))) {
+      int task = runner.queuedTasks.removeFirst();
+      unmarkQueued(task);
+      startAttempt(task, runner);
+    }
+  }
+
+  /** Runs a second copy of each overdue task on an idle node. Both send to the same holders. */
+  void duplicateStragglers() {
+    if (queuedCount > 0 || Double.isNaN(meanLatencyMillis)) {
+      return;
+    }
+    double overdueMillis =
+        Math.max(MIN_STRAGGLER_MILLIS, STRAGGLER_LATENCY_RATIO * meanLatencyMillis);
+    List<Participant> idle =
+        new ArrayList<>(participants.stream().filter(node -> node.attempts.isEmpty()).toList());
+    for (Participant runner : participants) {
+      for (Attempt attempt : runner.attempts.values()) {
+        if (!idle.isEmpty()
+            && attempt instanceof Attempt.OfTask ofTask
+            && runningCounts[ofTask.task()] == 1
+            && (double) (scope.getMillis() - ofTask.startMillis()) > overdueMillis
+            && startAttempt(ofTask.task(), idle.getLast())) {
+          idle.removeLast();
+          stats.duplicateAttemptCount++;
+        }
+      }
+    }
+  }
+
+  private @Nullable Participant findHome(int task) {
+    if (isQueued[task] || runningCounts[task] > 0) {
+      return null;
+    }
+    int centerSlice = tasks.get(task).centerSlice();
+    return ledger.findSlicesNeeding(task).stream()
+        .min(Comparator.comparingInt(slice -> Math.abs(slice.index - centerSlice)))
+        .map(SliceState::getHome)
+        .orElse(null);
+  }
+
+  private boolean stealTasks(Participant thief) {
+    if (queuedCount == 0) {
+      return false;
+    }
+    Participant victim =
+        Collections.max(participants, Comparator.comparingInt(node -> node.queuedTasks.size()));
+    // A stolen task costs a replica or a shuffle, so a busy node leaves the last few alone.
+    int coreCount = thief.node.getCoreCount();
+    if (thief.runningTaskCount > coreCount && victim.queuedTasks.size() <= coreCount) {
+      return false;
+    }
+    for (int count = Math.ceilDiv(victim.queuedTasks.size(), 2); count > 0; count--) {
+      thief.queuedTasks.addFirst(victim.queuedTasks.removeLast());
+      stats.stolenTaskCount++;
+    }
+    return true;
+  }
+
+  /** Returns false if no open slice needs the task any more. */
+  private boolean startAttempt(int task, Participant runner) {
+    RunTask.Builder command = RunTask.newBuilder().setAttemptId(scope.createId()).setTask(task);
+    List<Partial> bindings = new ArrayList<>();
+    for (int index : tasks.get(task).slices()) {
+      SliceState slice = ledger.getSlices().get(index);
+      if (slice.needsTask(task)) {
+        bindings.add(ledger.bindTask(task, slice, runner));
+        command.addBindings(bindings.getLast().createRef(runner));
+      } else {
+        command.addSkippedSlices(index);
+      }
+    }
+    if (bindings.isEmpty()) {
+      return false;
+    }
+    locations.describeInput(tasks.get(task), command);
+    runner.attempts.put(
+        command.getAttemptId(), new Attempt.OfTask(task, bindings, scope.getMillis()));
+    runner.runningTaskCount++;
+    runner.channel.send(ExecutorCommand.newBuilder().setRunTask(command).build());
+    holdTask(task);
+    stats.taskAttemptCount++;
+    return true;
+  }
+
+  private void markQueued(int task) {
+    isQueued[task] = true;
+    queuedCount++;
+  }
+
+  private void unmarkQueued(int task) {
+    isQueued[task] = false;
+    queuedCount--;
+  }
+}

@@ -1,0 +1,115 @@
+package io.kelvin.executor;
+
+import io.kelvin.aggregate.PartialContext;
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
+import java.nio.file.Path;
+
+/** A node's memory for accumulators, shared by all queries. Thread-safe. */
+final class AccumulatorPool {
+  private final long capacityBytes;
+  private final Path spillDirectory;
+  private long reservedBytes;
+
+  AccumulatorPool(long capacityBytes, Path spillDirectory) {
+    this.capacityBytes = capacityBytes;
+    this.spillDirectory = spillDirectory;
+  }
+
+  /**
+   * Reserves {@code totalBytes}, of which slices may fill {@code denseBytes}, or throws REFUSED.
+   */
+  synchronized Account openAccount(long totalBytes, long denseBytes) {
+    if (reservedBytes + totalBytes > capacityBytes) {
+      throw new KelvinException(
+          ErrorCode.REFUSED,
+          "the query needs %d bytes, and %d are available"
+              .formatted(totalBytes, capacityBytes - reservedBytes));
+    }
+    reservedBytes += totalBytes;
+    return new Account(denseBytes, totalBytes - denseBytes);
+  }
+
+  synchronized long getReservedBytes() {
+    return reservedBytes;
+  }
+
+  /** One query's share. State that outgrows it can borrow while half of the pool is free. */
+  final class Account implements PartialContext {
+    private final long denseBytes;
+    private final long growthBytes;
+    private long usedDenseBytes;
+    private long usedGrowthBytes;
+    private long peakBytes;
+    private boolean isClosed;
+
+    private Account(long denseBytes, long growthBytes) {
+      this.denseBytes = denseBytes;
+      this.growthBytes = growthBytes;
+    }
+
+    long getDenseBytes() {
+      return denseBytes;
+    }
+
+    /** Returns the bytes that the account holds in the pool. */
+    long getReservedBytes() {
+      synchronized (AccumulatorPool.this) {
+        return isClosed
+            ? usedDenseBytes + usedGrowthBytes
+            : Math.max(denseBytes, usedDenseBytes) + Math.max(growthBytes, usedGrowthBytes);
+      }
+    }
+
+    long getPeakBytes() {
+      synchronized (AccumulatorPool.this) {
+        return peakBytes;
+      }
+    }
+
+    /**
+     * Records the allocation or, if negative, the release of blocks that the driver planned for.
+     */
+    void addDenseBytes(long bytes) {
+      updateUsage(bytes, 0, false);
+    }
+
+    @Override
+    public boolean tryReserve(long bytes) {
+      synchronized (AccumulatorPool.this) {
+        boolean fits =
+            usedGrowthBytes + bytes <= growthBytes || reservedBytes + bytes <= capacityBytes / 2;
+        if (fits) {
+          updateUsage(0, bytes, false);
+        }
+        return fits;
+      }
+    }
+
+    @Override
+    public void release(long bytes) {
+      updateUsage(0, -bytes, false);
+    }
+
+    @Override
+    public Path getSpillDirectory() {
+      return spillDirectory;
+    }
+
+    /** Returns the unused bytes now, and the others as running jobs release them. */
+    void close() {
+      updateUsage(0, 0, true);
+    }
+
+    private void updateUsage(long denseDelta, long growthDelta, boolean closes) {
+      synchronized (AccumulatorPool.this) {
+        reservedBytes -= getReservedBytes();
+        usedDenseBytes += denseDelta;
+        usedGrowthBytes += growthDelta;
+        isClosed |= closes;
+        peakBytes = Math.max(peakBytes, usedDenseBytes + usedGrowthBytes);
+        reservedBytes += getReservedBytes();
+      }
+    }
+  }
+}

@@ -1,0 +1,62 @@
+package io.kelvin.executor;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Flow control: grants bytes of buffer space, all at once and in order of arrival. A request larger
+ * than the pool runs alone. Confined to the event loop.
+ */
+final class BufferPool {
+  private record Request(long bytes, CompletableFuture<Boolean> grant) {}
+
+  private final long capacityBytes;
+  private final Queue<Request> requests = new ArrayDeque<>();
+  private long usedBytes;
+  private boolean isGranting;
+
+  BufferPool(long capacityBytes) {
+    this.capacityBytes = capacityBytes;
+  }
+
+  /** Returns whether a request for {@code bytes} would be granted without waiting. */
+  boolean hasRoom(long bytes) {
+    return requests.isEmpty() && fits(bytes);
+  }
+
+  /** Starts {@code action} once it has the bytes, and frees them when its future completes. */
+  <T> CompletableFuture<T> runWithBytes(long bytes, Supplier<CompletableFuture<T>> action) {
+    Request request = new Request(bytes, new CompletableFuture<>());
+    CompletableFuture<T> result =
+        request
+            .grant()
+            .thenCompose(granted -> action.get())
+            .whenComplete(
+                (value, failure) -> {
+                  usedBytes -= bytes;
+                  grantRequests();
+                });
+    requests.add(request);
+    grantRequests();
+    return result;
+  }
+
+  private boolean fits(long bytes) {
+    return usedBytes == 0 || usedBytes + bytes <= capacityBytes;
+  }
+
+  private void grantRequests() {
+    if (isGranting) {
+      return;
+    }
+    isGranting = true;
+    while (!requests.isEmpty() && fits(requests.element().bytes())) {
+      Request request = requests.remove();
+      usedBytes += request.bytes();
+      request.grant().complete(true);
+    }
+    isGranting = false;
+  }
+}

@@ -1,0 +1,129 @@
+package io.kelvin.executor;
+
+import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.proto.AttemptReport;
+import io.kelvin.protocol.proto.ExecutorCommand;
+import io.kelvin.protocol.proto.OpenQueryResponse;
+import io.kelvin.protocol.proto.PartialRef;
+import io.kelvin.protocol.proto.SyncRequest;
+import io.kelvin.protocol.proto.SyncResponse;
+import io.kelvin.transport.EventLoop;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The executor's end of a session's channel: it runs each command once, in order, and keeps each
+ * report until the driver has it. Confined to the event loop.
+ */
+final class DriverChannel {
+  private static final Logger LOG = LoggerFactory.getLogger(DriverChannel.class);
+
+  private record Poll(CompletableFuture<SyncResponse> response, EventLoop.Timer timer) {}
+
+  final QuerySession session;
+  final CompletableFuture<OpenQueryResponse> openResponse;
+
+  private final Contributions contributions;
+  private final EventLoop loop;
+  private final Queue<AttemptReport> reports = new ArrayDeque<>();
+  private long firstReportIndex;
+  private long nextCommandIndex;
+  private long lastSyncMillis;
+  private @Nullable Poll poll;
+
+  DriverChannel(QuerySession session, Contributions contributions) {
+    this.session = session;
+    this.contributions = contributions;
+    loop = session.resources.context().loop();
+    lastSyncMillis = loop.getMillis();
+    openResponse = session.partials.beginSession(session.getId());
+  }
+
+  long getLastSyncMillis() {
+    return lastSyncMillis;
+  }
+
+  CompletableFuture<SyncResponse> sync(SyncRequest request) {
+    lastSyncMillis = loop.getMillis();
+    for (; firstReportIndex < request.getNextReportIndex(); firstReportIndex++) {
+      reports.remove();
+    }
+    answerPoll();
+    boolean hasGap = request.getFirstCommandIndex() > nextCommandIndex;
+    long endIndex = request.getFirstCommandIndex() + request.getCommandsCount();
+    while (!hasGap && nextCommandIndex < endIndex) {
+      runCommand(request.getCommands((int) (nextCommandIndex++ - request.getFirstCommandIndex())));
+    }
+    if (hasGap || !reports.isEmpty() || request.getWaitMillis() == 0) {
+      return CompletableFuture.completedFuture(createResponse());
+    }
+    poll =
+        new Poll(
+            new CompletableFuture<>(), loop.schedule(request.getWaitMillis(), this::answerPoll));
+    return poll.response();
+  }
+
+  void close() {
+    session.close();
+    answerPoll();
+  }
+
+  private void runCommand(ExecutorCommand command) {
+    switch (command.getKindCase()) {
+      case RUN_TASK -> {
+        AttemptReport.Builder report = createReport(command.getRunTask().getAttemptId());
+        sendWhenDone(
+            new TaskRun(session, contributions, command.getRunTask(), report).run(), report);
+      }
+      case FINISH_SLICE -> {
+        AttemptReport.Builder report = createReport(command.getFinishSlice().getAttemptId());
+        sendWhenDone(new SliceFinisher(session, command.getFinishSlice(), report).run(), report);
+      }
+      case RELEASE_PARTIAL -> {
+        PartialRef partial = command.getReleasePartial();
+        session.partials.releasePartial(partial.getSlice(), partial.getPartialId());
+      }
+      case KIND_NOT_SET -> throw new IllegalArgumentException("command has no kind");
+    }
+  }
+
+  private static AttemptReport.Builder createReport(long attemptId) {
+    return AttemptReport.newBuilder().setAttemptId(attemptId);
+  }
+
+  private void sendWhenDone(CompletableFuture<?> attempt, AttemptReport.Builder report) {
+    attempt.whenComplete(
+        (value, failure) -> {
+          if (failure != null && !Peers.isPeerFailure(failure)) {
+            KelvinException error = KelvinException.from(failure);
+            LOG.warn("query {}: attempt failed", Long.toHexString(session.layout.queryId()), error);
+            report.setErrorCode(error.getCode().getWireName()).setErrorMessage(error.getMessage());
+          }
+          reports.add(report.build());
+          answerPoll();
+        });
+  }
+
+  private void answerPoll() {
+    if (poll != null) {
+      Poll answered = poll;
+      poll = null;
+      answered.timer().cancel();
+      answered.response().complete(createResponse());
+    }
+  }
+
+  private SyncResponse createResponse() {
+    return SyncResponse.newBuilder()
+        .setNextCommandIndex(nextCommandIndex)
+        .setFirstReportIndex(firstReportIndex)
+        .addAllReports(reports)
+        .setStalledMillis(session.resources.workers().getStalledMillis())
+        .setPeakAccumulatorBytes(session.partials.getAccount().getPeakBytes())
+        .build();
+  }
+}

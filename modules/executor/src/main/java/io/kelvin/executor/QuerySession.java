@@ -1,0 +1,80 @@
+package io.kelvin.executor;
+
+import com.google.protobuf.MessageLite;
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.proto.OpenQueryRequest;
+import io.kelvin.protocol.proto.PartialKey;
+import io.kelvin.protocol.proto.PartialRef;
+import io.kelvin.transport.Envelope;
+import io.kelvin.transport.Method;
+import java.util.concurrent.CompletableFuture;
+
+/** One driver's use of this node for one query. Confined to the event loop. */
+final class QuerySession {
+  final ExecutorResources resources;
+  final OpenQueryRequest request;
+  final PartialTable partials;
+  final QueryLayout layout;
+  final TaskScheduler.QueryFlow flow;
+
+  /** Hides cached indexes from before the session, if the query asks for that. */
+  final long minCacheSequence;
+
+  private boolean isClosed;
+
+  QuerySession(ExecutorResources resources, OpenQueryRequest request, PartialTable partials) {
+    this.resources = resources;
+    this.request = request;
+    this.partials = partials;
+    layout = partials.getLayout();
+    flow =
+        new TaskScheduler.QueryFlow(request.getSpec().getUser(), request.getPredictedCoreSeconds());
+    minCacheSequence = layout.query().cache() ? 0 : resources.indexCache().getNextSequence();
+  }
+
+  long getId() {
+    return request.getSessionId();
+  }
+
+  /** Stops the session's work. The partials remain. */
+  void close() {
+    isClosed = true;
+    resources.scheduler().cancel(flow);
+  }
+
+  void checkOpen() {
+    if (isClosed) {
+      throw new KelvinException(ErrorCode.FENCED, "session " + getId() + " is closed");
+    }
+  }
+
+  PartialKey createKey(PartialRef partial) {
+    return PartialKey.newBuilder()
+        .setQueryId(layout.queryId())
+        .setPlanHash(layout.planHash())
+        .setEpoch(getEpoch())
+        .setSlice(partial.getSlice())
+        .setPartialId(partial.getPartialId())
+        .build();
+  }
+
+  /** Throws FENCED unless the sender of {@code key} has this session's plan and driver. */
+  void checkKey(PartialKey key) {
+    if (key.getPlanHash() != layout.planHash() || key.getEpoch() != getEpoch()) {
+      throw new KelvinException(
+          ErrorCode.FENCED,
+          "expected plan %x and epoch %d, got plan %x and epoch %d"
+              .formatted(layout.planHash(), getEpoch(), key.getPlanHash(), key.getEpoch()));
+    }
+  }
+
+  <Q extends MessageLite, R extends MessageLite> CompletableFuture<Envelope<R>> callPeer(
+      String address, Method<Q, R> method, Envelope<Q> message) {
+    return resources.peers().exchange(address, method, message, request.getPeerTimeoutMillis());
+  }
+
+  private int getEpoch() {
+    return (int) (getId() >>> 32);
+  }
+}

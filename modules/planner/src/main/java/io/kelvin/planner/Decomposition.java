@@ -1,0 +1,91 @@
+package io.kelvin.planner;
+
+import io.kelvin.core.BlockLayout;
+import io.kelvin.protocol.BlockLayouts;
+import io.kelvin.protocol.proto.PlanShape;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A query's slices and tasks. They are a function of the query, its snapshot and the shape alone,
+ * so a replacement driver arrives at the same ones, and confirms that with the plan hash.
+ */
+public record Decomposition(
+    SectionTable sections, PlanShape shape, List<Slice> slices, List<Task> tasks) {
+
+  /** Cuts the output into slices and the input into tasks, and sets the shape's plan hash. */
+  public static Decomposition create(QueryModel model, SectionTable sections, PlanShape shape) {
+    BlockLayout layout = BlockLayouts.create(model.query().grid(), shape);
+    SectionFootprints footprints = new SectionFootprints(sections, layout);
+    long blockBytes = (long) layout.getCellsPerBlock() * model.accumulator().getBytesPerCell();
+    List<Slice> slices = cutSlices(footprints.getBlockReadingCounts(), blockBytes, shape);
+    List<Task> tasks =
+        new TaskCutter(sections, footprints, slices, shape.getTaskReadingCount()).cutTasks();
+    long planHash = computeHash(model, sections, shape, slices, tasks);
+    return new Decomposition(
+        sections, shape.toBuilder().setPlanHash(planHash).build(), slices, tasks);
+  }
+
+  public long getDenseBytes() {
+    return slices.stream().mapToLong(Slice::denseBytes).sum();
+  }
+
+  public long getLargestSliceBytes() {
+    return slices.stream().mapToLong(Slice::denseBytes).max().orElse(0);
+  }
+
+  private static List<Slice> cutSlices(double[] readingCounts, long blockBytes, PlanShape shape) {
+    List<Slice> slices = new ArrayList<>();
+    int firstBlock = 0;
+    int usedBlockCount = 0;
+    double readingCount = 0;
+    for (int block = 0; block < readingCounts.length; block++) {
+      if (readingCounts[block] == 0) {
+        continue;
+      }
+      boolean isFull =
+          usedBlockCount >= shape.getSliceBlockCount()
+              || readingCount + readingCounts[block] > (double) shape.getSliceReadingCount();
+      if (usedBlockCount > 0 && isFull) {
+        slices.add(
+            new Slice(firstBlock, block - firstBlock, usedBlockCount * blockBytes, readingCount));
+        firstBlock = block;
+        usedBlockCount = 0;
+        readingCount = 0;
+      }
+      usedBlockCount++;
+      readingCount += readingCounts[block];
+    }
+    int blockCount = readingCounts.length - firstBlock;
+    slices.add(new Slice(firstBlock, blockCount, usedBlockCount * blockBytes, readingCount));
+    return slices;
+  }
+
+  private static long computeHash(
+      QueryModel model,
+      SectionTable sections,
+      PlanShape shape,
+      List<Slice> slices,
+      List<Task> tasks) {
+    long hash = mixHash(0, model.spec().getQueryId());
+    hash = mixHash(hash, shape.getBlockWidthLog2());
+    hash = mixHash(hash, shape.getBlockHeightLog2());
+    hash = mixHash(hash, shape.getStepsPerBlock());
+    for (Slice slice : slices) {
+      hash = mixHash(hash, slice.blockCount());
+    }
+    for (Task task : tasks) {
+      hash = mixHash(hash, task.ranges().size());
+      for (Task.ChunkRange range : task.ranges()) {
+        hash = mixHash(hash, sections.getBlobId(range.tile()));
+        hash = mixHash(hash, (long) range.firstChunk() << 32 | range.chunkCount());
+      }
+    }
+    return hash;
+  }
+
+  private static long mixHash(long hash, long value) {
+    long mixed = (hash ^ value) * 0x9e3779b97f4a7c15L + 1;
+    return mixed ^ mixed >>> 29;
+  }
+}

@@ -1,0 +1,37 @@
+package io.kelvin.planner;
+
+import io.kelvin.core.Strategy;
+
+/**
+ * How a query is to run, and what that should cost.
+ *
+ * @param strategy never {@link Strategy#AUTO}
+ * @param groupCount the nodes of one group may hold each other's slices
+ * @param hotSliceReadingCount any node may hold a slice with more readings than this
+ * @param denseBytes the memory per node for slices
+ * @param growthBytes the memory per node for state that grows with the readings
+ * @param minBytes the least memory per node with which the query can run
+ */
+public record Plan(
+    Strategy strategy,
+    int nodeCount,
+    int groupCount,
+    double hotSliceReadingCount,
+    long denseBytes,
+    long growthBytes,
+    long minBytes,
+    Prediction prediction) {
+
+  /** The cost model's estimates. */
+  public record Prediction(
+      int passCount,
+      double seconds,
+      double coreSeconds,
+      double bytesRead,
+      double bytesShuffled,
+      double bytesMerged) {}
+
+  public long getReservationBytes() {
+    return denseBytes + growthBytes;
+  }
+}

@@ -1,0 +1,71 @@
+package io.kelvin.planner;
+
+import io.kelvin.aggregate.AccumulatorLayout;
+import io.kelvin.core.DatasetStats;
+import io.kelvin.core.Expression;
+import io.kelvin.core.ExpressionCost;
+import io.kelvin.core.Query;
+import io.kelvin.core.QueryParser;
+import io.kelvin.core.VariableStats;
+import io.kelvin.protocol.StatsMessages;
+import io.kelvin.protocol.proto.QuerySpec;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * A query, with what one reading and one cell cost it.
+ *
+ * @param storedBytesPerReading the mean encoded size of the columns that the query reads
+ * @param costPerReading decoding, mapping, evaluating and adding, in units of {@link
+ *     ExpressionCost}
+ */
+public record QueryModel(
+    QuerySpec spec,
+    Query query,
+    AccumulatorLayout accumulator,
+    double storedBytesPerReading,
+    double costPerReading) {
+
+  private static final double MAPPING_COST = 12;
+  private static final double DECODING_COST_PER_COLUMN = 4;
+
+  public static QueryModel create(QuerySpec spec) {
+    Query query = QueryParser.parse(spec.getQueryJson());
+    DatasetStats stats = StatsMessages.getDatasetStats(spec);
+    AccumulatorLayout accumulator = AccumulatorLayout.create(query, stats);
+
+    Set<String> columns = new TreeSet<>(query.getVariableNames());
+    columns.addAll(Set.of("lat", "lon"));
+    double storedBytes = 0;
+    for (String column : columns) {
+      VariableStats variable = stats.variables().get(column);
+      storedBytes += variable == null ? 0 : (double) variable.storedBytes();
+    }
+
+    double cost = MAPPING_COST + DECODING_COST_PER_COLUMN * columns.size();
+    cost += accumulator.getCostPerReading();
+    for (Expression input : query.getInputs()) {
+      cost += ExpressionCost.estimate(input);
+    }
+    Expression where = query.where();
+    cost += where == null ? 0 : ExpressionCost.estimate(where);
+    return new QueryModel(
+        spec, query, accumulator, storedBytes / (double) Math.max(1, stats.readingCount()), cost);
+  }
+
+  /** Returns the size of the whole accumulator, without the padding of edge blocks. */
+  public double getDenseBytes() {
+    return (double) query.grid().getCellCount() * (double) accumulator.getBytesPerCell();
+  }
+
+  /** Returns the size of the whole result before compression. */
+  public double getResultBytes() {
+    return (double) query.grid().getCellCount() * (double) accumulator.getResultBytesPerCell();
+  }
+
+  /** Returns the larger of a cell's state and its result, which bounds a block's buffers. */
+  public long getBufferBytesPerCell() {
+    return Math.max(
+        1, Math.max(accumulator.getBytesPerCell(), accumulator.getResultBytesPerCell()));
+  }
+}

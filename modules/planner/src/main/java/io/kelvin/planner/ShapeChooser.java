@@ -1,0 +1,102 @@
+package io.kelvin.planner;
+
+import io.kelvin.core.Grid;
+import io.kelvin.core.Strategy;
+import io.kelvin.protocol.MemoryBudget;
+import io.kelvin.protocol.proto.PlanShape;
+
+/** Chooses the sizes of blocks, slices and tasks. */
+final class ShapeChooser {
+  /** About one core's L2 cache. */
+  private static final long MAX_BLOCK_BYTES = 1 << 20;
+
+  /** Below this, splitting batches among blocks costs more than finer slices gain. */
+  private static final long MIN_BLOCK_BYTES = 64 << 10;
+
+  /** Slices with few holders must be fine enough to spread the load. */
+  private static final long MIN_PARTITIONED_BLOCK_BYTES = 4 << 10;
+
+  private static final long MAX_SLICE_BYTES = 4 << 20;
+  private static final long MIN_TASK_READINGS = 1 << 16;
+  private static final long MAX_TASK_READINGS = 1 << 21;
+  private static final int SLICES_PER_NODE = 8;
+  private static final int TASKS_PER_CORE = 4;
+
+  private ShapeChooser() {}
+
+  static PlanShape chooseShape(QueryModel model, long readingCount, ClusterProfile cluster) {
+    long taskReadingCount = chooseTaskReadingCount(model, readingCount, cluster);
+    Strategy strategy = model.query().strategy();
+    long nodeCount =
+        strategy == Strategy.AUTO
+            ? Math.clamp(readingCount / taskReadingCount, 1, cluster.computeNodeCount())
+            : cluster.computeNodeCount();
+
+    long maxSliceBytes = getMaxSliceBytes(cluster.budget());
+    boolean hasFewHolders = strategy == Strategy.PARTITIONED || strategy == Strategy.HYBRID;
+    long cellBytes = model.getBufferBytesPerCell();
+    double evenBlockBytes =
+        (double) model.query().grid().getCellCount()
+            * (double) cellBytes
+            / (4.0 * (double) nodeCount);
+    long blockBytes =
+        Math.min(
+            Math.min(MAX_BLOCK_BYTES, maxSliceBytes),
+            Math.max(
+                hasFewHolders ? MIN_PARTITIONED_BLOCK_BYTES : MIN_BLOCK_BYTES,
+                (long) evenBlockBytes));
+    PlanShape.Builder shape =
+        chooseBlock(model.query().grid(), Math.max(1, blockBytes / cellBytes));
+    long cellsPerBlock =
+        (long) shape.getStepsPerBlock() << (shape.getBlockWidthLog2() + shape.getBlockHeightLog2());
+    return shape
+        .setTaskReadingCount(taskReadingCount)
+        .setSliceReadingCount(Math.max(1, readingCount / (SLICES_PER_NODE * nodeCount)))
+        .setSliceBlockCount((int) Math.max(1, maxSliceBytes / (cellsPerBlock * cellBytes)))
+        .build();
+  }
+
+  /** An owner buffers a slice's merged state, its encoded chunks, and their pack. */
+  static long getMaxSliceBytes(MemoryBudget budget) {
+    return Math.min(MAX_SLICE_BYTES, budget.getFinishPoolBytes() / 4);
+  }
+
+  private static long chooseTaskReadingCount(
+      QueryModel model, long readingCount, ClusterProfile cluster) {
+    double poolBytes = (double) cluster.budget().getTaskPoolBytes();
+    double inputBytes = Math.max(1, model.storedBytesPerReading());
+    double rowBytes = model.accumulator().getRowBytes();
+    // Several tasks per core must fit in the pool, so that reading overlaps scanning. One task's
+    // contribution must fit in its holder's pool.
+    double memoryLimit =
+        Math.min(
+            poolBytes / (TASKS_PER_CORE * cluster.coresPerNode() * inputBytes),
+            (double) cluster.budget().getReceivePoolBytes() / rowBytes);
+    double coreCount = cluster.computeNodeCount() * cluster.coresPerNode();
+    long evenShare = (long) ((double) readingCount / (TASKS_PER_CORE * coreCount));
+    return Math.clamp(
+        (long) memoryLimit, 1, Math.clamp(evenShare, MIN_TASK_READINGS, MAX_TASK_READINGS));
+  }
+
+  /** Grows a block, as square as the grid allows, to at most {@code maxCellCount} cells. */
+  private static PlanShape.Builder chooseBlock(Grid grid, long maxCellCount) {
+    int widthLog2 = 0;
+    int heightLog2 = 0;
+    while (2L << (widthLog2 + heightLog2) <= maxCellCount) {
+      boolean canWiden = 1L << widthLog2 < grid.width();
+      boolean canHeighten = 1L << heightLog2 < grid.height();
+      if (canWiden && (widthLog2 <= heightLog2 || !canHeighten)) {
+        widthLog2++;
+      } else if (canHeighten) {
+        heightLog2++;
+      } else {
+        break;
+      }
+    }
+    return PlanShape.newBuilder()
+        .setBlockWidthLog2(widthLog2)
+        .setBlockHeightLog2(heightLog2)
+        .setStepsPerBlock(
+            Math.clamp(maxCellCount >> (widthLog2 + heightLog2), 1, grid.getStepCount()));
+  }
+}
