@@ -122,6 +122,6 @@ final class QueryStats {
   }
 
   private static double toSeconds(long nanos) {
-    return (double) (nanos / 10_000) / 1e5;
+    return Math.rint((double) nanos / 1e4) / 1e5;
   }
 }

@@ -224,7 +224,7 @@ final class Roster {
 
   private void sendOpen(NodeInfo node, int group, OpenQueryRequest request, int retryCount) {
     ExecutorChannel.Timeouts timeouts = getTimeouts(node);
-    long timeoutMillis = timeouts.pollMillis() + timeouts.silenceMillis();
+    long timeoutMillis = (long) timeouts.pollMillis() + timeouts.silenceMillis();
     ExecutorChannel channel =
         new ExecutorChannel(scope, node.getAddress(), request.getSessionId(), timeouts);
     scope.await(
@@ -297,6 +297,6 @@ final class Roster {
     return new ExecutorChannel.Timeouts(
         300 + 2 * memberCount,
         silenceMillis << Math.min(doublings, 2),
-        (STALL_MILLIS + silenceMillis) << 2 * doublings);
+        (STALL_MILLIS + silenceMillis) << (2 * doublings));
   }
 }

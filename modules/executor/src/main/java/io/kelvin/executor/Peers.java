@@ -10,10 +10,9 @@ import io.kelvin.transport.EventLoop;
 import io.kelvin.transport.Method;
 import io.kelvin.transport.Transport;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -28,7 +27,7 @@ final class Peers {
   private static final int MAX_SUSPICION_DOUBLINGS = 3;
 
   private static final class Peer {
-    final Set<CompletableFuture<?>> calls = new LinkedHashSet<>();
+    final Map<Long, CompletableFuture<?>> calls = new LinkedHashMap<>();
     long lastResponseMillis;
     long probeTimeoutMillis;
     long suspectedUntilMillis = Long.MIN_VALUE;
@@ -39,6 +38,7 @@ final class Peers {
   private final Transport transport;
   private final EventLoop loop;
   private final Map<String, Peer> peers = new HashMap<>();
+  private long callCount;
 
   Peers(Transport transport, EventLoop loop) {
     this.transport = transport;
@@ -66,7 +66,8 @@ final class Peers {
       peer.lastResponseMillis = loop.getMillis();
     }
     CompletableFuture<Envelope<R>> result = new CompletableFuture<>();
-    peer.calls.add(result);
+    long callId = callCount++;
+    peer.calls.put(callId, result);
     peer.probeTimeoutMillis = probeTimeoutMillis;
     if (!peer.isWatched) {
       peer.isWatched = true;
@@ -76,7 +77,7 @@ final class Peers {
         .exchange(address, method, request, CALL_TIMEOUT_MILLIS)
         .whenCompleteAsync(
             (response, failure) -> {
-              boolean isAwaited = peer.calls.remove(result);
+              boolean isAwaited = peer.calls.remove(callId) != null;
               if (failure == null) {
                 peer.lastResponseMillis = loop.getMillis();
                 peer.failureCount = 0;
@@ -127,7 +128,7 @@ final class Peers {
 
   private void failCalls(Peer peer, Throwable failure) {
     suspectPeer(peer);
-    List<CompletableFuture<?>> calls = List.copyOf(peer.calls);
+    List<CompletableFuture<?>> calls = List.copyOf(peer.calls.values());
     peer.calls.clear();
     calls.forEach(call -> call.completeExceptionally(failure));
   }

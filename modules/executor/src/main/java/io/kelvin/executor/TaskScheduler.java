@@ -23,7 +23,7 @@ final class TaskScheduler {
   private record Job(double cost, Supplier<CompletableFuture<?>> start) {}
 
   /** A competitor for the node. The one with the least virtual time goes next. */
-  private static class Flow {
+  static class Flow {
     double virtualTime;
   }
 
