@@ -110,6 +110,7 @@ public final class NodeRuntime implements AutoCloseable {
         .setIncarnation(incarnation)
         .setMemoryBudgetBytes(isCompute ? config.memoryBudgetBytes() : 0)
         .setCoreCount(config.coreCount())
+        .setProcessId(ProcessHandle.current().pid())
         .build();
   }
 
