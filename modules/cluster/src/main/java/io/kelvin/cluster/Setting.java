@@ -9,8 +9,11 @@ public enum Setting {
   SNAPSHOT_RETENTION_SECONDS(7 * 24 * 3600, 0, Integer.MAX_VALUE),
   /** The largest dense result of a query. */
   MAX_RESULT_BYTES(256L << 30, 1, Long.MAX_VALUE),
-  /** The largest JSON body of a query. */
-  MAX_QUERY_BYTES(1 << 20, 1024, 4 << 20),
+  /** How long a dead storage node may stay away before its tiles are copied elsewhere. */
+  REPAIR_GRACE_SECONDS(5, 0, Integer.MAX_VALUE),
+  /** How long an upload may take; after that its uncommitted copies are collected. */
+  UPLOAD_TIMEOUT_SECONDS(30 * 60, 1, Integer.MAX_VALUE),
+  /** The most queries that are queued or running. */
   MAX_QUEUE_LENGTH(1000, 1, 1_000_000),
   /** The rate at which a storage node rereads its tiles; 0 turns the scrub off. */
   SCRUB_BYTES_PER_SECOND(8 << 20, 0, Long.MAX_VALUE),

@@ -1,0 +1,305 @@
+package io.kelvin.coordinator.admission;
+
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.proto.NodeInfo;
+import io.kelvin.protocol.proto.Reservation;
+import io.kelvin.protocol.proto.ReserveMemoryRequest;
+import io.kelvin.protocol.proto.ReserveMemoryResponse;
+import io.kelvin.transport.EventLoop;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Grants accumulator memory to queries, all of a grant at once, and queues those that do not fit.
+ *
+ * <p>The queue is ordered by deadline: the arrival time, plus a multiple of the predicted duration
+ * of the query and of its user's work ahead of it. Any request that fits may pass one that does
+ * not, until that one's deadline; from then on its memory is earmarked. See journal/admission.md.
+ */
+public final class Admission {
+  static final long HOLD_MILLIS = 1_000;
+  static final long MAX_DEFERRAL_MILLIS = 600_000;
+  private static final double DEFERRAL_PER_DURATION = 2;
+
+  /** A pass examines this many requests from the head of the queue. */
+  private static final int MAX_EXAMINED_COUNT = 128;
+
+  /** The compute nodes that memory can be granted on. */
+  public interface ComputeNodes {
+    /** Returns the live compute nodes, in a fixed order, including those that are draining. */
+    List<NodeInfo> getLiveComputeNodes();
+
+    /** Returns the live compute nodes that take new queries. */
+    List<NodeInfo> getSchedulableComputeNodes();
+
+    /** Returns whether every registered compute node has sent a heartbeat or is counted dead. */
+    boolean isComputeViewComplete();
+  }
+
+  /**
+   * @param position 1 for the head of the queue
+   */
+  public record QueueStatus(int position, String reason) {}
+
+  private record RunningQuery(String user, double coreSeconds, long predictedEndMillis) {}
+
+  private static final class Waiter {
+    final String user;
+    final long arrivalMillis;
+    ReserveMemoryRequest request;
+    String driverNodeId = "";
+    CompletableFuture<ReserveMemoryResponse> response = new CompletableFuture<>();
+    long deadlineMillis;
+
+    /** Queries predicted to end before this time may use the earmarked memory; null until then. */
+    @Nullable Long backfillHorizonMillis;
+
+    QueueStatus status = new QueueStatus(1, "waiting for the compute nodes' heartbeats");
+
+    Waiter(ReserveMemoryRequest request, String user, long arrivalMillis) {
+      this.request = request;
+      this.user = user;
+      this.arrivalMillis = arrivalMillis;
+    }
+  }
+
+  private final EventLoop loop;
+  private final ComputeNodes computeNodes;
+  private final ReservationTable reservations = new ReservationTable();
+  private final Map<Long, Waiter> waiters = new LinkedHashMap<>();
+  private final Map<Long, RunningQuery> runningQueries = new LinkedHashMap<>();
+
+  public Admission(EventLoop loop, ComputeNodes computeNodes) {
+    this.loop = loop;
+    this.computeNodes = computeNodes;
+  }
+
+  /** Completes with a grant as soon as there is one, or with no nodes after a second. */
+  public CompletableFuture<ReserveMemoryResponse> reserveMemory(
+      ReserveMemoryRequest request, String user, String driverNodeId) {
+    Waiter waiter =
+        waiters.computeIfAbsent(
+            request.getQueryId(), unused -> new Waiter(request, user, loop.getMillis()));
+    CompletableFuture<ReserveMemoryResponse> superseded = waiter.response;
+    CompletableFuture<ReserveMemoryResponse> response = new CompletableFuture<>();
+    waiter.request = request;
+    waiter.driverNodeId = driverNodeId;
+    waiter.response = response;
+    superseded.complete(ReserveMemoryResponse.getDefaultInstance());
+    scheduleQueue();
+    if (!response.isDone()) {
+      loop.schedule(
+          HOLD_MILLIS, () -> response.complete(ReserveMemoryResponse.getDefaultInstance()));
+    }
+    return response;
+  }
+
+  /** Frees the memory of a query whose driver has released it on the nodes. */
+  public void releaseQuery(long queryId) {
+    reservations.removeQuery(queryId);
+    abortQuery(queryId);
+  }
+
+  /** Dequeues the query, and frees its memory as each node's heartbeat tells it of the end. */
+  public void abortQuery(long queryId) {
+    reservations.expireQuery(queryId);
+    runningQueries.remove(queryId);
+    Waiter waiter = waiters.remove(queryId);
+    if (waiter != null) {
+      waiter.response.completeExceptionally(
+          new KelvinException(ErrorCode.FENCED, "the query has ended"));
+    }
+    scheduleQueue();
+  }
+
+  /** Takes a heartbeat's reservations, without those of queries that have ended. */
+  public void applyHeartbeat(String nodeId, List<Reservation> activeReservations) {
+    reservations.applyHeartbeat(nodeId, activeReservations, loop.getMillis());
+  }
+
+  public void removeNode(String nodeId) {
+    reservations.removeNode(nodeId);
+  }
+
+  public long getReservedBytes(String nodeId) {
+    return reservations.getReservedBytes(nodeId);
+  }
+
+  public int getQueryCount(String nodeId) {
+    return reservations.getQueryCount(nodeId);
+  }
+
+  /** Returns null unless the query waits for memory. */
+  public @Nullable QueueStatus getQueueStatus(long queryId) {
+    Waiter waiter = waiters.get(queryId);
+    return waiter == null ? null : waiter.status;
+  }
+
+  /** Makes every grant that is possible now. Call it periodically too, since deadlines pass. */
+  public void scheduleQueue() {
+    if (waiters.isEmpty() || !computeNodes.isComputeViewComplete()) {
+      return;
+    }
+    List<Runnable> replies = new ArrayList<>();
+    List<NodeInfo> liveNodes = computeNodes.getLiveComputeNodes();
+    for (Waiter waiter : List.copyOf(waiters.values())) {
+      grantHeldMemory(waiter, liveNodes, replies);
+    }
+    List<NodeInfo> nodes = computeNodes.getSchedulableComputeNodes();
+    if (!nodes.isEmpty()) {
+      grantFreeMemory(new MemoryPool(nodes, reservations), replies);
+    }
+    // Replies run last, because their continuations can call back into this object.
+    replies.forEach(Runnable::run);
+  }
+
+  private void grantHeldMemory(Waiter waiter, List<NodeInfo> liveNodes, List<Runnable> replies) {
+    long queryId = waiter.request.getQueryId();
+    ReserveMemoryResponse.Builder grant =
+        ReserveMemoryResponse.newBuilder().setBytesPerNode(Long.MAX_VALUE);
+    for (NodeInfo node : liveNodes) {
+      long bytes = reservations.getHeldBytes(node.getNodeId(), queryId);
+      if (bytes >= MemoryPool.getMinBytes(waiter.request)) {
+        grant.addNodes(node).setBytesPerNode(Math.min(grant.getBytesPerNode(), bytes));
+      }
+    }
+    if (grant.getNodesCount() > 0) {
+      completeGrant(waiter, grant.build(), replies);
+    } else {
+      // A query never holds memory while it waits for more.
+      reservations.removeQuery(queryId);
+      runningQueries.remove(queryId);
+    }
+  }
+
+  private void grantFreeMemory(MemoryPool pool, List<Runnable> replies) {
+    long nowMillis = loop.getMillis();
+    int coreCount = pool.getCoreCount();
+    long backfillHorizonMillis = Long.MAX_VALUE;
+    int position = 0;
+    for (Waiter waiter : sortByDeadline(coreCount)) {
+      ReserveMemoryRequest request = waiter.request;
+      if (position >= MAX_EXAMINED_COUNT) {
+        waiter.status = new QueueStatus(++position, "earlier queries are waiting for memory");
+        continue;
+      }
+      if (MemoryPool.getMinBytes(request) > pool.getMaxBytes(request)) {
+        refuseRequest(waiter, pool, replies);
+        continue;
+      }
+      long durationMillis = toDurationMillis(request.getPredictedCoreSeconds(), coreCount);
+      boolean mayBackfill = nowMillis + durationMillis < backfillHorizonMillis;
+      MemoryPool.Offer offer = pool.findOffer(request, waiter.driverNodeId, mayBackfill);
+      if (offer != null && offer.slowdown() * durationMillis <= estimateWaitMillis(waiter)) {
+        grantOffer(waiter, pool, offer, replies);
+        continue;
+      }
+      waiter.status = new QueueStatus(++position, describeShortage(request, pool));
+      if (waiter.backfillHorizonMillis == null && nowMillis >= waiter.deadlineMillis) {
+        waiter.backfillHorizonMillis =
+            runningQueries.values().stream()
+                .mapToLong(RunningQuery::predictedEndMillis)
+                .max()
+                .orElse(nowMillis);
+      }
+      if (waiter.backfillHorizonMillis != null) {
+        backfillHorizonMillis = Math.min(backfillHorizonMillis, waiter.backfillHorizonMillis);
+        pool.earmarkMemory(request);
+      }
+    }
+  }
+
+  private List<Waiter> sortByDeadline(int coreCount) {
+    List<Waiter> sorted = new ArrayList<>(waiters.values());
+    sorted.sort(
+        Comparator.comparingLong(
+            waiter -> getDeadline(waiter, waiter.request.getPredictedCoreSeconds(), coreCount)));
+    Map<String, Double> coreSecondsByUser = new HashMap<>();
+    for (RunningQuery query : runningQueries.values()) {
+      coreSecondsByUser.merge(query.user(), query.coreSeconds(), Double::sum);
+    }
+    for (Waiter waiter : sorted) {
+      double coreSeconds =
+          coreSecondsByUser.merge(
+              waiter.user, waiter.request.getPredictedCoreSeconds(), Double::sum);
+      // The deadline of an overdue query is fixed, so that no later query gets ahead of it.
+      if (waiter.backfillHorizonMillis == null) {
+        waiter.deadlineMillis = getDeadline(waiter, coreSeconds, coreCount);
+      }
+    }
+    sorted.sort(Comparator.comparingLong(waiter -> waiter.deadlineMillis));
+    return sorted;
+  }
+
+  private static long getDeadline(Waiter waiter, double coreSeconds, int coreCount) {
+    return waiter.arrivalMillis
+        + Math.min(
+            MAX_DEFERRAL_MILLIS, toDurationMillis(DEFERRAL_PER_DURATION * coreSeconds, coreCount));
+  }
+
+  private static long toDurationMillis(double coreSeconds, int coreCount) {
+    return (long) Math.min(1e12, 1_000 * coreSeconds / coreCount);
+  }
+
+  /** Returns the time until a running query is predicted to end, or the wait so far if longer. */
+  private long estimateWaitMillis(Waiter waiter) {
+    long nowMillis = loop.getMillis();
+    long nextEndMillis =
+        runningQueries.values().stream()
+            .mapToLong(RunningQuery::predictedEndMillis)
+            .min()
+            .orElse(nowMillis);
+    return Math.max(nextEndMillis - nowMillis, nowMillis - waiter.arrivalMillis);
+  }
+
+  private void grantOffer(
+      Waiter waiter, MemoryPool pool, MemoryPool.Offer offer, List<Runnable> replies) {
+    pool.takeOffer(offer);
+    ReserveMemoryResponse.Builder grant =
+        ReserveMemoryResponse.newBuilder().setBytesPerNode(offer.bytesPerNode());
+    for (MemoryPool.Node node : offer.nodes()) {
+      grant.addNodes(node.info);
+      reservations.addGrant(
+          node.info.getNodeId(),
+          waiter.request.getQueryId(),
+          offer.bytesPerNode(),
+          loop.getMillis());
+    }
+    completeGrant(waiter, grant.build(), replies);
+  }
+
+  private void completeGrant(Waiter waiter, ReserveMemoryResponse grant, List<Runnable> replies) {
+    double coreSeconds = waiter.request.getPredictedCoreSeconds();
+    int coreCount = grant.getNodesList().stream().mapToInt(NodeInfo::getCoreCount).sum();
+    long endMillis = loop.getMillis() + toDurationMillis(coreSeconds, Math.max(1, coreCount));
+    waiters.remove(waiter.request.getQueryId());
+    runningQueries.putIfAbsent(
+        waiter.request.getQueryId(), new RunningQuery(waiter.user, coreSeconds, endMillis));
+    replies.add(() -> waiter.response.complete(grant));
+  }
+
+  private void refuseRequest(Waiter waiter, MemoryPool pool, List<Runnable> replies) {
+    String message =
+        "the query needs %d bytes on each compute node, and at most %d bytes are available on an idle node; use a coarser grid, fewer aggregates or compute nodes with more memory"
+            .formatted(MemoryPool.getMinBytes(waiter.request), pool.getMaxBytes(waiter.request));
+    waiters.remove(waiter.request.getQueryId());
+    replies.add(
+        () ->
+            waiter.response.completeExceptionally(new KelvinException(ErrorCode.REFUSED, message)));
+  }
+
+  private static String describeShortage(ReserveMemoryRequest request, MemoryPool pool) {
+    return "waiting for memory: needs %d bytes on each of %d compute nodes, %d bytes available"
+        .formatted(
+            pool.getFullBytes(request),
+            pool.getFullNodeCount(request),
+            pool.getAvailableBytes(request));
+  }
+}

@@ -1,0 +1,150 @@
+package io.kelvin.coordinator.admission;
+
+import io.kelvin.protocol.MemoryBudget;
+import io.kelvin.protocol.proto.NodeInfo;
+import io.kelvin.protocol.proto.ReserveMemoryRequest;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The free memory of the compute nodes during one scheduling pass. */
+final class MemoryPool {
+  /** The assumed cost of each further pass over the output, as a fraction of the query's time. */
+  private static final double PASS_COST = 0.25;
+
+  /**
+   * A possible grant.
+   *
+   * @param slowdown the predicted extra time, as a fraction of the time with a full grant
+   */
+  record Offer(List<Node> nodes, long bytesPerNode, double slowdown) {}
+
+  static final class Node {
+    final NodeInfo info;
+    private final long capacityBytes;
+    private long freeBytes;
+    private long earmarkedBytes;
+    private int queryCount;
+
+    private Node(NodeInfo info, ReservationTable reservations) {
+      this.info = info;
+      capacityBytes = new MemoryBudget(info.getMemoryBudgetBytes()).getAccumulatorBytes();
+      freeBytes = capacityBytes - reservations.getReservedBytes(info.getNodeId());
+      queryCount = reservations.getQueryCount(info.getNodeId());
+    }
+
+    private long getAvailableBytes(boolean mayBackfill) {
+      return Math.max(0, mayBackfill ? freeBytes : freeBytes - earmarkedBytes);
+    }
+
+    private double getLoad() {
+      return (queryCount + 1.0) / Math.max(1, info.getCoreCount());
+    }
+  }
+
+  private final List<Node> nodes = new ArrayList<>();
+  private final long[] ascendingCapacities;
+
+  MemoryPool(List<NodeInfo> infos, ReservationTable reservations) {
+    infos.forEach(info -> nodes.add(new Node(info, reservations)));
+    ascendingCapacities = nodes.stream().mapToLong(node -> node.capacityBytes).sorted().toArray();
+  }
+
+  int getCoreCount() {
+    return Math.max(1, nodes.stream().mapToInt(node -> node.info.getCoreCount()).sum());
+  }
+
+  static long getMinBytes(ReserveMemoryRequest request) {
+    long minBytes = request.getMinBytesPerNode();
+    return minBytes == 0
+        ? request.getBytesPerNode()
+        : Math.min(minBytes, request.getBytesPerNode());
+  }
+
+  /** Returns the most bytes per node that the request could get on an idle cluster. */
+  long getMaxBytes(ReserveMemoryRequest request) {
+    return ascendingCapacities[request.getNodeCount() == 0 ? 0 : nodes.size() - 1];
+  }
+
+  /** Returns the node count of a full grant. */
+  int getFullNodeCount(ReserveMemoryRequest request) {
+    long minBytes = getMinBytes(request);
+    int usableCount = (int) nodes.stream().filter(node -> node.capacityBytes >= minBytes).count();
+    return request.getNodeCount() <= 0
+        ? usableCount
+        : Math.min(request.getNodeCount(), usableCount);
+  }
+
+  /** Returns the bytes per node of a full grant: the request's, capped at the nodes' capacity. */
+  long getFullBytes(ReserveMemoryRequest request) {
+    return Math.min(
+        request.getBytesPerNode(), ascendingCapacities[nodes.size() - getFullNodeCount(request)]);
+  }
+
+  /** Returns the bytes that are available on each of the nodes that a full grant would take. */
+  long getAvailableBytes(ReserveMemoryRequest request) {
+    return sortByAvailableBytes(false).get(getFullNodeCount(request) - 1).getAvailableBytes(false);
+  }
+
+  /** Returns the grant with the least slowdown that fits now, or null if none does. */
+  @Nullable Offer findOffer(
+      ReserveMemoryRequest request, String driverNodeId, boolean mayBackfill) {
+    int fullCount = getFullNodeCount(request);
+    long fullBytes = getFullBytes(request);
+    List<Node> sorted = sortByAvailableBytes(mayBackfill);
+    int bestCount = 0;
+    long bestBytes = 0;
+    double bestSlowdown = Double.POSITIVE_INFINITY;
+    for (int count = request.getNodeCount() == 0 ? fullCount : 1; count <= fullCount; count++) {
+      long bytes = Math.min(fullBytes, sorted.get(count - 1).getAvailableBytes(mayBackfill));
+      if (bytes < getMinBytes(request)) {
+        break;
+      }
+      double nodeRatio = (double) fullCount / count;
+      double passCount = nodeRatio * (bytes == fullBytes ? 1 : (double) fullBytes / bytes);
+      double slowdown = nodeRatio * (1 + PASS_COST * (passCount - 1)) - 1;
+      if (slowdown < bestSlowdown) {
+        bestCount = count;
+        bestBytes = bytes;
+        bestSlowdown = slowdown;
+      }
+    }
+    if (bestCount == 0) {
+      return null;
+    }
+    long bytes = bestBytes;
+    // The driver's node comes first, so that a one-node query makes no calls between compute nodes.
+    List<Node> chosen =
+        sorted.stream()
+            .filter(node -> node.getAvailableBytes(mayBackfill) >= bytes)
+            .sorted(
+                Comparator.comparing((Node node) -> !node.info.getNodeId().equals(driverNodeId))
+                    .thenComparingDouble(Node::getLoad))
+            .limit(bestCount)
+            .toList();
+    return new Offer(chosen, bytes, bestSlowdown);
+  }
+
+  void takeOffer(Offer offer) {
+    for (Node node : offer.nodes()) {
+      node.freeBytes -= offer.bytesPerNode();
+      node.queryCount++;
+    }
+  }
+
+  /** Withholds a full grant's memory from the requests that follow in the queue. */
+  void earmarkMemory(ReserveMemoryRequest request) {
+    long bytes = getFullBytes(request);
+    sortByAvailableBytes(false).stream()
+        .filter(node -> node.capacityBytes >= bytes)
+        .limit(getFullNodeCount(request))
+        .forEach(node -> node.earmarkedBytes += bytes);
+  }
+
+  private List<Node> sortByAvailableBytes(boolean mayBackfill) {
+    List<Node> sorted = new ArrayList<>(nodes);
+    sorted.sort(Comparator.comparingLong(node -> -node.getAvailableBytes(mayBackfill)));
+    return sorted;
+  }
+}

@@ -1,0 +1,173 @@
+package io.kelvin.coordinator.http;
+
+import static io.kelvin.protocol.proto.UserRole.USER_ROLE_ADMIN;
+import static io.kelvin.protocol.proto.UserRole.USER_ROLE_QUERY;
+
+import io.kelvin.catalog.Catalog;
+import io.kelvin.cluster.ClusterConfig;
+import io.kelvin.consensus.RaftMember;
+import io.kelvin.consensus.ReplicatedLog;
+import io.kelvin.coordinator.leader.LeaderServices;
+import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.replication.ReplicaSets;
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.Json;
+import io.kelvin.core.KelvinException;
+import io.kelvin.transport.HostPort;
+import io.kelvin.transport.http.HttpResponse;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** The state of the cluster, and the operator's changes to it. */
+final class ClusterRoutes {
+  private final String selfId;
+  private final List<ClusterConfig.Coordinator> coordinators;
+  private final ReplicatedLog<?, ?> log;
+  private final CoordinatorProbe probe;
+
+  ClusterRoutes(
+      String selfId,
+      List<ClusterConfig.Coordinator> coordinators,
+      ReplicatedLog<?, ?> log,
+      CoordinatorProbe probe) {
+    this.selfId = selfId;
+    this.coordinators = coordinators;
+    this.log = log;
+    this.probe = probe;
+  }
+
+  void addTo(LeaderRouter router) {
+    router.addRoute("GET", "/v1/cluster", USER_ROLE_QUERY, this::getCluster);
+    String nodePath = "/v1/cluster/nodes/{id}";
+    router.addRoute("PUT", nodePath + "/drain", USER_ROLE_ADMIN, call -> setDraining(call, true));
+    router.addRoute(
+        "DELETE", nodePath + "/drain", USER_ROLE_ADMIN, call -> setDraining(call, false));
+    router.addRoute("DELETE", nodePath, USER_ROLE_ADMIN, ClusterRoutes::removeNode);
+    router.addRoute("PUT", "/v1/cluster/coordinators", USER_ROLE_ADMIN, this::setCoordinators);
+    router.addRoute(
+        "PUT", "/v1/cluster/collection", USER_ROLE_ADMIN, ClusterRoutes::enableCollection);
+  }
+
+  private CompletableFuture<HttpResponse> getCluster(ApiCall call) {
+    List<RaftMember> members = new ArrayList<>(log.getMembers());
+    for (ClusterConfig.Coordinator coordinator : coordinators) {
+      if (members.stream().noneMatch(member -> member.id().equals(coordinator.id()))) {
+        members.add(new RaftMember(coordinator.id(), coordinator.address()));
+      }
+    }
+    return probe
+        .getStates(members)
+        .thenApply(
+            states -> HttpResponse.json(200, describeCluster(call.leader(), members, states)));
+  }
+
+  private Map<String, Object> describeCluster(
+      LeaderServices leader, List<RaftMember> members, Map<String, String> states) {
+    List<Map<String, Object>> nodes = new ArrayList<>();
+    for (RaftMember member : members) {
+      nodes.add(
+          Json.createObject(
+              "id", member.id(),
+              "role", "coordinator",
+              "state", states.get(member.id()),
+              "address", member.address()));
+    }
+    leader.membership().getNodes().forEach(node -> nodes.add(describeNode(leader, node)));
+    Catalog catalog = leader.term().getCatalog();
+    ReplicaSets replicaSets = leader.replication().getReplicaSets();
+    return Json.createObject(
+        "leader", selfId,
+        "endpoints", coordinators.stream().map(ClusterConfig.Coordinator::httpUrl).toList(),
+        "version", catalog.getVersion(),
+        "replica_count", leader.term().getOptions().replicaCount(),
+        "under_replicated_tile_count", replicaSets.countUnderReplicatedTiles(),
+        "unavailable_tile_count", replicaSets.countUnavailableTiles(),
+        "is_collection_enabled", catalog.isCollectionEnabled(),
+        "nodes", nodes);
+  }
+
+  private static Map<String, Object> describeNode(LeaderServices leader, Node node) {
+    Map<String, Object> json =
+        Json.createObject(
+            "id", node.getId(),
+            "role", node.isStorage() ? "storage" : "compute",
+            "state", getStateName(node),
+            "is_drained", leader.isDrained(node),
+            "incarnation", Long.toHexString(node.getIncarnation()),
+            "address", node.getAddress(),
+            "host", node.getInfo().getHost(),
+            "core_count", node.getInfo().getCoreCount(),
+            "stored_bytes", node.getHeartbeat().getStoredBytes(),
+            "free_disk_bytes", node.getHeartbeat().getFreeDiskBytes());
+    if (node.isStorage()) {
+      json.put("tile_count", leader.term().getCatalog().getReplicaCount(node.getNumber()));
+    } else {
+      json.put("http_url", node.getInfo().getHttpUrl());
+      json.put("memory_budget_bytes", node.getInfo().getMemoryBudgetBytes());
+      json.put("reserved_bytes", leader.admission().getReservedBytes(node.getId()));
+      json.put("query_count", leader.admission().getQueryCount(node.getId()));
+    }
+    return json;
+  }
+
+  private static String getStateName(Node node) {
+    return switch (node.getState()) {
+      case LIVE -> node.isDraining() ? "draining" : "live";
+      case PRESUMED_LIVE, STARTING -> "starting";
+      case DEAD -> "dead";
+    };
+  }
+
+  private static CompletableFuture<HttpResponse> setDraining(ApiCall call, boolean isDraining) {
+    LeaderServices leader = call.leader();
+    Node node = getNode(call);
+    if (isDraining && !node.isDraining()) {
+      leader.replication().checkDrainable(node);
+    }
+    return leader
+        .membership()
+        .setDraining(node, isDraining)
+        .thenApply(unused -> HttpResponse.json(200, describeNode(leader, node)));
+  }
+
+  private static CompletableFuture<HttpResponse> removeNode(ApiCall call) {
+    Node node = getNode(call);
+    return call.leader()
+        .replication()
+        .removeNode(node, call.request().getBooleanParameter("force", false))
+        .thenApply(unused -> HttpResponse.json(200, Map.of("id", node.getId())));
+  }
+
+  private CompletableFuture<HttpResponse> setCoordinators(ApiCall call) {
+    return call.readBody()
+        .thenApply(body -> Json.getObject(Json.parseObject(body), "coordinators"))
+        .thenCompose(
+            addresses ->
+                log.setMembers(parseMembers(addresses))
+                    .thenApply(
+                        unused -> HttpResponse.json(200, Map.of("coordinators", addresses))));
+  }
+
+  private static List<RaftMember> parseMembers(Map<String, Object> addresses) {
+    if (addresses.isEmpty()) {
+      throw new KelvinException(
+          ErrorCode.INVALID_INPUT, "coordinators must map at least one node id to its address");
+    }
+    return addresses.keySet().stream()
+        .map(id -> new RaftMember(id, HostPort.parse(Json.getString(addresses, id)).toString()))
+        .toList();
+  }
+
+  private static CompletableFuture<HttpResponse> enableCollection(ApiCall call) {
+    return call.leader()
+        .replication()
+        .enableCollection()
+        .thenApply(unused -> HttpResponse.json(200, Map.of("is_collection_enabled", true)));
+  }
+
+  private static Node getNode(ApiCall call) {
+    return call.leader().membership().getNode(call.request().getPathParameter("id"));
+  }
+}

@@ -1,0 +1,164 @@
+package io.kelvin.coordinator.http;
+
+import static io.kelvin.protocol.proto.UserRole.USER_ROLE_INGEST;
+
+import io.kelvin.catalog.Catalog;
+import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.replication.Names;
+import io.kelvin.core.Bounds;
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.Json;
+import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.PackedBox;
+import io.kelvin.protocol.proto.Command;
+import io.kelvin.protocol.proto.DatasetRecord;
+import io.kelvin.protocol.proto.DeleteTile;
+import io.kelvin.protocol.proto.TileRecord;
+import io.kelvin.protocol.proto.TileSection;
+import io.kelvin.protocol.proto.VariableInfo;
+import io.kelvin.transport.http.HttpResponse;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/** Describing datasets, listing and deleting their tiles, and starting uploads. */
+final class DatasetRoutes {
+  private static final int DEFAULT_LIMIT = 1_000;
+  private static final int MAX_LIMIT = 10_000;
+
+  private DatasetRoutes() {}
+
+  static void addTo(LeaderRouter router, NodeUrls urls) {
+    router.addJsonRoute("/v1/datasets", DatasetRoutes::listDatasets);
+    router.addJsonRoute("/v1/datasets/{name}", call -> describeDataset(getDataset(call)));
+    router.addJsonRoute("/v1/datasets/{name}/tiles", DatasetRoutes::listTiles);
+    router.addRoute(
+        "POST", "/v1/datasets/{name}/uploads", USER_ROLE_INGEST, call -> startUploads(call, urls));
+    router.addRoute(
+        "DELETE",
+        "/v1/datasets/{name}/tiles/{tile_id...}",
+        USER_ROLE_INGEST,
+        DatasetRoutes::deleteTile);
+  }
+
+  private static Object listDatasets(ApiCall call) {
+    Catalog catalog = call.leader().term().getCatalog();
+    return Json.createObject(
+        "datasets", catalog.getDatasets().stream().map(DatasetRoutes::describeDataset).toList(),
+        "version", catalog.getVersion(),
+        "oldest_version", catalog.getOldestVersion());
+  }
+
+  private static Object listTiles(ApiCall call) {
+    int limit = call.getLimit(DEFAULT_LIMIT, MAX_LIMIT);
+    List<TileRecord> tiles =
+        call.leader()
+            .term()
+            .getCatalog()
+            .listLiveTiles(
+                getDataset(call).getName(), call.request().getLongParameter("after", 0), limit + 1);
+    return Json.createObject(
+        "tiles",
+        tiles.stream().limit(limit).map(tile -> describeTile(call, tile)).toList(),
+        "next_after",
+        tiles.size() > limit ? tiles.get(limit - 1).getVersion() : null);
+  }
+
+  private static CompletableFuture<HttpResponse> startUploads(ApiCall call, NodeUrls urls) {
+    String dataset = Names.checkDatasetName(call.request().getPathParameter("name"));
+    call.leader().replication().getIngest().checkCapacity();
+    Map<String, Object> body =
+        Json.createObject(
+            "base_version", call.leader().term().getCatalog().getVersion(),
+            "urls", urls.createUploadUrls(call.leader(), dataset, call.user().getName()));
+    return CompletableFuture.completedFuture(HttpResponse.json(200, body));
+  }
+
+  private static CompletableFuture<HttpResponse> deleteTile(ApiCall call) {
+    DeleteTile.Builder command =
+        DeleteTile.newBuilder()
+            .setDataset(Names.checkDatasetName(call.request().getPathParameter("name")))
+            .setTileId(Names.checkTileId(call.request().getPathParameter("tile_id")))
+            .setRequestId(call.getIdempotencyKey());
+    long baseVersion = call.request().getLongParameter("base_version", -1);
+    if (baseVersion >= 0) {
+      command.setBaseVersion(baseVersion);
+    }
+    return call.leader()
+        .term()
+        .submit(Command.newBuilder().setDeleteTile(command))
+        .thenApply(
+            result ->
+                HttpResponse.json(
+                    200,
+                    Json.createObject(
+                        "tile_id", command.getTileId(),
+                        "version", result.getTile().getEndVersion())));
+  }
+
+  private static DatasetRecord getDataset(ApiCall call) {
+    String name = call.request().getPathParameter("name");
+    return call.leader()
+        .term()
+        .getCatalog()
+        .findDataset(name)
+        .orElseThrow(
+            () ->
+                new KelvinException(
+                    ErrorCode.NOT_FOUND, "no dataset has the name " + Json.describe(name)));
+  }
+
+  private static Map<String, Object> describeDataset(DatasetRecord dataset) {
+    return Json.createObject(
+        "name", dataset.getName(),
+        "tile_count", dataset.getTileCount(),
+        "reading_count", dataset.getReadingCount(),
+        "stored_bytes", dataset.getStoredBytes(),
+        "extent", dataset.hasExtent() ? describeExtent(dataset.getExtent()) : null,
+        "variables",
+            dataset.getVariablesList().stream().map(DatasetRoutes::describeVariable).toList());
+  }
+
+  private static Map<String, Object> describeExtent(TileSection extent) {
+    Bounds bounds =
+        PackedBox.unpack(extent.getBox(), extent.getMinTimeMillis(), extent.getMaxTimeMillis());
+    return Json.createObject(
+        "bbox",
+        List.of(bounds.west(), bounds.south(), bounds.east(), bounds.north()),
+        "time",
+        List.of(
+            Instant.ofEpochMilli(bounds.minTimeMillis()).toString(),
+            Instant.ofEpochMilli(bounds.maxTimeMillis()).toString()));
+  }
+
+  private static Map<String, Object> describeVariable(VariableInfo variable) {
+    boolean hasValues = variable.getMin() <= variable.getMax();
+    return Json.createObject(
+        "name",
+        variable.getName(),
+        "units",
+        variable.getUnits(),
+        "min",
+        hasValues ? variable.getMin() : null,
+        "max",
+        hasValues ? variable.getMax() : null);
+  }
+
+  private static Map<String, Object> describeTile(ApiCall call, TileRecord tile) {
+    return Json.createObject(
+        "tile_id", tile.getTileId(),
+        "version", tile.getVersion(),
+        "reading_count", tile.getReadingCount(),
+        "stored_bytes", tile.getLength(),
+        "replicas", getReplicaIds(call, tile, Node::isLiveOrPresumed),
+        "unavailable_replicas", getReplicaIds(call, tile, node -> !node.isLiveOrPresumed()));
+  }
+
+  private static List<String> getReplicaIds(ApiCall call, TileRecord tile, Predicate<Node> filter) {
+    return call.leader().replication().getReplicaSets().getReplicas(tile, filter).stream()
+        .map(Node::getId)
+        .toList();
+  }
+}

@@ -1,0 +1,205 @@
+package io.kelvin.coordinator.http;
+
+import io.kelvin.consensus.RaftMember;
+import io.kelvin.consensus.ReplicatedLog;
+import io.kelvin.coordinator.leader.Coordinator;
+import io.kelvin.coordinator.term.LeaderTerm;
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.proto.ForwardHttpRequest;
+import io.kelvin.protocol.proto.ForwardHttpResponse;
+import io.kelvin.transport.Envelope;
+import io.kelvin.transport.EventLoop;
+import io.kelvin.transport.Method;
+import io.kelvin.transport.Payload;
+import io.kelvin.transport.Transport;
+import io.kelvin.transport.http.HttpRequest;
+import io.kelvin.transport.http.HttpResponse;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Takes each API request to the leader, over the authenticated transport, and repeats it across an
+ * election. Repeats are safe because every request gets an idempotency key.
+ */
+final class Forwarder {
+  private static final Logger LOG = LoggerFactory.getLogger(Forwarder.class);
+
+  /** A request fails with 503 once no leader has taken it for this long. */
+  static final long ELECTION_WAIT_MILLIS = 3_000;
+
+  private static final long RETRY_DELAY_MILLIS = 50;
+  private static final long LEADER_CHECK_INTERVAL_MILLIS = 100;
+  private static final long CALL_TIMEOUT_MILLIS = 120_000;
+  private static final Method<ForwardHttpRequest, ForwardHttpResponse> FORWARD_HTTP =
+      new Method<>(220, "forward_http", ForwardHttpRequest.parser(), ForwardHttpResponse.parser())
+          .asBulk();
+
+  private final String selfId;
+  private final Coordinator coordinator;
+  private final LeaderRouter router;
+  private final EventLoop loop;
+  private final Transport transport;
+  private final ReplicatedLog<?, ?> log;
+  private final RandomGenerator random;
+
+  Forwarder(String selfId, Coordinator coordinator, LeaderRouter router) {
+    this.selfId = selfId;
+    this.coordinator = coordinator;
+    this.router = router;
+    loop = coordinator.getEnvironment().loop();
+    transport = coordinator.getEnvironment().transport();
+    log = coordinator.getEnvironment().log();
+    random = coordinator.getEnvironment().random();
+    transport.register(FORWARD_HTTP, this::serveForwardedRequest);
+  }
+
+  /** Returns the leader's response to the request with {@code headers}, on any thread. */
+  CompletableFuture<HttpResponse> sendToLeader(HttpRequest request, Map<String, String> headers) {
+    String tokenHash = Authenticator.formatHash(Authenticator.getToken(request));
+    return request
+        .readBody(ApiCall.MAX_BODY_BYTES)
+        .thenComposeAsync(
+            body -> {
+              String key = request.getHeader(ApiCall.IDEMPOTENCY_KEY_HEADER);
+              ForwardHttpRequest message =
+                  ForwardHttpRequest.newBuilder()
+                      .setMethod(request.getMethod())
+                      .setUri(request.getUri())
+                      .putAllHeaders(headers)
+                      .putHeaders(Authenticator.TOKEN_HASH_HEADER, tokenHash)
+                      .putHeaders(ApiCall.IDEMPOTENCY_KEY_HEADER, key == null ? createKey() : key)
+                      .build();
+              return sendWithRetries(message, body, ELECTION_WAIT_MILLIS / RETRY_DELAY_MILLIS);
+            },
+            loop);
+  }
+
+  private String createKey() {
+    return new UUID(random.nextLong(), random.nextLong()).toString();
+  }
+
+  private CompletableFuture<HttpResponse> sendWithRetries(
+      ForwardHttpRequest message, byte[] body, long remainingRetryCount) {
+    return sendOnce(message, body)
+        .exceptionallyComposeAsync(
+            failure -> {
+              KelvinException error = KelvinException.from(failure);
+              if (error.getCode() != ErrorCode.NOT_LEADER) {
+                throw error;
+              }
+              if (remainingRetryCount == 0) {
+                throw new KelvinException(
+                    ErrorCode.UNAVAILABLE,
+                    "coordinator %s cannot reach a leader; a majority of the coordinators must be running and connected"
+                        .formatted(selfId));
+              }
+              return Delays.createDelay(loop, RETRY_DELAY_MILLIS)
+                  .thenCompose(unused -> sendWithRetries(message, body, remainingRetryCount - 1));
+            },
+            loop);
+  }
+
+  /** Fails with NOT_LEADER if another attempt could succeed. */
+  private CompletableFuture<HttpResponse> sendOnce(ForwardHttpRequest message, byte[] body) {
+    if (coordinator.isLeader()) {
+      return serveLocally(message, body);
+    }
+    RaftMember leader = log.getLeader().filter(member -> !member.id().equals(selfId)).orElse(null);
+    if (leader == null) {
+      return CompletableFuture.failedFuture(LeaderTerm.createNotLeaderError());
+    }
+    Envelope<ForwardHttpRequest> request =
+        new Envelope<>(message, Payload.wrap(ByteBuffer.wrap(body)));
+    CompletableFuture<HttpResponse> response = new CompletableFuture<>();
+    transport
+        .exchange(leader.address(), FORWARD_HTTP, request, CALL_TIMEOUT_MILLIS)
+        .whenComplete(
+            (envelope, failure) -> {
+              if (failure == null) {
+                response.complete(toHttpResponse(envelope));
+              } else {
+                KelvinException error = KelvinException.from(failure);
+                response.completeExceptionally(
+                    error.getCode() == ErrorCode.UNAVAILABLE
+                        ? LeaderTerm.createNotLeaderError()
+                        : error);
+              }
+            });
+    abandonOnLeaderChange(leader, response);
+    return response;
+  }
+
+  /** A paused leader neither responds nor closes its connection. */
+  private void abandonOnLeaderChange(RaftMember leader, CompletableFuture<HttpResponse> response) {
+    loop.schedule(
+        LEADER_CHECK_INTERVAL_MILLIS,
+        () -> {
+          if (!log.getLeader().equals(Optional.of(leader))) {
+            response.completeExceptionally(LeaderTerm.createNotLeaderError());
+          } else if (!response.isDone()) {
+            abandonOnLeaderChange(leader, response);
+          }
+        });
+  }
+
+  /** Turns every failure but NOT_LEADER into a response. */
+  private CompletableFuture<HttpResponse> serveLocally(ForwardHttpRequest message, byte[] body) {
+    return CompletableFuture.completedFuture(message)
+        .thenCompose(
+            unused ->
+                router.serveRequest(
+                    HttpRequest.of(
+                        message.getMethod(), message.getUri(), message.getHeadersMap(), body)))
+        .exceptionally(
+            failure -> {
+              KelvinException error = KelvinException.from(failure);
+              if (error.getCode() == ErrorCode.NOT_LEADER) {
+                throw error;
+              }
+              if (error.getCode() == ErrorCode.INTERNAL) {
+                LOG.error("a {} request failed", message.getMethod(), error);
+              }
+              return HttpResponse.error(error);
+            });
+  }
+
+  private CompletableFuture<Envelope<ForwardHttpResponse>> serveForwardedRequest(
+      Envelope<ForwardHttpRequest> request) {
+    byte[] body = takeBytes(request.payload());
+    return CompletableFuture.completedFuture(request.message())
+        .thenComposeAsync(message -> serveLocally(message, body), loop)
+        .thenApply(
+            response ->
+                new Envelope<>(
+                    ForwardHttpResponse.newBuilder()
+                        .setStatus(response.status())
+                        .putAllHeaders(response.headers())
+                        .build(),
+                    response.body()));
+  }
+
+  private static HttpResponse toHttpResponse(Envelope<ForwardHttpResponse> envelope) {
+    byte[] body = takeBytes(envelope.payload());
+    return new HttpResponse(
+        envelope.message().getStatus(),
+        envelope.message().getHeadersMap(),
+        body.length,
+        Payload.wrap(ByteBuffer.wrap(body)),
+        null);
+  }
+
+  private static byte[] takeBytes(Payload payload) {
+    try (payload) {
+      byte[] bytes = new byte[payload.getLength()];
+      payload.getBuffer().get(bytes);
+      return bytes;
+    }
+  }
+}

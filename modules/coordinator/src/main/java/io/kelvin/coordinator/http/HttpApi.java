@@ -1,0 +1,74 @@
+package io.kelvin.coordinator.http;
+
+import io.kelvin.catalog.CatalogState;
+import io.kelvin.cluster.DataUrls;
+import io.kelvin.cluster.NodeConfig;
+import io.kelvin.coordinator.leader.Coordinator;
+import io.kelvin.coordinator.term.LeaderTerm;
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.Json;
+import io.kelvin.core.KelvinException;
+import io.kelvin.transport.http.HttpHandler;
+import io.kelvin.transport.http.HttpResponse;
+import io.kelvin.transport.http.HttpRouter;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** Assembles the routes of one coordinator. docs/http-api.md describes them. */
+public final class HttpApi {
+  private static final List<String> METHODS =
+      List.of("GET", "POST", "PUT", "DELETE", "PATCH", "OPTIONS");
+
+  private HttpApi() {}
+
+  /**
+   * Returns the handler of every request; whatever it does not serve itself goes to the leader.
+   *
+   * @param worker runs what would stall the event loop
+   */
+  public static HttpHandler createHandler(
+      NodeConfig config, Coordinator coordinator, CatalogState catalog, Executor worker) {
+    LeaderTerm.Environment environment = coordinator.getEnvironment();
+    NodeUrls urls = new NodeUrls(new DataUrls(config.cluster().secret()));
+    LeaderRouter leaderRouter =
+        new LeaderRouter(
+            coordinator, new Authenticator(config.cluster().readAdminToken(), catalog));
+    Forwarder forwarder = new Forwarder(config.nodeId(), coordinator, leaderRouter);
+    HttpRouter localRouter = new HttpRouter();
+
+    QueryRoutes.addTo(leaderRouter);
+    new ResultRoutes(urls, worker).addTo(leaderRouter);
+    DatasetRoutes.addTo(leaderRouter, urls);
+    new ClusterRoutes(
+            config.nodeId(),
+            config.cluster().coordinators(),
+            environment.log(),
+            new CoordinatorProbe(environment))
+        .addTo(leaderRouter);
+    UserRoutes.addTo(localRouter, leaderRouter, forwarder);
+    new BackupRoute(catalog, environment.loop(), worker, config.dataDirectory())
+        .addTo(localRouter, leaderRouter, forwarder);
+    localRouter.add(
+        "GET",
+        "/health",
+        request ->
+            CompletableFuture.supplyAsync(
+                () -> getHealth(config.nodeId(), coordinator), environment.loop()));
+    for (String method : METHODS) {
+      localRouter.add(method, "/{path...}", request -> forwarder.sendToLeader(request, Map.of()));
+    }
+    return localRouter;
+  }
+
+  private static HttpResponse getHealth(String nodeId, Coordinator coordinator) {
+    if (!coordinator.getEnvironment().log().isReady()) {
+      throw new KelvinException(
+          ErrorCode.UNAVAILABLE,
+          "coordinator " + nodeId + " has not caught up with the other coordinators");
+    }
+    return HttpResponse.json(
+        200, Json.createObject("id", nodeId, "is_leader", coordinator.isLeader()));
+  }
+}

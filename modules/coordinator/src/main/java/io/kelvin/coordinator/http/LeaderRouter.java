@@ -1,0 +1,62 @@
+package io.kelvin.coordinator.http;
+
+import io.kelvin.coordinator.leader.Coordinator;
+import io.kelvin.coordinator.leader.LeaderServices;
+import io.kelvin.protocol.proto.UserRole;
+import io.kelvin.transport.http.HttpRequest;
+import io.kelvin.transport.http.HttpResponse;
+import io.kelvin.transport.http.HttpRouter;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** The routes that the leader serves. Each runs on its event loop, after a read barrier. */
+final class LeaderRouter {
+  private final Coordinator coordinator;
+  private final Authenticator authenticator;
+  private final HttpRouter router = new HttpRouter();
+
+  LeaderRouter(Coordinator coordinator, Authenticator authenticator) {
+    this.coordinator = coordinator;
+    this.authenticator = authenticator;
+  }
+
+  /** Adds a route for users with {@code role} or a higher one. */
+  void addRoute(
+      String method,
+      String pattern,
+      UserRole role,
+      Function<ApiCall, CompletableFuture<HttpResponse>> handler) {
+    router.add(
+        method,
+        pattern,
+        request ->
+            handler.apply(
+                new ApiCall(
+                    request,
+                    authenticator.authorizeRequest(request, role),
+                    coordinator.getServices())));
+  }
+
+  /** Adds a GET route for every user, whose response is the handler's value as JSON. */
+  void addJsonRoute(String pattern, Function<ApiCall, Object> handler) {
+    addRoute(
+        "GET",
+        pattern,
+        UserRole.USER_ROLE_QUERY,
+        call -> CompletableFuture.completedFuture(HttpResponse.json(200, handler.apply(call))));
+  }
+
+  /** Serves a request whose body is in memory. Called on the event loop. */
+  CompletableFuture<HttpResponse> serveRequest(HttpRequest request) {
+    LeaderServices leader = coordinator.getServices();
+    return leader
+        .term()
+        .awaitReadBarrier()
+        .thenCompose(
+            unused -> {
+              // Without a valid token, a client learns nothing of which paths exist.
+              authenticator.authorizeRequest(request, UserRole.USER_ROLE_QUERY);
+              return router.handle(request);
+            });
+  }
+}

@@ -1,0 +1,134 @@
+package io.kelvin.coordinator.http;
+
+import io.kelvin.cluster.DataUrls;
+import io.kelvin.coordinator.leader.LeaderServices;
+import io.kelvin.coordinator.membership.Membership;
+import io.kelvin.coordinator.membership.Node;
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.proto.BlobCopy;
+import io.kelvin.protocol.proto.SliceResult;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+
+/** Chooses the compute nodes through which clients upload tiles and download results. */
+final class NodeUrls {
+  private static final int MAX_UPLOAD_URL_COUNT = 16;
+  private static final int MAX_DOWNLOAD_URL_COUNT = 3;
+
+  private final DataUrls dataUrls;
+
+  NodeUrls(DataUrls dataUrls) {
+    this.dataUrls = dataUrls;
+  }
+
+  List<String> createUploadUrls(LeaderServices leader, String dataset, String user) {
+    List<Node> relays = getRelays(leader);
+    if (relays.isEmpty()) {
+      throw createNoRelayError(leader.membership());
+    }
+    long epochMillis = leader.term().getLoop().getEpochMillis();
+    return relays.stream()
+        .limit(MAX_UPLOAD_URL_COUNT)
+        .map(
+            node ->
+                dataUrls.createUploadUrl(node.getInfo().getHttpUrl(), dataset, user, epochMillis))
+        .toList();
+  }
+
+  Downloads createDownloads(LeaderServices leader, long planHash) {
+    return new Downloads(leader, planHash);
+  }
+
+  /** The download URLs of one result's slices, for one response. */
+  final class Downloads {
+    private final Membership membership;
+    private final long planHash;
+    private final long epochMillis;
+    private final List<Node> relays;
+    private int nextRelayIndex;
+
+    private Downloads(LeaderServices leader, long planHash) {
+      membership = leader.membership();
+      this.planHash = planHash;
+      epochMillis = leader.term().getLoop().getEpochMillis();
+      relays = getRelays(leader);
+    }
+
+    /** Fails unless some node can serve the slice. */
+    void checkAvailable(SliceResult slice) {
+      if (getCopyNodes(slice).stream().allMatch(node -> node.getState() == Node.State.DEAD)) {
+        throw new KelvinException(
+            ErrorCode.DATA_UNAVAILABLE,
+            "slice %d of the result is only on the dead nodes %s"
+                .formatted(
+                    slice.getSlice(),
+                    slice.getCopiesList().stream().map(BlobCopy::getNodeId).toList()));
+      }
+      if (relays.isEmpty()) {
+        throw createNoRelayError(membership);
+      }
+    }
+
+    /** Returns alternatives, starting with a healthy compute node that has the slice on disk. */
+    List<String> createUrls(SliceResult slice) {
+      List<Node> sources = getCopyNodes(slice);
+      List<Node> servers = new ArrayList<>();
+      sources.stream().filter(node -> !node.isStorage() && isHealthy(node)).forEach(servers::add);
+      for (int count = 0;
+          count < relays.size() && servers.size() < MAX_DOWNLOAD_URL_COUNT;
+          count++) {
+        Node relay = relays.get(nextRelayIndex++ % relays.size());
+        if (!servers.contains(relay)) {
+          servers.add(relay);
+        }
+      }
+      List<String> addresses = sources.stream().map(Node::getAddress).toList();
+      return servers.stream()
+          .map(
+              node ->
+                  dataUrls.createDownloadUrl(
+                      node.getInfo().getHttpUrl(),
+                      planHash,
+                      slice.getSlice(),
+                      slice.getLength(),
+                      addresses,
+                      epochMillis))
+          .toList();
+    }
+
+    /** Returns the registered nodes of the slice's copies, the healthy ones first. */
+    private List<Node> getCopyNodes(SliceResult slice) {
+      return slice.getCopiesList().stream()
+          .map(copy -> membership.findNode(copy.getNodeId()))
+          .filter(Objects::nonNull)
+          .sorted(Comparator.comparing(node -> !isHealthy(node)))
+          .toList();
+    }
+
+    private boolean isHealthy(Node node) {
+      return node.isLive() && !membership.isLate(node);
+    }
+  }
+
+  /** Returns the healthy compute nodes in random order, or if there is none, any that may work. */
+  private static List<Node> getRelays(LeaderServices leader) {
+    Membership membership = leader.membership();
+    List<Node> possible = membership.getNodes(node -> !node.isStorage() && node.isLiveOrPresumed());
+    List<Node> healthy =
+        possible.stream().filter(node -> node.isSchedulable() && !membership.isLate(node)).toList();
+    List<Node> relays = new ArrayList<>(healthy.isEmpty() ? possible : healthy);
+    Collections.shuffle(relays, leader.term().getRandom());
+    return relays;
+  }
+
+  private static KelvinException createNoRelayError(Membership membership) {
+    return new KelvinException(
+        ErrorCode.UNAVAILABLE,
+        "uploads and downloads need a live compute node; "
+            + membership.describeUnavailableNodes(false));
+  }
+}

@@ -1,0 +1,108 @@
+package io.kelvin.coordinator.http;
+
+import static io.kelvin.protocol.proto.UserRole.USER_ROLE_ADMIN;
+import static io.kelvin.protocol.proto.UserRole.USER_ROLE_QUERY;
+
+import io.kelvin.coordinator.query.QueryIds;
+import io.kelvin.coordinator.query.QueryStatus;
+import io.kelvin.coordinator.query.QueryTable;
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.Json;
+import io.kelvin.core.KelvinException;
+import io.kelvin.core.QueryParser;
+import io.kelvin.protocol.proto.QueryRecord;
+import io.kelvin.transport.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Submitting, explaining, watching and cancelling queries. */
+final class QueryRoutes {
+  private static final int DEFAULT_LIMIT = 100;
+  private static final int MAX_LIMIT = 2_000;
+
+  private QueryRoutes() {}
+
+  static void addTo(LeaderRouter router) {
+    router.addRoute("POST", "/v1/queries", USER_ROLE_QUERY, QueryRoutes::submitQuery);
+    router.addJsonRoute("/v1/queries", QueryRoutes::listQueries);
+    router.addRoute("GET", "/v1/queries/{id}", USER_ROLE_QUERY, QueryRoutes::getQuery);
+    router.addRoute("DELETE", "/v1/queries/{id}", USER_ROLE_QUERY, QueryRoutes::cancelQuery);
+    router.addRoute("POST", "/v1/explain", USER_ROLE_QUERY, QueryRoutes::explainQuery);
+  }
+
+  static long getQueryId(ApiCall call) {
+    return QueryIds.parse(call.request().getPathParameter("id"));
+  }
+
+  private static CompletableFuture<HttpResponse> submitQuery(ApiCall call) {
+    String key = call.getIdempotencyKey();
+    return call.readBody()
+        .thenApply(QueryParser::parse)
+        .thenCompose(
+            query -> call.leader().queries().submitQuery(query, call.user().getName(), key))
+        .thenApply(
+            record -> {
+              // The state is that of the acceptance, so a repeated key gets the same response.
+              String queryId = QueryIds.format(record.getSpec().getQueryId());
+              Map<String, Object> body =
+                  Json.createObject(
+                      "query_id",
+                      queryId,
+                      "snapshot_version",
+                      record.getSpec().getSnapshotVersion(),
+                      "state",
+                      QueryStatus.State.QUEUED.getWireName());
+              return HttpResponse.json(202, body).withHeader("Location", "/v1/queries/" + queryId);
+            });
+  }
+
+  private static Object listQueries(ApiCall call) {
+    QueryTable table = call.leader().queries().getTable();
+    String state = call.request().getParameter("state");
+    List<Map<String, Object>> queries =
+        call.leader().term().getCatalog().getQueries().reversed().stream()
+            .map(table::getStatus)
+            .filter(status -> state == null || status.state().getWireName().equals(state))
+            .limit(call.getLimit(DEFAULT_LIMIT, MAX_LIMIT))
+            .map(QueryJson::describeStatus)
+            .toList();
+    return Map.of("queries", queries);
+  }
+
+  private static CompletableFuture<HttpResponse> getQuery(ApiCall call) {
+    return call.leader()
+        .queries()
+        .getTable()
+        .awaitEnd(getQueryId(call), call.getWaitMillis())
+        .thenApply(status -> HttpResponse.json(200, QueryJson.describeInFull(status)));
+  }
+
+  private static CompletableFuture<HttpResponse> cancelQuery(ApiCall call) {
+    QueryTable table = call.leader().queries().getTable();
+    long queryId = getQueryId(call);
+    QueryRecord record = table.getRecord(queryId);
+    if (call.user().getRole() != USER_ROLE_ADMIN
+        && !call.user().getName().equals(record.getSpec().getUser())) {
+      throw new KelvinException(
+          ErrorCode.FORBIDDEN,
+          "query %s belongs to user %s, and only that user or an admin can cancel it"
+              .formatted(QueryIds.format(queryId), record.getSpec().getUser()));
+    }
+    return call.leader()
+        .queries()
+        .cancelQuery(queryId)
+        .thenApply(
+            after -> HttpResponse.json(200, QueryJson.describeStatus(table.getStatus(after))));
+  }
+
+  private static CompletableFuture<HttpResponse> explainQuery(ApiCall call) {
+    return call.readBody()
+        .thenApply(QueryParser::parse)
+        .thenCompose(query -> call.leader().queries().explainQuery(query, call.user().getName()))
+        .thenApply(
+            json ->
+                HttpResponse.bytes(200, "application/json", json.getBytes(StandardCharsets.UTF_8)));
+  }
+}

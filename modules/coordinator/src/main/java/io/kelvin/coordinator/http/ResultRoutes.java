@@ -1,0 +1,245 @@
+package io.kelvin.coordinator.http;
+
+import static io.kelvin.protocol.proto.UserRole.USER_ROLE_QUERY;
+
+import io.kelvin.aggregate.AccumulatorLayout;
+import io.kelvin.coordinator.query.QueryIds;
+import io.kelvin.coordinator.query.QueryStatus;
+import io.kelvin.coordinator.query.QueryTable;
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.Json;
+import io.kelvin.core.KelvinException;
+import io.kelvin.core.Query;
+import io.kelvin.core.QueryParser;
+import io.kelvin.protocol.BlockLayouts;
+import io.kelvin.protocol.StatsMessages;
+import io.kelvin.protocol.proto.PlanShape;
+import io.kelvin.protocol.proto.QueryRecord;
+import io.kelvin.protocol.proto.QuerySpec;
+import io.kelvin.protocol.proto.SliceResult;
+import io.kelvin.result.ResultSchema;
+import io.kelvin.result.SlicePackWriter;
+import io.kelvin.transport.http.HttpResponse;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.regex.Pattern;
+
+/** A query's result: as slice packs while it runs, and as a Zarr store once it has succeeded. */
+final class ResultRoutes {
+  private static final int MAX_CACHED_SCHEMA_COUNT = 32;
+  private static final Pattern CHUNK_KEY = Pattern.compile(".+/c[./][0-9./]+");
+
+  private record SchemaKey(long queryId, long planHash) {}
+
+  private final NodeUrls urls;
+  private final Executor worker;
+  private final SequencedMap<SchemaKey, CompletableFuture<ResultSchema>> schemas =
+      new LinkedHashMap<>();
+
+  /**
+   * @param worker builds schemas and coordinate arrays, which would stall the event loop
+   */
+  ResultRoutes(NodeUrls urls, Executor worker) {
+    this.urls = urls;
+    this.worker = worker;
+  }
+
+  void addTo(LeaderRouter router) {
+    router.addRoute("GET", "/v1/queries/{id}/slices", USER_ROLE_QUERY, this::listSlices);
+    router.addRoute("GET", "/v1/queries/{id}/metadata", USER_ROLE_QUERY, this::getMetadata);
+    router.addRoute(
+        "GET", "/v1/queries/{id}/result.zarr/{key...}", USER_ROLE_QUERY, this::getZarrObject);
+  }
+
+  private CompletableFuture<HttpResponse> listSlices(ApiCall call) {
+    String cursor = call.request().getParameter("cursor");
+    return call.leader()
+        .queries()
+        .getTable()
+        .awaitSlices(
+            QueryRoutes.getQueryId(call), cursor == null ? "" : cursor, call.getWaitMillis())
+        .thenApply(page -> HttpResponse.json(200, describePage(call, page)));
+  }
+
+  private Map<String, Object> describePage(ApiCall call, QueryTable.SlicePage page) {
+    QueryStatus status = page.status();
+    checkNotReleased(status.record());
+    Map<String, Object> json = QueryJson.describeStatus(status);
+    List<Map<String, Object>> slices = new ArrayList<>();
+    json.put("cursor", page.cursor());
+    json.put("slices", slices);
+    PlanShape shape = status.shape();
+    if (shape == null
+        || status.state() == QueryStatus.State.FAILED
+        || status.state() == QueryStatus.State.CANCELLED) {
+      return json;
+    }
+    json.put("plan_hash", formatPlanHash(shape));
+    boolean hasSucceeded = status.state() == QueryStatus.State.SUCCEEDED;
+    NodeUrls.Downloads downloads = urls.createDownloads(call.leader(), shape.getPlanHash());
+    for (SliceResult slice : page.slices()) {
+      if (slice.getLength() > 0) {
+        // While the query runs, its driver recomputes a lost slice.
+        if (hasSucceeded) {
+          downloads.checkAvailable(slice);
+        }
+        slices.add(
+            Json.createObject(
+                "slice", slice.getSlice(),
+                "length", slice.getLength(),
+                "urls", downloads.createUrls(slice)));
+      }
+    }
+    if (hasSucceeded) {
+      json.put(
+          "slice_count",
+          status.record().getSlicesList().stream().filter(slice -> slice.getLength() > 0).count());
+    }
+    return json;
+  }
+
+  private CompletableFuture<HttpResponse> getMetadata(ApiCall call) {
+    QueryStatus status = getStatus(call);
+    PlanShape shape = status.shape();
+    if (shape == null) {
+      throw createStateError(status, "has no plan");
+    }
+    return getSchema(status.record().getSpec(), shape)
+        .thenApplyAsync(
+            schema -> {
+              SlicePackWriter pack = new SlicePackWriter();
+              schema.getMetadata().forEach(pack::add);
+              return HttpResponse.bytes(200, HttpResponse.BINARY_TYPE, pack.toByteArray())
+                  .withHeader("Kelvin-Plan-Hash", formatPlanHash(shape));
+            },
+            worker);
+  }
+
+  private CompletableFuture<HttpResponse> getZarrObject(ApiCall call) {
+    String key = call.request().getPathParameter("key");
+    long queryId = QueryRoutes.getQueryId(call);
+    if (CHUNK_KEY.matcher(key).matches()
+        && call.leader().term().getCatalog().findQuery(queryId).isEmpty()) {
+      throw createReleasedError(queryId);
+    }
+    QueryStatus status = getStatus(call);
+    QueryRecord record = status.record();
+    if (status.state() != QueryStatus.State.SUCCEEDED) {
+      throw createStateError(status, "has no result");
+    }
+    checkNotReleased(record);
+    return getSchema(record.getSpec(), record.getShape())
+        .thenComposeAsync(
+            schema -> {
+              OptionalInt block = schema.findBlock(key);
+              return block.isPresent()
+                  ? CompletableFuture.completedFuture(
+                      redirectToChunk(call, record, block.getAsInt(), key))
+                  : CompletableFuture.supplyAsync(() -> getMetadataObject(schema, key), worker);
+            },
+            call.leader().term().getLoop());
+  }
+
+  private HttpResponse redirectToChunk(ApiCall call, QueryRecord record, int block, String key) {
+    SliceResult slice = findSlice(record.getSlicesList(), block);
+    if (slice.getLength() == 0) {
+      throw new KelvinException(ErrorCode.NOT_FOUND, "chunk " + Json.describe(key) + " is empty");
+    }
+    NodeUrls.Downloads downloads =
+        urls.createDownloads(call.leader(), record.getShape().getPlanHash());
+    downloads.checkAvailable(slice);
+    return HttpResponse.redirect(
+        downloads.createUrls(slice).getFirst()
+            + "&key="
+            + URLEncoder.encode(key, StandardCharsets.UTF_8));
+  }
+
+  private static HttpResponse getMetadataObject(ResultSchema schema, String key) {
+    byte[] bytes = schema.getMetadata().get(key);
+    if (bytes == null) {
+      throw new KelvinException(ErrorCode.NOT_FOUND, "the result has no key " + Json.describe(key));
+    }
+    boolean isJson = key.endsWith(ResultSchema.METADATA_KEY);
+    return HttpResponse.bytes(200, isJson ? "application/json" : HttpResponse.BINARY_TYPE, bytes);
+  }
+
+  private static SliceResult findSlice(List<SliceResult> slices, int block) {
+    int low = 0;
+    int high = slices.size() - 1;
+    while (low <= high) {
+      int middle = (low + high) >>> 1;
+      SliceResult slice = slices.get(middle);
+      if (block < slice.getFirstBlock()) {
+        high = middle - 1;
+      } else if (block - slice.getFirstBlock() >= slice.getBlockCount()) {
+        low = middle + 1;
+      } else {
+        return slice;
+      }
+    }
+    throw new KelvinException(ErrorCode.INTERNAL, "no slice of the result has block " + block);
+  }
+
+  private CompletableFuture<ResultSchema> getSchema(QuerySpec spec, PlanShape shape) {
+    SchemaKey key = new SchemaKey(spec.getQueryId(), shape.getPlanHash());
+    CompletableFuture<ResultSchema> schema = schemas.get(key);
+    if (schema == null) {
+      schema = CompletableFuture.supplyAsync(() -> createSchema(spec, shape), worker);
+    }
+    schemas.putLast(key, schema);
+    if (schemas.size() > MAX_CACHED_SCHEMA_COUNT) {
+      schemas.pollFirstEntry();
+    }
+    return schema;
+  }
+
+  private static ResultSchema createSchema(QuerySpec spec, PlanShape shape) {
+    Query query = QueryParser.parse(spec.getQueryJson());
+    return new ResultSchema(
+        query,
+        BlockLayouts.create(query.grid(), shape),
+        AccumulatorLayout.create(query, StatsMessages.getDatasetStats(spec)).getResultArrays(),
+        spec.getSnapshotVersion());
+  }
+
+  private static QueryStatus getStatus(ApiCall call) {
+    QueryTable table = call.leader().queries().getTable();
+    return table.getStatus(table.getRecord(QueryRoutes.getQueryId(call)));
+  }
+
+  private static void checkNotReleased(QueryRecord record) {
+    if (record.getIsReleased()) {
+      throw createReleasedError(record.getSpec().getQueryId());
+    }
+  }
+
+  /** A Zarr reader takes 404 for an empty chunk, so a result that is gone must not get 404. */
+  private static KelvinException createReleasedError(long queryId) {
+    return new KelvinException(
+        ErrorCode.CONFLICT,
+        "the result of query %s was released or has expired".formatted(QueryIds.format(queryId)));
+  }
+
+  private static KelvinException createStateError(QueryStatus status, String problem) {
+    return new KelvinException(
+        ErrorCode.CONFLICT,
+        "query %s %s; its state is %s"
+            .formatted(
+                QueryIds.format(status.record().getSpec().getQueryId()),
+                problem,
+                status.state().getWireName()));
+  }
+
+  private static String formatPlanHash(PlanShape shape) {
+    return HexFormat.of().toHexDigits(shape.getPlanHash());
+  }
+}

@@ -1,0 +1,145 @@
+package io.kelvin.coordinator.http;
+
+import static io.kelvin.protocol.proto.UserRole.USER_ROLE_ADMIN;
+import static io.kelvin.protocol.proto.UserRole.USER_ROLE_INGEST;
+import static io.kelvin.protocol.proto.UserRole.USER_ROLE_QUERY;
+
+import io.kelvin.coordinator.replication.Names;
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.Json;
+import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.proto.Command;
+import io.kelvin.protocol.proto.PutUser;
+import io.kelvin.protocol.proto.RemoveUser;
+import io.kelvin.protocol.proto.UserRecord;
+import io.kelvin.protocol.proto.UserRole;
+import io.kelvin.transport.http.HttpRequest;
+import io.kelvin.transport.http.HttpResponse;
+import io.kelvin.transport.http.HttpRouter;
+import java.security.SecureRandom;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Issuing and revoking users' tokens. The catalog holds only their hashes. */
+final class UserRoutes {
+  private static final Logger LOG = LoggerFactory.getLogger(UserRoutes.class);
+  private static final int TOKEN_BYTES = 32;
+  private static final String NEW_TOKEN_HASH_HEADER = "Kelvin-New-Token-Hash";
+
+  private UserRoutes() {}
+
+  static void addTo(HttpRouter localRouter, LeaderRouter router, Forwarder forwarder) {
+    localRouter.add("PUT", "/v1/users/{name}", request -> issueToken(request, forwarder));
+    router.addRoute("GET", "/v1/users", USER_ROLE_ADMIN, UserRoutes::listUsers);
+    router.addRoute("PUT", "/v1/users/{name}", USER_ROLE_ADMIN, UserRoutes::putUser);
+    router.addRoute("DELETE", "/v1/users/{name}", USER_ROLE_ADMIN, UserRoutes::removeUser);
+  }
+
+  private static CompletableFuture<HttpResponse> listUsers(ApiCall call) {
+    List<Map<String, Object>> users =
+        call.leader().term().getCatalog().getUsers().stream()
+            .map(UserRoutes::describeUser)
+            .toList();
+    return CompletableFuture.completedFuture(HttpResponse.json(200, Map.of("users", users)));
+  }
+
+  /** Runs on the coordinator that received the request, which alone ever sees the new token. */
+  private static CompletableFuture<HttpResponse> issueToken(
+      HttpRequest request, Forwarder forwarder) {
+    String token = createToken();
+    return forwarder
+        .sendToLeader(request, Map.of(NEW_TOKEN_HASH_HEADER, Authenticator.formatHash(token)))
+        .thenApply(
+            response -> {
+              if (response.status() != 200) {
+                return response;
+              }
+              Map<String, Object> body = Json.parseObject(response.getBodyBytes());
+              body.put("token", token);
+              return HttpResponse.json(200, body).withHeader("Cache-Control", "no-store");
+            });
+  }
+
+  private static CompletableFuture<HttpResponse> putUser(ApiCall call) {
+    String name = getUserName(call);
+    return call.readBody()
+        .thenCompose(
+            body -> {
+              UserRecord user =
+                  UserRecord.newBuilder()
+                      .setName(name)
+                      .setRole(parseRole(Json.parseObject(body)))
+                      .setTokenHash(Authenticator.getHash(call.request(), NEW_TOKEN_HASH_HEADER))
+                      .build();
+              return call.leader()
+                  .term()
+                  .submit(Command.newBuilder().setPutUser(PutUser.newBuilder().setUser(user)))
+                  .thenApply(unused -> user);
+            })
+        .thenApply(
+            user -> {
+              LOG.info("user {} issued a token for user {}", call.user().getName(), name);
+              return HttpResponse.json(200, describeUser(user));
+            });
+  }
+
+  private static CompletableFuture<HttpResponse> removeUser(ApiCall call) {
+    String name = getUserName(call);
+    if (call.leader().term().getCatalog().getUsers().stream()
+        .noneMatch(user -> user.getName().equals(name))) {
+      throw new KelvinException(ErrorCode.NOT_FOUND, "no user has the name " + Json.describe(name));
+    }
+    return call.leader()
+        .term()
+        .submit(Command.newBuilder().setRemoveUser(RemoveUser.newBuilder().setName(name)))
+        .thenApply(
+            unused -> {
+              LOG.info("user {} removed user {}", call.user().getName(), name);
+              return HttpResponse.json(200, Map.of("name", name));
+            });
+  }
+
+  private static String getUserName(ApiCall call) {
+    String name = Names.checkName("user name", call.request().getPathParameter("name"));
+    if (name.equals(Authenticator.ADMIN_NAME)) {
+      throw new KelvinException(
+          ErrorCode.INVALID_INPUT,
+          "user name \"admin\" is reserved for the token in the coordinators' configuration");
+    }
+    return name;
+  }
+
+  private static UserRole parseRole(Map<String, Object> body) {
+    if (!body.keySet().equals(Set.of("role"))) {
+      throw new KelvinException(
+          ErrorCode.INVALID_INPUT,
+          "the body must have the key \"role\" alone, got " + Json.describe(body.keySet()));
+    }
+    String name = Json.getString(body, "role");
+    return Stream.of(USER_ROLE_QUERY, USER_ROLE_INGEST, USER_ROLE_ADMIN)
+        .filter(role -> Authenticator.getRoleName(role).equals(name))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new KelvinException(
+                    ErrorCode.INVALID_INPUT,
+                    "role must be query, ingest or admin, got " + Json.describe(name)));
+  }
+
+  private static String createToken() {
+    byte[] bytes = new byte[TOKEN_BYTES];
+    new SecureRandom().nextBytes(bytes);
+    return HexFormat.of().formatHex(bytes);
+  }
+
+  private static Map<String, Object> describeUser(UserRecord user) {
+    return Json.createObject(
+        "name", user.getName(), "role", Authenticator.getRoleName(user.getRole()));
+  }
+}

@@ -1,0 +1,2 @@
+/** The coordinator's HTTP API. */
+package io.kelvin.coordinator.http;

@@ -1,0 +1,97 @@
+package io.kelvin.coordinator.leader;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.protobuf.MessageLite;
+import io.kelvin.consensus.ReplicatedLog;
+import io.kelvin.coordinator.term.LeaderTerm;
+import io.kelvin.protocol.LeaderMethods;
+import io.kelvin.transport.Method;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One coordinator without HTTP: it serves {@link LeaderMethods} while its log says that it leads.
+ * It has no thread or clock of its own, so a seeded simulation runs it unchanged.
+ */
+public final class Coordinator implements ReplicatedLog.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
+
+  private final LeaderTerm.Environment environment;
+  private @Nullable LeaderServices services;
+
+  /** Registers the methods; the caller then starts the log with this listener. */
+  public Coordinator(LeaderTerm.Environment environment) {
+    this.environment = environment;
+    register(LeaderMethods.HEARTBEAT, LeaderServices::handleHeartbeat);
+    register(
+        LeaderMethods.GET_MEMBERS,
+        (leader, request) -> completedFuture(leader.getMembers(request)));
+    register(
+        LeaderMethods.LIST_TILES,
+        (leader, request) -> completedFuture(environment.catalog().listTiles(request)));
+    register(
+        LeaderMethods.LOCATE_TILES,
+        (leader, request) ->
+            leader
+                .term()
+                .awaitReadBarrier()
+                .thenApply(unused -> leader.replication().locateTiles(request)));
+    register(
+        LeaderMethods.RESERVE_MEMORY, (leader, request) -> leader.queries().reserveMemory(request));
+    register(
+        LeaderMethods.REPORT_PROGRESS,
+        (leader, request) -> leader.queries().reportProgress(request));
+    register(
+        LeaderMethods.FINISH_QUERY, (leader, request) -> leader.queries().finishQuery(request));
+    register(
+        LeaderMethods.PLACE_TILE,
+        (leader, request) -> leader.replication().getIngest().placeTile(request));
+    register(
+        LeaderMethods.COMMIT_UPLOAD,
+        (leader, request) -> leader.replication().getIngest().commitUpload(request));
+    register(
+        LeaderMethods.REPORT_LOST_TILES,
+        (leader, request) -> leader.replication().reportLostTiles(request));
+  }
+
+  public LeaderTerm.Environment getEnvironment() {
+    return environment;
+  }
+
+  public boolean isLeader() {
+    return services != null;
+  }
+
+  /** Returns the services of the current term, or fails with NOT_LEADER. */
+  public LeaderServices getServices() {
+    if (services == null) {
+      throw LeaderTerm.createNotLeaderError();
+    }
+    return services;
+  }
+
+  @Override
+  public void onLeadershipAcquired(long term) {
+    LOG.info("this coordinator leads in term {}", term);
+    services = LeaderServices.start(new LeaderTerm(environment, term));
+  }
+
+  @Override
+  public void onLeadershipLost() {
+    LOG.info("this coordinator no longer leads");
+    LeaderServices ended = getServices();
+    services = null;
+    ended.stop();
+  }
+
+  private <Q extends MessageLite, R extends MessageLite> void register(
+      Method<Q, R> method, BiFunction<LeaderServices, Q, CompletableFuture<R>> handler) {
+    environment
+        .transport()
+        .register(method, environment.loop(), request -> handler.apply(getServices(), request));
+  }
+}

@@ -1,0 +1,93 @@
+package io.kelvin.coordinator.leader;
+
+import io.kelvin.coordinator.admission.Admission;
+import io.kelvin.coordinator.membership.FailureDetector;
+import io.kelvin.coordinator.membership.Membership;
+import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.query.QueryService;
+import io.kelvin.coordinator.replication.Replication;
+import io.kelvin.coordinator.term.LeaderTerm;
+import io.kelvin.protocol.proto.GetMembersRequest;
+import io.kelvin.protocol.proto.GetMembersResponse;
+import io.kelvin.protocol.proto.HeartbeatRequest;
+import io.kelvin.protocol.proto.HeartbeatResponse;
+import io.kelvin.protocol.proto.Member;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The services of one leadership term. All their state is rebuilt from the catalog and nodes. */
+public record LeaderServices(
+    LeaderTerm term,
+    Membership membership,
+    Admission admission,
+    Replication replication,
+    QueryService queries) {
+
+  static LeaderServices start(LeaderTerm term) {
+    Membership membership = new Membership(term);
+    Admission admission = new Admission(term.getLoop(), membership);
+    membership.addListener(
+        node -> {
+          if (node.getState() == Node.State.DEAD) {
+            admission.removeNode(node.getId());
+          }
+        });
+    term.schedulePeriodic(FailureDetector.TICK_MILLIS, admission::scheduleQueue);
+    Replication replication = new Replication(term, membership);
+    QueryService queries =
+        new QueryService(term, membership, admission, replication.getResultCollector());
+    return new LeaderServices(term, membership, admission, replication, queries);
+  }
+
+  /** Returns whether a draining node can be stopped without any loss of data or work. */
+  public boolean isDrained(Node node) {
+    return node.isDraining()
+        && admission.getQueryCount(node.getId()) == 0
+        && !queries.getTable().hasDriver(node.getId())
+        && !replication.holdsBlobs(node);
+  }
+
+  void stop() {
+    term.end();
+    queries.close();
+  }
+
+  CompletableFuture<HeartbeatResponse> handleHeartbeat(HeartbeatRequest request) {
+    return membership
+        .acceptHeartbeat(request)
+        .thenCompose(
+            node ->
+                queries
+                    .applyReservations(node, request.getReservationsList())
+                    .thenApply(endedIds -> createHeartbeatResponse(request, node, endedIds)));
+  }
+
+  GetMembersResponse getMembers(GetMembersRequest request) {
+    GetMembersResponse.Builder response =
+        GetMembersResponse.newBuilder().setVersion(membership.getVersion());
+    if (request.getKnownVersion() != membership.getVersion()) {
+      for (Node node : membership.getNodes()) {
+        response.addMembers(
+            Member.newBuilder()
+                .setInfo(node.getInfo())
+                .setIsLive(node.isLiveOrPresumed())
+                .setIsDraining(node.isDraining())
+                .setNodeNumber(node.getNumber())
+                .setSpeed(node.getHeartbeat().getSpeed())
+                .setReservedBytes(admission.getReservedBytes(node.getId()))
+                .setQueryCount(admission.getQueryCount(node.getId())));
+      }
+    }
+    return response.build();
+  }
+
+  private HeartbeatResponse createHeartbeatResponse(
+      HeartbeatRequest request, Node node, List<Long> endedQueryIds) {
+    return HeartbeatResponse.newBuilder()
+        .addAllEndedQueryIds(endedQueryIds)
+        .setIsLive(node.isLive() && node.getIncarnation() == request.getInfo().getIncarnation())
+        .setIntervalMillis((int) membership.getDetector().getIntervalMillis())
+        .setMembersVersion(membership.getVersion())
+        .build();
+  }
+}

@@ -1,0 +1,122 @@
+package io.kelvin.coordinator.membership;
+
+import io.kelvin.transport.EventLoop;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Decides when a silent node is dead.
+ *
+ * <p>Silence is measured on a clock that stops while the leader's own event loop is stalled, and
+ * the timeout grows with the median lateness of all nodes. See journal/liveness.md.
+ */
+public final class FailureDetector {
+  /** The interval at which {@link #removeSilentNodes} is to be called. */
+  public static final long TICK_MILLIS = 100;
+
+  private static final long MAX_TICK_CREDIT_MILLIS = 2 * TICK_MILLIS;
+  private static final long MIN_INTERVAL_MILLIS = 400;
+  private static final long MAX_HEARTBEATS_PER_SECOND = 1_400;
+  private static final long TIMEOUT_MARGIN_MILLIS = 1_500;
+  private static final long LATENESS_FACTOR = 8;
+  private static final long MAX_EXTENSION_MILLIS = 12_000;
+
+  /** The extension loses this fraction per tick, so that it outlasts a short overload. */
+  private static final double EXTENSION_DECAY = 0.02;
+
+  /** With fewer nodes, the median says little about the machine. */
+  private static final int MIN_SAMPLE_COUNT = 3;
+
+  private static final class Arrivals {
+    long lastMillis;
+
+    /** The time between the last two heartbeats, or -1 before the first. */
+    long lastGapMillis = -1;
+  }
+
+  private final EventLoop loop;
+  private final Map<String, Arrivals> arrivalsByNode = new TreeMap<>();
+  private long lastTickMillis;
+  private long observedMillisAtTick;
+  private long extensionMillis;
+
+  public FailureDetector(EventLoop loop) {
+    this.loop = loop;
+    lastTickMillis = loop.getMillis();
+  }
+
+  /** Returns the time for which the leader has been able to receive messages. */
+  public long getObservedMillis() {
+    return observedMillisAtTick
+        + Math.min(MAX_TICK_CREDIT_MILLIS, loop.getMillis() - lastTickMillis);
+  }
+
+  /** Returns what to add to any liveness timeout because most nodes are late. */
+  public long getExtensionMillis() {
+    return extensionMillis;
+  }
+
+  /** Returns the delay that nodes are to keep between heartbeats. */
+  public long getIntervalMillis() {
+    return Math.max(
+        MIN_INTERVAL_MILLIS, arrivalsByNode.size() * 1_000L / MAX_HEARTBEATS_PER_SECOND);
+  }
+
+  /** Starts the timeout of a node that has not sent this leader a heartbeat yet. */
+  void expectNode(String nodeId) {
+    Arrivals arrivals = new Arrivals();
+    // The node first has to find the new leader.
+    arrivals.lastMillis = getObservedMillis() + TIMEOUT_MARGIN_MILLIS;
+    arrivalsByNode.put(nodeId, arrivals);
+  }
+
+  void recordHeartbeat(String nodeId) {
+    Arrivals arrivals = arrivalsByNode.computeIfAbsent(nodeId, unused -> new Arrivals());
+    long nowMillis = getObservedMillis();
+    arrivals.lastGapMillis = arrivals.lastGapMillis < 0 ? 0 : nowMillis - arrivals.lastMillis;
+    arrivals.lastMillis = nowMillis;
+  }
+
+  void forgetNode(String nodeId) {
+    arrivalsByNode.remove(nodeId);
+  }
+
+  /** Advances the clock, and returns the nodes whose timeout has passed, once each. */
+  List<String> removeSilentNodes() {
+    observedMillisAtTick = getObservedMillis();
+    lastTickMillis = loop.getMillis();
+    extensionMillis =
+        Math.max(
+            (long) (extensionMillis * (1 - EXTENSION_DECAY)),
+            Math.min(MAX_EXTENSION_MILLIS, LATENESS_FACTOR * getMedianLatenessMillis()));
+    long timeoutMillis = 2 * getIntervalMillis() + TIMEOUT_MARGIN_MILLIS + extensionMillis;
+    List<String> silentNodeIds = new ArrayList<>();
+    arrivalsByNode.forEach(
+        (nodeId, arrivals) -> {
+          if (observedMillisAtTick - arrivals.lastMillis > timeoutMillis) {
+            silentNodeIds.add(nodeId);
+          }
+        });
+    silentNodeIds.forEach(arrivalsByNode::remove);
+    return silentNodeIds;
+  }
+
+  private long getMedianLatenessMillis() {
+    long[] gaps = new long[arrivalsByNode.size()];
+    int count = 0;
+    for (Arrivals arrivals : arrivalsByNode.values()) {
+      if (arrivals.lastGapMillis >= 0) {
+        gaps[count++] =
+            Math.max(arrivals.lastGapMillis, observedMillisAtTick - arrivals.lastMillis);
+      }
+    }
+    if (count < MIN_SAMPLE_COUNT) {
+      return 0;
+    }
+    Arrays.sort(gaps, 0, count);
+    return Math.max(0, gaps[(count - 1) / 2] - getIntervalMillis());
+  }
+}

@@ -1,0 +1,305 @@
+package io.kelvin.coordinator.membership;
+
+import io.kelvin.coordinator.admission.Admission;
+import io.kelvin.coordinator.term.LeaderTerm;
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.Json;
+import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.BlobMethods;
+import io.kelvin.protocol.proto.BlobKind;
+import io.kelvin.protocol.proto.Command;
+import io.kelvin.protocol.proto.DropNode;
+import io.kelvin.protocol.proto.HeartbeatRequest;
+import io.kelvin.protocol.proto.ListBlobsRequest;
+import io.kelvin.protocol.proto.NodeInfo;
+import io.kelvin.protocol.proto.NodeRecord;
+import io.kelvin.protocol.proto.RegisterNode;
+import io.kelvin.protocol.proto.RemoveNode;
+import io.kelvin.protocol.proto.SetDraining;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The registered nodes and their liveness. The catalog records registrations and deaths. */
+public final class Membership implements Admission.ComputeNodes {
+  private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
+  private static final long PROBE_TIMEOUT_MILLIS = 10_000;
+  private static final long STARTING_HOLD_MILLIS = 500;
+  private static final int MAX_NAMED_NODE_COUNT = 20;
+
+  private final LeaderTerm term;
+  private final FailureDetector detector;
+  private final Map<String, Node> nodesById = new TreeMap<>();
+  private final List<@Nullable Node> nodesByNumber = new ArrayList<>();
+  private final Set<String> registeringNodeIds = new HashSet<>();
+  private final List<Consumer<Node>> listeners = new ArrayList<>();
+  private long version;
+
+  public Membership(LeaderTerm term) {
+    this.term = term;
+    detector = new FailureDetector(term.getLoop());
+    version = term.getRandom().nextLong(1, Long.MAX_VALUE / 2);
+    for (NodeRecord record : term.getCatalog().getNodes()) {
+      boolean isDead = record.getIsDropped();
+      Node node = addNode(record, isDead ? Node.State.DEAD : Node.State.PRESUMED_LIVE);
+      if (!isDead) {
+        detector.expectNode(node.getId());
+      }
+    }
+    term.schedulePeriodic(FailureDetector.TICK_MILLIS, this::detectFailures);
+  }
+
+  /** Calls {@code listener} after each change of a node's state, incarnation or draining flag. */
+  public void addListener(Consumer<Node> listener) {
+    listeners.add(listener);
+  }
+
+  public FailureDetector getDetector() {
+    return detector;
+  }
+
+  /** Returns a number that changes whenever listeners are called or a node is removed. */
+  public long getVersion() {
+    return version;
+  }
+
+  /** Returns the nodes in order of id. */
+  public Collection<Node> getNodes() {
+    return Collections.unmodifiableCollection(nodesById.values());
+  }
+
+  public List<Node> getNodes(Predicate<Node> filter) {
+    return nodesById.values().stream().filter(filter).toList();
+  }
+
+  public @Nullable Node findNode(String nodeId) {
+    return nodesById.get(nodeId);
+  }
+
+  public @Nullable Node findNode(int nodeNumber) {
+    return nodeNumber < nodesByNumber.size() ? nodesByNumber.get(nodeNumber) : null;
+  }
+
+  /** Returns the node, or fails with NOT_FOUND. */
+  public Node getNode(String nodeId) {
+    Node node = nodesById.get(nodeId);
+    if (node == null) {
+      throw new KelvinException(
+          ErrorCode.NOT_FOUND, "no storage or compute node has the id " + Json.describe(nodeId));
+    }
+    return node;
+  }
+
+  /** Returns whether a live node has missed a heartbeat, which makes it a poor choice for work. */
+  public boolean isLate(Node node) {
+    return term.getMillis() - node.heartbeatMillis > 2 * detector.getIntervalMillis();
+  }
+
+  /** Returns whether a node that is not live may still return before its replicas are restored. */
+  public boolean isInRepairGrace(Node node) {
+    return node.state == Node.State.PRESUMED_LIVE
+        || node.state == Node.State.STARTING
+        || (node.state == Node.State.DEAD
+            && term.getMillis() - node.unavailableSinceMillis
+                < term.getOptions().repairGraceMillis());
+  }
+
+  /** Returns a clause for an error message that names the nodes of a role that are not live. */
+  public String describeUnavailableNodes(boolean isStorage) {
+    List<Node> nodes = getNodes(node -> node.isStorage() == isStorage && !node.isSchedulable());
+    if (nodes.isEmpty()) {
+      return "no others are registered";
+    }
+    return nodes.stream()
+        .limit(MAX_NAMED_NODE_COUNT)
+        .map(Node::getId)
+        .collect(
+            Collectors.joining(
+                ", ",
+                "dead, starting or draining: ",
+                nodes.size() > MAX_NAMED_NODE_COUNT ? ", ... (" + nodes.size() + " in all)" : ""));
+  }
+
+  @Override
+  public List<NodeInfo> getLiveComputeNodes() {
+    return getComputeNodeInfos(Node::isLive);
+  }
+
+  @Override
+  public List<NodeInfo> getSchedulableComputeNodes() {
+    return getComputeNodeInfos(Node::isSchedulable);
+  }
+
+  public List<NodeInfo> getComputeNodeInfos(Predicate<Node> filter) {
+    return nodesById.values().stream()
+        .filter(node -> !node.isStorage() && filter.test(node))
+        .map(Node::getInfo)
+        .toList();
+  }
+
+  @Override
+  public boolean isComputeViewComplete() {
+    return nodesById.values().stream()
+        .noneMatch(node -> !node.isStorage() && node.state == Node.State.PRESUMED_LIVE);
+  }
+
+  /** Registers the sender if needed, and returns it; a starting node is held until it is live. */
+  public CompletableFuture<Node> acceptHeartbeat(HeartbeatRequest heartbeat) {
+    NodeInfo info = heartbeat.getInfo();
+    Node known = nodesById.get(info.getNodeId());
+    boolean isSameProcess = known != null && known.getIncarnation() == info.getIncarnation();
+    if (known != null && isSameProcess && known.state != Node.State.DEAD) {
+      recordHeartbeat(known, heartbeat, known.state == Node.State.PRESUMED_LIVE);
+      return holdWhileStarting(known);
+    }
+    if (!registeringNodeIds.add(info.getNodeId())) {
+      throw new KelvinException(
+          ErrorCode.UNAVAILABLE,
+          "the registration of node " + info.getNodeId() + " is in progress");
+    }
+    boolean needsProbe = known != null && !isSameProcess;
+    CompletableFuture<?> probe =
+        needsProbe ? probeIncarnation(info) : CompletableFuture.completedFuture(null);
+    return probe
+        .thenCompose(
+            unused ->
+                term.submit(
+                    Command.newBuilder().setRegisterNode(RegisterNode.newBuilder().setInfo(info))))
+        .whenComplete((result, failure) -> registeringNodeIds.remove(info.getNodeId()))
+        .thenCompose(result -> completeRegistration(result.getNode(), heartbeat, isSameProcess));
+  }
+
+  /** Makes a starting storage node live, now that the catalog knows what it holds. */
+  public void markReconciled(Node node, long incarnation) {
+    if (node.state == Node.State.STARTING && node.getIncarnation() == incarnation) {
+      setState(node, Node.State.LIVE);
+    }
+  }
+
+  public CompletableFuture<Void> setDraining(Node node, boolean isDraining) {
+    SetDraining.Builder command =
+        SetDraining.newBuilder().setNodeId(node.getId()).setIsDraining(isDraining);
+    return term.submit(Command.newBuilder().setSetDraining(command))
+        .thenAccept(
+            result -> {
+              node.record = result.getNode();
+              notifyListeners(node);
+            });
+  }
+
+  public CompletableFuture<Void> removeNode(Node node) {
+    return term.submit(
+            Command.newBuilder().setRemoveNode(RemoveNode.newBuilder().setNodeId(node.getId())))
+        .thenRun(
+            () -> {
+              nodesById.remove(node.getId(), node);
+              nodesByNumber.set(node.getNumber(), null);
+              detector.forgetNode(node.getId());
+              version++;
+            });
+  }
+
+  /**
+   * Fails unless the process still runs, so that a delayed heartbeat cannot retire its successor.
+   */
+  private CompletableFuture<?> probeIncarnation(NodeInfo info) {
+    ListBlobsRequest request =
+        ListBlobsRequest.newBuilder()
+            .setIncarnation(info.getIncarnation())
+            .setFence(term.createFence())
+            .setKind(BlobKind.BLOB_KIND_RESULT)
+            .build();
+    return term.call(info.getAddress(), BlobMethods.LIST_BLOBS, request, PROBE_TIMEOUT_MILLIS);
+  }
+
+  private CompletableFuture<Node> completeRegistration(
+      NodeRecord record, HeartbeatRequest heartbeat, boolean isSameProcess) {
+    Node node = nodesById.get(record.getInfo().getNodeId());
+    if (node == null) {
+      node = addNode(record, Node.State.DEAD);
+    } else if (!isSameProcess && node.state != Node.State.DEAD) {
+      setState(node, Node.State.DEAD);
+    }
+    node.record = record;
+    // has_been_live says nothing of a node that the catalog forgot, by removal or by a restore.
+    recordHeartbeat(
+        node, isSameProcess ? heartbeat : heartbeat.toBuilder().clearHasBeenLive().build(), true);
+    return holdWhileStarting(node);
+  }
+
+  private void recordHeartbeat(Node node, HeartbeatRequest heartbeat, boolean isFirst) {
+    node.heartbeat = heartbeat;
+    node.heartbeatMillis = term.getMillis();
+    detector.recordHeartbeat(node.getId());
+    if (isFirst) {
+      boolean needsInventory = node.isStorage() && !heartbeat.getHasBeenLive();
+      setState(node, needsInventory ? Node.State.STARTING : Node.State.LIVE);
+    }
+  }
+
+  private CompletableFuture<Node> holdWhileStarting(Node node) {
+    if (node.state != Node.State.STARTING) {
+      return CompletableFuture.completedFuture(node);
+    }
+    CompletableFuture<Node> response = node.liveSignal.thenApply(unused -> node);
+    term.getLoop().schedule(STARTING_HOLD_MILLIS, () -> response.complete(node));
+    return response;
+  }
+
+  private void detectFailures() {
+    for (String nodeId : detector.removeSilentNodes()) {
+      Node node = getNode(nodeId);
+      setState(node, Node.State.DEAD);
+      // A registration in flight decides the record's state.
+      if (!registeringNodeIds.contains(nodeId)) {
+        DropNode.Builder command =
+            DropNode.newBuilder().setNodeId(nodeId).setIncarnation(node.getIncarnation());
+        term.logFailure(
+            term.submit(Command.newBuilder().setDropNode(command)), "dropping node " + nodeId);
+      }
+    }
+  }
+
+  private void setState(Node node, Node.State state) {
+    if (node.state != Node.State.PRESUMED_LIVE || state != Node.State.LIVE) {
+      LOG.info("node {} changes from {} to {}", node.getId(), node.state, state);
+    }
+    if (node.isLiveOrPresumed()) {
+      node.unavailableSinceMillis = term.getMillis();
+    }
+    node.state = state;
+    notifyListeners(node);
+    if (state == Node.State.LIVE) {
+      CompletableFuture<Void> signal = node.liveSignal;
+      node.liveSignal = new CompletableFuture<>();
+      signal.complete(null);
+    }
+  }
+
+  private void notifyListeners(Node node) {
+    version++;
+    listeners.forEach(listener -> listener.accept(node));
+  }
+
+  private Node addNode(NodeRecord record, Node.State state) {
+    Node node = new Node(record, state, term.getMillis());
+    nodesById.put(node.getId(), node);
+    while (nodesByNumber.size() <= node.getNumber()) {
+      nodesByNumber.add(null);
+    }
+    nodesByNumber.set(node.getNumber(), node);
+    return node;
+  }
+}

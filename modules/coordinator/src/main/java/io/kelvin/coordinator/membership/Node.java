@@ -1,0 +1,96 @@
+package io.kelvin.coordinator.membership;
+
+import io.kelvin.protocol.proto.BlobCopy;
+import io.kelvin.protocol.proto.HeartbeatRequest;
+import io.kelvin.protocol.proto.NodeInfo;
+import io.kelvin.protocol.proto.NodeRecord;
+import io.kelvin.protocol.proto.NodeRole;
+import java.util.concurrent.CompletableFuture;
+
+/** What the leader knows of a storage or compute node. */
+public final class Node {
+  public enum State {
+    /** Live under the previous leader, and no heartbeat has reached this one yet. */
+    PRESUMED_LIVE,
+    /** Registered, but the catalog does not know yet which tiles the node holds. */
+    STARTING,
+    LIVE,
+    DEAD
+  }
+
+  NodeRecord record;
+  State state;
+  HeartbeatRequest heartbeat = HeartbeatRequest.getDefaultInstance();
+  long heartbeatMillis;
+
+  /** The time at which the node last stopped being live, or at which the term began. */
+  long unavailableSinceMillis;
+
+  /** Completes when the node next becomes live. */
+  CompletableFuture<Void> liveSignal = new CompletableFuture<>();
+
+  Node(NodeRecord record, State state, long nowMillis) {
+    this.record = record;
+    this.state = state;
+    unavailableSinceMillis = nowMillis;
+  }
+
+  public NodeInfo getInfo() {
+    return record.getInfo();
+  }
+
+  public String getId() {
+    return getInfo().getNodeId();
+  }
+
+  public String getAddress() {
+    return getInfo().getAddress();
+  }
+
+  public long getIncarnation() {
+    return getInfo().getIncarnation();
+  }
+
+  public int getNumber() {
+    return record.getNodeNumber();
+  }
+
+  public State getState() {
+    return state;
+  }
+
+  /** Returns the latest heartbeat, or an empty one. */
+  public HeartbeatRequest getHeartbeat() {
+    return heartbeat;
+  }
+
+  public long getHeartbeatMillis() {
+    return heartbeatMillis;
+  }
+
+  public boolean isStorage() {
+    return getInfo().getRole() == NodeRole.NODE_ROLE_STORAGE;
+  }
+
+  public boolean isDraining() {
+    return record.getIsDraining();
+  }
+
+  public boolean isLive() {
+    return state == State.LIVE;
+  }
+
+  /** Returns whether readers should try the node. */
+  public boolean isLiveOrPresumed() {
+    return state == State.LIVE || state == State.PRESUMED_LIVE;
+  }
+
+  /** Returns whether the node takes new blobs or queries. */
+  public boolean isSchedulable() {
+    return isLive() && !isDraining();
+  }
+
+  public BlobCopy toCopy() {
+    return BlobCopy.newBuilder().setNodeId(getId()).setIncarnation(getIncarnation()).build();
+  }
+}

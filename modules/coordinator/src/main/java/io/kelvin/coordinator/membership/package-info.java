@@ -1,0 +1,2 @@
+/** Registration and liveness of storage and compute nodes. */
+package io.kelvin.coordinator.membership;

@@ -1,0 +1,106 @@
+package io.kelvin.coordinator.query;
+
+import io.kelvin.protocol.proto.BlobCopy;
+import io.kelvin.protocol.proto.QueryRecord;
+import io.kelvin.protocol.proto.QuerySpec;
+import io.kelvin.protocol.proto.ReportProgressRequest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The leader's soft state of a query that is queued or running, or that has only just ended. */
+final class ActiveQuery {
+  final QuerySpec spec;
+  final SliceLog slices = new SliceLog();
+
+  int epoch;
+  BlobCopy driver;
+  boolean hasFullReport;
+
+  /** On the failure detector's clock: the last report, or the driver's start. */
+  long lastReportMillis;
+
+  /** On the failure detector's clock: when the lack of any compute node began, or -1. */
+  long withoutDriverSinceMillis = -1;
+
+  /** The nodes whose drivers failed since the query last advanced, in order. */
+  final List<String> failedDriverNodeIds = new ArrayList<>();
+
+  /** A command that changes the epoch is in flight. */
+  boolean isReplacingDriver;
+
+  /** A command that ends the query is in flight. */
+  boolean isEnding;
+
+  boolean hasEnded;
+  boolean hasBeenGranted;
+  double progress;
+  String strategy = "";
+  String statsJson = "";
+  String planJson = "";
+  long checkpointedSequence;
+
+  /** Completed, and removed, at the next change of the slices or when the query ends. */
+  private final List<CompletableFuture<@Nullable Void>> sliceWatchers = new ArrayList<>();
+
+  private final List<CompletableFuture<@Nullable Void>> endWatchers = new ArrayList<>();
+
+  ActiveQuery(QueryRecord record, long reportMillis) {
+    spec = record.getSpec();
+    epoch = record.getEpoch();
+    driver = record.getDriver();
+    lastReportMillis = reportMillis;
+    hasBeenGranted = record.hasShape();
+    slices.setShape(record.getShape());
+    slices.putSlices(record.getSlicesList());
+    checkpointedSequence = slices.getLastSequence();
+  }
+
+  long getId() {
+    return spec.getQueryId();
+  }
+
+  String getIdText() {
+    return QueryIds.format(getId());
+  }
+
+  void applyReport(ReportProgressRequest report) {
+    long previousSequence = slices.getLastSequence();
+    if (report.hasShape()) {
+      slices.setShape(report.getShape());
+    }
+    slices.putSlices(report.getFinishedSlicesList());
+    hasFullReport |= report.getIsFullReport();
+    progress = Double.isFinite(report.getProgress()) ? Math.clamp(report.getProgress(), 0, 1) : 0;
+    strategy = report.getStrategy().isEmpty() ? strategy : report.getStrategy();
+    statsJson = report.getStatsJson().isEmpty() ? statsJson : report.getStatsJson();
+    planJson = report.getPlanJson().isEmpty() ? planJson : report.getPlanJson();
+    if (slices.getLastSequence() != previousSequence) {
+      if (report.getFinishedSlicesCount() > 0) {
+        failedDriverNodeIds.clear();
+      }
+      wakeWatchers(sliceWatchers);
+    }
+  }
+
+  /** Returns a future for the end of the query, or with {@code includesSlices} any new slice. */
+  CompletableFuture<@Nullable Void> watch(boolean includesSlices) {
+    List<CompletableFuture<@Nullable Void>> watchers = includesSlices ? sliceWatchers : endWatchers;
+    watchers.removeIf(CompletableFuture::isDone);
+    CompletableFuture<@Nullable Void> watcher = new CompletableFuture<>();
+    watchers.add(watcher);
+    return watcher;
+  }
+
+  void wakeAllWatchers() {
+    wakeWatchers(sliceWatchers);
+    wakeWatchers(endWatchers);
+  }
+
+  private static void wakeWatchers(List<CompletableFuture<@Nullable Void>> watchers) {
+    List<CompletableFuture<@Nullable Void>> woken = List.copyOf(watchers);
+    watchers.clear();
+    woken.forEach(watcher -> watcher.complete(null));
+  }
+}

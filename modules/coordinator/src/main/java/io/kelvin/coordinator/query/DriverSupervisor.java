@@ -1,0 +1,240 @@
+package io.kelvin.coordinator.query;
+
+import io.kelvin.coordinator.admission.Admission;
+import io.kelvin.coordinator.membership.FailureDetector;
+import io.kelvin.coordinator.membership.Membership;
+import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.term.LeaderTerm;
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.DriverMethods;
+import io.kelvin.protocol.proto.AssignDriver;
+import io.kelvin.protocol.proto.BlobCopy;
+import io.kelvin.protocol.proto.Command;
+import io.kelvin.protocol.proto.QueryPhase;
+import io.kelvin.protocol.proto.QueryRecord;
+import io.kelvin.protocol.proto.StartDriverRequest;
+import io.kelvin.protocol.proto.StopDriverRequest;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Starts each query's driver on a lightly loaded compute node, and replaces it when it fails. */
+final class DriverSupervisor {
+  private static final Logger LOG = LoggerFactory.getLogger(DriverSupervisor.class);
+  static final long SILENCE_TIMEOUT_MILLIS = 2_000;
+  static final long NO_NODE_TIMEOUT_MILLIS = 15_000;
+  static final int MAX_FAILED_DRIVER_COUNT = 10;
+  private static final long CALL_TIMEOUT_MILLIS = 30_000;
+
+  private final LeaderTerm term;
+  private final Membership membership;
+  private final Admission admission;
+  private final Collection<ActiveQuery> queries;
+  private final BiConsumer<ActiveQuery, KelvinException> failureHandler;
+
+  /** When a driver last failed on each node; such a node is avoided until its next heartbeat. */
+  private final Map<String, Long> failureMillisByNode = new HashMap<>();
+
+  private final Map<String, Long> lastChoiceByNode = new HashMap<>();
+  private long choiceCount;
+
+  /**
+   * @param queries a live view of the queries that have not ended
+   * @param failureHandler ends a query for which no driver can run
+   */
+  DriverSupervisor(
+      LeaderTerm term,
+      Membership membership,
+      Admission admission,
+      Collection<ActiveQuery> queries,
+      BiConsumer<ActiveQuery, KelvinException> failureHandler) {
+    this.term = term;
+    this.membership = membership;
+    this.admission = admission;
+    this.queries = queries;
+    this.failureHandler = failureHandler;
+  }
+
+  /** Returns the best node for a driver, preferably not among {@code avoidedNodeIds}, or null. */
+  @Nullable Node chooseNode(List<String> avoidedNodeIds) {
+    Map<String, Integer> driverCounts = new HashMap<>();
+    queries.forEach(query -> driverCounts.merge(query.driver.getNodeId(), 1, Integer::sum));
+    Comparator<Node> order =
+        Comparator.comparing((Node node) -> !node.isLive() || isSuspect(node))
+            .thenComparingInt(node -> avoidedNodeIds.lastIndexOf(node.getId()))
+            .thenComparingDouble(
+                node ->
+                    (driverCounts.getOrDefault(node.getId(), 0)
+                            + admission.getQueryCount(node.getId()))
+                        / Math.max(1.0, node.getInfo().getCoreCount()))
+            .thenComparingLong(node -> lastChoiceByNode.getOrDefault(node.getId(), 0L));
+    Node chosen =
+        membership.getNodes().stream()
+            .filter(node -> !node.isStorage() && node.isLiveOrPresumed() && !node.isDraining())
+            .min(order)
+            .orElse(null);
+    if (chosen != null) {
+      lastChoiceByNode.put(chosen.getId(), ++choiceCount);
+    }
+    return chosen;
+  }
+
+  KelvinException createNoNodeError() {
+    return new KelvinException(
+        ErrorCode.INSUFFICIENT_NODES,
+        "no compute node is available; " + membership.describeUnavailableNodes(false));
+  }
+
+  /** Sends the committed epoch to its process. If that is lost, the driver's silence shows it. */
+  void startDriver(ActiveQuery query) {
+    Node node = findDriverNode(query);
+    if (node == null) {
+      return;
+    }
+    int epoch = query.epoch;
+    StartDriverRequest.Builder request =
+        StartDriverRequest.newBuilder()
+            .setSpec(query.spec)
+            .setEpoch(epoch)
+            .setIncarnation(node.getIncarnation());
+    if (query.slices.hasShape()) {
+      request.setShape(query.slices.getShape());
+      request.addAllFinishedSlices(query.slices.getSlicesAfter(0));
+    }
+    term.call(node.getAddress(), DriverMethods.START_DRIVER, request.build(), CALL_TIMEOUT_MILLIS)
+        .whenComplete(
+            (unused, failure) -> {
+              if (failure != null && query.epoch == epoch && !query.hasFullReport) {
+                handleStartFailure(query, KelvinException.from(failure));
+              }
+            });
+  }
+
+  void stopDriver(ActiveQuery query) {
+    Node node = membership.findNode(query.driver.getNodeId());
+    if (node != null) {
+      // If this is lost, the driver stops when its next report is FENCED.
+      StopDriverRequest request =
+          StopDriverRequest.newBuilder().setQueryId(query.getId()).setEpoch(query.epoch).build();
+      term.call(node.getAddress(), DriverMethods.STOP_DRIVER, request, CALL_TIMEOUT_MILLIS);
+    }
+  }
+
+  void checkDrivers() {
+    FailureDetector detector = membership.getDetector();
+    for (ActiveQuery query : List.copyOf(queries)) {
+      // Each failure lengthens the timeout, in case the query itself stalls its drivers.
+      long timeoutMillis =
+          SILENCE_TIMEOUT_MILLIS * (1 + query.failedDriverNodeIds.size())
+              + detector.getExtensionMillis();
+      long silenceMillis = detector.getObservedMillis() - query.lastReportMillis;
+      if (findDriverNode(query) == null) {
+        replaceDriver(query, "its node died or restarted");
+      } else if (silenceMillis > timeoutMillis) {
+        replaceDriver(query, "it sent no report for " + silenceMillis + " ms");
+      } else {
+        query.withoutDriverSinceMillis = -1;
+      }
+    }
+  }
+
+  private boolean isSuspect(Node node) {
+    Long failureMillis = failureMillisByNode.get(node.getId());
+    return membership.isLate(node)
+        || (failureMillis != null && failureMillis >= node.getHeartbeatMillis());
+  }
+
+  private @Nullable Node findDriverNode(ActiveQuery query) {
+    Node node = membership.findNode(query.driver.getNodeId());
+    return node != null
+            && node.isLiveOrPresumed()
+            && node.getIncarnation() == query.driver.getIncarnation()
+        ? node
+        : null;
+  }
+
+  private void handleStartFailure(ActiveQuery query, KelvinException error) {
+    switch (error.getCode()) {
+      case INVALID_QUERY, INVALID_INPUT, REFUSED -> failureHandler.accept(query, error);
+      default -> {
+        failureMillisByNode.put(query.driver.getNodeId(), term.getMillis());
+        // Without a healthy node, the silence timeout paces the attempts.
+        Node next = chooseNode(List.of());
+        if (next != null && !isSuspect(next)) {
+          replaceDriver(query, "it did not start: " + error.getMessage());
+        }
+      }
+    }
+  }
+
+  private void replaceDriver(ActiveQuery query, String reason) {
+    if (query.isReplacingDriver || query.isEnding || query.hasEnded || term.hasEnded()) {
+      return;
+    }
+    String oldNodeId = query.driver.getNodeId();
+    failureMillisByNode.put(oldNodeId, term.getMillis());
+    Node node = chooseNode(query.failedDriverNodeIds);
+    if (node == null) {
+      waitForNode(query);
+      return;
+    }
+    query.withoutDriverSinceMillis = -1;
+    query.failedDriverNodeIds.add(oldNodeId);
+    if (query.failedDriverNodeIds.size() >= MAX_FAILED_DRIVER_COUNT) {
+      String message =
+          "the query's driver failed on nodes %s without finishing a slice; the last one because %s"
+              .formatted(query.failedDriverNodeIds, reason);
+      failureHandler.accept(query, new KelvinException(ErrorCode.INSUFFICIENT_NODES, message));
+      return;
+    }
+    LOG.warn(
+        "query {}: moving the driver from node {} to node {}, because {}",
+        query.getIdText(),
+        oldNodeId,
+        node.getId(),
+        reason);
+    assignDriver(query, node.toCopy());
+  }
+
+  private void waitForNode(ActiveQuery query) {
+    long nowMillis = membership.getDetector().getObservedMillis();
+    if (query.withoutDriverSinceMillis < 0) {
+      query.withoutDriverSinceMillis = nowMillis;
+    } else if (nowMillis - query.withoutDriverSinceMillis > NO_NODE_TIMEOUT_MILLIS) {
+      failureHandler.accept(query, createNoNodeError());
+    }
+  }
+
+  private void assignDriver(ActiveQuery query, BlobCopy driver) {
+    query.isReplacingDriver = true;
+    AssignDriver.Builder command =
+        AssignDriver.newBuilder()
+            .setQueryId(query.getId())
+            .setEpoch(query.epoch + 1)
+            .setDriver(driver);
+    term.logFailure(
+        term.submit(Command.newBuilder().setAssignDriver(command))
+            .whenComplete((result, failure) -> query.isReplacingDriver = false)
+            .thenAccept(result -> switchDriver(query, result.getQuery())),
+        "replacing the driver of query " + query.getIdText());
+  }
+
+  private void switchDriver(ActiveQuery query, QueryRecord record) {
+    if (record.getPhase() != QueryPhase.QUERY_PHASE_ACTIVE || record.getEpoch() <= query.epoch) {
+      return;
+    }
+    stopDriver(query);
+    query.epoch = record.getEpoch();
+    query.driver = record.getDriver();
+    query.hasFullReport = false;
+    query.lastReportMillis = membership.getDetector().getObservedMillis();
+    startDriver(query);
+  }
+}

@@ -1,0 +1,351 @@
+package io.kelvin.coordinator.query;
+
+import io.kelvin.coordinator.admission.Admission;
+import io.kelvin.coordinator.membership.FailureDetector;
+import io.kelvin.coordinator.membership.Membership;
+import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.replication.ResultCollector;
+import io.kelvin.coordinator.term.LeaderTerm;
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
+import io.kelvin.core.Query;
+import io.kelvin.planner.Feasibility;
+import io.kelvin.protocol.DriverMethods;
+import io.kelvin.protocol.proto.AcceptQuery;
+import io.kelvin.protocol.proto.CancelQuery;
+import io.kelvin.protocol.proto.CheckpointQuery;
+import io.kelvin.protocol.proto.Command;
+import io.kelvin.protocol.proto.Empty;
+import io.kelvin.protocol.proto.ExplainResponse;
+import io.kelvin.protocol.proto.FinishQueryRequest;
+import io.kelvin.protocol.proto.QueryPhase;
+import io.kelvin.protocol.proto.QueryRecord;
+import io.kelvin.protocol.proto.QuerySpec;
+import io.kelvin.protocol.proto.ReportProgressRequest;
+import io.kelvin.protocol.proto.ReportProgressResponse;
+import io.kelvin.protocol.proto.Reservation;
+import io.kelvin.protocol.proto.ReserveMemoryRequest;
+import io.kelvin.protocol.proto.ReserveMemoryResponse;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The lifecycle of queries: acceptance, the driver's calls, checkpoints, and every way to end. */
+public final class QueryService {
+  private static final Logger LOG = LoggerFactory.getLogger(QueryService.class);
+
+  static final long CHECKPOINT_INTERVAL_MILLIS = 2_000;
+  private static final long EXPLAIN_TIMEOUT_MILLIS = 30_000;
+  private static final int EXPLAIN_ATTEMPT_COUNT = 3;
+
+  /** The time that a driver gets to find a new leader, beyond its silence timeout. */
+  private static final long FAILOVER_GRACE_MILLIS = 1_500;
+
+  private final LeaderTerm term;
+  private final Membership membership;
+  private final Admission admission;
+  private final ResultCollector results;
+  private final QueryTable table;
+  private final DriverSupervisor drivers;
+
+  /** The user of each acceptance whose commit is in flight. */
+  private final List<String> acceptingUsers = new ArrayList<>();
+
+  public QueryService(
+      LeaderTerm term, Membership membership, Admission admission, ResultCollector results) {
+    this.term = term;
+    this.membership = membership;
+    this.admission = admission;
+    this.results = results;
+    table = new QueryTable(term, admission);
+    drivers =
+        new DriverSupervisor(
+            term, membership, admission, table.getActiveQueries(), this::failQuery);
+    for (QueryRecord record : term.getCatalog().getActiveQueries()) {
+      table.addQuery(new ActiveQuery(record, getObservedMillis() + FAILOVER_GRACE_MILLIS));
+    }
+    results.startSweeps(this::getActivePlanHashes);
+    term.schedulePeriodic(FailureDetector.TICK_MILLIS, drivers::checkDrivers);
+    term.schedulePeriodic(
+        CHECKPOINT_INTERVAL_MILLIS, () -> table.getActiveQueries().forEach(this::checkpointQuery));
+  }
+
+  public QueryTable getTable() {
+    return table;
+  }
+
+  /** Ends the long polls, once the term has ended. */
+  public void close() {
+    List.copyOf(table.getActiveQueries()).forEach(ActiveQuery::wakeAllWatchers);
+  }
+
+  /**
+   * Accepts a query with one commit, which fixes its snapshot and its first driver. The caller has
+   * passed a read barrier. A known {@code idempotencyKey} of the user returns that query.
+   */
+  public CompletableFuture<QueryRecord> submitQuery(
+      Query query, String user, String idempotencyKey) {
+    Optional<QueryRecord> known = term.getCatalog().findQuery(user, idempotencyKey);
+    if (known.isPresent()) {
+      return CompletableFuture.completedFuture(known.get());
+    }
+    AcceptQuery.Builder command = createAcceptance(query, user).setIdempotencyKey(idempotencyKey);
+    Feasibility.check(
+        term.getCatalog().createSpec(command.build()),
+        membership.getComputeNodeInfos(node -> node.isLiveOrPresumed() && !node.isDraining()),
+        term.getOptions().maxResultBytes());
+    checkQueueLength(user);
+    Node node = drivers.chooseNode(List.of());
+    if (node == null) {
+      throw drivers.createNoNodeError();
+    }
+    acceptingUsers.add(user);
+    return term.submit(Command.newBuilder().setAcceptQuery(command.setDriver(node.toCopy())))
+        .whenComplete((result, failure) -> acceptingUsers.remove(user))
+        .thenApply(result -> startQuery(result.getQuery()));
+  }
+
+  /** Returns a compute node's explanation, as JSON. */
+  public CompletableFuture<String> explainQuery(Query query, String user) {
+    QuerySpec spec = term.getCatalog().createSpec(createAcceptance(query, user).build());
+    return requestExplanation(spec, new ArrayList<>());
+  }
+
+  /** Cancels an active query, or releases the result of one that succeeded. */
+  public CompletableFuture<QueryRecord> cancelQuery(long queryId) {
+    QueryRecord before = table.getRecord(queryId);
+    return term.submit(
+            Command.newBuilder().setCancelQuery(CancelQuery.newBuilder().setQueryId(queryId)))
+        .thenApply(
+            result -> {
+              if (ResultCollector.isRetained(before)) {
+                results.deleteResult(before.getShape().getPlanHash(), before.getSlicesList());
+              }
+              endQuery(result.getQuery(), true);
+              return result.getQuery();
+            });
+  }
+
+  public CompletableFuture<ReserveMemoryResponse> reserveMemory(ReserveMemoryRequest request) {
+    ActiveQuery query = table.findActiveQuery(request.getQueryId());
+    if (query == null || query.epoch != request.getEpoch() || query.isEnding) {
+      return rejectDriver(request.getQueryId(), request.getEpoch());
+    }
+    query.lastReportMillis = getObservedMillis();
+    return admission
+        .reserveMemory(request, query.spec.getUser(), query.driver.getNodeId())
+        .thenApply(
+            grant -> {
+              query.hasBeenGranted |= grant.getNodesCount() > 0;
+              return grant;
+            });
+  }
+
+  public CompletableFuture<ReportProgressResponse> reportProgress(ReportProgressRequest report) {
+    ActiveQuery query = table.findActiveQuery(report.getQueryId());
+    if (query == null || query.epoch != report.getEpoch()) {
+      return rejectDriver(report.getQueryId(), report.getEpoch());
+    }
+    query.lastReportMillis = getObservedMillis();
+    query.applyReport(report);
+    return CompletableFuture.completedFuture(
+        ReportProgressResponse.newBuilder().setNeedsFullReport(!query.hasFullReport).build());
+  }
+
+  public CompletableFuture<Empty> finishQuery(FinishQueryRequest request) {
+    return commitEnd(request, false).thenApply(unused -> Empty.getDefaultInstance());
+  }
+
+  /** Applies a heartbeat's reservations, and returns the ids of those whose query has ended. */
+  public CompletableFuture<List<Long>> applyReservations(
+      Node node, List<Reservation> reservations) {
+    List<Reservation> heldReservations = new ArrayList<>();
+    List<Long> inactiveIds = new ArrayList<>();
+    for (Reservation reservation : reservations) {
+      ActiveQuery query = table.findActiveQuery(reservation.getQueryId());
+      if (query == null) {
+        inactiveIds.add(reservation.getQueryId());
+      } else if (!query.isEnding) {
+        query.hasBeenGranted = true;
+        heldReservations.add(reservation);
+      }
+    }
+    admission.applyHeartbeat(node.getId(), heldReservations);
+    // An unknown query may be one that a later leader accepted.
+    return inactiveIds.stream().allMatch(id -> term.getCatalog().findQuery(id).isPresent())
+        ? CompletableFuture.completedFuture(inactiveIds)
+        : term.awaitReadBarrier().thenApply(unused -> inactiveIds);
+  }
+
+  private AcceptQuery.Builder createAcceptance(Query query, String user) {
+    AcceptQuery.Builder command =
+        AcceptQuery.newBuilder()
+            .setQueryId(term.getRandom().nextLong(1, Long.MAX_VALUE))
+            .setQueryJson(query.json())
+            .setUser(user)
+            .setDataset(query.dataset())
+            .addAllVariableNames(query.getVariableNames());
+    query.snapshotVersion().ifPresent(command::setSnapshotVersion);
+    return command;
+  }
+
+  /** The last tenth of the queue is for users who have less than a tenth of it. */
+  private void checkQueueLength(String user) {
+    List<String> users = new ArrayList<>(acceptingUsers);
+    table.getActiveQueries().forEach(query -> users.add(query.spec.getUser()));
+    long ownCount = users.stream().filter(user::equals).count();
+    int maxLength = term.getOptions().maxQueueLength();
+    int limit = ownCount < maxLength / 10 ? maxLength : maxLength - maxLength / 10;
+    if (users.size() >= limit) {
+      throw new KelvinException(
+          ErrorCode.REFUSED,
+          "the queue is full: %d queries are queued or running, %d of them of user %s, and max_queue_length is %d; submit again when some have ended"
+              .formatted(users.size(), ownCount, user, maxLength));
+    }
+  }
+
+  private QueryRecord startQuery(QueryRecord record) {
+    if (record.getPhase() == QueryPhase.QUERY_PHASE_ACTIVE
+        && table.findActiveQuery(record.getSpec().getQueryId()) == null) {
+      ActiveQuery query = new ActiveQuery(record, getObservedMillis());
+      table.addQuery(query);
+      drivers.startDriver(query);
+      LOG.info(
+          "query {}: accepted for user {} at snapshot {}, driver on node {}",
+          query.getIdText(),
+          query.spec.getUser(),
+          query.spec.getSnapshotVersion(),
+          query.driver.getNodeId());
+    }
+    return record;
+  }
+
+  private CompletableFuture<String> requestExplanation(QuerySpec spec, List<String> triedNodeIds) {
+    Node node = drivers.chooseNode(triedNodeIds);
+    if (node == null) {
+      throw drivers.createNoNodeError();
+    }
+    triedNodeIds.add(node.getId());
+    return term.call(node.getAddress(), DriverMethods.EXPLAIN, spec, EXPLAIN_TIMEOUT_MILLIS)
+        .thenApply(ExplainResponse::getExplanationJson)
+        .exceptionallyCompose(
+            failure ->
+                KelvinException.from(failure).getCode() == ErrorCode.UNAVAILABLE
+                        && triedNodeIds.size() < EXPLAIN_ATTEMPT_COUNT
+                    ? requestExplanation(spec, triedNodeIds)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  private <T> CompletableFuture<T> rejectDriver(long queryId, int epoch) {
+    return term.rejectIfLeader(
+        new KelvinException(
+            ErrorCode.FENCED,
+            "query %s has ended, or epoch %d is not its driver's"
+                .formatted(QueryIds.format(queryId), epoch)));
+  }
+
+  private void failQuery(ActiveQuery query, KelvinException error) {
+    if (query.isEnding || query.hasEnded) {
+      return;
+    }
+    FinishQueryRequest request =
+        FinishQueryRequest.newBuilder()
+            .setQueryId(query.getId())
+            .setEpoch(query.epoch)
+            .setStrategy(query.strategy)
+            .setStatsJson(query.statsJson)
+            .setErrorCode(error.getCode().getWireName())
+            .setErrorMessage(error.getMessage())
+            .build();
+    term.logFailure(commitEnd(request, true), "failing query " + query.getIdText());
+  }
+
+  private CompletableFuture<Void> commitEnd(FinishQueryRequest request, boolean stopsDriver) {
+    ActiveQuery query = table.findActiveQuery(request.getQueryId());
+    CompletableFuture<Void> commit =
+        term.submit(Command.newBuilder().setFinishQuery(request))
+            .thenAccept(result -> endQuery(result.getQuery(), stopsDriver));
+    if (query != null && query.epoch == request.getEpoch() && !query.isReplacingDriver) {
+      // The next query gets the memory without waiting for the commit.
+      query.isEnding = true;
+      releaseMemory(query, stopsDriver);
+      commit.whenComplete((unused, failure) -> query.isEnding = false);
+    }
+    return commit;
+  }
+
+  private void endQuery(QueryRecord record, boolean stopsDriver) {
+    ActiveQuery query = table.findActiveQuery(record.getSpec().getQueryId());
+    if (query == null) {
+      return;
+    }
+    if (ResultCollector.isRetained(record)) {
+      if (query.slices.hasShape()
+          && query.slices.getShape().getPlanHash() != record.getShape().getPlanHash()) {
+        deleteReportedSlices(query);
+      }
+      query.slices.setShape(record.getShape());
+      query.slices.putSlices(record.getSlicesList());
+    } else {
+      deleteReportedSlices(query);
+    }
+    table.endQuery(query);
+    releaseMemory(query, stopsDriver);
+    if (stopsDriver) {
+      drivers.stopDriver(query);
+    }
+    LOG.info(
+        "query {}: {} after {} ms{}",
+        query.getIdText(),
+        QueryStatus.fromEndedQuery(record).state().getWireName(),
+        record.getEndTimeMillis() - record.getAcceptTimeMillis(),
+        record.getErrorMessage().isEmpty() ? "" : ": " + record.getErrorMessage());
+  }
+
+  private void releaseMemory(ActiveQuery query, boolean stopsDriver) {
+    if (stopsDriver) {
+      admission.abortQuery(query.getId());
+    } else {
+      admission.releaseQuery(query.getId());
+    }
+  }
+
+  private void deleteReportedSlices(ActiveQuery query) {
+    results.deleteResult(query.slices.getShape().getPlanHash(), query.slices.getSlicesAfter(0));
+  }
+
+  /** Only a query that has had a grant is checkpointed, so a new leader knows that it runs. */
+  private void checkpointQuery(ActiveQuery query) {
+    long sequence = query.slices.getLastSequence();
+    if (sequence == query.checkpointedSequence
+        || !query.hasBeenGranted
+        || query.isEnding
+        || query.isReplacingDriver) {
+      return;
+    }
+    CheckpointQuery.Builder command =
+        CheckpointQuery.newBuilder()
+            .setQueryId(query.getId())
+            .setEpoch(query.epoch)
+            .setShape(query.slices.getShape())
+            .addAllSlices(query.slices.getSlicesAfter(query.checkpointedSequence));
+    // After a failure the next checkpoint has the same slices.
+    term.submit(Command.newBuilder().setCheckpointQuery(command))
+        .thenRun(() -> query.checkpointedSequence = sequence);
+  }
+
+  private Set<Long> getActivePlanHashes() {
+    return table.getActiveQueries().stream()
+        .map(query -> query.slices.getShape().getPlanHash())
+        .collect(Collectors.toSet());
+  }
+
+  private long getObservedMillis() {
+    return membership.getDetector().getObservedMillis();
+  }
+}

@@ -1,0 +1,67 @@
+package io.kelvin.coordinator.query;
+
+import io.kelvin.coordinator.admission.Admission;
+import io.kelvin.protocol.proto.PlanShape;
+import io.kelvin.protocol.proto.QueryRecord;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A query's record, combined with what its driver has reported since.
+ *
+ * @param queue set while the query waits for memory
+ * @param shape null until a driver has reported one
+ */
+public record QueryStatus(
+    QueryRecord record,
+    State state,
+    Admission.@Nullable QueueStatus queue,
+    double progress,
+    String strategy,
+    String statsJson,
+    String planJson,
+    @Nullable PlanShape shape) {
+
+  public enum State {
+    QUEUED,
+    RUNNING,
+    SUCCEEDED,
+    FAILED,
+    CANCELLED;
+
+    public String getWireName() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  static QueryStatus fromEndedQuery(QueryRecord record) {
+    State state =
+        switch (record.getPhase()) {
+          case QUERY_PHASE_SUCCEEDED -> State.SUCCEEDED;
+          case QUERY_PHASE_CANCELLED -> State.CANCELLED;
+          default -> State.FAILED;
+        };
+    return new QueryStatus(
+        record,
+        state,
+        null,
+        state == State.SUCCEEDED ? 1 : 0,
+        record.getStrategy(),
+        record.getStatsJson(),
+        record.getPlanJson(),
+        record.hasShape() ? record.getShape() : null);
+  }
+
+  static QueryStatus fromActiveQuery(
+      QueryRecord record, ActiveQuery query, Admission.@Nullable QueueStatus queue) {
+    return new QueryStatus(
+        record,
+        query.hasBeenGranted && queue == null ? State.RUNNING : State.QUEUED,
+        queue,
+        query.progress,
+        query.strategy,
+        query.statsJson,
+        query.planJson,
+        query.slices.hasShape() ? query.slices.getShape() : null);
+  }
+}

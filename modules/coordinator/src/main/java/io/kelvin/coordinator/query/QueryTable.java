@@ -1,0 +1,138 @@
+package io.kelvin.coordinator.query;
+
+import io.kelvin.coordinator.admission.Admission;
+import io.kelvin.coordinator.term.LeaderTerm;
+import io.kelvin.protocol.proto.QueryPhase;
+import io.kelvin.protocol.proto.QueryRecord;
+import io.kelvin.protocol.proto.SliceResult;
+import io.kelvin.transport.EventLoop;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The queries' soft state, and the reads and long polls that clients make of it. */
+public final class QueryTable {
+  /** The slice log outlives its query by this long, so that clients' cursors stay valid. */
+  private static final long ENDED_RETENTION_MILLIS = 10_000;
+
+  /**
+   * Slices that a client has not seen.
+   *
+   * @param cursor names the state that the client has after this page
+   */
+  public record SlicePage(QueryStatus status, String cursor, List<SliceResult> slices) {}
+
+  private final LeaderTerm term;
+  private final Admission admission;
+  private final Map<Long, ActiveQuery> activeQueries = new LinkedHashMap<>();
+  private final Map<Long, SliceLog> endedSliceLogs = new HashMap<>();
+
+  QueryTable(LeaderTerm term, Admission admission) {
+    this.term = term;
+    this.admission = admission;
+  }
+
+  /** Returns the query's record, or fails with NOT_FOUND. */
+  public QueryRecord getRecord(long queryId) {
+    return term.getCatalog()
+        .findQuery(queryId)
+        .orElseThrow(() -> QueryIds.createNotFoundError(QueryIds.format(queryId)));
+  }
+
+  public QueryStatus getStatus(QueryRecord record) {
+    if (record.getPhase() != QueryPhase.QUERY_PHASE_ACTIVE) {
+      return QueryStatus.fromEndedQuery(record);
+    }
+    long queryId = record.getSpec().getQueryId();
+    ActiveQuery query = activeQueries.get(queryId);
+    return QueryStatus.fromActiveQuery(
+        record,
+        query == null ? new ActiveQuery(record, 0) : query,
+        admission.getQueueStatus(queryId));
+  }
+
+  /** Completes with the status when the query has ended, or after {@code waitMillis}. */
+  public CompletableFuture<QueryStatus> awaitEnd(long queryId, long waitMillis) {
+    return awaitChange(queryId, false, waitMillis)
+        .thenApply(unused -> getStatus(getRecord(queryId)));
+  }
+
+  /**
+   * Completes when there is a slice or a shape past {@code cursor}, when the query has ended, or
+   * after {@code waitMillis}. An empty cursor, or one of another leader, precedes every slice.
+   */
+  public CompletableFuture<SlicePage> awaitSlices(long queryId, String cursor, long waitMillis) {
+    ActiveQuery query = activeQueries.get(queryId);
+    long sequence = parseCursor(cursor);
+    boolean hasNews = query != null && query.slices.getLastSequence() > sequence;
+    return awaitChange(queryId, true, hasNews ? 0 : waitMillis)
+        .thenApply(unused -> listSlices(queryId, sequence));
+  }
+
+  /** Returns whether the node runs the driver of a query. */
+  public boolean hasDriver(String nodeId) {
+    return getActiveQueries().stream().anyMatch(query -> query.driver.getNodeId().equals(nodeId));
+  }
+
+  /** Returns a live view, in order of acceptance. */
+  Collection<ActiveQuery> getActiveQueries() {
+    return activeQueries.values();
+  }
+
+  @Nullable ActiveQuery findActiveQuery(long queryId) {
+    return activeQueries.get(queryId);
+  }
+
+  void addQuery(ActiveQuery query) {
+    activeQueries.put(query.getId(), query);
+  }
+
+  void endQuery(ActiveQuery query) {
+    query.hasEnded = true;
+    activeQueries.remove(query.getId());
+    endedSliceLogs.put(query.getId(), query.slices);
+    term.getLoop().schedule(ENDED_RETENTION_MILLIS, () -> endedSliceLogs.remove(query.getId()));
+    query.wakeAllWatchers();
+  }
+
+  private CompletableFuture<?> awaitChange(long queryId, boolean includesSlices, long waitMillis) {
+    ActiveQuery query = activeQueries.get(queryId);
+    if (query == null || waitMillis == 0) {
+      return CompletableFuture.completedFuture(null);
+    }
+    CompletableFuture<@Nullable Void> change = query.watch(includesSlices);
+    EventLoop.Timer timer = term.getLoop().schedule(waitMillis, () -> change.complete(null));
+    return change.thenRun(
+        () -> {
+          timer.cancel();
+          term.checkNotEnded();
+        });
+  }
+
+  private SlicePage listSlices(long queryId, long sequence) {
+    QueryStatus status = getStatus(getRecord(queryId));
+    ActiveQuery query = activeQueries.get(queryId);
+    SliceLog log = query == null ? endedSliceLogs.get(queryId) : query.slices;
+    boolean hasEnded = status.record().getPhase() != QueryPhase.QUERY_PHASE_ACTIVE;
+    // The record of an ended query has the copies that repair has made since.
+    if (log == null || (hasEnded && (query != null || sequence == 0))) {
+      return new SlicePage(status, "", status.record().getSlicesList());
+    }
+    return new SlicePage(
+        status, getCursorPrefix() + log.getLastSequence(), log.getSlicesAfter(sequence));
+  }
+
+  private long parseCursor(String cursor) {
+    return cursor.matches(getCursorPrefix() + "[0-9]{1,18}")
+        ? Long.parseLong(cursor.substring(getCursorPrefix().length()))
+        : 0;
+  }
+
+  private String getCursorPrefix() {
+    return term.getNumber() + "-";
+  }
+}

@@ -1,0 +1,59 @@
+package io.kelvin.coordinator.query;
+
+import io.kelvin.protocol.proto.PlanShape;
+import io.kelvin.protocol.proto.SliceResult;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** A query's finished slices, numbered in the order in which the leader learned of them. */
+final class SliceLog {
+  private final NavigableMap<Long, SliceResult> slicesBySequence = new TreeMap<>();
+  private final Map<Integer, Long> sequencesBySlice = new HashMap<>();
+  private PlanShape shape = PlanShape.getDefaultInstance();
+  private long lastSequence;
+
+  PlanShape getShape() {
+    return shape;
+  }
+
+  boolean hasShape() {
+    return !shape.equals(PlanShape.getDefaultInstance());
+  }
+
+  /** Returns a number that grows with every change of the shape or of a slice. */
+  long getLastSequence() {
+    return lastSequence;
+  }
+
+  /** Sets the shape; one with a new plan hash discards the slices. */
+  void setShape(PlanShape newShape) {
+    if (!newShape.equals(shape)) {
+      shape = newShape;
+      slicesBySequence.clear();
+      sequencesBySlice.clear();
+      lastSequence++;
+    }
+  }
+
+  void putSlices(List<SliceResult> slices) {
+    for (SliceResult slice : slices) {
+      Long sequence = sequencesBySlice.get(slice.getSlice());
+      if (sequence != null) {
+        if (slice.equals(slicesBySequence.get(sequence))) {
+          continue;
+        }
+        slicesBySequence.remove(sequence);
+      }
+      slicesBySequence.put(++lastSequence, slice);
+      sequencesBySlice.put(slice.getSlice(), lastSequence);
+    }
+  }
+
+  /** Returns the slices that were added or changed after {@code sequence}. */
+  List<SliceResult> getSlicesAfter(long sequence) {
+    return List.copyOf(slicesBySequence.tailMap(sequence, false).values());
+  }
+}

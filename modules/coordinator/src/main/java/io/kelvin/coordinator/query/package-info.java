@@ -1,0 +1,2 @@
+/** The lifecycle of queries and their results. */
+package io.kelvin.coordinator.query;

@@ -1,0 +1,113 @@
+package io.kelvin.coordinator.replication;
+
+import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.term.LeaderOptions;
+import io.kelvin.coordinator.term.LeaderTerm;
+import io.kelvin.protocol.proto.AdvanceWatermark;
+import io.kelvin.protocol.proto.BlobKind;
+import io.kelvin.protocol.proto.Command;
+import io.kelvin.protocol.proto.CommandResult;
+import io.kelvin.protocol.proto.Expire;
+import io.kelvin.protocol.proto.QueryRecord;
+import io.kelvin.protocol.proto.TileRecord;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Expires snapshots and results, deletes their blobs, and advances the watermark below which {@link
+ * Inventory} deletes uncommitted tiles. See journal/collection.md.
+ */
+final class Collector {
+  static final long INTERVAL_MILLIS = 10_000;
+
+  /** A query's record, and so its idempotency key, outlives its result by this long. */
+  private static final long RECORD_MARGIN_MILLIS = 3_600_000;
+
+  /** Every id below {@code blobId} had been allocated at {@code millis}. */
+  private record Allocation(long millis, long blobId) {}
+
+  private final LeaderTerm term;
+  private final ReplicaSets replicaSets;
+  private final BlobIdAllocator blobIds;
+  private final BlobClient blobs;
+  private final ResultCollector results;
+  private final Deque<Allocation> allocations = new ArrayDeque<>();
+  private CompletableFuture<Void> expiry = CompletableFuture.completedFuture(null);
+
+  Collector(
+      LeaderTerm term,
+      ReplicaSets replicaSets,
+      BlobIdAllocator blobIds,
+      BlobClient blobs,
+      ResultCollector results) {
+    this.term = term;
+    this.replicaSets = replicaSets;
+    this.blobIds = blobIds;
+    this.blobs = blobs;
+    this.results = results;
+  }
+
+  void collectGarbage() {
+    advanceWatermark();
+    if (expiry.isDone() && term.getCatalog().isCollectionEnabled()) {
+      expiry = expireRecords();
+      term.logFailure(expiry, "expiry");
+    }
+  }
+
+  private void advanceWatermark() {
+    long nowMillis = term.getMillis();
+    allocations.add(new Allocation(nowMillis, blobIds.getNextBlobId()));
+    long watermark = 0;
+    while (!allocations.isEmpty()
+        && nowMillis - allocations.getFirst().millis() >= term.getOptions().uploadTimeoutMillis()) {
+      watermark = allocations.removeFirst().blobId();
+    }
+    if (watermark > term.getCatalog().getCollectionWatermark()) {
+      AdvanceWatermark.Builder command = AdvanceWatermark.newBuilder().setBlobId(watermark);
+      term.logFailure(
+          term.submit(Command.newBuilder().setAdvanceWatermark(command)),
+          "advancing the collection watermark");
+    }
+  }
+
+  private CompletableFuture<Void> expireRecords() {
+    LeaderOptions options = term.getOptions();
+    Expire.Builder command =
+        Expire.newBuilder()
+            .setSnapshotRetentionMillis(options.snapshotRetentionMillis())
+            .setResultRetentionMillis(options.resultRetentionMillis())
+            .setRecordRetentionMillis(options.resultRetentionMillis() + RECORD_MARGIN_MILLIS);
+    return term.submit(Command.newBuilder().setExpire(command))
+        .thenCompose(
+            result -> {
+              deleteExpiredBlobs(result);
+              return result.getHasMore()
+                  ? expireRecords()
+                  : CompletableFuture.completedFuture(null);
+            });
+  }
+
+  private void deleteExpiredBlobs(CommandResult result) {
+    Map<Node, List<Long>> blobIdsByNode = new LinkedHashMap<>();
+    for (TileRecord tile : result.getPurgedTilesList()) {
+      // Above the watermark a delayed commit could still name the blob; the inventory deletes it
+      // once the watermark has passed.
+      if (term.getCatalog().isCollectable(tile.getBlobId())) {
+        for (Node node : replicaSets.getReplicas(tile, Node::isLive)) {
+          blobIdsByNode.computeIfAbsent(node, unused -> new ArrayList<>()).add(tile.getBlobId());
+        }
+      }
+    }
+    blobIdsByNode.forEach(
+        (node, ids) -> blobs.deleteBlobs(node.getInfo(), BlobKind.BLOB_KIND_TILE, ids));
+    for (QueryRecord query : result.getExpiredQueriesList()) {
+      results.deleteResult(query.getShape().getPlanHash(), query.getSlicesList());
+    }
+  }
+}

@@ -1,0 +1,204 @@
+package io.kelvin.coordinator.replication;
+
+import io.kelvin.catalog.Catalog;
+import io.kelvin.coordinator.membership.Membership;
+import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.term.LeaderTerm;
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.proto.BlobCopy;
+import io.kelvin.protocol.proto.BlobKind;
+import io.kelvin.protocol.proto.ListBlobsResponse;
+import io.kelvin.protocol.proto.NodeInfo;
+import io.kelvin.protocol.proto.TileRecord;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Compares the tiles on storage nodes' disks with the catalog: before a node becomes live, and
+ * periodically afterwards. Missing replicas are removed, unrecorded ones are added, and blobs that
+ * can never commit are deleted.
+ */
+final class Inventory {
+  private static final Logger LOG = LoggerFactory.getLogger(Inventory.class);
+  static final long MIN_PERIOD_MILLIS = 60_000;
+  private static final long RETRY_DELAY_MILLIS = 1_000;
+  private static final int MAX_CONCURRENT_COUNT = 16;
+
+  /** Bounds the leader's work on periodic inventories, over all nodes. */
+  private static final long REPLICAS_PER_MILLI = 10;
+
+  private final LeaderTerm term;
+  private final Membership membership;
+  private final ReplicaSets replicaSets;
+  private final BlobClient blobs;
+  private final Runnable changeListener;
+  private final Map<Node, Reconciliation> running = new HashMap<>();
+  private final Map<Node, Long> lastEndMillis = new HashMap<>();
+  private final Map<Node, Long> lastFailureMillis = new HashMap<>();
+
+  Inventory(
+      LeaderTerm term,
+      Membership membership,
+      ReplicaSets replicaSets,
+      BlobClient blobs,
+      Runnable changeListener) {
+    this.term = term;
+    this.membership = membership;
+    this.replicaSets = replicaSets;
+    this.blobs = blobs;
+    this.changeListener = changeListener;
+    membership.addListener(this::onNodeChanged);
+    term.schedulePeriodic(RETRY_DELAY_MILLIS, this::startDueReconciliations);
+  }
+
+  /** While this is true, no replica may be trimmed from the node: its listing could add it back. */
+  boolean isReconciling(Node node) {
+    return running.containsKey(node);
+  }
+
+  private void onNodeChanged(Node node) {
+    if (node.getState() == Node.State.DEAD) {
+      running.remove(node);
+      lastFailureMillis.remove(node);
+    } else if (node.getState() == Node.State.STARTING) {
+      startDueReconciliations();
+    }
+  }
+
+  private void startDueReconciliations() {
+    long nowMillis = term.getMillis();
+    List<Node> nodes = membership.getNodes(Node::isStorage);
+    long replicaCount =
+        nodes.stream().mapToLong(node -> term.getCatalog().getReplicaCount(node.getNumber())).sum();
+    long periodMillis = Math.max(MIN_PERIOD_MILLIS, replicaCount / REPLICAS_PER_MILLI);
+    for (Node node : nodes) {
+      long endMillis = lastEndMillis.computeIfAbsent(node, unused -> nowMillis);
+      Long failureMillis = lastFailureMillis.get(node);
+      boolean isDue =
+          node.getState() == Node.State.STARTING
+              ? running.size() < MAX_CONCURRENT_COUNT
+                  && (failureMillis == null || nowMillis - failureMillis >= RETRY_DELAY_MILLIS)
+              : node.isLive() && running.isEmpty() && nowMillis - endMillis >= periodMillis;
+      if (isDue && !running.containsKey(node)) {
+        startReconciliation(node);
+      }
+    }
+  }
+
+  private void startReconciliation(Node node) {
+    Reconciliation reconciliation = new Reconciliation(node);
+    running.put(node, reconciliation);
+    CompletableFuture<Void> completion = reconciliation.run();
+    term.logFailure(completion, "the inventory of node " + node.getId());
+    completion.whenCompleteAsync(
+        (unused, failure) -> {
+          if (term.hasEnded() || !running.remove(node, reconciliation)) {
+            return;
+          }
+          lastEndMillis.put(node, term.getMillis());
+          if (failure == null) {
+            membership.markReconciled(node, reconciliation.info.getIncarnation());
+            changeListener.run();
+          } else {
+            lastFailureMillis.put(node, term.getMillis());
+          }
+          startDueReconciliations();
+        },
+        term.getLoop());
+  }
+
+  /**
+   * One comparison. The catalog is read before the disk, so a replica that commits in between is
+   * not taken for missing.
+   */
+  private final class Reconciliation {
+    private final Node node;
+    private final NodeInfo info;
+    private final BlobCopy copy;
+    private final BitSet foundIndices = new BitSet();
+    private long[] expectedIds = {};
+
+    Reconciliation(Node node) {
+      this.node = node;
+      info = node.getInfo();
+      copy = node.toCopy();
+    }
+
+    CompletableFuture<Void> run() {
+      LongStream.Builder ids = LongStream.builder();
+      return replicaSets
+          .scanNode(
+              node,
+              batch -> {
+                batch.forEach(ids::add);
+                return CompletableFuture.completedFuture(null);
+              })
+          .thenCompose(
+              unused -> {
+                expectedIds = ids.build().sorted().distinct().toArray();
+                return blobs.listBlobs(info, BlobKind.BLOB_KIND_TILE, this::comparePage);
+              })
+          .thenCompose(unused -> removeMissingReplicas());
+    }
+
+    private CompletableFuture<?> comparePage(ListBlobsResponse page) {
+      if (running.get(node) != this) {
+        throw new KelvinException(
+            ErrorCode.UNAVAILABLE, "node " + node.getId() + " died during its inventory");
+      }
+      Catalog catalog = term.getCatalog();
+      List<Long> unrecordedIds = new ArrayList<>();
+      List<Long> garbageIds = new ArrayList<>();
+      for (int position = 0; position < page.getIdsCount(); position++) {
+        long blobId = page.getIds(position);
+        int index = Arrays.binarySearch(expectedIds, blobId);
+        if (index >= 0) {
+          foundIndices.set(index);
+        } else if (catalog.isCollectable(blobId)) {
+          garbageIds.add(blobId);
+        } else if (catalog.findTile(blobId).filter(this::isUnrecorded).isPresent()) {
+          unrecordedIds.add(blobId);
+        }
+      }
+      blobs.deleteBlobs(info, BlobKind.BLOB_KIND_TILE, garbageIds);
+      return replicaSets.addReplicas(copy, unrecordedIds);
+    }
+
+    private boolean isUnrecorded(TileRecord tile) {
+      return !tile.getReplicaNodeNumbersList().contains(node.getNumber());
+    }
+
+    private CompletableFuture<Void> removeMissingReplicas() {
+      int missingCount = expectedIds.length - foundIndices.cardinality();
+      if (missingCount > 0) {
+        LOG.warn(
+            "node {} lacks {} of its {} tiles", node.getId(), missingCount, expectedIds.length);
+      }
+      return removeMissingReplicasFrom(0);
+    }
+
+    private CompletableFuture<Void> removeMissingReplicasFrom(int firstIndex) {
+      List<Long> missingIds = new ArrayList<>();
+      int index = foundIndices.nextClearBit(firstIndex);
+      while (index < expectedIds.length && missingIds.size() < ReplicaSets.BATCH_SIZE) {
+        missingIds.add(expectedIds[index]);
+        index = foundIndices.nextClearBit(index + 1);
+      }
+      int nextIndex = index;
+      return missingIds.isEmpty()
+          ? CompletableFuture.completedFuture(null)
+          : replicaSets
+              .removeReplicas(copy, missingIds, 0)
+              .thenCompose(unused -> removeMissingReplicasFrom(nextIndex));
+    }
+  }
+}

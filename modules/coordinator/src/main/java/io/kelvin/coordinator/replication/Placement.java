@@ -1,0 +1,109 @@
+package io.kelvin.coordinator.replication;
+
+import io.kelvin.coordinator.membership.Membership;
+import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.term.LeaderTerm;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the storage nodes of new replicas. Nodes are drawn at random without replacement, round
+ * after round, so that any run of consecutive tiles is spread evenly and no period of the input
+ * maps to one node. See journal/placement.md.
+ */
+public final class Placement {
+
+  private static final int LATE_PENALTY = 4;
+  private static final int SAME_HOST_PENALTY = 2;
+  private static final int USED_PENALTY = 1;
+
+  private final LeaderTerm term;
+  private final Membership membership;
+  private final BitSet usedInRound = new BitSet();
+
+  public Placement(LeaderTerm term, Membership membership) {
+    this.term = term;
+    this.membership = membership;
+  }
+
+  /** Returns the storage nodes that take new blobs, whether or not they have space. */
+  public List<Node> getSchedulableNodes() {
+    return membership.getNodes(node -> node.isStorage() && node.isSchedulable());
+  }
+
+  /** Returns the storage nodes that can take a blob of {@code length} bytes. */
+  public List<Node> getCandidates(long length) {
+    return getSchedulableNodes().stream().filter(node -> hasSpace(node, length)).toList();
+  }
+
+  static boolean hasSpace(Node node, long length) {
+    return node.getHeartbeat().getFreeDiskBytes() > length;
+  }
+
+  /** Returns up to {@code count} distinct candidates, on distinct hosts where possible. */
+  List<Node> chooseTargets(List<Node> candidates, int count) {
+    List<Node> targets = new ArrayList<>();
+    while (targets.size() < count) {
+      Node target = chooseTarget(candidates, targets, node -> true);
+      if (target == null) {
+        break;
+      }
+      targets.add(target);
+    }
+    return targets;
+  }
+
+  /**
+   * Returns a candidate for one more replica beside {@code replicas}, or null. A node on a new host
+   * that is not {@code isIdle} is waited for, instead of taking an idle one on a used host.
+   */
+  @Nullable Node chooseTarget(List<Node> candidates, List<Node> replicas, Predicate<Node> isIdle) {
+    Node best = null;
+    int bestPenalty = Integer.MAX_VALUE;
+    int leastHardPenalty = Integer.MAX_VALUE;
+    int tieCount = 0;
+    boolean hasUnusedNode = false;
+    for (Node node : candidates) {
+      boolean isLate = membership.isLate(node);
+      boolean isUsed = usedInRound.get(node.getNumber());
+      hasUnusedNode |= !isUsed && !isLate;
+      if (replicas.contains(node)) {
+        continue;
+      }
+      int hardPenalty =
+          (isLate ? LATE_PENALTY : 0) + (sharesHost(node, replicas) ? SAME_HOST_PENALTY : 0);
+      leastHardPenalty = Math.min(leastHardPenalty, hardPenalty);
+      int penalty = hardPenalty + (isUsed ? USED_PENALTY : 0);
+      if (penalty > bestPenalty || !isIdle.test(node)) {
+        continue;
+      }
+      tieCount = penalty < bestPenalty ? 1 : tieCount + 1;
+      bestPenalty = penalty;
+      if (term.getRandom().nextInt(tieCount) == 0) {
+        best = node;
+      }
+    }
+    if (best == null || bestPenalty > leastHardPenalty + USED_PENALTY) {
+      return null;
+    }
+    if (!hasUnusedNode) {
+      usedInRound.clear();
+    }
+    usedInRound.set(best.getNumber());
+    return best;
+  }
+
+  /** Returns whether another of {@code nodes} is on the host of {@code node}. */
+  static boolean sharesHost(Node node, List<Node> nodes) {
+    for (Node other : nodes) {
+      if (other.getNumber() != node.getNumber()
+          && other.getInfo().getHost().equals(node.getInfo().getHost())) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,153 @@
+package io.kelvin.coordinator.replication;
+
+import static io.kelvin.coordinator.replication.ReplicaSets.countReplicas;
+
+import io.kelvin.catalog.Catalog;
+import io.kelvin.coordinator.membership.Membership;
+import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.term.LeaderTerm;
+import io.kelvin.protocol.proto.TileRecord;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Restores missing replicas, and copies those of draining nodes, between all storage nodes at once.
+ * It keeps no list of damaged tiles: each pass finds them in the catalog.
+ */
+final class Repair {
+  /** Transfers per node and direction while queries run, and otherwise. */
+  static final int BUSY_TRANSFER_COUNT = 2;
+
+  static final int IDLE_TRANSFER_COUNT = 8;
+
+  /** The tiles that are examined for one whose nodes are free, per storage node. */
+  private static final int WINDOW_PER_NODE = 16;
+
+  private final LeaderTerm term;
+  private final Membership membership;
+  private final Placement placement;
+  private final ReplicaSets replicaSets;
+  private final TileCopier copier;
+  private final List<TileRecord> window = new ArrayList<>();
+  private Catalog.@Nullable TileCursor cursor;
+  private long passMembersVersion;
+  private boolean isStepScheduled;
+  private boolean hasWork;
+
+  Repair(
+      LeaderTerm term,
+      Membership membership,
+      Placement placement,
+      ReplicaSets replicaSets,
+      TileCopier copier) {
+    this.term = term;
+    this.membership = membership;
+    this.placement = placement;
+    this.replicaSets = replicaSets;
+    this.copier = copier;
+  }
+
+  /** Returns whether the last check found a tile that can be repaired. */
+  boolean hasWork() {
+    return hasWork;
+  }
+
+  /** Starts a pass if any tile needs one, unless a pass for the same node states is running. */
+  void checkReplicas() {
+    if (cursor == null || passMembersVersion != membership.getVersion()) {
+      passMembersVersion = membership.getVersion();
+      window.clear();
+      cursor = startPass();
+      hasWork = cursor != null;
+    }
+    scheduleStep();
+  }
+
+  /** Tiles with one copy left go before those that only lack their full count. */
+  private Catalog.@Nullable TileCursor startPass() {
+    BitSet live = replicaSets.getNodeNumbers(Node::isLive);
+    BitSet present = replicaSets.getNodeNumbers(this::isPresent);
+    BitSet staying = replicaSets.getNodeNumbers(this::isStaying);
+    BitSet targets = new BitSet();
+    placement.getCandidates(0).forEach(node -> targets.set(node.getNumber()));
+    int targetCount = targets.cardinality();
+    int replicaCount = term.getOptions().replicaCount();
+    Predicate<int[]> isRepairable =
+        replicas ->
+            countReplicas(replicas, staying) < replicaCount
+                && countReplicas(replicas, live) > 0
+                && countReplicas(replicas, targets) < targetCount;
+    Predicate<int[]> isUrgent = isRepairable.and(replicas -> countReplicas(replicas, present) < 2);
+    if (term.getCatalog().countTiles(isRepairable) == 0) {
+      return null;
+    }
+    return term.getCatalog()
+        .scanTiles(term.getCatalog().countTiles(isUrgent) > 0 ? isUrgent : isRepairable);
+  }
+
+  private boolean isPresent(Node node) {
+    return node.isLive() || membership.isInRepairGrace(node);
+  }
+
+  private boolean isStaying(Node node) {
+    return isPresent(node) && !node.isDraining();
+  }
+
+  private void scheduleStep() {
+    if (!isStepScheduled && cursor != null) {
+      isStepScheduled = true;
+      term.logFailure(term.yieldLoop().thenRun(this::runStep), "a repair step");
+    }
+  }
+
+  private void runStep() {
+    isStepScheduled = false;
+    Catalog.TileCursor pass = cursor;
+    if (pass == null) {
+      return;
+    }
+    List<Node> candidates = placement.getCandidates(0);
+    int windowSize = WINDOW_PER_NODE * Math.max(1, candidates.size());
+    if (window.size() < windowSize && !pass.isDone()) {
+      window.addAll(pass.readNext(windowSize - window.size()));
+    }
+    int transferCount =
+        term.getCatalog().getActiveQueries().isEmpty() ? IDLE_TRANSFER_COUNT : BUSY_TRANSFER_COUNT;
+    window.removeIf(tile -> tryRepair(tile, candidates, transferCount));
+    if (window.isEmpty() && pass.isDone()) {
+      cursor = null;
+    } else if (window.size() < windowSize && !pass.isDone()) {
+      scheduleStep();
+    }
+  }
+
+  /** Returns false if the tile has to wait for a node's transfers to end. */
+  private boolean tryRepair(TileRecord listed, List<Node> candidates, int transferCount) {
+    if (copier.findSource(listed, transferCount) == null) {
+      return replicaSets.getReplicas(listed, Node::isLive).isEmpty();
+    }
+    TileRecord tile = term.getCatalog().findTile(listed.getBlobId()).orElse(null);
+    if (tile == null || copier.isLocked(tile.getBlobId())) {
+      return true;
+    }
+    List<Node> staying = replicaSets.getReplicas(tile, this::isStaying);
+    Node source = copier.findSource(tile, transferCount);
+    if (source == null || staying.size() >= term.getOptions().replicaCount()) {
+      return true;
+    }
+    List<Node> withSpace =
+        candidates.stream()
+            .filter(node -> Placement.hasSpace(node, tile.getLength()) && !staying.contains(node))
+            .toList();
+    Node target =
+        placement.chooseTarget(
+            withSpace, staying, node -> copier.getReceiveCount(node) < transferCount);
+    if (target != null) {
+      copier.copyTile(tile, source, target, this::scheduleStep);
+    }
+    return target != null || withSpace.isEmpty();
+  }
+}

@@ -1,0 +1,142 @@
+package io.kelvin.coordinator.replication;
+
+import io.kelvin.catalog.Catalog;
+import io.kelvin.coordinator.membership.Membership;
+import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.term.LeaderTerm;
+import io.kelvin.protocol.proto.AddReplicas;
+import io.kelvin.protocol.proto.BlobCopy;
+import io.kelvin.protocol.proto.Command;
+import io.kelvin.protocol.proto.CommandResult;
+import io.kelvin.protocol.proto.RemoveReplicas;
+import io.kelvin.protocol.proto.TileRecord;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/** Reads and changes the catalog's replicas of tiles, in terms of the nodes' states. */
+public final class ReplicaSets {
+  /** The most tiles that one step of a scan reads, and that one command names. */
+  static final int BATCH_SIZE = 4_096;
+
+  private final LeaderTerm term;
+  private final Membership membership;
+
+  ReplicaSets(LeaderTerm term, Membership membership) {
+    this.term = term;
+    this.membership = membership;
+  }
+
+  /** Counts the retained tiles that have fewer live replicas than the replica count. */
+  public long countUnderReplicatedTiles() {
+    return countTilesWithFewerLiveReplicas(term.getOptions().replicaCount());
+  }
+
+  /** Counts the retained tiles that have no live replica. */
+  public long countUnavailableTiles() {
+    return countTilesWithFewerLiveReplicas(1);
+  }
+
+  /** Returns the tile's replicas that pass {@code filter}, as a mutable list. */
+  public List<Node> getReplicas(TileRecord tile, Predicate<Node> filter) {
+    List<Node> replicas = new ArrayList<>();
+    for (int index = 0; index < tile.getReplicaNodeNumbersCount(); index++) {
+      Node node = membership.findNode(tile.getReplicaNodeNumbers(index));
+      if (node != null && filter.test(node)) {
+        replicas.add(node);
+      }
+    }
+    return replicas;
+  }
+
+  /** Returns the numbers of the storage nodes that pass {@code filter} now. */
+  BitSet getNodeNumbers(Predicate<Node> filter) {
+    BitSet numbers = new BitSet();
+    for (Node node : membership.getNodes()) {
+      if (node.isStorage() && filter.test(node)) {
+        numbers.set(node.getNumber());
+      }
+    }
+    return numbers;
+  }
+
+  static int countReplicas(int[] replicas, BitSet nodeNumbers) {
+    int count = 0;
+    for (int nodeNumber : replicas) {
+      count += nodeNumbers.get(nodeNumber) ? 1 : 0;
+    }
+    return count;
+  }
+
+  /** Passes the blob ids of a node's recorded replicas to {@code batchHandler}, batch by batch. */
+  CompletableFuture<Void> scanNode(
+      Node node, Function<List<Long>, CompletableFuture<?>> batchHandler) {
+    int nodeNumber = node.getNumber();
+    if (term.getCatalog().getReplicaCount(nodeNumber) == 0) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return scanTiles(
+        term.getCatalog().scanTiles(replicas -> Arrays.binarySearch(replicas, nodeNumber) >= 0),
+        tiles -> batchHandler.apply(tiles.stream().map(TileRecord::getBlobId).toList()));
+  }
+
+  /** Reads {@code cursor} to its end, and lets other work run between the batches. */
+  CompletableFuture<Void> scanTiles(
+      Catalog.TileCursor cursor, Function<List<TileRecord>, CompletableFuture<?>> batchHandler) {
+    CompletableFuture<Void> completion = new CompletableFuture<>();
+    scanNextBatch(cursor, batchHandler, completion);
+    return completion;
+  }
+
+  CompletableFuture<?> addReplicas(BlobCopy copy, List<Long> blobIds) {
+    if (blobIds.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return term.submit(
+        Command.newBuilder()
+            .setAddReplicas(AddReplicas.newBuilder().setCopy(copy).addAllBlobIds(blobIds)));
+  }
+
+  /** Returns the blob ids whose replica on the incarnation was removed. */
+  CompletableFuture<List<Long>> removeReplicas(
+      BlobCopy copy, List<Long> blobIds, int minRemainingCount) {
+    if (blobIds.isEmpty()) {
+      return CompletableFuture.completedFuture(List.of());
+    }
+    RemoveReplicas.Builder command =
+        RemoveReplicas.newBuilder()
+            .setNodeId(copy.getNodeId())
+            .setIncarnation(copy.getIncarnation())
+            .addAllBlobIds(blobIds)
+            .setMinRemainingCount(minRemainingCount);
+    return term.submit(Command.newBuilder().setRemoveReplicas(command))
+        .thenApply(CommandResult::getChangedBlobIdsList);
+  }
+
+  private void scanNextBatch(
+      Catalog.TileCursor cursor,
+      Function<List<TileRecord>, CompletableFuture<?>> batchHandler,
+      CompletableFuture<Void> completion) {
+    term.yieldLoop()
+        .thenCompose(unused -> batchHandler.apply(cursor.readNext(BATCH_SIZE)))
+        .whenComplete(
+            (unused, failure) -> {
+              if (failure != null) {
+                completion.completeExceptionally(failure);
+              } else if (cursor.isDone()) {
+                completion.complete(null);
+              } else {
+                scanNextBatch(cursor, batchHandler, completion);
+              }
+            });
+  }
+
+  private long countTilesWithFewerLiveReplicas(int count) {
+    BitSet live = getNodeNumbers(Node::isLive);
+    return term.getCatalog().countTiles(replicas -> countReplicas(replicas, live) < count);
+  }
+}

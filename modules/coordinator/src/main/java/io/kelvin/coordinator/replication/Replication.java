@@ -1,0 +1,190 @@
+package io.kelvin.coordinator.replication;
+
+import static io.kelvin.coordinator.term.LeaderOptions.MIN_REPLICA_COUNT;
+
+import io.kelvin.coordinator.membership.Membership;
+import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.term.LeaderTerm;
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.proto.BlobCopy;
+import io.kelvin.protocol.proto.Command;
+import io.kelvin.protocol.proto.Empty;
+import io.kelvin.protocol.proto.EnableCollection;
+import io.kelvin.protocol.proto.LocateTilesRequest;
+import io.kelvin.protocol.proto.LocateTilesResponse;
+import io.kelvin.protocol.proto.ReportLostTilesRequest;
+import io.kelvin.protocol.proto.TileLocation;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The services that keep every blob on the right nodes, and the order in which they run. */
+public final class Replication {
+  private static final Logger LOG = LoggerFactory.getLogger(Replication.class);
+  private static final long CHECK_INTERVAL_MILLIS = 500;
+
+  private final LeaderTerm term;
+  private final Membership membership;
+  private final ReplicaSets replicaSets;
+  private final TileIngest ingest;
+  private final Repair repair;
+  private final Trimmer trimmer;
+  private final Rebalancer rebalancer;
+  private final ResultRepair resultRepair;
+  private final ResultCollector resultCollector;
+
+  public Replication(LeaderTerm term, Membership membership) {
+    this.term = term;
+    this.membership = membership;
+    BlobClient blobs = new BlobClient(term);
+    BlobIdAllocator blobIds = new BlobIdAllocator(term);
+    Placement placement = new Placement(term, membership);
+    replicaSets = new ReplicaSets(term, membership);
+    ingest = new TileIngest(term, membership, placement, blobIds);
+    TileCopier copier = new TileCopier(term, membership, replicaSets, blobs);
+    repair = new Repair(term, membership, placement, replicaSets, copier);
+    Inventory inventory =
+        new Inventory(term, membership, replicaSets, blobs, repair::checkReplicas);
+    trimmer = new Trimmer(term, membership, replicaSets, copier, inventory, blobs);
+    rebalancer = new Rebalancer(term, membership, placement, replicaSets, copier);
+    resultRepair = new ResultRepair(term, membership, placement, blobs);
+    resultCollector = new ResultCollector(term, membership, blobs);
+    Collector collector = new Collector(term, replicaSets, blobIds, blobs, resultCollector);
+    term.schedulePeriodic(Collector.INTERVAL_MILLIS, collector::collectGarbage);
+    term.schedulePeriodic(CHECK_INTERVAL_MILLIS, this::checkReplicas);
+  }
+
+  public TileIngest getIngest() {
+    return ingest;
+  }
+
+  public ReplicaSets getReplicaSets() {
+    return replicaSets;
+  }
+
+  public ResultCollector getResultCollector() {
+    return resultCollector;
+  }
+
+  public CompletableFuture<Empty> reportLostTiles(ReportLostTilesRequest request) {
+    BlobCopy copy =
+        BlobCopy.newBuilder()
+            .setNodeId(request.getNodeId())
+            .setIncarnation(request.getIncarnation())
+            .build();
+    return replicaSets
+        .removeReplicas(copy, request.getBlobIdsList(), 0)
+        .thenApply(
+            removedIds -> {
+              if (!removedIds.isEmpty()) {
+                LOG.warn("node {} lost {} tiles", request.getNodeId(), removedIds.size());
+                repair.checkReplicas();
+              }
+              return Empty.getDefaultInstance();
+            });
+  }
+
+  public LocateTilesResponse locateTiles(LocateTilesRequest request) {
+    LocateTilesResponse.Builder response = LocateTilesResponse.newBuilder();
+    for (long blobId : request.getBlobIdsList()) {
+      TileLocation.Builder location = TileLocation.newBuilder().setBlobId(blobId);
+      term.getCatalog()
+          .findTile(blobId)
+          .ifPresent(
+              tile ->
+                  location
+                      .setTileId(tile.getTileId())
+                      .addAllReplicaNodeNumbers(tile.getReplicaNodeNumbersList()));
+      response.addTiles(location);
+    }
+    return response.build();
+  }
+
+  /** Returns whether the catalog counts on the node for any tile or result. */
+  public boolean holdsBlobs(Node node) {
+    return term.getCatalog().getReplicaCount(node.getNumber()) > 0
+        || resultRepair.holdsResults(node);
+  }
+
+  /** Fails if too few nodes would remain after draining {@code node}. */
+  public void checkDrainable(Node node) {
+    int requiredCount = node.isStorage() ? term.getOptions().replicaCount() : 1;
+    int remainingCount =
+        membership
+            .getNodes(
+                other ->
+                    other.isStorage() == node.isStorage()
+                        && other.isSchedulable()
+                        && !other.equals(node))
+            .size();
+    if (remainingCount < requiredCount) {
+      throw new KelvinException(
+          ErrorCode.REFUSED,
+          "draining node %s would leave %d live nodes of its role, and %d are required"
+              .formatted(node.getId(), remainingCount, requiredCount));
+    }
+  }
+
+  /**
+   * Forgets a dead node and its replicas.
+   *
+   * @param force whether to go on although some of its tiles lack two live replicas elsewhere
+   */
+  public CompletableFuture<Void> removeNode(Node node, boolean force) {
+    if (node.getState() != Node.State.DEAD) {
+      throw new KelvinException(
+          ErrorCode.CONFLICT,
+          "node %s is not dead; drain it and stop its process first".formatted(node.getId()));
+    }
+    BitSet live = replicaSets.getNodeNumbers(Node::isLive);
+    long dependentCount =
+        term.getCatalog()
+            .countTiles(
+                replicas ->
+                    Arrays.binarySearch(replicas, node.getNumber()) >= 0
+                        && ReplicaSets.countReplicas(replicas, live) < MIN_REPLICA_COUNT);
+    if (dependentCount > 0 && !force) {
+      throw new KelvinException(
+          ErrorCode.CONFLICT,
+          "%d tiles of node %s lack %d live replicas elsewhere; wait for repair, or pass force=true"
+              .formatted(dependentCount, node.getId(), MIN_REPLICA_COUNT));
+    }
+    BlobCopy copy = node.toCopy();
+    return replicaSets
+        .scanNode(node, ids -> replicaSets.removeReplicas(copy, ids, force ? 0 : MIN_REPLICA_COUNT))
+        .thenCompose(unused -> membership.removeNode(node));
+  }
+
+  /** Turns collection on after a restore, provided that every storage node's disk is reconciled. */
+  public CompletableFuture<?> enableCollection() {
+    List<Node> pending = membership.getNodes(node -> node.isStorage() && !node.isLive());
+    if (!pending.isEmpty()) {
+      throw new KelvinException(
+          ErrorCode.CONFLICT,
+          "collection needs every storage node to be live or removed; "
+              + membership.describeUnavailableNodes(true));
+    }
+    return term.submit(
+        Command.newBuilder().setEnableCollection(EnableCollection.getDefaultInstance()));
+  }
+
+  private void checkReplicas() {
+    repair.checkReplicas();
+    boolean isTrimming = trimmer.checkReplicas();
+    if (repair.hasWork()) {
+      rebalancer.stopPass();
+    } else if (!isTrimming && !hasReturningNodes()) {
+      rebalancer.checkBalance();
+    }
+  }
+
+  private boolean hasReturningNodes() {
+    return !membership
+        .getNodes(node -> node.isStorage() && membership.isInRepairGrace(node))
+        .isEmpty();
+  }
+}

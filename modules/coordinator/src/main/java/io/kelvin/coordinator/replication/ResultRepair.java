@@ -1,0 +1,193 @@
+package io.kelvin.coordinator.replication;
+
+import static io.kelvin.coordinator.term.LeaderOptions.MIN_REPLICA_COUNT;
+
+import io.kelvin.coordinator.membership.Membership;
+import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.term.LeaderTerm;
+import io.kelvin.protocol.proto.BlobCopy;
+import io.kelvin.protocol.proto.BlobId;
+import io.kelvin.protocol.proto.BlobKind;
+import io.kelvin.protocol.proto.CheckpointQuery;
+import io.kelvin.protocol.proto.Command;
+import io.kelvin.protocol.proto.QueryRecord;
+import io.kelvin.protocol.proto.SliceResult;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/** Keeps two copies of each slice pack of the retained results, through failures and drains. */
+final class ResultRepair {
+  private static final long CHECK_INTERVAL_MILLIS = 1_000;
+  private static final long RETRY_DELAY_MILLIS = 30_000;
+  private static final int TRANSFER_COUNT = 8;
+
+  private final LeaderTerm term;
+  private final Membership membership;
+  private final Placement placement;
+  private final BlobClient blobs;
+  private final Deque<Long> pendingQueryIds = new ArrayDeque<>();
+  private boolean isRunning;
+  private long passMembersVersion;
+  private long nextPassMillis;
+
+  ResultRepair(LeaderTerm term, Membership membership, Placement placement, BlobClient blobs) {
+    this.term = term;
+    this.membership = membership;
+    this.placement = placement;
+    this.blobs = blobs;
+    term.schedulePeriodic(CHECK_INTERVAL_MILLIS, this::checkResults);
+  }
+
+  /** Returns whether a retained result names the node as a copy. */
+  boolean holdsResults(Node node) {
+    return term.getCatalog().getQueries().stream()
+        .filter(ResultCollector::isRetained)
+        .flatMap(query -> query.getSlicesList().stream())
+        .flatMap(slice -> slice.getCopiesList().stream())
+        .anyMatch(copy -> copy.getNodeId().equals(node.getId()));
+  }
+
+  private void checkResults() {
+    long nowMillis = term.getMillis();
+    if (isRunning
+        || (passMembersVersion == membership.getVersion() && nowMillis < nextPassMillis)) {
+      return;
+    }
+    // The end of a grace period and a query that ends on a draining node change no version.
+    boolean isSettled =
+        membership.getNodes().stream()
+            .noneMatch(node -> membership.isInRepairGrace(node) || node.isDraining());
+    passMembersVersion = membership.getVersion();
+    nextPassMillis = nowMillis + (isSettled ? RETRY_DELAY_MILLIS : CHECK_INTERVAL_MILLIS);
+    term.getCatalog().getQueries().reversed().stream()
+        .filter(ResultCollector::isRetained)
+        .forEach(query -> pendingQueryIds.add(query.getSpec().getQueryId()));
+    isRunning = true;
+    repairNextQuery();
+  }
+
+  private void repairNextQuery() {
+    Long queryId = pendingQueryIds.poll();
+    if (queryId == null || term.hasEnded()) {
+      isRunning = false;
+      return;
+    }
+    CompletableFuture<Void> repair =
+        term.yieldLoop().thenCompose(unused -> repairSlices(queryId, 0));
+    term.logFailure(repair, "repairing the result of query %016x".formatted(queryId));
+    repair.whenComplete((unused, failure) -> repairNextQuery());
+  }
+
+  private CompletableFuture<Void> repairSlices(long queryId, int firstIndex) {
+    QueryRecord query =
+        term.getCatalog().findQuery(queryId).filter(ResultCollector::isRetained).orElse(null);
+    if (query == null) {
+      return CompletableFuture.completedFuture(null);
+    }
+    CheckpointQuery.Builder update =
+        CheckpointQuery.newBuilder()
+            .setQueryId(queryId)
+            .setEpoch(query.getEpoch())
+            .setShape(query.getShape());
+    List<CompletableFuture<?>> transfers = new ArrayList<>();
+    int index = firstIndex;
+    while (index < query.getSlicesCount() && transfers.size() < TRANSFER_COUNT) {
+      SliceResult slice = query.getSlices(index++);
+      if (slice.getLength() > 0 && getCopies(slice, this::isIntact).size() < MIN_REPLICA_COUNT) {
+        startTransfer(query, slice, update, transfers);
+      }
+    }
+    if (transfers.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    int nextIndex = index;
+    CompletableFuture<Void> allTransfers =
+        CompletableFuture.allOf(transfers.toArray(CompletableFuture<?>[]::new));
+    term.logFailure(allTransfers, "copying slices of query %016x".formatted(queryId));
+    return allTransfers
+        .exceptionally(failure -> null)
+        .thenCompose(
+            unused ->
+                update.getSlicesCount() == 0
+                    ? CompletableFuture.completedFuture(null)
+                    : term.submit(Command.newBuilder().setCheckpointQuery(update)))
+        .thenCompose(unused -> repairSlices(queryId, nextIndex));
+  }
+
+  /** A node that restarted is the preferred target: it fetches nothing if it kept its copy. */
+  private void startTransfer(
+      QueryRecord query,
+      SliceResult slice,
+      CheckpointQuery.Builder update,
+      List<CompletableFuture<?>> transfers) {
+    List<Node> sources = getNodes(slice.getCopiesList(), Node::isLive);
+    if (sources.isEmpty()) {
+      return;
+    }
+    List<Node> restarted = getNodes(getCopies(slice, copy -> !isIntact(copy)), Node::isSchedulable);
+    Node target =
+        restarted.isEmpty()
+            ? placement.chooseTarget(
+                placement.getCandidates(slice.getLength()),
+                getNodes(getCopies(slice, this::isIntact), node -> true),
+                node -> true)
+            : restarted.get(term.getRandom().nextInt(restarted.size()));
+    if (target == null) {
+      return;
+    }
+    BlobId blob =
+        BlobId.newBuilder()
+            .setKind(BlobKind.BLOB_KIND_RESULT)
+            .setId(query.getShape().getPlanHash())
+            .setPart(slice.getSlice())
+            .build();
+    transfers.add(
+        blobs
+            .copyBlob(blob, slice.getLength(), sources, target)
+            .thenAccept(
+                copy -> {
+                  update.addSlices(addCopy(slice, copy));
+                  nextPassMillis = term.getMillis();
+                }));
+  }
+
+  /** Returns the slice with {@code added}; other copies are dropped only once two are intact. */
+  private SliceResult addCopy(SliceResult slice, BlobCopy added) {
+    List<BlobCopy> copies = new ArrayList<>(slice.getCopiesList());
+    copies.replaceAll(copy -> copy.getNodeId().equals(added.getNodeId()) ? added : copy);
+    if (!copies.contains(added)) {
+      copies.add(added);
+    }
+    if (copies.stream().filter(this::isIntact).count() >= MIN_REPLICA_COUNT) {
+      copies.removeIf(copy -> !isIntact(copy));
+    }
+    return slice.toBuilder().clearCopies().addAllCopies(copies).build();
+  }
+
+  private boolean isIntact(BlobCopy copy) {
+    Node node = membership.findNode(copy.getNodeId());
+    if (node == null || node.isDraining()) {
+      return false;
+    }
+    return node.isLive()
+        ? node.getIncarnation() == copy.getIncarnation()
+        : membership.isInRepairGrace(node);
+  }
+
+  private static List<BlobCopy> getCopies(SliceResult slice, Predicate<BlobCopy> filter) {
+    return slice.getCopiesList().stream().filter(filter).toList();
+  }
+
+  private List<Node> getNodes(List<BlobCopy> copies, Predicate<Node> filter) {
+    return copies.stream()
+        .map(copy -> membership.findNode(copy.getNodeId()))
+        .filter(Objects::nonNull)
+        .filter(filter)
+        .toList();
+  }
+}

@@ -1,0 +1,121 @@
+package io.kelvin.coordinator.replication;
+
+import io.kelvin.coordinator.membership.Membership;
+import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.term.LeaderTerm;
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.proto.BlobCopy;
+import io.kelvin.protocol.proto.BlobId;
+import io.kelvin.protocol.proto.BlobKind;
+import io.kelvin.protocol.proto.TileRecord;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Copies tiles between storage nodes, and counts the transfers of each node. */
+final class TileCopier {
+  private record Transfer(Node source, Node target, CompletableFuture<BlobCopy> response) {}
+
+  private final LeaderTerm term;
+  private final ReplicaSets replicaSets;
+  private final BlobClient blobs;
+  private final Map<Long, Transfer> transfers = new LinkedHashMap<>();
+  private final Map<Node, Integer> sendCounts = new HashMap<>();
+  private final Map<Node, Integer> receiveCounts = new HashMap<>();
+  private final Set<Long> lockedBlobIds = new HashSet<>();
+
+  TileCopier(LeaderTerm term, Membership membership, ReplicaSets replicaSets, BlobClient blobs) {
+    this.term = term;
+    this.replicaSets = replicaSets;
+    this.blobs = blobs;
+    membership.addListener(this::abandonTransfers);
+  }
+
+  /** A tile is copied or trimmed by one operation at a time, until its commit has been applied. */
+  boolean isLocked(long blobId) {
+    return lockedBlobIds.contains(blobId);
+  }
+
+  void lockTile(long blobId) {
+    lockedBlobIds.add(blobId);
+  }
+
+  void unlockTile(long blobId) {
+    lockedBlobIds.remove(blobId);
+  }
+
+  boolean isIdle() {
+    return lockedBlobIds.isEmpty();
+  }
+
+  int getReceiveCount(Node node) {
+    return receiveCounts.getOrDefault(node, 0);
+  }
+
+  /** Returns the least busy live replica that sends fewer than {@code maxSendCount} tiles. */
+  @Nullable Node findSource(TileRecord tile, int maxSendCount) {
+    return replicaSets.getReplicas(tile, Node::isLive).stream()
+        .filter(node -> getSendCount(node) < maxSendCount)
+        .min(Comparator.comparingInt(this::getSendCount))
+        .orElse(null);
+  }
+
+  /**
+   * Copies an unlocked tile and records the replica.
+   *
+   * @param onTransferEnd runs when the nodes are free for another transfer, before the commit
+   */
+  CompletableFuture<?> copyTile(TileRecord tile, Node source, Node target, Runnable onTransferEnd) {
+    long blobId = tile.getBlobId();
+    List<Node> sources = new ArrayList<>(List.of(source));
+    sources.addAll(replicaSets.getReplicas(tile, node -> node.isLive() && !node.equals(source)));
+    BlobId blob = BlobId.newBuilder().setKind(BlobKind.BLOB_KIND_TILE).setId(blobId).build();
+    CompletableFuture<BlobCopy> response = blobs.copyBlob(blob, tile.getLength(), sources, target);
+    lockTile(blobId);
+    transfers.put(blobId, new Transfer(source, target, response));
+    sendCounts.merge(source, 1, Integer::sum);
+    receiveCounts.merge(target, 1, Integer::sum);
+    CompletableFuture<?> completion =
+        response
+            .whenComplete(
+                (copy, failure) -> {
+                  transfers.remove(blobId);
+                  sendCounts.merge(source, -1, Integer::sum);
+                  receiveCounts.merge(target, -1, Integer::sum);
+                  term.yieldLoop().thenRun(onTransferEnd);
+                })
+            .thenCompose(copy -> replicaSets.addReplicas(copy, List.of(blobId)))
+            .whenComplete((unused, failure) -> unlockTile(blobId));
+    term.logFailure(
+        completion,
+        "copying tile blob %x from %s to %s".formatted(blobId, source.getId(), target.getId()));
+    return completion;
+  }
+
+  private int getSendCount(Node node) {
+    return sendCounts.getOrDefault(node, 0);
+  }
+
+  /** Frees the peers of a dead node at once, instead of after the transfers' timeouts. */
+  private void abandonTransfers(Node node) {
+    if (node.getState() != Node.State.DEAD) {
+      return;
+    }
+    for (Transfer transfer : List.copyOf(transfers.values())) {
+      if (transfer.source().equals(node) || transfer.target().equals(node)) {
+        transfer
+            .response()
+            .completeExceptionally(
+                new KelvinException(ErrorCode.UNAVAILABLE, "node " + node.getId() + " is dead"));
+      }
+    }
+  }
+}

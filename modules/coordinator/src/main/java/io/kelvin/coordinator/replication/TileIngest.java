@@ -1,0 +1,162 @@
+package io.kelvin.coordinator.replication;
+
+import static io.kelvin.coordinator.term.LeaderOptions.MIN_REPLICA_COUNT;
+
+import io.kelvin.coordinator.membership.Membership;
+import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.term.LeaderTerm;
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.proto.Command;
+import io.kelvin.protocol.proto.CommitTile;
+import io.kelvin.protocol.proto.CommitUploadRequest;
+import io.kelvin.protocol.proto.PlaceTileRequest;
+import io.kelvin.protocol.proto.PlaceTileResponse;
+import io.kelvin.protocol.proto.TileAcknowledgement;
+import io.kelvin.protocol.proto.TileRecord;
+import io.kelvin.protocol.proto.TileSection;
+import io.kelvin.protocol.proto.TileUpload;
+import io.kelvin.protocol.proto.UploadedSection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The leader's part of an upload: placement before the copies are written, and the commit. */
+public final class TileIngest {
+  private final LeaderTerm term;
+  private final Membership membership;
+  private final Placement placement;
+  private final BlobIdAllocator blobIds;
+
+  TileIngest(LeaderTerm term, Membership membership, Placement placement, BlobIdAllocator blobIds) {
+    this.term = term;
+    this.membership = membership;
+    this.placement = placement;
+    this.blobIds = blobIds;
+  }
+
+  /** Fails unless two storage nodes can take a tile. */
+  public void checkCapacity() {
+    getCandidates(0, List.of());
+  }
+
+  public CompletableFuture<PlaceTileResponse> placeTile(PlaceTileRequest request) {
+    TileUpload upload = request.getUpload();
+    Names.checkDatasetName(upload.getDataset());
+    Names.checkTileId(upload.getTileId());
+    CommitTile commit = createCommit(upload).build();
+    if (wouldAddVersion(commit)) {
+      return chooseTargets(request);
+    }
+    // An acknowledgement or a conflict is final, so it must not come from a deposed leader.
+    return term.awaitReadBarrier()
+        .thenApply(unused -> term.getCatalog().findAcknowledgement(commit))
+        .thenCompose(
+            known ->
+                known.isEmpty()
+                    ? chooseTargets(request)
+                    : CompletableFuture.completedFuture(
+                        PlaceTileResponse.newBuilder()
+                            .setAcknowledgement(toAcknowledgement(known.get()))
+                            .build()));
+  }
+
+  public CompletableFuture<TileAcknowledgement> commitUpload(CommitUploadRequest request) {
+    CommitTile.Builder command =
+        createCommit(request.getUpload())
+            .setBlobId(request.getBlobId())
+            .setLength(request.getLength())
+            .setIndexLength(request.getIndexLength())
+            .setReadingCount(request.getReadingCount())
+            .addAllVariables(request.getVariablesList())
+            .addAllCopies(request.getCopiesList());
+    for (UploadedSection section : request.getSectionsList()) {
+      command.addSections(
+          TileSection.newBuilder()
+              .setFirstChunk(section.getFirstChunk())
+              .setChunkCount(section.getChunkCount())
+              .setReadingCount(section.getReadingCount())
+              .setBox(section.getBox())
+              .setMinTimeMillis(section.getMinTimeMillis())
+              .setMaxTimeMillis(section.getMaxTimeMillis()));
+    }
+    return term.submit(Command.newBuilder().setCommitTile(command))
+        .thenApply(result -> toAcknowledgement(result.getTile()));
+  }
+
+  private boolean wouldAddVersion(CommitTile commit) {
+    try {
+      return term.getCatalog().findAcknowledgement(commit).isEmpty();
+    } catch (KelvinException _) {
+      return false;
+    }
+  }
+
+  private CompletableFuture<PlaceTileResponse> chooseTargets(PlaceTileRequest request) {
+    return blobIds
+        .allocateBlobId()
+        .thenApply(
+            blobId -> {
+              List<Node> candidates =
+                  getCandidates(request.getLength(), request.getExcludedNodeIdsList());
+              PlaceTileResponse.Builder response = PlaceTileResponse.newBuilder().setBlobId(blobId);
+              placement
+                  .chooseTargets(candidates, term.getOptions().replicaCount())
+                  .forEach(node -> response.addTargets(node.getInfo()));
+              return response.build();
+            });
+  }
+
+  private List<Node> getCandidates(long length, List<String> excludedNodeIds) {
+    List<Node> withSpace = placement.getCandidates(length);
+    List<Node> candidates =
+        withSpace.stream().filter(node -> !excludedNodeIds.contains(node.getId())).toList();
+    if (candidates.size() >= MIN_REPLICA_COUNT) {
+      return candidates;
+    }
+    List<String> fullNodeIds =
+        placement.getSchedulableNodes().stream()
+            .filter(node -> !withSpace.contains(node))
+            .map(Node::getId)
+            .toList();
+    int returningCount =
+        membership.getNodes(node -> node.isStorage() && membership.isInRepairGrace(node)).size();
+    if (!fullNodeIds.isEmpty() && withSpace.size() + returningCount < MIN_REPLICA_COUNT) {
+      throw new KelvinException(
+          ErrorCode.DISK_FULL,
+          "a tile needs %d storage nodes with more than %d free bytes; the disks of %s are full"
+              .formatted(MIN_REPLICA_COUNT, length, fullNodeIds));
+    }
+    throw new KelvinException(
+        ErrorCode.UNAVAILABLE,
+        "a tile needs %d storage nodes and %d can take it; %s%s"
+            .formatted(
+                MIN_REPLICA_COUNT,
+                candidates.size(),
+                membership.describeUnavailableNodes(true),
+                excludedNodeIds.isEmpty() ? "" : "; writing failed on " + excludedNodeIds));
+  }
+
+  private static CommitTile.Builder createCommit(TileUpload upload) {
+    return CommitTile.newBuilder()
+        .setDataset(upload.getDataset())
+        .setTileId(upload.getTileId())
+        .setContentHash(upload.getContentHash())
+        .setReplace(upload.getReplace())
+        .setBaseVersion(upload.getBaseVersion())
+        .setRequestId(upload.getRequestId());
+  }
+
+  private TileAcknowledgement toAcknowledgement(TileRecord tile) {
+    TileAcknowledgement.Builder acknowledgement =
+        TileAcknowledgement.newBuilder()
+            .setTileId(tile.getTileId())
+            .setVersion(tile.getVersion())
+            .setReadingCount(tile.getReadingCount());
+    for (int nodeNumber : tile.getReplicaNodeNumbersList()) {
+      term.getCatalog()
+          .findNode(nodeNumber)
+          .ifPresent(node -> acknowledgement.addReplicaNodeIds(node.getInfo().getNodeId()));
+    }
+    return acknowledgement.build();
+  }
+}

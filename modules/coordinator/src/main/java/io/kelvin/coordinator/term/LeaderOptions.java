@@ -1,0 +1,29 @@
+package io.kelvin.coordinator.term;
+
+/**
+ * The policies of the leader.
+ *
+ * @param maxResultBytes the largest dense result of a query
+ * @param maxQueueLength the most queries that are queued or running
+ * @param snapshotRetentionMillis how long a superseded snapshot stays queryable
+ * @param resultRetentionMillis how long a result stays readable after its query succeeded
+ * @param uploadTimeoutMillis how long an upload can take from placement to commit
+ * @param repairGraceMillis how long a dead node's replicas wait before they are restored elsewhere
+ */
+public record LeaderOptions(
+    int replicaCount,
+    long maxResultBytes,
+    int maxQueueLength,
+    long snapshotRetentionMillis,
+    long resultRetentionMillis,
+    long uploadTimeoutMillis,
+    long repairGraceMillis) {
+  public static final int MIN_REPLICA_COUNT = 2;
+
+  public LeaderOptions {
+    if (replicaCount < MIN_REPLICA_COUNT) {
+      throw new IllegalArgumentException(
+          "replicaCount must be at least %d, got %d".formatted(MIN_REPLICA_COUNT, replicaCount));
+    }
+  }
+}

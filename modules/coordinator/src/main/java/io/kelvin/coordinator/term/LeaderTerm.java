@@ -1,0 +1,157 @@
+package io.kelvin.coordinator.term;
+
+import com.google.protobuf.MessageLite;
+import io.kelvin.catalog.Catalog;
+import io.kelvin.consensus.ReplicatedLog;
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.proto.Command;
+import io.kelvin.protocol.proto.CommandResult;
+import io.kelvin.protocol.proto.Fence;
+import io.kelvin.transport.EventLoop;
+import io.kelvin.transport.Method;
+import io.kelvin.transport.Transport;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The leader's access to the log, the network and timers during one term. Once the term has ended
+ * all of them fail or stop, so that no decision of an earlier term takes effect in a later one.
+ * Futures complete on the event loop.
+ */
+public final class LeaderTerm {
+  private static final Logger LOG = LoggerFactory.getLogger(LeaderTerm.class);
+
+  /** Everything that is injected into a coordinator. */
+  public record Environment(
+      EventLoop loop,
+      Transport transport,
+      Catalog catalog,
+      ReplicatedLog<Command, CommandResult> log,
+      RandomGenerator random,
+      LeaderOptions options) {}
+
+  private final Environment environment;
+  private final long number;
+  private long fenceSequence;
+  private boolean hasEnded;
+
+  public LeaderTerm(Environment environment, long number) {
+    this.environment = environment;
+    this.number = number;
+  }
+
+  public static KelvinException createNotLeaderError() {
+    return new KelvinException(ErrorCode.NOT_LEADER, "this coordinator is not the leader");
+  }
+
+  public long getNumber() {
+    return number;
+  }
+
+  public EventLoop getLoop() {
+    return environment.loop();
+  }
+
+  public long getMillis() {
+    return environment.loop().getMillis();
+  }
+
+  public Catalog getCatalog() {
+    return environment.catalog();
+  }
+
+  public RandomGenerator getRandom() {
+    return environment.random();
+  }
+
+  public LeaderOptions getOptions() {
+    return environment.options();
+  }
+
+  public boolean hasEnded() {
+    return hasEnded;
+  }
+
+  public void end() {
+    hasEnded = true;
+  }
+
+  /** Returns a fence above all earlier ones; the request that carries it must be sent at once. */
+  public Fence createFence() {
+    return Fence.newBuilder().setLeaderEpoch(number).setSequence(++fenceSequence).build();
+  }
+
+  public CompletableFuture<CommandResult> submit(Command.Builder command) {
+    return hasEnded
+        ? CompletableFuture.failedFuture(createNotLeaderError())
+        : environment.log().submit(command.setTimeMillis(getLoop().getEpochMillis()).build());
+  }
+
+  public CompletableFuture<Void> awaitReadBarrier() {
+    return hasEnded
+        ? CompletableFuture.failedFuture(createNotLeaderError())
+        : environment.log().awaitReadBarrier().thenRun(this::checkNotEnded);
+  }
+
+  /**
+   * Fails with {@code error} once this member is confirmed as the leader, and with NOT_LEADER
+   * otherwise. A deposed leader must not reject requests on the basis of its old state.
+   */
+  public <T> CompletableFuture<T> rejectIfLeader(KelvinException error) {
+    return awaitReadBarrier().thenCompose(unused -> CompletableFuture.failedFuture(error));
+  }
+
+  public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
+      String address, Method<Q, R> method, Q request, long timeoutMillis) {
+    if (hasEnded) {
+      return CompletableFuture.failedFuture(createNotLeaderError());
+    }
+    return environment
+        .transport()
+        .call(address, method, request, timeoutMillis)
+        .whenCompleteAsync((response, failure) -> checkNotEnded(), getLoop());
+  }
+
+  /** Completes after the work that is already queued on the event loop. */
+  public CompletableFuture<Void> yieldLoop() {
+    return CompletableFuture.runAsync(this::checkNotEnded, getLoop());
+  }
+
+  /** Runs {@code action} every {@code intervalMillis} until the term ends. */
+  public void schedulePeriodic(long intervalMillis, Runnable action) {
+    getLoop()
+        .schedule(
+            intervalMillis,
+            () -> {
+              if (!hasEnded) {
+                schedulePeriodic(intervalMillis, action);
+                action.run();
+              }
+            });
+  }
+
+  /** Logs a failure of background work that a later pass repeats. */
+  public void logFailure(CompletableFuture<?> work, String description) {
+    work.whenComplete(
+        (unused, failure) -> {
+          if (failure != null && !hasEnded) {
+            KelvinException error = KelvinException.from(failure);
+            LOG.warn(
+                "{} failed: {}",
+                description,
+                error.getMessage(),
+                error.getCode() == ErrorCode.INTERNAL ? error : null);
+          }
+        });
+  }
+
+  /** Fails with NOT_LEADER once the term has ended. */
+  public void checkNotEnded() {
+    if (hasEnded) {
+      throw createNotLeaderError();
+    }
+  }
+}

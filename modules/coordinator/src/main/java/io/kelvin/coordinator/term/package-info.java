@@ -1,0 +1,2 @@
+/** What the services of one leadership term share. */
+package io.kelvin.coordinator.term;

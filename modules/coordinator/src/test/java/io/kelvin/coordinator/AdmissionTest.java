@@ -1,0 +1,202 @@
+package io.kelvin.coordinator;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.kelvin.coordinator.admission.Admission;
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.MemoryBudget;
+import io.kelvin.protocol.proto.NodeInfo;
+import io.kelvin.protocol.proto.Reservation;
+import io.kelvin.protocol.proto.ReserveMemoryRequest;
+import io.kelvin.protocol.proto.ReserveMemoryResponse;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class AdmissionTest {
+  private static final long CAPACITY =
+      new MemoryBudget(FakeNode.MEMORY_BYTES).getAccumulatorBytes();
+
+  private final FakeLoop loop = new FakeLoop();
+  private final List<NodeInfo> nodes =
+      IntStream.range(0, 4)
+          .mapToObj(
+              index ->
+                  NodeInfo.newBuilder()
+                      .setNodeId("n" + index)
+                      .setCoreCount(1)
+                      .setMemoryBudgetBytes(FakeNode.MEMORY_BYTES)
+                      .build())
+          .toList();
+  private boolean isViewComplete = true;
+  private final Admission admission =
+      new Admission(
+          loop,
+          new Admission.ComputeNodes() {
+            @Override
+            public List<NodeInfo> getLiveComputeNodes() {
+              return nodes;
+            }
+
+            @Override
+            public List<NodeInfo> getSchedulableComputeNodes() {
+              return nodes;
+            }
+
+            @Override
+            public boolean isComputeViewComplete() {
+              return isViewComplete;
+            }
+          });
+  private final Map<Long, ReserveMemoryResponse> grants = new HashMap<>();
+
+  @Test
+  void grantsGoToTheDriverNodeAndThenTheLeastLoaded() {
+    reserve(createRequest(1, 2, 1_000, 1), "a");
+    reserve(createRequest(2, 3, 1_000, 1), "a");
+    assertEquals(List.of("n0", "n1"), getNodeIds(1));
+    assertEquals(List.of("n0", "n2", "n3"), getNodeIds(2));
+  }
+
+  @Test
+  void queuedQueryHasAReasonAndStartsOnRelease() {
+    reserve(createRequest(1, 0, CAPACITY - 100, 1), "a");
+    reserve(createRequest(2, 0, 1_000, 1), "a");
+    assertEquals(
+        new Admission.QueueStatus(
+            1,
+            "waiting for memory: needs 1000 bytes on each of 4 compute nodes, 100 bytes available"),
+        admission.getQueueStatus(2));
+    assertEquals(CAPACITY - 100, admission.getReservedBytes("n0"));
+    admission.releaseQuery(1);
+    assertEquals(4, grants.get(2L).getNodesCount());
+    assertNull(admission.getQueueStatus(2));
+  }
+
+  @Test
+  void requestThatCanNeverFitIsRefused() {
+    CompletableFuture<ReserveMemoryResponse> response =
+        admission.reserveMemory(createRequest(1, 0, CAPACITY + 1, 1).build(), "a", "n0");
+    assertEquals(ErrorCode.REFUSED, KelvinException.from(response.exceptionNow()).getCode());
+  }
+
+  @Test
+  void requestAboveTheCapacityIsCappedIfItCanRunInPasses() {
+    reserve(createRequest(1, 4, 10 * CAPACITY, 1).setMinBytesPerNode(1_000), "a");
+    assertEquals(CAPACITY, grants.get(1L).getBytesPerNode());
+  }
+
+  @Test
+  void shortQueryOvertakesALongOne() {
+    reserve(createRequest(1, 0, CAPACITY, 1), "a");
+    reserve(createRequest(2, 0, CAPACITY, 400), "b");
+    loop.runFor(500);
+    reserve(createRequest(3, 0, CAPACITY, 1), "c");
+    assertEquals(2, admission.getQueueStatus(2).position());
+    admission.releaseQuery(1);
+    assertEquals(Set.of(1L, 3L), grants.keySet());
+  }
+
+  @Test
+  void secondUserDoesNotWaitForTheBurstOfTheFirst() {
+    LongStream.rangeClosed(1, 10).forEach(id -> reserve(createRequest(id, 0, CAPACITY, 40), "a"));
+    loop.runFor(500);
+    reserve(createRequest(11, 0, CAPACITY, 40), "b");
+    assertEquals(1, admission.getQueueStatus(11).position());
+  }
+
+  @Test
+  void streamOfSmallQueriesDoesNotStarveALargeOne() {
+    long largeId = 1_000_000;
+    long nextId = 1;
+    reserve(createRequest(nextId++, 0, CAPACITY / 2, 8), "a");
+    reserve(createRequest(largeId, 0, CAPACITY, 40), "b");
+    // Each small query ends after the next one arrives, so memory is never free by itself.
+    while (!grants.containsKey(largeId)) {
+      assertTrue(loop.getMillis() < 25_000, "the large query waited past its deadline of 20 s");
+      reserve(createRequest(nextId++, 0, CAPACITY / 2, 8), "a");
+      loop.runFor(500);
+      admission.releaseQuery(nextId - 2);
+    }
+    assertTrue(grants.size() > 30, "small queries passed the large one until its deadline");
+  }
+
+  @Test
+  void shortQueryBackfillsEarmarkedMemory() {
+    reserve(createRequest(1, 0, CAPACITY / 2, 4_000), "a");
+    reserve(createRequest(2, 0, CAPACITY, 4), "b");
+    loop.runFor(10_000);
+    reserve(createRequest(3, 0, CAPACITY / 4, 8_000), "c");
+    reserve(createRequest(4, 0, CAPACITY / 4, 1), "d");
+    assertEquals(Set.of(1L, 4L), grants.keySet());
+  }
+
+  @Test
+  void smallerGrantIsTakenOnlyIfItBeatsWaiting() {
+    reserve(createRequest(1, 0, CAPACITY / 2, 40), "a");
+    reserve(createRequest(2, 4, CAPACITY, 4_000).setMinBytesPerNode(1_000), "b");
+    reserve(createRequest(3, 4, CAPACITY, 4).setMinBytesPerNode(1_000), "c");
+    assertEquals(Set.of(1L, 3L), grants.keySet());
+    assertEquals(CAPACITY - CAPACITY / 2, grants.get(3L).getBytesPerNode());
+  }
+
+  @Test
+  void newLeaderGrantsNothingUntilHeartbeatsHaveRebuiltTheReservations() {
+    isViewComplete = false;
+    reserve(createRequest(2, 0, CAPACITY, 1), "a");
+    reserve(createRequest(1, 4, 5_000, 1), "a");
+    admission.applyHeartbeat(
+        "n2", List.of(Reservation.newBuilder().setQueryId(1).setBytes(5_000).build()));
+    assertEquals(Map.of(), grants);
+    isViewComplete = true;
+    admission.scheduleQueue();
+    assertEquals(Set.of(1L), grants.keySet());
+    assertEquals(List.of("n2"), getNodeIds(1));
+  }
+
+  @Test
+  void grantThatHeartbeatsNeverShowLapses() {
+    reserve(createRequest(1, 1, 1_000, 1), "a");
+    admission.applyHeartbeat("n0", List.of());
+    assertEquals(1_000, admission.getReservedBytes("n0"));
+    loop.runFor(6_000);
+    admission.applyHeartbeat("n0", List.of());
+    assertEquals(0, admission.getReservedBytes("n0"));
+  }
+
+  private static ReserveMemoryRequest.Builder createRequest(
+      long queryId, int nodeCount, long bytes, double coreSeconds) {
+    return ReserveMemoryRequest.newBuilder()
+        .setQueryId(queryId)
+        .setNodeCount(nodeCount)
+        .setBytesPerNode(bytes)
+        .setMinBytesPerNode(bytes)
+        .setPredictedCoreSeconds(coreSeconds);
+  }
+
+  /** Repeats the call while the query is queued, as a driver does. */
+  private void reserve(ReserveMemoryRequest.Builder request, String user) {
+    admission
+        .reserveMemory(request.build(), user, "n0")
+        .thenAccept(
+            response -> {
+              if (response.getNodesCount() > 0) {
+                grants.put(request.getQueryId(), response);
+              } else {
+                reserve(request, user);
+              }
+            });
+  }
+
+  private List<String> getNodeIds(long queryId) {
+    return grants.get(queryId).getNodesList().stream().map(NodeInfo::getNodeId).toList();
+  }
+}

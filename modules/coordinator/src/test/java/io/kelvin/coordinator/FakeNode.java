@@ -1,0 +1,242 @@
+package io.kelvin.coordinator;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.BlobMethods;
+import io.kelvin.protocol.DriverMethods;
+import io.kelvin.protocol.LeaderMethods;
+import io.kelvin.protocol.proto.BlobCopy;
+import io.kelvin.protocol.proto.BlobId;
+import io.kelvin.protocol.proto.BlobKind;
+import io.kelvin.protocol.proto.CopyBlobRequest;
+import io.kelvin.protocol.proto.DeleteBlobsRequest;
+import io.kelvin.protocol.proto.Empty;
+import io.kelvin.protocol.proto.ExplainResponse;
+import io.kelvin.protocol.proto.Fence;
+import io.kelvin.protocol.proto.HeartbeatRequest;
+import io.kelvin.protocol.proto.ListBlobsRequest;
+import io.kelvin.protocol.proto.ListBlobsResponse;
+import io.kelvin.protocol.proto.NodeInfo;
+import io.kelvin.protocol.proto.NodeRole;
+import io.kelvin.protocol.proto.ReportProgressRequest;
+import io.kelvin.protocol.proto.Reservation;
+import io.kelvin.protocol.proto.StartDriverRequest;
+import io.kelvin.transport.Method;
+import io.kelvin.transport.Transport;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** A storage or compute node that follows the protocol, with blob ids in place of blobs. */
+final class FakeNode {
+  static final long MEMORY_BYTES = 64 << 20;
+  private static final int PAGE_LENGTH = 16;
+  private static final Comparator<Fence> FENCE_ORDER =
+      Comparator.comparingLong(Fence::getLeaderEpoch).thenComparingLong(Fence::getSequence);
+
+  final String id;
+  final NavigableSet<Long> tiles = new TreeSet<>();
+  final List<BlobId> results = new ArrayList<>();
+  final Map<Long, Long> reservations = new TreeMap<>();
+
+  /** The running drivers, by query id. */
+  final Map<Long, StartDriverRequest> drivers = new TreeMap<>();
+
+  long freeDiskBytes = 1L << 40;
+  long heartbeatDelayMillis;
+  boolean areDriversStalled;
+  int copyCount;
+  private final TestCluster cluster;
+  private NodeInfo info;
+  private Fence fence;
+  private boolean isRunning;
+  private boolean hasBeenLive;
+
+  FakeNode(TestCluster cluster, String id, NodeRole role, String host) {
+    this.cluster = cluster;
+    this.id = id;
+    info =
+        NodeInfo.newBuilder()
+            .setNodeId(id)
+            .setRole(role)
+            .setAddress(id + ":1")
+            .setHttpUrl("http://" + id)
+            .setHost(host)
+            .setCoreCount(1)
+            .setMemoryBudgetBytes(MEMORY_BYTES)
+            .build();
+  }
+
+  NodeInfo getInfo() {
+    return info;
+  }
+
+  boolean isRunning() {
+    return isRunning;
+  }
+
+  BlobCopy toCopy() {
+    return BlobCopy.newBuilder().setNodeId(id).setIncarnation(info.getIncarnation()).build();
+  }
+
+  void start() {
+    kill();
+    info = info.toBuilder().setIncarnation(cluster.random.nextLong()).build();
+    fence = Fence.getDefaultInstance();
+    isRunning = true;
+    hasBeenLive = false;
+    Transport transport = cluster.network.connect(info.getAddress());
+    serve(transport, BlobMethods.LIST_BLOBS, this::listBlobs);
+    serve(transport, BlobMethods.DELETE_BLOBS, this::deleteBlobs);
+    serve(transport, BlobMethods.COPY_BLOB, this::copyBlob);
+    serve(transport, DriverMethods.START_DRIVER, this::startDriver);
+    serve(
+        transport,
+        DriverMethods.STOP_DRIVER,
+        request -> {
+          drivers.remove(request.getQueryId());
+          return Empty.getDefaultInstance();
+        });
+    serve(
+        transport,
+        DriverMethods.EXPLAIN,
+        spec ->
+            ExplainResponse.newBuilder().setExplanationJson("{\"node\":\"" + id + "\"}").build());
+    sendHeartbeat(info);
+  }
+
+  void kill() {
+    isRunning = false;
+    drivers.clear();
+    reservations.clear();
+    cluster.network.disconnect(info.getAddress());
+  }
+
+  private <Q extends MessageLite, R extends MessageLite> void serve(
+      Transport transport, Method<Q, R> method, Function<Q, R> handler) {
+    transport.register(
+        method, cluster.loop, request -> CompletableFuture.completedFuture(handler.apply(request)));
+  }
+
+  private void sendHeartbeat(NodeInfo process) {
+    if (!isRunning || !process.equals(info)) {
+      return;
+    }
+    HeartbeatRequest.Builder request =
+        HeartbeatRequest.newBuilder()
+            .setInfo(info)
+            .setFreeDiskBytes(freeDiskBytes)
+            .setHasBeenLive(hasBeenLive);
+    reservations.forEach(
+        (queryId, bytes) ->
+            request.addReservations(Reservation.newBuilder().setQueryId(queryId).setBytes(bytes)));
+    cluster
+        .callLeader(LeaderMethods.HEARTBEAT, request.build())
+        .whenComplete(
+            (response, failure) -> {
+              if (failure == null && process.equals(info)) {
+                hasBeenLive |= response.getIsLive();
+                response.getEndedQueryIdsList().forEach(reservations::remove);
+              }
+              long intervalMillis = failure == null ? response.getIntervalMillis() : 100;
+              cluster.loop.schedule(
+                  intervalMillis + heartbeatDelayMillis, () -> sendHeartbeat(process));
+            });
+  }
+
+  private Empty startDriver(StartDriverRequest request) {
+    checkIncarnation(request.getIncarnation());
+    drivers.put(request.getSpec().getQueryId(), request);
+    sendReports(request);
+    return Empty.getDefaultInstance();
+  }
+
+  private void sendReports(StartDriverRequest driver) {
+    long queryId = driver.getSpec().getQueryId();
+    if (!driver.equals(drivers.get(queryId))) {
+      return;
+    }
+    if (!areDriversStalled) {
+      cluster.callLeader(
+          LeaderMethods.REPORT_PROGRESS,
+          ReportProgressRequest.newBuilder()
+              .setQueryId(queryId)
+              .setEpoch(driver.getEpoch())
+              .build());
+    }
+    cluster.loop.schedule(400, () -> sendReports(driver));
+  }
+
+  private ListBlobsResponse listBlobs(ListBlobsRequest request) {
+    checkIncarnation(request.getIncarnation());
+    raiseFence(request.getFence());
+    ListBlobsResponse.Builder page = ListBlobsResponse.newBuilder();
+    if (request.getKind() == BlobKind.BLOB_KIND_RESULT) {
+      results.forEach(blob -> page.addIds(blob.getId()).addParts(blob.getPart()));
+      return page.build();
+    }
+    long lastId =
+        request.getCursor().isEmpty() ? 0 : Long.parseLong(request.getCursor().toStringUtf8());
+    tiles.tailSet(lastId, false).stream().limit(PAGE_LENGTH).forEach(page::addIds);
+    if (page.getIdsCount() == PAGE_LENGTH) {
+      page.setNextCursor(ByteString.copyFromUtf8(Long.toString(page.getIds(PAGE_LENGTH - 1))));
+    }
+    return page.build();
+  }
+
+  private Empty deleteBlobs(DeleteBlobsRequest request) {
+    checkIncarnation(request.getIncarnation());
+    if (request.getKind() == BlobKind.BLOB_KIND_RESULT) {
+      results.removeIf(blob -> request.getIdsList().contains(blob.getId()));
+    } else if (FENCE_ORDER.compare(request.getFence(), fence) < 0) {
+      throw new KelvinException(ErrorCode.FENCED, "the fence is old");
+    } else {
+      request.getIdsList().forEach(tiles::remove);
+      cluster.checkDeletion(this, request.getIdsList());
+    }
+    return Empty.getDefaultInstance();
+  }
+
+  private BlobCopy copyBlob(CopyBlobRequest request) {
+    raiseFence(request.getFence());
+    BlobId blob = request.getBlob();
+    if (!hasBlob(blob)) {
+      if (request.getSourceAddressesList().stream()
+          .map(address -> cluster.getNode(address.substring(0, address.indexOf(':'))))
+          .noneMatch(source -> source.isRunning && source.hasBlob(blob))) {
+        throw new KelvinException(ErrorCode.DATA_UNAVAILABLE, "no source has the blob");
+      }
+      copyCount++;
+      if (blob.getKind() == BlobKind.BLOB_KIND_TILE) {
+        tiles.add(blob.getId());
+      } else {
+        results.add(blob);
+      }
+    }
+    return toCopy();
+  }
+
+  private boolean hasBlob(BlobId blob) {
+    return blob.getKind() == BlobKind.BLOB_KIND_TILE
+        ? tiles.contains(blob.getId())
+        : results.contains(blob);
+  }
+
+  private void raiseFence(Fence other) {
+    fence = FENCE_ORDER.compare(other, fence) > 0 ? other : fence;
+  }
+
+  private void checkIncarnation(long incarnation) {
+    if (incarnation != info.getIncarnation()) {
+      throw new KelvinException(ErrorCode.FENCED, "the incarnation is not this node's");
+    }
+  }
+}

@@ -1,0 +1,279 @@
+package io.kelvin.coordinator;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.kelvin.catalog.CatalogState;
+import io.kelvin.cluster.NodeConfig;
+import io.kelvin.coordinator.http.HttpApi;
+import io.kelvin.coordinator.query.QueryIds;
+import io.kelvin.core.Json;
+import io.kelvin.protocol.proto.SliceResult;
+import io.kelvin.transport.Payload;
+import io.kelvin.transport.http.HttpHandler;
+import io.kelvin.transport.http.HttpRequest;
+import io.kelvin.transport.http.HttpResponse;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class HttpApiTest {
+  private static final String ADMIN_TOKEN = "admin-token-0123456789";
+
+  private final TestCluster cluster = new TestCluster(3, 2);
+  private final FakeNode storage = cluster.storageNodes.getFirst();
+  private final FakeNode compute = cluster.computeNodes.getLast();
+  private final List<HttpHandler> handlers = new ArrayList<>();
+  private final Map<String, String> headers = new HashMap<>();
+  @TempDir Path directory;
+
+  @BeforeEach
+  void createHandlers() throws IOException {
+    Files.writeString(directory.resolve("token"), ADMIN_TOKEN);
+    Files.writeString(directory.resolve("secret"), "s".repeat(64));
+    Map<String, String> properties =
+        new HashMap<>(
+            Map.of(
+                "node.role",
+                "coordinator",
+                "node.data_directory",
+                ".",
+                "secret_file",
+                "secret",
+                "admin_token_file",
+                "token"));
+    for (int index = 0; index < 3; index++) {
+      properties.put("coordinator.c" + index + ".address", "127.0.0.1:" + (1 + index));
+      properties.put("coordinator.c" + index + ".http_port", Integer.toString(11 + index));
+    }
+    for (int index = 0; index < 3; index++) {
+      properties.put("node.id", "c" + index);
+      handlers.add(
+          HttpApi.createHandler(
+              NodeConfig.parse(properties, directory),
+              cluster.coordinators.get(index),
+              cluster.catalog,
+              cluster.loop));
+    }
+    setToken(ADMIN_TOKEN);
+    cluster.ingestTiles(3);
+  }
+
+  @Test
+  void everyPathButHealthNeedsAValidToken() {
+    setToken("wrong");
+    getJson(401, "GET", "/v1/cluster", "");
+    headers.clear();
+    getJson(401, "GET", "/v1/unknown", "");
+    assertEquals(false, getJson(200, "GET", "/health", "").get("is_leader"));
+    setToken(ADMIN_TOKEN);
+    getJson(404, "GET", "/v1/unknown", "");
+    getJson(405, "PUT", "/v1/queries", "");
+  }
+
+  @Test
+  void repeatedIdempotencyKeyReturnsTheFirstResponse() {
+    headers.put("Idempotency-Key", "one");
+    Map<String, Object> first = getJson(202, "POST", "/v1/queries", TestCluster.QUERY_JSON);
+    cluster.ingestTiles(1);
+    cluster.electLeader(2);
+    assertEquals(first, getJson(202, "POST", "/v1/queries", TestCluster.QUERY_JSON));
+    assertEquals(3L, first.get("snapshot_version"));
+    assertEquals(1, Json.getList(getJson(200, "GET", "/v1/queries", ""), "queries").size());
+  }
+
+  @Test
+  void invalidRefusedAndOversizedQueriesAreNotAccepted() {
+    String query = TestCluster.QUERY_JSON;
+    getJson(400, "POST", "/v1/queries", "{");
+    assertTrue(
+        getJson(400, "POST", "/v1/queries", query.replace("\"sst\"", "\"ice\""))
+            .toString()
+            .contains("ice"));
+    getJson(
+        422, "POST", "/v1/queries", query.replace("16, \"height\": 8", "99999, \"height\": 99999"));
+    getJson(413, "POST", "/v1/queries", query + " ".repeat(1 << 20));
+    assertEquals(List.of(), cluster.catalog.getQueries());
+  }
+
+  @Test
+  void requestSpansAnElectionAndFailsWithoutALeader() {
+    cluster.raft.deposeLeader();
+    cluster.loop.schedule(800, () -> cluster.electLeader(2));
+    assertEquals("c2", getJson(200, "GET", "/v1/cluster", "").get("leader"));
+    cluster.raft.deposeLeader();
+    getJson(503, "GET", "/v1/datasets", "");
+    getJson(503, "GET", "/health", "");
+  }
+
+  @Test
+  void slicesAreStreamedThroughACursor() {
+    TestQuery query = submitQuery();
+    String path = getPath(query) + "/slices?wait_millis=20000";
+    SliceResult first = query.writeSlice(0, compute, storage);
+    cluster.loop.schedule(100, () -> query.reportSlices(1, first));
+    Map<String, Object> page = getJson(200, "GET", path, "");
+    Map<String, Object> slice = Json.asObject(Json.getList(page, "slices").getFirst(), "slice");
+    assertTrue(
+        Json.getList(slice, "urls").getFirst().toString().startsWith("http://" + compute.id));
+
+    cluster.loop.schedule(100, () -> query.finish(1, first, query.writeSlice(1, compute, storage)));
+    Map<String, Object> last = getJson(200, "GET", path + "&cursor=" + page.get("cursor"), "");
+    assertEquals("succeeded", last.get("state"));
+    assertEquals(1, Json.getList(last, "slices").size());
+    assertEquals(2L, last.get("slice_count"));
+
+    cluster.electLeader(2);
+    Map<String, Object> repeated = getJson(200, "GET", path + "&cursor=" + page.get("cursor"), "");
+    assertEquals(2, Json.getList(repeated, "slices").size());
+  }
+
+  @Test
+  void longPollSpansALeaderChange() {
+    TestQuery query = submitQuery();
+    cluster.loop.schedule(500, () -> cluster.electLeader(2));
+    cluster.loop.schedule(1_000, () -> query.finish(1));
+    Map<String, Object> status = getJson(200, "GET", getPath(query) + "?wait_millis=20000", "");
+    assertEquals("succeeded", status.get("state"));
+    assertEquals(Map.of("bytes_read", 7L), status.get("stats"));
+  }
+
+  @Test
+  void zarrStoreGives404OnlyForChunksThatAreEmpty() {
+    TestQuery query = submitQuery();
+    String store = getPath(query) + "/result.zarr/";
+    getJson(409, "GET", store + "zarr.json", "");
+    cluster.await(query.finish(1, query.writeSlice(0, compute, storage), query.writeSlice(1)));
+    assertEquals("group", getJson(200, "GET", store + "zarr.json", "").get("node_type"));
+    assertEquals(200, send("GET", getPath(query) + "/metadata", "").status());
+    String location = send("GET", store + "sst_max/c.0.0", "").headers().get("Location");
+    assertTrue(
+        location.startsWith("http://" + compute.id) && location.endsWith("&key=sst_max%2Fc.0.0"));
+    getJson(404, "GET", store + "sst_max/c.0.1", "");
+
+    compute.kill();
+    storage.kill();
+    cluster.loop.runFor(3_000);
+    getJson(503, "GET", store + "sst_max/c.0.0", "");
+    getJson(200, "DELETE", getPath(query), "");
+    getJson(409, "GET", store + "sst_max/c.0.0", "");
+    getJson(409, "GET", "/v1/queries/0123456789abcdef/result.zarr/sst_max/c.0.0", "");
+  }
+
+  @Test
+  void rolesOwnershipAndRevocationAreEnforced() {
+    String adaToken =
+        Json.getString(getJson(200, "PUT", "/v1/users/ada", "{\"role\": \"query\"}"), "token");
+    String boToken =
+        Json.getString(getJson(200, "PUT", "/v1/users/bo", "{\"role\": \"ingest\"}"), "token");
+    getJson(400, "PUT", "/v1/users/admin", "{\"role\": \"query\"}");
+    getJson(400, "PUT", "/v1/users/cy", "{\"role\": \"owner\"}");
+    assertFalse(cluster.catalog.getUsers().toString().contains(adaToken));
+
+    setToken(adaToken);
+    TestQuery query = submitQuery();
+    getJson(403, "POST", "/v1/datasets/swath/uploads", "");
+    getJson(403, "GET", "/v1/cluster/backup", "");
+    setToken(boToken);
+    assertEquals(3L, getJson(200, "POST", "/v1/datasets/swath/uploads", "").get("base_version"));
+    getJson(403, "PUT", "/v1/users/bo", "{\"role\": \"admin\"}");
+    getJson(403, "DELETE", getPath(query), "");
+    setToken(adaToken);
+    assertEquals("cancelled", getJson(200, "DELETE", getPath(query), "").get("state"));
+
+    setToken(ADMIN_TOKEN);
+    getJson(200, "DELETE", "/v1/users/ada", "");
+    setToken(adaToken);
+    getJson(401, "GET", "/v1/queries", "");
+  }
+
+  @Test
+  void tilesAreListedInPagesAndDeleted() {
+    Map<String, Object> page = getJson(200, "GET", "/v1/datasets/swath/tiles?limit=2", "");
+    Map<String, Object> rest =
+        getJson(200, "GET", "/v1/datasets/swath/tiles?after=" + page.get("next_after"), "");
+    assertEquals(
+        "tile-2", Json.asObject(Json.getList(rest, "tiles").getFirst(), "tile").get("tile_id"));
+    assertNull(rest.get("next_after"));
+    assertEquals(4L, getJson(200, "DELETE", "/v1/datasets/swath/tiles/tile-1", "").get("version"));
+    getJson(404, "DELETE", "/v1/datasets/swath/tiles/tile-1", "");
+    assertEquals(2L, getJson(200, "GET", "/v1/datasets/swath", "").get("tile_count"));
+    getJson(404, "GET", "/v1/datasets/other", "");
+    getJson(400, "POST", "/v1/datasets/..%2Fx/uploads", "");
+  }
+
+  @Test
+  void drainIsRefusedWhenTooFewNodesWouldRemain() {
+    assertEquals(
+        "draining", getJson(200, "PUT", "/v1/cluster/nodes/storage-0/drain", "").get("state"));
+    getJson(422, "PUT", "/v1/cluster/nodes/storage-1/drain", "");
+    getJson(409, "DELETE", "/v1/cluster/nodes/storage-0", "");
+    assertEquals(
+        "live", getJson(200, "DELETE", "/v1/cluster/nodes/storage-0/drain", "").get("state"));
+    getJson(404, "PUT", "/v1/cluster/nodes/nobody/drain", "");
+  }
+
+  @Test
+  void explanationComesFromAReachableComputeNode() {
+    cluster.computeNodes.getFirst().kill();
+    assertEquals(
+        compute.id, getJson(200, "POST", "/v1/explain", TestCluster.QUERY_JSON).get("node"));
+  }
+
+  @Test
+  void backupFromAFollowerHoldsTheCatalog() throws IOException {
+    HttpResponse response = send("GET", "/v1/cluster/backup", "");
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    while (bytes.size() < response.contentLength()) {
+      Payload payload = cluster.await(response.remainder().read());
+      bytes.writeBytes(HttpResponse.payload(HttpResponse.BINARY_TYPE, payload).getBodyBytes());
+    }
+    response.remainder().close();
+    CatalogState restored = new CatalogState();
+    restored.readSnapshot(new ByteArrayInputStream(bytes.toByteArray())).run();
+    assertEquals(cluster.getLiveTiles(), restored.listLiveTiles(TestCluster.DATASET, 0, 10));
+  }
+
+  private void setToken(String token) {
+    headers.put("Authorization", "Bearer " + token);
+  }
+
+  private TestQuery submitQuery() {
+    Map<String, Object> accepted = getJson(202, "POST", "/v1/queries", TestCluster.QUERY_JSON);
+    return new TestQuery(cluster, QueryIds.parse(Json.getString(accepted, "query_id")));
+  }
+
+  private static String getPath(TestQuery query) {
+    return "/v1/queries/" + QueryIds.format(query.id);
+  }
+
+  private Map<String, Object> getJson(int expectedStatus, String method, String uri, String body) {
+    HttpResponse response = send(method, uri, body);
+    Map<String, Object> json = Json.parseObject(response.getBodyBytes());
+    assertEquals(expectedStatus, response.status(), method + " " + uri + ": " + json);
+    return json;
+  }
+
+  /** Sends to coordinator c1, which is a follower in every test. */
+  private HttpResponse send(String method, String uri, String body) {
+    HttpRequest request =
+        HttpRequest.of(method, uri, headers, body.getBytes(StandardCharsets.UTF_8));
+    return cluster.await(
+        CompletableFuture.completedFuture(request)
+            .thenCompose(handlers.get(1)::handle)
+            .exceptionally(HttpResponse::error));
+  }
+}

@@ -1,0 +1,146 @@
+package io.kelvin.coordinator;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.kelvin.core.ErrorCode;
+import io.kelvin.protocol.LeaderMethods;
+import io.kelvin.protocol.proto.CommitUploadRequest;
+import io.kelvin.protocol.proto.TileAcknowledgement;
+import io.kelvin.protocol.proto.TileRecord;
+import io.kelvin.protocol.proto.TileUpload;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class IngestTest {
+  @Test
+  void everyRunOfTilesIsSpreadEvenly() {
+    TestCluster cluster = new TestCluster(7, 0);
+    for (int run = 1; run <= 10; run++) {
+      cluster.ingestTiles(14);
+      for (FakeNode node : cluster.storageNodes) {
+        assertEquals(4 * run, node.tiles.size(), 1, node.id);
+      }
+    }
+    cluster.assertReplication(2);
+  }
+
+  @Test
+  void replicasAreOnDistinctHosts() {
+    TestCluster cluster = new TestCluster(0, 0, 3, 1);
+    IntStream.range(0, 7).forEach(index -> cluster.addStorageNode("host-" + index % 3));
+    cluster.loop.runFor(1_000);
+    cluster.ingestTiles(50);
+    for (TileRecord tile : cluster.getLiveTiles()) {
+      assertEquals(
+          3,
+          cluster.getReplicas(tile).stream()
+              .map(node -> node.getInfo().getHost())
+              .distinct()
+              .count());
+    }
+  }
+
+  @Test
+  void fullAndDrainingNodesGetNoTiles() {
+    TestCluster cluster = new TestCluster(4, 0);
+    cluster.storageNodes.get(0).freeDiskBytes = 10;
+    cluster.await(
+        cluster
+            .getLeader()
+            .membership()
+            .setDraining(cluster.getMember(cluster.storageNodes.get(1)), true));
+    cluster.loop.runFor(1_000);
+    cluster.ingestTiles(10);
+    assertEquals(
+        List.of(0, 0, 10, 10),
+        cluster.storageNodes.stream().map(node -> node.tiles.size()).toList());
+  }
+
+  @Test
+  void refusalNamesTheFullOrDeadNode() {
+    TestCluster cluster = new TestCluster(2, 0);
+    cluster.storageNodes.get(1).freeDiskBytes = 0;
+    cluster.loop.runFor(1_000);
+    assertTrue(
+        cluster.awaitFailure(ErrorCode.DISK_FULL, cluster.uploadNewTile()).contains("storage-1"));
+    cluster.storageNodes.get(1).kill();
+    cluster.loop.runFor(4_000);
+    assertTrue(
+        cluster.awaitFailure(ErrorCode.UNAVAILABLE, cluster.uploadNewTile()).contains("storage-1"));
+  }
+
+  @Test
+  void identicalAndConflictingTilesAreAnsweredBeforeTheTransfer() {
+    TestCluster cluster = new TestCluster(2, 0);
+    TileAcknowledgement first = cluster.await(cluster.uploadTile(cluster.createUpload("a", "01")));
+    assertEquals(
+        first,
+        cluster.await(cluster.placeTile(cluster.createUpload("a", "01"))).getAcknowledgement());
+    cluster.awaitFailure(ErrorCode.CONFLICT, cluster.placeTile(cluster.createUpload("a", "02")));
+    TileUpload replacement = cluster.createUpload("a", "02").toBuilder().setReplace(true).build();
+    assertEquals(2, cluster.await(cluster.uploadTile(replacement)).getVersion());
+  }
+
+  @Test
+  void copyOnANodeThatWasWipedBeforeTheCommitDoesNotCount() {
+    TestCluster cluster = new TestCluster(2, 0);
+    TileUpload upload = cluster.createUpload("a", "01");
+    CommitUploadRequest commit =
+        cluster.writeCopies(upload, cluster.await(cluster.placeTile(upload)));
+    cluster.storageNodes.getFirst().tiles.clear();
+    cluster.storageNodes.getFirst().start();
+    cluster.loop.runFor(1_000);
+    cluster.awaitFailure(ErrorCode.FENCED, cluster.callLeader(LeaderMethods.COMMIT_UPLOAD, commit));
+  }
+
+  @Test
+  void invalidNamesAreRefused() {
+    TestCluster cluster = new TestCluster(2, 0);
+    TileUpload upload = cluster.createUpload("a", "01");
+    for (TileUpload invalid :
+        List.of(
+            upload.toBuilder().setDataset("../x").build(),
+            upload.toBuilder().setDataset("d".repeat(129)).build(),
+            upload.toBuilder().setTileId("a\nb").build())) {
+      cluster.awaitFailure(ErrorCode.INVALID_INPUT, cluster.placeTile(invalid));
+    }
+  }
+
+  @Test
+  void uncommittedTileIsCollectedOnlyOnceItCannotCommit() {
+    TestCluster cluster = new TestCluster(2, 0);
+    cluster.ingestTiles(3);
+    TileUpload upload = cluster.createUpload("slow", "01");
+    CommitUploadRequest commit =
+        cluster.writeCopies(upload, cluster.await(cluster.placeTile(upload)));
+    FakeNode node = cluster.storageNodes.getFirst();
+    node.start();
+    cluster.loop.runFor(TestCluster.UPLOAD_TIMEOUT_MILLIS - 1_000);
+    assertTrue(node.tiles.contains(commit.getBlobId()));
+    cluster.loop.runUntil(() -> !node.tiles.contains(commit.getBlobId()), 120_000);
+    CommitUploadRequest retry =
+        commit.toBuilder()
+            .clearCopies()
+            .addCopies(node.toCopy())
+            .addCopies(cluster.storageNodes.get(1).toCopy())
+            .build();
+    cluster.awaitFailure(ErrorCode.FENCED, cluster.callLeader(LeaderMethods.COMMIT_UPLOAD, retry));
+    cluster.assertReplication(2);
+  }
+
+  @Test
+  void replacedTileIsDeletedAfterTheSnapshotRetention() {
+    TestCluster cluster = new TestCluster(2, 0);
+    cluster.await(cluster.uploadTile(cluster.createUpload("a", "01")));
+    cluster.await(
+        cluster.uploadTile(cluster.createUpload("a", "02").toBuilder().setReplace(true).build()));
+    FakeNode node = cluster.storageNodes.getFirst();
+    cluster.loop.runFor(TestCluster.RETENTION_MILLIS - 1_000);
+    assertEquals(2, node.tiles.size());
+    cluster.loop.runUntil(() -> node.tiles.size() == 1, 300_000);
+    cluster.loop.runFor(100);
+    cluster.assertReplication(2);
+  }
+}

@@ -1,0 +1,182 @@
+package io.kelvin.coordinator;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.kelvin.coordinator.query.QueryStatus;
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.proto.BlobCopy;
+import io.kelvin.protocol.proto.BlobId;
+import io.kelvin.protocol.proto.Empty;
+import io.kelvin.protocol.proto.ReserveMemoryResponse;
+import io.kelvin.protocol.proto.SliceResult;
+import io.kelvin.protocol.proto.StartDriverRequest;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class QueryLifecycleTest {
+  private final TestCluster cluster = new TestCluster(3, 3);
+  private final FakeNode storage = cluster.storageNodes.getFirst();
+  private final FakeNode compute = cluster.computeNodes.getLast();
+  private TestQuery query;
+
+  @BeforeEach
+  void submitQuery() {
+    cluster.ingestTiles(3);
+    query = TestQuery.submit(cluster, "ada");
+  }
+
+  @Test
+  void queryIsQueuedUntilItsGrantAndGetsMemoryBeforeItsPredecessorCommits() {
+    assertEquals(3, query.getDriverNode().drivers.get(query.id).getSpec().getSnapshotVersion());
+    assertEquals(QueryStatus.State.QUEUED, query.getStatus().state());
+    cluster.await(query.reserveMemory());
+    assertEquals(QueryStatus.State.RUNNING, query.getStatus().state());
+
+    TestQuery next = TestQuery.submit(cluster, "ada");
+    assertNotEquals(query.getDriverNode(), next.getDriverNode());
+    CompletableFuture<ReserveMemoryResponse> grant = next.reserveMemory();
+    cluster.loop.runFor(500);
+    assertEquals(1, next.getStatus().queue().position());
+    CompletableFuture<Empty> finish = query.finish(1);
+    assertEquals(3, cluster.await(grant).getNodesCount());
+    assertFalse(finish.isDone());
+    cluster.await(finish);
+    assertEquals(QueryStatus.State.SUCCEEDED, query.getStatus().state());
+  }
+
+  @Test
+  void silentDriverIsReplacedWithItsSlicesAndFenced() {
+    SliceResult slice = query.writeSlice(0, compute, storage);
+    cluster.await(query.reportSlices(1, slice));
+    FakeNode first = query.getDriverNode();
+    first.areDriversStalled = true;
+    cluster.loop.runUntil(() -> query.getRecord().getEpoch() == 2, 2_200);
+    cluster.loop.runFor(10);
+    assertNotEquals(first, query.getDriverNode());
+    assertEquals(Map.of(), first.drivers);
+    assertEquals(
+        List.of(slice), query.getDriverNode().drivers.get(query.id).getFinishedSlicesList());
+    cluster.awaitFailure(ErrorCode.FENCED, query.reportSlices(1));
+    cluster.awaitFailure(ErrorCode.FENCED, query.finish(1));
+    cluster.await(query.finish(2, slice));
+  }
+
+  @Test
+  void driverOnARestartedNodeIsReplacedWithoutWaitingForSilence() {
+    query.getDriverNode().start();
+    cluster.loop.runUntil(() -> query.getRecord().getEpoch() == 2, 200);
+  }
+
+  @Test
+  void driverThatCannotStartIsReplacedAtOnce() {
+    cluster.computeNodes.stream().filter(node -> node.drivers.isEmpty()).forEach(FakeNode::kill);
+    TestQuery next = TestQuery.submit(cluster, "ada");
+    cluster.loop.runUntil(() -> next.getDriverNode().drivers.containsKey(next.id), 50);
+  }
+
+  @Test
+  void newLeaderKeepsTheDriverAndItsReservations() {
+    cluster.await(query.reserveMemory());
+    cluster.electLeader(1);
+    TestQuery next = TestQuery.submit(cluster, "ada");
+    assertEquals(0, cluster.await(next.reserveMemory()).getNodesCount());
+    cluster.loop.runFor(10_000);
+    assertEquals(1, query.getRecord().getEpoch());
+    assertEquals(QueryStatus.State.RUNNING, query.getStatus().state());
+    assertTrue(cluster.await(query.reportSlices(1)).getNeedsFullReport());
+  }
+
+  @Test
+  void checkpointOutlivesTheLeaderAndTheDriver() {
+    cluster.await(query.reserveMemory());
+    SliceResult slice = query.writeSlice(0, compute, storage);
+    cluster.await(query.reportSlices(1, slice));
+    cluster.loop.runFor(2_100);
+    query.getDriverNode().kill();
+    cluster.electLeader(2);
+    cluster.loop.runUntil(() -> query.getDriverNode().drivers.containsKey(query.id), 4_000);
+    StartDriverRequest start = query.getDriverNode().drivers.get(query.id);
+    assertEquals(query.shape, start.getShape());
+    assertEquals(List.of(slice), start.getFinishedSlicesList());
+  }
+
+  @Test
+  void queryFailsNamingTheNodesWhenNoComputeNodeRemains() {
+    cluster.computeNodes.forEach(FakeNode::kill);
+    cluster.loop.runUntil(() -> query.getStatus().state() == QueryStatus.State.FAILED, 35_000);
+    assertEquals("insufficient_nodes", query.getRecord().getErrorCode());
+    assertTrue(query.getRecord().getErrorMessage().contains("compute-0, compute-1, compute-2"));
+  }
+
+  @Test
+  void queryFailsWhenEveryDriverStalls() {
+    cluster.computeNodes.forEach(node -> node.areDriversStalled = true);
+    cluster.loop.runUntil(() -> query.getStatus().state() == QueryStatus.State.FAILED, 120_000);
+    assertTrue(query.getRecord().getErrorMessage().contains("sent no report"));
+  }
+
+  @Test
+  void cancellationReleasesTheDriverMemoryAndSlices() {
+    cluster.await(query.reserveMemory());
+    cluster.await(query.reportSlices(1, query.writeSlice(0, compute, storage)));
+    cluster.await(cluster.getLeader().queries().cancelQuery(query.id));
+    cluster.loop.runFor(500);
+    assertEquals(QueryStatus.State.CANCELLED, query.getStatus().state());
+    assertEquals(List.of(), storage.results);
+    for (FakeNode node : cluster.computeNodes) {
+      assertTrue(node.drivers.isEmpty() && node.reservations.isEmpty() && node.results.isEmpty());
+      assertEquals(0, cluster.getLeader().admission().getReservedBytes(node.id));
+    }
+  }
+
+  @Test
+  void resultIsKeptUntilItExpiresAndUnreportedPacksAreSwept() {
+    new TestQuery(cluster, 12_345).writeSlice(0, storage);
+    cluster.await(query.finish(1, query.writeSlice(0, compute, storage)));
+    cluster.loop.runFor(TestCluster.RETENTION_MILLIS - 1_000);
+    assertEquals(
+        List.of(query.shape.getPlanHash()), storage.results.stream().map(BlobId::getId).toList());
+    cluster.loop.runFor(12_000);
+    assertTrue(query.getRecord().getIsReleased());
+    assertTrue(storage.results.isEmpty() && compute.results.isEmpty());
+  }
+
+  @Test
+  void resultSurvivesTheLossOfBothOriginalNodesInTurn() {
+    cluster.await(query.finish(1, query.writeSlice(0, compute, storage)));
+    compute.results.clear();
+    compute.start();
+    cluster.loop.runFor(3_000);
+    assertEquals(1, compute.results.size());
+    for (FakeNode lost : List.of(storage, compute)) {
+      lost.kill();
+      cluster.loop.runFor(10_000);
+    }
+    List<BlobCopy> copies = query.getRecord().getSlices(0).getCopiesList();
+    assertEquals(2, copies.size());
+    for (BlobCopy copy : copies) {
+      FakeNode node = cluster.getNode(copy.getNodeId());
+      assertTrue(node.isRunning() && node.results.size() == 1);
+    }
+  }
+
+  @Test
+  void fullQueueKeepsRoomForOtherUsers() {
+    IntStream.range(1, 18).forEach(index -> TestQuery.submit(cluster, "ada"));
+    KelvinException error =
+        assertThrows(KelvinException.class, () -> TestQuery.submit(cluster, "ada"));
+    assertEquals(ErrorCode.REFUSED, error.getCode());
+    TestQuery.submit(cluster, "bo");
+    TestQuery.submit(cluster, "cy");
+    assertThrows(KelvinException.class, () -> TestQuery.submit(cluster, "di"));
+  }
+}

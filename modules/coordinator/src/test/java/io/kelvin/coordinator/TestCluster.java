@@ -1,0 +1,265 @@
+package io.kelvin.coordinator;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import com.google.protobuf.MessageLite;
+import io.kelvin.catalog.CatalogState;
+import io.kelvin.consensus.RaftMember;
+import io.kelvin.consensus.ReplicatedLog;
+import io.kelvin.coordinator.leader.Coordinator;
+import io.kelvin.coordinator.leader.LeaderServices;
+import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.term.LeaderOptions;
+import io.kelvin.coordinator.term.LeaderTerm;
+import io.kelvin.core.Bounds;
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.LeaderMethods;
+import io.kelvin.protocol.PackedBox;
+import io.kelvin.protocol.proto.Command;
+import io.kelvin.protocol.proto.CommandResult;
+import io.kelvin.protocol.proto.CommitUploadRequest;
+import io.kelvin.protocol.proto.NodeInfo;
+import io.kelvin.protocol.proto.NodeRole;
+import io.kelvin.protocol.proto.PlaceTileRequest;
+import io.kelvin.protocol.proto.PlaceTileResponse;
+import io.kelvin.protocol.proto.TileAcknowledgement;
+import io.kelvin.protocol.proto.TileRecord;
+import io.kelvin.protocol.proto.TileUpload;
+import io.kelvin.protocol.proto.UploadedSection;
+import io.kelvin.protocol.proto.VariableInfo;
+import io.kelvin.transport.Method;
+import io.kelvin.transport.Transport;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** Three production coordinators, with fake nodes, network, log and clock. */
+final class TestCluster {
+  static final String DATASET = "swath";
+  static final long RETENTION_MILLIS = 120_000;
+  static final long UPLOAD_TIMEOUT_MILLIS = 30_000;
+  static final long REPAIR_GRACE_MILLIS = 5_000;
+  static final int MAX_QUEUE_LENGTH = 20;
+  static final String QUERY_JSON =
+      """
+      {"dataset": "swath", "bbox": [0, 0, 16, 8], "grid": {"width": 16, "height": 8},
+       "aggregates": {"sst_max": {"op": "max", "value": "sst"}}}
+      """;
+
+  final FakeLoop loop = new FakeLoop();
+  final FakeNetwork network = new FakeNetwork(loop);
+  final SplittableRandom random;
+  final FakeRaftGroup raft;
+  final CatalogState catalog;
+  final List<Coordinator> coordinators = new ArrayList<>();
+  final List<FakeNode> storageNodes = new ArrayList<>();
+  final List<FakeNode> computeNodes = new ArrayList<>();
+
+  /** Deletions of replicas that the catalog counted at the time. */
+  final List<String> unsafeDeletions = new ArrayList<>();
+
+  private final Map<String, FakeNode> nodesById = new TreeMap<>();
+  private final Transport transport = network.connect("test:1");
+  private int leaderIndex;
+  private int tileCount;
+
+  TestCluster(int storageCount, int computeCount) {
+    this(storageCount, computeCount, 2, 1);
+  }
+
+  TestCluster(int storageCount, int computeCount, int replicaCount, long seed) {
+    random = new SplittableRandom(seed);
+    List<RaftMember> members =
+        IntStream.range(0, 3).mapToObj(i -> new RaftMember("c" + i, "c" + i + ":1")).toList();
+    raft = new FakeRaftGroup(loop, members);
+    catalog = raft.catalog;
+    LeaderOptions options =
+        new LeaderOptions(
+            replicaCount,
+            1L << 30,
+            MAX_QUEUE_LENGTH,
+            RETENTION_MILLIS,
+            RETENTION_MILLIS,
+            UPLOAD_TIMEOUT_MILLIS,
+            REPAIR_GRACE_MILLIS);
+    for (RaftMember member : members) {
+      ReplicatedLog<Command, CommandResult> log = raft.createLog(member);
+      Coordinator coordinator =
+          new Coordinator(
+              new LeaderTerm.Environment(
+                  loop, network.connect(member.address()), catalog, log, random.split(), options));
+      log.start(coordinator);
+      coordinators.add(coordinator);
+    }
+    electLeader(0);
+    IntStream.range(0, storageCount).forEach(index -> addStorageNode("host-" + index));
+    IntStream.range(0, computeCount).forEach(index -> addComputeNode());
+    loop.runFor(1_000);
+  }
+
+  FakeNode addStorageNode(String host) {
+    return addNode(storageNodes, "storage-", NodeRole.NODE_ROLE_STORAGE, host);
+  }
+
+  FakeNode addComputeNode() {
+    return addNode(computeNodes, "compute-", NodeRole.NODE_ROLE_COMPUTE, "compute-host");
+  }
+
+  FakeNode getNode(String nodeId) {
+    return nodesById.get(nodeId);
+  }
+
+  void electLeader(int index) {
+    leaderIndex = index;
+    raft.electLeader(index);
+  }
+
+  LeaderServices getLeader() {
+    return coordinators.get(leaderIndex).getServices();
+  }
+
+  Node getMember(FakeNode node) {
+    return getLeader().membership().getNode(node.id);
+  }
+
+  Node.State getState(FakeNode node) {
+    return getMember(node).getState();
+  }
+
+  long countUnderReplicatedTiles() {
+    return getLeader().replication().getReplicaSets().countUnderReplicatedTiles();
+  }
+
+  <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callLeader(
+      Method<Q, R> method, Q request) {
+    return transport.call("c" + leaderIndex + ":1", method, request, 2_000);
+  }
+
+  <T> T await(CompletableFuture<T> future) {
+    loop.runUntil(future::isDone, 60_000);
+    if (future.isCompletedExceptionally()) {
+      throw KelvinException.from(future.exceptionNow());
+    }
+    return future.resultNow();
+  }
+
+  /** Returns the message of the failure. */
+  String awaitFailure(ErrorCode expectedCode, CompletableFuture<?> future) {
+    KelvinException error = assertThrows(KelvinException.class, () -> await(future));
+    assertEquals(expectedCode, error.getCode(), error.getMessage());
+    return error.getMessage();
+  }
+
+  TileUpload createUpload(String tileId, String contentHash) {
+    return TileUpload.newBuilder()
+        .setDataset(DATASET)
+        .setTileId(tileId)
+        .setContentHash(contentHash)
+        .setBaseVersion(catalog.getVersion())
+        .setRequestId(Long.toHexString(random.nextLong()))
+        .build();
+  }
+
+  CompletableFuture<PlaceTileResponse> placeTile(TileUpload upload) {
+    return callLeader(
+        LeaderMethods.PLACE_TILE,
+        PlaceTileRequest.newBuilder().setUpload(upload).setLength(1_000).build());
+  }
+
+  /**
+   * Writes the copies that {@code placement} asks for, and returns the request that commits them.
+   */
+  CommitUploadRequest writeCopies(TileUpload upload, PlaceTileResponse placement) {
+    CommitUploadRequest.Builder commit =
+        CommitUploadRequest.newBuilder()
+            .setUpload(upload)
+            .setBlobId(placement.getBlobId())
+            .setLength(1_000)
+            .setIndexLength(100)
+            .setReadingCount(50)
+            .addSections(
+                UploadedSection.newBuilder()
+                    .setChunkCount(1)
+                    .setReadingCount(50)
+                    .setBox(PackedBox.pack(new Bounds(1, 1, 2, 2, 0, 0))));
+    for (String name : List.of("lat", "lon", "sst")) {
+      commit.addVariables(
+          VariableInfo.newBuilder().setName(name).setMin(1).setMax(2).setStoredBytes(300));
+    }
+    for (NodeInfo target : placement.getTargetsList()) {
+      FakeNode node = getNode(target.getNodeId());
+      if (node.isRunning()) {
+        node.tiles.add(placement.getBlobId());
+        commit.addCopies(node.toCopy());
+      }
+    }
+    return commit.build();
+  }
+
+  CompletableFuture<TileAcknowledgement> uploadTile(TileUpload upload) {
+    return placeTile(upload)
+        .thenCompose(
+            placement -> callLeader(LeaderMethods.COMMIT_UPLOAD, writeCopies(upload, placement)));
+  }
+
+  CompletableFuture<TileAcknowledgement> uploadNewTile() {
+    return uploadTile(createUpload("tile-" + tileCount++, "00"));
+  }
+
+  List<TileAcknowledgement> ingestTiles(int count) {
+    return IntStream.range(0, count).mapToObj(index -> await(uploadNewTile())).toList();
+  }
+
+  List<TileRecord> getLiveTiles() {
+    return catalog.listLiveTiles(DATASET, 0, Integer.MAX_VALUE);
+  }
+
+  List<FakeNode> getReplicas(TileRecord tile) {
+    return tile.getReplicaNodeNumbersList().stream()
+        .map(number -> getNode(catalog.findNode(number).orElseThrow().getInfo().getNodeId()))
+        .toList();
+  }
+
+  /** Checks that each tile is recorded on exactly the running nodes that have it, and how often. */
+  void assertReplication(int expectedCount) {
+    assertEquals(List.of(), unsafeDeletions);
+    for (TileRecord tile : getLiveTiles()) {
+      List<String> holders =
+          storageNodes.stream()
+              .filter(node -> node.isRunning() && node.tiles.contains(tile.getBlobId()))
+              .map(node -> node.id)
+              .sorted()
+              .toList();
+      assertEquals(expectedCount, holders.size(), tile.getTileId() + " is on " + holders);
+      assertEquals(
+          holders,
+          getReplicas(tile).stream()
+              .filter(FakeNode::isRunning)
+              .map(node -> node.id)
+              .sorted()
+              .toList());
+    }
+  }
+
+  void checkDeletion(FakeNode node, List<Long> blobIds) {
+    for (long blobId : blobIds) {
+      if (catalog.findTile(blobId).filter(tile -> getReplicas(tile).contains(node)).isPresent()) {
+        unsafeDeletions.add(node.id + " deleted its recorded replica of blob " + blobId);
+      }
+    }
+  }
+
+  private FakeNode addNode(List<FakeNode> nodes, String prefix, NodeRole role, String host) {
+    FakeNode node = new FakeNode(this, prefix + nodes.size(), role, host);
+    nodes.add(node);
+    nodesById.put(node.id, node);
+    node.start();
+    return node;
+  }
+}
