@@ -21,5 +21,20 @@
       <artifactId>kelvin-executor</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>io.kelvin</groupId>
+      <artifactId>kelvin-storage</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.kelvin</groupId>
+      <artifactId>kelvin-format</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.kelvin</groupId>
+      <artifactId>kelvin-result</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

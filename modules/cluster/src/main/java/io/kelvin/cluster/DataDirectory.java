@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Locale;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
 /**
@@ -50,6 +51,18 @@ public final class DataDirectory implements AutoCloseable {
   public static void sync(Path path) throws IOException {
     try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
       channel.force(true);
+    }
+  }
+
+  /** Creates a directory for temporary files, and deletes those of earlier processes. */
+  public static Path createEmptyDirectory(Path directory) {
+    try (Stream<Path> paths = Files.walk(Files.createDirectories(directory).toRealPath())) {
+      for (Path path : paths.skip(1).toList().reversed()) {
+        Files.delete(path);
+      }
+      return directory;
+    } catch (IOException failure) {
+      throw createError(directory, "is not usable: " + failure);
     }
   }
 

@@ -25,6 +25,7 @@ public final class HeartbeatSender implements AutoCloseable {
   private final Supplier<HeartbeatRequest> requests;
   private final Consumer<HeartbeatResponse> listener;
   private boolean isFailing;
+  private boolean hasBeenLive;
   private volatile boolean isLive;
   private volatile boolean isClosed;
 
@@ -57,7 +58,10 @@ public final class HeartbeatSender implements AutoCloseable {
   private void send() {
     if (!isClosed) {
       leader
-          .call(LeaderMethods.HEARTBEAT, requests.get(), TIMEOUT_MILLIS)
+          .call(
+              LeaderMethods.HEARTBEAT,
+              requests.get().toBuilder().setHasBeenLive(hasBeenLive).build(),
+              TIMEOUT_MILLIS)
           .whenComplete((response, failure) -> loop.execute(() -> receive(response, failure)));
     }
   }
@@ -77,6 +81,7 @@ public final class HeartbeatSender implements AutoCloseable {
     }
     isFailing = false;
     isLive = response.getIsLive();
+    hasBeenLive |= response.getIsLive();
     loop.schedule(
         Math.clamp(response.getIntervalMillis(), MIN_INTERVAL_MILLIS, MAX_INTERVAL_MILLIS),
         this::send);

@@ -31,6 +31,7 @@ public final class NodeRuntime implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NodeRuntime.class);
   private static final int MAX_BULK_THREADS = 4;
   private static final int STORAGE_BUFFER_BYTES = 8 << 20;
+  private static final int MAX_STORAGE_REQUEST_BYTES = 24 << 20;
   private static final int MAX_REQUEST_BYTES = 1 << 30;
   private static final int COORDINATOR_BUFFER_BYTES = 32 << 20;
   private static final int IDLE_THREAD_SECONDS = 30;
@@ -67,7 +68,7 @@ public final class NodeRuntime implements AutoCloseable {
               cluster.secret(),
               cluster.isTlsBetweenNodes() ? cluster.tls() : null,
               bufferBytes,
-              isStorage ? STORAGE_BUFFER_BYTES : MAX_REQUEST_BYTES);
+              isStorage ? MAX_STORAGE_REQUEST_BYTES : MAX_REQUEST_BYTES);
       transport = own(new NettyTransport(threads, options));
     } catch (RuntimeException failure) {
       close();

@@ -1,6 +1,7 @@
 package io.kelvin.protocol;
 
 import io.kelvin.protocol.proto.BlobCopy;
+import io.kelvin.protocol.proto.BlobId;
 import io.kelvin.protocol.proto.CopyBlobRequest;
 import io.kelvin.protocol.proto.DeleteBlobsRequest;
 import io.kelvin.protocol.proto.Empty;
@@ -10,6 +11,7 @@ import io.kelvin.protocol.proto.PutBlobRequest;
 import io.kelvin.protocol.proto.PutBlobResponse;
 import io.kelvin.protocol.proto.ReadBlobsRequest;
 import io.kelvin.protocol.proto.ReadBlobsResponse;
+import io.kelvin.protocol.proto.StatBlobResponse;
 import io.kelvin.protocol.proto.VerifyBlobRequest;
 import io.kelvin.transport.Method;
 
@@ -24,6 +26,8 @@ public final class BlobMethods {
       new Method<>(102, "copy_blob", CopyBlobRequest.parser(), BlobCopy.parser());
   public static final Method<VerifyBlobRequest, Empty> VERIFY_BLOB =
       new Method<>(103, "verify_blob", VerifyBlobRequest.parser(), Empty.parser());
+  public static final Method<BlobId, StatBlobResponse> STAT_BLOB =
+      new Method<>(105, "stat_blob", BlobId.parser(), StatBlobResponse.parser());
   public static final Method<ListBlobsRequest, ListBlobsResponse> LIST_BLOBS =
       new Method<>(110, "list_blobs", ListBlobsRequest.parser(), ListBlobsResponse.parser())
           .asBulk();

@@ -4,6 +4,7 @@ import io.kelvin.transport.HostPort;
 import io.kelvin.transport.IoThreads;
 import io.kelvin.transport.PayloadPool;
 import io.kelvin.transport.TlsFiles;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
@@ -59,6 +60,10 @@ public final class HttpServer implements AutoCloseable {
       return;
     }
     channels.add(channel);
+    channel
+        .config()
+        .setRecvByteBufAllocator(
+            new AdaptiveRecvByteBufAllocator(512, 2048, MAX_CHUNK_LENGTH).maxMessagesPerRead(16));
     channel.pipeline().addLast(new IdleStateHandler(true, 0, 0, IDLE_SECONDS, TimeUnit.SECONDS));
     if (tlsContext != null) {
       channel.pipeline().addLast(tlsContext.newHandler(channel.alloc()), new ChunkedWriteHandler());

@@ -1,0 +1,95 @@
+package io.kelvin.compute;
+
+import io.kelvin.cluster.DataDirectory;
+import io.kelvin.cluster.DataUrls;
+import io.kelvin.cluster.HeartbeatSender;
+import io.kelvin.cluster.NodeConfig;
+import io.kelvin.cluster.NodeRuntime;
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
+import io.kelvin.driver.DriverContext;
+import io.kelvin.driver.DriverService;
+import io.kelvin.executor.ExecutorContext;
+import io.kelvin.executor.QueryExecutor;
+import io.kelvin.storage.BlobService;
+import io.kelvin.transport.EventLoop;
+import io.kelvin.transport.http.HttpResponse;
+import io.kelvin.transport.http.HttpRouter;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+
+/** Wires the parts of a compute node. */
+public final class ComputeNode {
+  /** Uploads and relayed downloads each get this share of the budget's size, in addition to it. */
+  private static final int RELAY_MEMORY_DIVISOR = 8;
+
+  private static final long MAX_RELAY_BYTES = 16 << 20;
+
+  private ComputeNode() {}
+
+  /** Starts the node, which runs until the returned runtime is closed. */
+  public static NodeRuntime start(NodeConfig config) {
+    NodeRuntime runtime = new NodeRuntime(config);
+    BlobService blobs = BlobService.start(runtime);
+    HttpRouter router = createDataRouter(runtime, blobs);
+    runtime.startHttpServer(router);
+    EventLoop loop = runtime.createEventLoop("query");
+    QueryExecutor executor = startQueryServices(runtime, loop);
+    HeartbeatSender heartbeats =
+        new HeartbeatSender(
+            runtime.getLeader(),
+            loop,
+            () ->
+                blobs
+                    .createHeartbeat(runtime.getInfo())
+                    .addAllReservations(executor.getReservations())
+                    .setSpeed(executor.getSpeed())
+                    .build(),
+            response -> response.getEndedQueryIdsList().forEach(executor::endQuery));
+    router.add("GET", "/health", _ -> CompletableFuture.completedFuture(checkHealth(heartbeats)));
+    runtime.own(heartbeats).start();
+    return runtime;
+  }
+
+  /** Starts the driver service and the executor, and returns the latter. */
+  private static QueryExecutor startQueryServices(NodeRuntime runtime, EventLoop loop) {
+    NodeConfig config = runtime.getConfig();
+    SplittableRandom random = new SplittableRandom(runtime.getInfo().getIncarnation());
+    var _ =
+        new DriverService(
+            new DriverContext(
+                runtime.getInfo(),
+                loop,
+                runtime.getTransport(),
+                runtime.getLeader(),
+                runtime.createThreadPool("planner", config.coreCount()),
+                random));
+    return new QueryExecutor(
+        new ExecutorContext(
+            runtime.getInfo(),
+            loop,
+            runtime.getTransport(),
+            runtime.createThreadPool("worker", config.coreCount()),
+            random,
+            DataDirectory.createEmptyDirectory(config.dataDirectory().resolve("spill"))));
+  }
+
+  private static HttpRouter createDataRouter(NodeRuntime runtime, BlobService blobs) {
+    NodeConfig config = runtime.getConfig();
+    long relayBytes = Math.min(MAX_RELAY_BYTES, config.memoryBudgetBytes() / RELAY_MEMORY_DIVISOR);
+    return new DataRoutes(
+            new DataUrls(config.cluster().secret()),
+            runtime.getLoop(),
+            new TileUploader(blobs.getContext(), relayBytes),
+            new ResultDownloader(blobs, runtime.getInfo().getAddress(), relayBytes))
+        .createRouter();
+  }
+
+  private static HttpResponse checkHealth(HeartbeatSender heartbeats) {
+    if (!heartbeats.isLive()) {
+      throw new KelvinException(ErrorCode.UNAVAILABLE, "no leader counts this node as live");
+    }
+    return HttpResponse.json(200, Map.of("status", "ok"));
+  }
+}

@@ -1,0 +1,58 @@
+package io.kelvin.compute;
+
+import io.kelvin.cluster.DataUrls;
+import io.kelvin.core.Json;
+import io.kelvin.protocol.proto.TileAcknowledgement;
+import io.kelvin.protocol.proto.TileUpload;
+import io.kelvin.transport.EventLoop;
+import io.kelvin.transport.http.HttpRequest;
+import io.kelvin.transport.http.HttpResponse;
+import io.kelvin.transport.http.HttpRouter;
+import java.util.concurrent.CompletableFuture;
+
+/** The HTTP routes that carry bulk data. A ticket from a coordinator authorizes each request. */
+record DataRoutes(
+    DataUrls urls, EventLoop clock, TileUploader uploader, ResultDownloader downloader) {
+
+  HttpRouter createRouter() {
+    return new HttpRouter()
+        .add("PUT", DataUrls.UPLOAD_ROUTE, this::uploadTile)
+        .add("GET", DataUrls.DOWNLOAD_ROUTE, this::downloadResult);
+  }
+
+  private CompletableFuture<HttpResponse> uploadTile(HttpRequest request) {
+    DataUrls.Upload permission = urls.authorizeUpload(request, clock.getEpochMillis());
+    // Without base_version, the catalog could not recognize a delayed retry.
+    request.getRequiredParameter("base_version");
+    TileUpload upload =
+        TileUpload.newBuilder()
+            .setDataset(permission.dataset())
+            .setTileId(request.getRequiredParameter("tile_id"))
+            .setContentHash(request.getRequiredParameter("content_hash"))
+            .setReplace(request.getBooleanParameter("replace", false))
+            .setBaseVersion(request.getLongParameter("base_version", 0))
+            .setRequestId(request.getRequiredParameter("request_id"))
+            .build();
+    return uploader
+        .upload(upload, request.getContentLength(), request.getBody())
+        .thenApply(DataRoutes::createResponse);
+  }
+
+  private CompletableFuture<HttpResponse> downloadResult(HttpRequest request) {
+    DataUrls.Download download = urls.authorizeDownload(request, clock.getEpochMillis());
+    String zarrKey = request.getParameter("key");
+    return zarrKey == null
+        ? downloader.downloadPack(download)
+        : downloader.downloadChunk(download, zarrKey);
+  }
+
+  private static HttpResponse createResponse(TileAcknowledgement acknowledgement) {
+    return HttpResponse.json(
+        200,
+        Json.createObject(
+            "tile_id", acknowledgement.getTileId(),
+            "version", acknowledgement.getVersion(),
+            "reading_count", acknowledgement.getReadingCount(),
+            "replicas", acknowledgement.getReplicaNodeIdsList()));
+  }
+}

@@ -1,0 +1,180 @@
+package io.kelvin.compute;
+
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
+import io.kelvin.format.TileIndex;
+import io.kelvin.format.TileSummary;
+import io.kelvin.protocol.BlobWriter;
+import io.kelvin.protocol.LeaderMethods;
+import io.kelvin.protocol.PackedBox;
+import io.kelvin.protocol.StatsMessages;
+import io.kelvin.protocol.proto.BlobCopy;
+import io.kelvin.protocol.proto.BlobId;
+import io.kelvin.protocol.proto.BlobKind;
+import io.kelvin.protocol.proto.CommitUploadRequest;
+import io.kelvin.protocol.proto.NodeInfo;
+import io.kelvin.protocol.proto.PlaceTileRequest;
+import io.kelvin.protocol.proto.PlaceTileResponse;
+import io.kelvin.protocol.proto.TileAcknowledgement;
+import io.kelvin.protocol.proto.TileUpload;
+import io.kelvin.protocol.proto.UploadedSection;
+import io.kelvin.storage.BlobContext;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Collectors;
+
+/** Places one tile, writes its replicas and commits it, starting again if a target fails. */
+final class TileReplication {
+  private static final int MIN_COPY_COUNT = 2;
+  private static final int MAX_ATTEMPT_COUNT = 5;
+  private static final long LEADER_TIMEOUT_MILLIS = 10_000;
+  private static final long EXCLUDING_PLACEMENT_TIMEOUT_MILLIS = 1500;
+  private static final long PIECE_TIMEOUT_MILLIS = 3000;
+
+  private final BlobContext context;
+  private final TileUpload upload;
+  private final BlobWriter.Source source;
+  private final CompletableFuture<TileIndex> index;
+  private final Map<String, KelvinException> failuresByNodeId = new ConcurrentSkipListMap<>();
+
+  TileReplication(
+      BlobContext context,
+      TileUpload upload,
+      BlobWriter.Source source,
+      CompletableFuture<TileIndex> index) {
+    this.context = context;
+    this.upload = upload;
+    this.source = source;
+    this.index = index;
+  }
+
+  CompletableFuture<TileAcknowledgement> run() {
+    return runAttempt(1);
+  }
+
+  private CompletableFuture<TileAcknowledgement> runAttempt(int attempt) {
+    return placeTile()
+        .thenCompose(
+            placement ->
+                placement.hasAcknowledgement()
+                    ? CompletableFuture.completedFuture(placement.getAcknowledgement())
+                    : writeCopies(placement, attempt)
+                        .thenCompose(copies -> commitOrRetry(placement, copies, attempt)));
+  }
+
+  /** Avoids the nodes that have failed, unless too few others remain. */
+  private CompletableFuture<PlaceTileResponse> placeTile() {
+    PlaceTileRequest request =
+        PlaceTileRequest.newBuilder().setUpload(upload).setLength(source.getLength()).build();
+    if (failuresByNodeId.isEmpty()) {
+      return context.leader().call(LeaderMethods.PLACE_TILE, request, LEADER_TIMEOUT_MILLIS);
+    }
+    return context
+        .leader()
+        .call(
+            LeaderMethods.PLACE_TILE,
+            request.toBuilder().addAllExcludedNodeIds(failuresByNodeId.keySet()).build(),
+            EXCLUDING_PLACEMENT_TIMEOUT_MILLIS)
+        .exceptionallyCompose(
+            _ -> {
+              if (isEveryFailureDiskFull()) {
+                throw createExhaustedError();
+              }
+              return context
+                  .leader()
+                  .call(LeaderMethods.PLACE_TILE, request, LEADER_TIMEOUT_MILLIS);
+            });
+  }
+
+  private CompletableFuture<List<BlobCopy>> writeCopies(PlaceTileResponse placement, int attempt) {
+    BlobId blob =
+        BlobId.newBuilder().setKind(BlobKind.BLOB_KIND_TILE).setId(placement.getBlobId()).build();
+    // The timeout grows with each attempt, so that disks that are merely slow succeed.
+    long timeoutMillis = PIECE_TIMEOUT_MILLIS * attempt;
+    CompletableFuture<List<BlobCopy>> copies = index.thenApply(_ -> new ArrayList<>());
+    for (NodeInfo target : placement.getTargetsList()) {
+      CompletableFuture<List<BlobCopy>> outcome =
+          BlobWriter.write(context.transport(), target.getAddress(), blob, source, timeoutMillis)
+              .thenApply(List::of)
+              .exceptionally(
+                  failure -> {
+                    failuresByNodeId.put(target.getNodeId(), KelvinException.from(failure));
+                    return List.of();
+                  });
+      copies =
+          copies.thenCombine(
+              outcome,
+              (collected, written) -> {
+                collected.addAll(written);
+                return collected;
+              });
+    }
+    return copies;
+  }
+
+  private CompletableFuture<TileAcknowledgement> commitOrRetry(
+      PlaceTileResponse placement, List<BlobCopy> copies, int attempt) {
+    if (copies.size() < MIN_COPY_COUNT) {
+      return retry(attempt);
+    }
+    return context
+        .leader()
+        .call(LeaderMethods.COMMIT_UPLOAD, createCommit(placement, copies), LEADER_TIMEOUT_MILLIS)
+        .exceptionallyCompose(
+            failure ->
+                KelvinException.from(failure).getCode() == ErrorCode.FENCED
+                    ? retry(attempt)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  private CompletableFuture<TileAcknowledgement> retry(int attempt) {
+    if (attempt == MAX_ATTEMPT_COUNT) {
+      throw createExhaustedError();
+    }
+    return runAttempt(attempt + 1);
+  }
+
+  private CommitUploadRequest createCommit(PlaceTileResponse placement, List<BlobCopy> copies) {
+    TileSummary summary = index.resultNow().getSummary();
+    copies.sort(Comparator.comparing(BlobCopy::getNodeId));
+    CommitUploadRequest.Builder request =
+        CommitUploadRequest.newBuilder()
+            .setUpload(upload)
+            .setBlobId(placement.getBlobId())
+            .addAllCopies(copies)
+            .setLength(source.getLength())
+            .setIndexLength(index.resultNow().getIndexLength())
+            .setReadingCount(summary.readingCount());
+    for (TileSummary.Section section : summary.sections()) {
+      request.addSections(
+          UploadedSection.newBuilder()
+              .setFirstChunk(section.firstChunk())
+              .setChunkCount(section.chunkCount())
+              .setReadingCount(section.readingCount())
+              .setBox(PackedBox.pack(section.bounds()))
+              .setMinTimeMillis(section.bounds().minTimeMillis())
+              .setMaxTimeMillis(section.bounds().maxTimeMillis()));
+    }
+    summary.variables().forEach(stats -> request.addVariables(StatsMessages.toMessage(stats)));
+    return request.build();
+  }
+
+  private boolean isEveryFailureDiskFull() {
+    return !failuresByNodeId.isEmpty()
+        && failuresByNodeId.values().stream()
+            .allMatch(failure -> failure.getCode() == ErrorCode.DISK_FULL);
+  }
+
+  private KelvinException createExhaustedError() {
+    return new KelvinException(
+        isEveryFailureDiskFull() ? ErrorCode.DISK_FULL : ErrorCode.UNAVAILABLE,
+        "fewer than 2 storage nodes could store the tile"
+            + failuresByNodeId.entrySet().stream()
+                .map(entry -> "; " + entry.getKey() + ": " + entry.getValue().getMessage())
+                .collect(Collectors.joining()));
+  }
+}

@@ -1,0 +1,133 @@
+package io.kelvin.compute;
+
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
+import io.kelvin.format.TileIndex;
+import io.kelvin.format.TileValidator;
+import io.kelvin.protocol.BlobWriter;
+import io.kelvin.storage.BlobStore;
+import io.kelvin.transport.Payload;
+import io.kelvin.transport.PayloadSource;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.zip.CRC32C;
+
+/**
+ * Receives and validates a tile into a local draft, which replicas read while it grows. The last
+ * byte becomes readable only once the whole tile is valid, so an invalid tile is never stored.
+ */
+final class TileSpool implements BlobWriter.Source, AutoCloseable {
+  private record Waiter(long end, CompletableFuture<Void> arrival) {}
+
+  private final BlobStore.Draft draft;
+  private final long length;
+  private final PayloadSource body;
+  private final Executor executor;
+  private final TileValidator validator = new TileValidator();
+  private final CRC32C checksum = new CRC32C();
+  private final CompletableFuture<TileIndex> index = new CompletableFuture<>();
+  private final List<Waiter> waiters = new ArrayList<>();
+  private long receivedLength;
+
+  /** Creates a spool for {@code length} bytes, which it validates and writes on the executor. */
+  TileSpool(BlobStore store, long length, PayloadSource body, Executor executor) {
+    draft = store.createDraft(length);
+    this.length = length;
+    this.body = body;
+    this.executor = executor;
+  }
+
+  /** Starts reading the body; the future completes when all of it has proved valid. */
+  CompletableFuture<TileIndex> receive() {
+    index.whenComplete((_, _) -> wakeWaiters());
+    readBody();
+    return index;
+  }
+
+  @Override
+  public long getLength() {
+    return length;
+  }
+
+  @Override
+  public CompletableFuture<Payload> read(long offset, int count) {
+    CompletableFuture<?> arrival = offset + count == length ? index : awaitBytes(offset + count);
+    return arrival.thenApply(_ -> draft.read(offset, count));
+  }
+
+  @Override
+  public int getChecksum() {
+    return (int) checksum.getValue();
+  }
+
+  @Override
+  public void close() {
+    draft.close();
+  }
+
+  private void readBody() {
+    body.read()
+        .thenAcceptAsync(this::append, executor)
+        .exceptionally(
+            failure -> {
+              KelvinException error = KelvinException.from(failure);
+              // What is corrupt on a disk is invalid in a request.
+              index.completeExceptionally(
+                  error.getCode() == ErrorCode.CORRUPT_DATA
+                      ? new KelvinException(ErrorCode.INVALID_INPUT, error.getMessage())
+                      : error);
+              return null;
+            });
+  }
+
+  private void append(Payload piece) {
+    try (piece) {
+      ByteBuffer bytes = piece.getBuffer();
+      long end = receivedLength + bytes.remaining();
+      if (end > length || (end < length && !bytes.hasRemaining())) {
+        throw new KelvinException(
+            ErrorCode.INVALID_INPUT, "the body does not have its declared " + length + " bytes");
+      }
+      if (!bytes.hasRemaining()) {
+        index.complete(validator.finish());
+        return;
+      }
+      validator.update(bytes);
+      draft.write(receivedLength, bytes);
+      checksum.update(bytes);
+      synchronized (this) {
+        receivedLength = end;
+      }
+    }
+    wakeWaiters();
+    readBody();
+  }
+
+  private CompletableFuture<Void> awaitBytes(long end) {
+    Waiter waiter = new Waiter(end, new CompletableFuture<>());
+    synchronized (this) {
+      waiters.add(waiter);
+    }
+    wakeWaiters();
+    return waiter.arrival();
+  }
+
+  private void wakeWaiters() {
+    List<Waiter> ready;
+    synchronized (this) {
+      ready =
+          waiters.stream().filter(next -> next.end() <= receivedLength || index.isDone()).toList();
+      waiters.removeAll(ready);
+    }
+    for (Waiter waiter : ready) {
+      if (index.isCompletedExceptionally()) {
+        waiter.arrival().completeExceptionally(index.exceptionNow());
+      } else {
+        waiter.arrival().complete(null);
+      }
+    }
+  }
+}

@@ -1,0 +1,60 @@
+package io.kelvin.compute;
+
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
+import io.kelvin.format.TileIndex;
+import io.kelvin.protocol.proto.TileAcknowledgement;
+import io.kelvin.protocol.proto.TileUpload;
+import io.kelvin.storage.BlobContext;
+import io.kelvin.transport.ByteBudget;
+import io.kelvin.transport.PayloadSource;
+import java.util.concurrent.CompletableFuture;
+
+/** Takes a tile from a client to two or more storage nodes and the catalog, in bounded memory. */
+public final class TileUploader {
+  /** The validator's scratch space and a piece of the body. */
+  private static final long BYTES_PER_UPLOAD = 512 * 1024;
+
+  private static final int MAX_WAITING_UPLOADS = 1024;
+
+  private final BlobContext context;
+  private final ByteBudget budget;
+
+  /** Creates an uploader that runs as many uploads at once as {@code memoryBytes} allows. */
+  public TileUploader(BlobContext context, long memoryBytes) {
+    this.context = context;
+    budget = new ByteBudget(memoryBytes);
+  }
+
+  /** Completes once the catalog has committed the tile, whose bytes {@code body} supplies. */
+  public CompletableFuture<TileAcknowledgement> upload(
+      TileUpload upload, long length, PayloadSource body) {
+    if (length <= 0 || length > TileIndex.MAX_TILE_BYTES) {
+      return CompletableFuture.failedFuture(
+          new KelvinException(
+              length > 0 ? ErrorCode.TOO_LARGE : ErrorCode.INVALID_INPUT,
+              "a tile's Content-Length must be from 1 to %d, got %s"
+                  .formatted(TileIndex.MAX_TILE_BYTES, length < 0 ? "none" : length)));
+    }
+    if (budget.getWaiterCount() >= MAX_WAITING_UPLOADS) {
+      return CompletableFuture.failedFuture(
+          new KelvinException(ErrorCode.UNAVAILABLE, "too many uploads are waiting"));
+    }
+    return budget
+        .acquire(BYTES_PER_UPLOAD)
+        .thenComposeAsync(_ -> spoolAndReplicate(upload, length, body), context.tileExecutor())
+        .whenComplete((_, _) -> budget.release(BYTES_PER_UPLOAD));
+  }
+
+  private CompletableFuture<TileAcknowledgement> spoolAndReplicate(
+      TileUpload upload, long length, PayloadSource body) {
+    TileSpool spool = new TileSpool(context.store(), length, body, context.tileExecutor());
+    CompletableFuture<TileIndex> index = spool.receive();
+    CompletableFuture<TileAcknowledgement> replication =
+        new TileReplication(context, upload, spool, index).run();
+    // Even an early answer waits for the body, since most clients read no response until then.
+    return index
+        .thenCompose(_ -> replication)
+        .whenCompleteAsync((_, _) -> spool.close(), context.tileExecutor());
+  }
+}

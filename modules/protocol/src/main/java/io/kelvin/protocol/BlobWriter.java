@@ -1,0 +1,129 @@
+package io.kelvin.protocol;
+
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.proto.BlobCopy;
+import io.kelvin.protocol.proto.BlobId;
+import io.kelvin.protocol.proto.PutBlobRequest;
+import io.kelvin.protocol.proto.PutBlobResponse;
+import io.kelvin.transport.Envelope;
+import io.kelvin.transport.Payload;
+import io.kelvin.transport.Transport;
+import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.zip.CRC32C;
+
+/** Sends one blob to one node, in pieces of which a few are in flight at a time. */
+public final class BlobWriter {
+  /** The bytes of a blob, which may still be arriving. */
+  public interface Source {
+    long getLength();
+
+    CompletableFuture<Payload> read(long offset, int length);
+
+    /** Returns the CRC32C of the whole blob; called after the last bytes have been read. */
+    int getChecksum();
+  }
+
+  private static final int PIECE_LENGTH = 1 << 20;
+  private static final int WINDOW_SIZE = 4;
+
+  /** The piece that completes a blob waits for an fsync, at no less than this rate. */
+  private static final long MIN_DISK_BYTES_PER_MILLI = 20_000;
+
+  private final Transport transport;
+  private final String address;
+  private final BlobId blob;
+  private final Source source;
+  private final long timeoutMillis;
+  private final CompletableFuture<BlobCopy> result = new CompletableFuture<>();
+  private final AtomicLong nextOffset = new AtomicLong();
+  private final AtomicInteger openSlotCount = new AtomicInteger(WINDOW_SIZE);
+
+  private BlobWriter(
+      Transport transport, String address, BlobId blob, Source source, long timeoutMillis) {
+    this.transport = transport;
+    this.address = address;
+    this.blob = blob;
+    this.source = source;
+    this.timeoutMillis = timeoutMillis;
+  }
+
+  /** Writes a non-empty blob. {@code timeoutMillis} applies to each piece. */
+  public static CompletableFuture<BlobCopy> write(
+      Transport transport, String address, BlobId blob, Source source, long timeoutMillis) {
+    BlobWriter writer = new BlobWriter(transport, address, blob, source, timeoutMillis);
+    for (int slot = 0; slot < WINDOW_SIZE; slot++) {
+      writer.sendNextPiece();
+    }
+    return writer.result;
+  }
+
+  /** Writes the remaining bytes of {@code bytes}, which nobody may change later. */
+  public static CompletableFuture<BlobCopy> write(
+      Transport transport, String address, BlobId blob, ByteBuffer bytes, long timeoutMillis) {
+    return write(transport, address, blob, new BufferSource(bytes.slice()), timeoutMillis);
+  }
+
+  private void sendNextPiece() {
+    long offset = nextOffset.getAndAdd(PIECE_LENGTH);
+    if (offset >= source.getLength() || result.isDone()) {
+      if (openSlotCount.decrementAndGet() == 0 && !result.isDone()) {
+        result.completeExceptionally(
+            new KelvinException(ErrorCode.UNAVAILABLE, address + " lost pieces of the blob"));
+      }
+      return;
+    }
+    source
+        .read(offset, (int) Math.min(PIECE_LENGTH, source.getLength() - offset))
+        .thenCompose(piece -> sendPiece(offset, piece))
+        .whenComplete(
+            (response, failure) -> {
+              if (failure != null) {
+                result.completeExceptionally(failure);
+                return;
+              }
+              response.payload().close();
+              if (response.message().getIsComplete()) {
+                result.complete(response.message().getCopy());
+              }
+              sendNextPiece();
+            });
+  }
+
+  private CompletableFuture<Envelope<PutBlobResponse>> sendPiece(long offset, Payload piece) {
+    long totalLength = source.getLength();
+    PutBlobRequest.Builder request =
+        PutBlobRequest.newBuilder().setBlob(blob).setOffset(offset).setTotalLength(totalLength);
+    if (offset + piece.getLength() == totalLength) {
+      request.setChecksum(source.getChecksum());
+    }
+    boolean isInLastWindow = totalLength - offset <= (long) WINDOW_SIZE * PIECE_LENGTH;
+    return transport.exchange(
+        address,
+        BlobMethods.PUT_BLOB,
+        new Envelope<>(request.build(), piece),
+        timeoutMillis + (isInLastWindow ? totalLength / MIN_DISK_BYTES_PER_MILLI : 0));
+  }
+
+  private record BufferSource(ByteBuffer bytes) implements Source {
+    @Override
+    public long getLength() {
+      return bytes.remaining();
+    }
+
+    @Override
+    public CompletableFuture<Payload> read(long offset, int length) {
+      return CompletableFuture.completedFuture(Payload.wrap(bytes.slice((int) offset, length)));
+    }
+
+    @Override
+    public int getChecksum() {
+      CRC32C checksum = new CRC32C();
+      checksum.update(bytes.duplicate());
+      return (int) checksum.getValue();
+    }
+  }
+}

@@ -1,0 +1,128 @@
+package io.kelvin.storage;
+
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.BlobMethods;
+import io.kelvin.protocol.proto.StatBlobResponse;
+import io.kelvin.transport.ByteBudget;
+import io.kelvin.transport.Payload;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** Fetches blobs from other nodes for repair, a few at a time so that queries keep the disk. */
+final class BlobCopier {
+  private static final int MAX_CONCURRENT_COPIES = 4;
+  private static final int MAX_PENDING_COPIES = 1024;
+  private static final int PIECE_LENGTH = 1 << 20;
+  private static final long STAT_TIMEOUT_MILLIS = 3000;
+  private static final long READ_TIMEOUT_MILLIS = 10_000;
+
+  private final BlobContext context;
+  private final BlobVerifier verifier;
+  private final ByteBudget budget = new ByteBudget((long) MAX_CONCURRENT_COPIES * PIECE_LENGTH);
+  private final Map<BlobKey, CompletableFuture<?>> copies = new HashMap<>();
+
+  BlobCopier(BlobContext context, BlobVerifier verifier) {
+    this.context = context;
+    this.verifier = verifier;
+  }
+
+  /** Returns a future that completes when the node has an intact, durable copy. */
+  synchronized CompletableFuture<?> copy(BlobKey key, List<String> sourceAddresses) {
+    if (copies.size() >= MAX_PENDING_COPIES) {
+      throw new KelvinException(ErrorCode.UNAVAILABLE, "too many copies are pending");
+    }
+    // A repeated request runs after the first and checks again, because a deletion with a lower
+    // fence than its own can have removed what the first one wrote.
+    CompletableFuture<?> previous = copies.get(key);
+    CompletableFuture<?> start =
+        previous == null ? CompletableFuture.completedFuture(null) : previous.handle((_, _) -> key);
+    CompletableFuture<?> copy =
+        start
+            .thenCompose(_ -> budget.acquire(PIECE_LENGTH))
+            .thenCompose(_ -> verifier.verifyAgain(key))
+            .thenCompose(
+                condition ->
+                    condition == BlobStore.Condition.INTACT
+                        ? CompletableFuture.completedFuture(null)
+                        : fetchFromAny(key, sourceAddresses, ""))
+            .whenComplete((_, _) -> budget.release(PIECE_LENGTH));
+    copies.put(key, copy);
+    return copy.whenComplete((_, _) -> forget(key, copy));
+  }
+
+  private synchronized void forget(BlobKey key, CompletableFuture<?> copy) {
+    copies.remove(key, copy);
+  }
+
+  private CompletableFuture<Void> fetchFromAny(
+      BlobKey key, List<String> addresses, String reasons) {
+    if (addresses.isEmpty()) {
+      throw new KelvinException(
+          ErrorCode.DATA_UNAVAILABLE, "no source has an intact copy of " + key + reasons);
+    }
+    RemoteBlob source = new RemoteBlob(context.transport(), addresses.getFirst(), key);
+    return context
+        .transport()
+        .call(source.address(), BlobMethods.STAT_BLOB, key.toMessage(), STAT_TIMEOUT_MILLIS)
+        .thenComposeAsync(info -> new Fetch(source, info).run(), context.getExecutor(key.kind()))
+        .exceptionallyCompose(
+            failure -> {
+              KelvinException error = KelvinException.from(failure);
+              if (error.getCode() == ErrorCode.DISK_FULL) {
+                throw error;
+              }
+              source.reportIfCorrupt(error);
+              return fetchFromAny(
+                  key, addresses.subList(1, addresses.size()), reasons + "; " + error.getMessage());
+            });
+  }
+
+  /** One attempt to fetch a blob from one source. */
+  private final class Fetch {
+    private final RemoteBlob source;
+    private final StatBlobResponse info;
+    private final Executor executor;
+    private final IncomingBlob incoming;
+    private final CompletableFuture<Void> completion = new CompletableFuture<>();
+
+    Fetch(RemoteBlob source, StatBlobResponse info) {
+      this.source = source;
+      this.info = info;
+      executor = context.getExecutor(source.key().kind());
+      incoming = new IncomingBlob(context.store(), source.key(), info.getLength());
+    }
+
+    CompletableFuture<Void> run() {
+      fetchPiece(0);
+      return completion.whenCompleteAsync((_, _) -> incoming.close(), executor);
+    }
+
+    private void fetchPiece(long offset) {
+      source
+          .read(
+              offset, (int) Math.min(PIECE_LENGTH, info.getLength() - offset), READ_TIMEOUT_MILLIS)
+          .thenAcceptAsync(piece -> writePiece(offset, piece), executor)
+          .exceptionally(
+              failure -> {
+                completion.completeExceptionally(failure);
+                return null;
+              });
+    }
+
+    private void writePiece(long offset, Payload piece) {
+      try (piece) {
+        incoming.add(offset, piece.getBuffer(), info.getChecksum());
+      }
+      if (incoming.isComplete()) {
+        incoming.publish(true);
+        completion.complete(null);
+      } else {
+        fetchPiece(offset + PIECE_LENGTH);
+      }
+    }
+  }
+}

@@ -1,0 +1,221 @@
+package io.kelvin.storage;
+
+import com.google.protobuf.MessageLite;
+import io.kelvin.cluster.ClusterConfig;
+import io.kelvin.cluster.NodeRuntime;
+import io.kelvin.cluster.Setting;
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.BlobMethods;
+import io.kelvin.protocol.proto.BlobCopy;
+import io.kelvin.protocol.proto.BlobId;
+import io.kelvin.protocol.proto.BlobKind;
+import io.kelvin.protocol.proto.CopyBlobRequest;
+import io.kelvin.protocol.proto.Empty;
+import io.kelvin.protocol.proto.HeartbeatRequest;
+import io.kelvin.protocol.proto.NodeInfo;
+import io.kelvin.protocol.proto.NodeRole;
+import io.kelvin.protocol.proto.PutBlobRequest;
+import io.kelvin.protocol.proto.PutBlobResponse;
+import io.kelvin.protocol.proto.ReadBlobsRequest;
+import io.kelvin.protocol.proto.ReadBlobsResponse;
+import io.kelvin.protocol.proto.StatBlobResponse;
+import io.kelvin.transport.Envelope;
+import io.kelvin.transport.Failures;
+import io.kelvin.transport.Method;
+import io.kelvin.transport.Payload;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Serves {@link BlobMethods} from a blob store, on storage nodes and compute nodes alike. */
+public final class BlobService {
+  public static final int MAX_RANGE_COUNT = 16_384;
+  public static final int MAX_READ_BYTES = 256 << 20;
+  private static final int MAX_OPEN_TILES = 8192;
+  private static final int MAX_OPEN_RESULTS = 64;
+  private static final int STORAGE_TILE_THREADS = 8;
+  private static final int RESULT_THREADS = 2;
+
+  private final BlobContext context;
+  private final BlobVerifier verifier;
+  private final BlobReceiver receiver;
+  private final BlobCopier copier;
+  private final Inventory inventory;
+
+  /** Registers the methods with the context's transport. */
+  public BlobService(BlobContext context) {
+    this.context = context;
+    verifier = new BlobVerifier(context);
+    receiver = new BlobReceiver(context, verifier);
+    copier = new BlobCopier(context, verifier);
+    inventory = new Inventory(context.store(), context.self().getIncarnation());
+    Empty empty = Empty.getDefaultInstance();
+    context.transport().register(BlobMethods.READ_BLOBS, this::read);
+    context.transport().register(BlobMethods.PUT_BLOB, this::put);
+    register(BlobMethods.PING, _ -> CompletableFuture.completedFuture(empty));
+    register(BlobMethods.COPY_BLOB, this::copy);
+    register(
+        BlobMethods.VERIFY_BLOB,
+        request -> verify(BlobKey.of(request.getBlob())).thenApply(_ -> empty));
+    registerBlocking(BlobMethods.STAT_BLOB, BlobId::getKind, this::stat);
+    registerBlocking(BlobMethods.LIST_BLOBS, request -> request.getKind(), inventory::list);
+    registerBlocking(
+        BlobMethods.DELETE_BLOBS,
+        request -> request.getKind(),
+        request -> {
+          inventory.delete(request);
+          return empty;
+        });
+  }
+
+  /** Serves the files of the node's data directory until the runtime closes. */
+  public static BlobService start(NodeRuntime runtime) {
+    ClusterConfig cluster = runtime.getConfig().cluster();
+    NodeInfo info = runtime.getInfo();
+    boolean isStorage = info.getRole() == NodeRole.NODE_ROLE_STORAGE;
+    FileBlobStore.Limits limits =
+        new FileBlobStore.Limits(
+            cluster.get(Setting.MIN_FREE_DISK_BYTES),
+            cluster.get(Setting.MAX_STORED_BYTES),
+            isStorage ? DescriptorLimit.getCacheCapacity(MAX_OPEN_TILES) : MAX_OPEN_RESULTS);
+    FileBlobStore store =
+        runtime.own(
+            new FileBlobStore(
+                runtime.getConfig().dataDirectory(), limits, runtime.getPayloadPool()));
+    BlobContext context =
+        new BlobContext(
+            store,
+            runtime.getTransport(),
+            runtime.getLeader(),
+            runtime.getLoop(),
+            BlobCopy.newBuilder()
+                .setNodeId(info.getNodeId())
+                .setIncarnation(info.getIncarnation())
+                .build(),
+            runtime.createThreadPool(
+                "tile-disk", isStorage ? STORAGE_TILE_THREADS : info.getCoreCount()),
+            runtime.createThreadPool("result-disk", RESULT_THREADS));
+    context.tileExecutor().execute(store::measureStoredBytes);
+    return new BlobService(context);
+  }
+
+  public BlobContext getContext() {
+    return context;
+  }
+
+  /** Starts rereading every tile in the background, at an average of {@code bytesPerSecond}. */
+  public void startScrub(long bytesPerSecond) {
+    new Scrubber(context, verifier, bytesPerSecond).start();
+  }
+
+  /** Returns whether the blob is intact. A corrupt one is removed, and a lost tile is reported. */
+  public CompletableFuture<Boolean> verify(BlobKey key) {
+    return verifier.verifyExpected(key);
+  }
+
+  /** Returns a heartbeat with the node's description and disk usage. */
+  public HeartbeatRequest.Builder createHeartbeat(NodeInfo info) {
+    return HeartbeatRequest.newBuilder()
+        .setInfo(info)
+        .setFreeDiskBytes(context.store().getFreeBytes())
+        .setStoredBytes(context.store().getStoredBytes());
+  }
+
+  /** Runs on the connection's bulk thread, which also does the {@code sendfile}. */
+  private CompletableFuture<Envelope<ReadBlobsResponse>> read(Envelope<ReadBlobsRequest> request) {
+    request.payload().close();
+    List<BlobStore.Range> ranges = parseRanges(request.message());
+    ReadBlobsResponse.Builder response = ReadBlobsResponse.newBuilder();
+    Payload payload = context.store().read(ranges, response::addMissingRangeIndices);
+    for (int index : response.getMissingRangeIndicesList()) {
+      verify(ranges.get(index).key());
+    }
+    return CompletableFuture.completedFuture(new Envelope<>(response.build(), payload));
+  }
+
+  private static List<BlobStore.Range> parseRanges(ReadBlobsRequest request) {
+    int count = request.getIdsCount();
+    boolean hasParts = request.getPartsCount() > 0;
+    boolean isValid =
+        request.getOffsetsCount() == count
+            && request.getLengthsCount() == count
+            && (!hasParts || request.getPartsCount() == count);
+    List<BlobStore.Range> ranges = new ArrayList<>();
+    long byteCount = 0;
+    for (int index = 0; isValid && index < Math.min(count, MAX_RANGE_COUNT); index++) {
+      int part = hasParts ? request.getParts(index) : 0;
+      BlobKey key = new BlobKey(request.getKind(), request.getIds(index), part);
+      ranges.add(new BlobStore.Range(key, request.getOffsets(index), request.getLengths(index)));
+      byteCount += Integer.toUnsignedLong(request.getLengths(index));
+      isValid = request.getOffsets(index) >= 0;
+    }
+    if (!isValid) {
+      throw new KelvinException(
+          ErrorCode.INVALID_INPUT, "the ranges have a negative offset or arrays of unequal length");
+    }
+    if (count > MAX_RANGE_COUNT || byteCount > MAX_READ_BYTES) {
+      throw new KelvinException(
+          ErrorCode.TOO_LARGE,
+          "a read of %d ranges and %d bytes exceeds the limits of %d ranges and %d bytes"
+              .formatted(count, byteCount, MAX_RANGE_COUNT, MAX_READ_BYTES));
+    }
+    return ranges;
+  }
+
+  private CompletableFuture<Envelope<PutBlobResponse>> put(Envelope<PutBlobRequest> request) {
+    return Failures.capture(() -> receiver.receive(request.message(), request.payload()))
+        .whenComplete((_, _) -> request.payload().close())
+        .thenApply(
+            isComplete ->
+                Envelope.of(
+                    PutBlobResponse.newBuilder()
+                        .setIsComplete(isComplete)
+                        .setCopy(context.self())
+                        .build()));
+  }
+
+  private CompletableFuture<BlobCopy> copy(CopyBlobRequest request) {
+    BlobKey key = BlobKey.of(request.getBlob());
+    // Raising the fence can wait for an unlink.
+    return CompletableFuture.runAsync(
+            () -> inventory.raiseFence(request.getFence()), context.getExecutor(key.kind()))
+        .thenCompose(_ -> copier.copy(key, request.getSourceAddressesList()))
+        .thenApply(_ -> context.self());
+  }
+
+  private StatBlobResponse stat(BlobId blob) {
+    BlobKey key = BlobKey.of(blob);
+    BlobStore.Info info = context.store().getInfo(key);
+    if (info == null) {
+      verify(key);
+      throw new KelvinException(ErrorCode.NOT_FOUND, context.self().getNodeId() + " lacks " + key);
+    }
+    return StatBlobResponse.newBuilder()
+        .setLength(info.length())
+        .setChecksum(info.checksum())
+        .build();
+  }
+
+  private <Q extends MessageLite, R extends MessageLite> void registerBlocking(
+      Method<Q, R> method, Function<Q, BlobKind> kindGetter, Function<Q, R> handler) {
+    register(
+        method,
+        request ->
+            CompletableFuture.supplyAsync(
+                () -> handler.apply(request), context.getExecutor(kindGetter.apply(request))));
+  }
+
+  private <Q extends MessageLite, R extends MessageLite> void register(
+      Method<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
+    context
+        .transport()
+        .register(
+            method,
+            request -> {
+              request.payload().close();
+              return handler.apply(request.message()).thenApply(Envelope::of);
+            });
+  }
+}

@@ -1,0 +1,73 @@
+package io.kelvin.storage;
+
+import io.kelvin.protocol.proto.BlobKind;
+import io.kelvin.transport.Payload;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Immutable blobs on one node. Methods are thread-safe, may block, and throw KelvinException. */
+public interface BlobStore {
+  /** A blob's length and CRC32C. */
+  record Info(long length, int checksum) {}
+
+  record Range(BlobKey key, long offset, int length) {}
+
+  /** Some of the blobs of one kind; {@code nextPosition} is 0 after the last page. */
+  record Page(List<BlobKey> keys, int nextPosition) {}
+
+  /** The outcome of reading a whole blob. */
+  enum Condition {
+    INTACT,
+    MISSING,
+    CORRUPT
+  }
+
+  /** Space for the bytes of a blob, invisible until it is published. A restart discards it. */
+  interface Draft extends AutoCloseable {
+    /** Writes the remaining bytes, without changing the buffer's position. */
+    void write(long offset, ByteBuffer bytes);
+
+    /** Returns bytes that have been written; the payload stays valid after the draft closes. */
+    Payload read(long offset, int length);
+
+    /**
+     * Makes the blob visible atomically; if {@code isDurable}, returns once it survives a crash.
+     */
+    void publish(BlobKey key, int checksum, boolean isDurable);
+
+    /** Releases the space unless the draft was published. */
+    @Override
+    void close();
+  }
+
+  /** Reserves {@code length} bytes, or throws DISK_FULL. */
+  Draft createDraft(long length);
+
+  /** Returns null if the blob is absent or unreadable. */
+  @Nullable Info getInfo(BlobKey key);
+
+  /**
+   * Returns the concatenated ranges, unverified. Those that it cannot serve are left out, and their
+   * indices are passed to {@code onMissing} in ascending order.
+   */
+  Payload read(List<Range> ranges, IntConsumer onMissing);
+
+  /** Reads the whole blob and compares its checksum. */
+  Condition verify(BlobKey key);
+
+  /** Takes a corrupt blob out of the store, keeping its bytes for an operator if possible. */
+  void quarantine(BlobKey key);
+
+  /** Deletes every part that exists. */
+  void delete(BlobKind kind, long id);
+
+  /** Returns the page at {@code position}, which is 0 or an earlier page's next position. */
+  Page list(BlobKind kind, int position);
+
+  /** Returns how many more bytes the store accepts. */
+  long getFreeBytes();
+
+  long getStoredBytes();
+}

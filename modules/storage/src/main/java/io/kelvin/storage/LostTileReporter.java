@@ -1,0 +1,62 @@
+package io.kelvin.storage;
+
+import io.kelvin.protocol.LeaderMethods;
+import io.kelvin.protocol.proto.ReportLostTilesRequest;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Tells the leader of lost tiles, in batches, until it has acknowledged them. */
+final class LostTileReporter {
+  /** A tile beyond this is reported at its next read, or found by the next inventory. */
+  private static final int MAX_UNREPORTED_COUNT = 16_384;
+
+  private static final long TIMEOUT_MILLIS = 10_000;
+  private static final long RETRY_MILLIS = 1000;
+
+  private final BlobContext context;
+  private final Set<Long> unreportedIds = new TreeSet<>();
+  private boolean isSending;
+
+  LostTileReporter(BlobContext context) {
+    this.context = context;
+  }
+
+  /** May be called on any thread. */
+  void report(long blobId) {
+    context.loop().execute(() -> enqueue(List.of(blobId), 0));
+  }
+
+  private void enqueue(List<Long> blobIds, long delayMillis) {
+    if (unreportedIds.size() < MAX_UNREPORTED_COUNT) {
+      unreportedIds.addAll(blobIds);
+    }
+    if (!isSending && !unreportedIds.isEmpty()) {
+      isSending = true;
+      context.loop().schedule(delayMillis, this::send);
+    }
+  }
+
+  private void send() {
+    ReportLostTilesRequest request =
+        ReportLostTilesRequest.newBuilder()
+            .setNodeId(context.self().getNodeId())
+            .setIncarnation(context.self().getIncarnation())
+            .addAllBlobIds(unreportedIds)
+            .build();
+    unreportedIds.clear();
+    context
+        .leader()
+        .call(LeaderMethods.REPORT_LOST_TILES, request, TIMEOUT_MILLIS)
+        .whenCompleteAsync(
+            (_, failure) -> {
+              isSending = false;
+              if (failure == null) {
+                enqueue(List.of(), 0);
+              } else {
+                enqueue(request.getBlobIdsList(), RETRY_MILLIS);
+              }
+            },
+            context.loop());
+  }
+}

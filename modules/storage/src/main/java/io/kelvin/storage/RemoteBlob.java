@@ -1,0 +1,46 @@
+package io.kelvin.storage;
+
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.BlobMethods;
+import io.kelvin.protocol.proto.ReadBlobsRequest;
+import io.kelvin.protocol.proto.VerifyBlobRequest;
+import io.kelvin.transport.Envelope;
+import io.kelvin.transport.Payload;
+import io.kelvin.transport.Transport;
+import java.util.concurrent.CompletableFuture;
+
+/** The copy of a blob on the node at {@code address}. */
+public record RemoteBlob(Transport transport, String address, BlobKey key) {
+  private static final long VERIFY_TIMEOUT_MILLIS = 30_000;
+
+  /** Returns unverified bytes, or fails with NOT_FOUND if the node cannot serve them. */
+  public CompletableFuture<Payload> read(long offset, int length, long timeoutMillis) {
+    ReadBlobsRequest request =
+        ReadBlobsRequest.newBuilder()
+            .setKind(key.kind())
+            .addIds(key.id())
+            .addParts(key.part())
+            .addOffsets(offset)
+            .addLengths(length)
+            .build();
+    return transport
+        .exchange(address, BlobMethods.READ_BLOBS, Envelope.of(request), timeoutMillis)
+        .thenApply(
+            response -> {
+              if (response.payload().getLength() != length) {
+                response.payload().close();
+                throw new KelvinException(ErrorCode.NOT_FOUND, address + " lacks " + key);
+              }
+              return response.payload();
+            });
+  }
+
+  /** Asks the node to verify its copy if {@code failure} is a checksum mismatch. */
+  public void reportIfCorrupt(KelvinException failure) {
+    if (failure.getCode() == ErrorCode.CORRUPT_DATA) {
+      VerifyBlobRequest request = VerifyBlobRequest.newBuilder().setBlob(key.toMessage()).build();
+      transport.call(address, BlobMethods.VERIFY_BLOB, request, VERIFY_TIMEOUT_MILLIS);
+    }
+  }
+}
