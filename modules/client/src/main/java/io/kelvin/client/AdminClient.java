@@ -1,0 +1,104 @@
+package io.kelvin.client;
+
+import static io.kelvin.client.Coordinators.encode;
+
+import io.kelvin.core.Json;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Map;
+
+/** The requests that change users and nodes; see {@link KelvinClient}. Thread-safe. */
+public final class AdminClient {
+  /** How long a coordinator may work on a backup or a new member before it replies. */
+  private static final int SLOW_REQUEST_MILLIS = 120_000;
+
+  private final Coordinators coordinators;
+
+  AdminClient(Coordinators coordinators) {
+    this.coordinators = coordinators;
+  }
+
+  /** Returns the user with a new token, which the cluster does not keep. */
+  public Map<String, Object> addUser(String name, String role) {
+    return coordinators.sendJson("PUT", getUserPath(name), Json.writeBytes(Map.of("role", role)));
+  }
+
+  public Map<String, Object> listUsers() {
+    return coordinators.getJson("/v1/users");
+  }
+
+  public Map<String, Object> revokeUser(String name) {
+    return coordinators.sendJson("DELETE", getUserPath(name), null);
+  }
+
+  /** Starts or ends the draining of a node, and returns the node. */
+  public Map<String, Object> setDraining(String nodeId, boolean isDraining) {
+    return coordinators.sendJson(
+        isDraining ? "PUT" : "DELETE", getNodePath(nodeId) + "/drain", null);
+  }
+
+  public Map<String, Object> removeNode(String nodeId, boolean force) {
+    return coordinators.sendJson("DELETE", getNodePath(nodeId) + "?force=" + force, null);
+  }
+
+  /** Replaces the members of the Raft group; the values are transport addresses. */
+  public Map<String, Object> setCoordinators(Map<String, String> addressesById) {
+    return coordinators.send(
+        "PUT",
+        "/v1/cluster/coordinators",
+        Json.writeBytes(Map.of("coordinators", addressesById)),
+        SLOW_REQUEST_MILLIS,
+        coordinators.createRetry(),
+        HttpSender::readJson);
+  }
+
+  public Map<String, Object> enableCollection() {
+    return coordinators.sendJson("PUT", "/v1/cluster/collection", null);
+  }
+
+  /** Writes a backup of the catalog to a new file of mode 600, and returns its length. */
+  public long downloadBackup(Path file) throws IOException {
+    Path temporary = Files.createTempFile(file.toAbsolutePath().resolveSibling(""), ".kelvin-", "");
+    try {
+      long byteCount =
+          coordinators.send(
+              "GET",
+              "/v1/cluster/backup",
+              null,
+              SLOW_REQUEST_MILLIS,
+              coordinators.createRetry(),
+              (request, body) -> {
+                long length = copyDurably(body, temporary);
+                HttpSender.checkLength(request, length);
+                return length;
+              });
+      Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
+      return byteCount;
+    } finally {
+      Files.deleteIfExists(temporary);
+    }
+  }
+
+  private static long copyDurably(InputStream body, Path file) throws IOException {
+    try (FileChannel channel =
+        FileChannel.open(file, StandardOpenOption.WRITE, StandardOpenOption.TRUNCATE_EXISTING)) {
+      long length = body.transferTo(Channels.newOutputStream(channel));
+      channel.force(true);
+      return length;
+    }
+  }
+
+  private static String getUserPath(String name) {
+    return "/v1/users/" + encode(name);
+  }
+
+  private static String getNodePath(String nodeId) {
+    return "/v1/cluster/nodes/" + encode(nodeId);
+  }
+}

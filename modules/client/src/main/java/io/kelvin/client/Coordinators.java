@@ -1,0 +1,129 @@
+package io.kelvin.client;
+
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.ConnectException;
+import java.net.HttpURLConnection;
+import java.net.URLEncoder;
+import java.net.UnknownHostException;
+import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/** Sends each request to whichever coordinator answers, with retries. Thread-safe. */
+final class Coordinators {
+  /** Bounds the retries if no endpoint has ever accepted a connection. */
+  private static final long FIRST_CONNECT_TIMEOUT_MILLIS = 2000;
+
+  /** Consumes the body of a 2xx reply. An IOException causes a retry. */
+  @FunctionalInterface
+  interface ReplyReader<T> {
+    T readReply(HttpURLConnection request, InputStream body) throws IOException;
+  }
+
+  private final ConnectionOptions options;
+  private final HttpSender sender;
+  private volatile int preferredIndex;
+  private volatile boolean hasConnected;
+
+  Coordinators(ConnectionOptions options) {
+    this.options = options;
+    this.sender = new HttpSender(options.caFile());
+  }
+
+  /** Encodes text as one path segment or query parameter value. */
+  static String encode(String text) {
+    return URLEncoder.encode(text, StandardCharsets.UTF_8).replace("+", "%20");
+  }
+
+  /**
+   * Returns an id that is unique across clients. It need not be secret, so it avoids the start-up
+   * cost of SecureRandom.
+   */
+  static synchronized String createRequestId() {
+    HexFormat hex = HexFormat.of();
+    return hex.toHexDigits(new SplittableRandom().nextLong())
+        + hex.toHexDigits(System.nanoTime())
+        + hex.toHexDigits((int) ProcessHandle.current().pid());
+  }
+
+  HttpSender getSender() {
+    return sender;
+  }
+
+  Retry createRetry() {
+    return new Retry(options.retryTimeoutMillis());
+  }
+
+  Map<String, Object> getJson(String path) {
+    return sendJson("GET", path, null);
+  }
+
+  Map<String, Object> sendJson(String method, String path, byte @Nullable [] body) {
+    return send(method, path, body, 0, createRetry(), HttpSender::readJson);
+  }
+
+  /**
+   * Sends a request until it gets a definite reply. All attempts share one idempotency key.
+   *
+   * @param waitMillis how long the server may hold the request by design
+   */
+  <T> T send(
+      String method,
+      String path,
+      byte @Nullable [] body,
+      int waitMillis,
+      Retry retry,
+      ReplyReader<T> reader) {
+    String idempotencyKey = method.equals("GET") ? null : createRequestId();
+    int endpointCount = options.endpoints().size();
+    for (int index = preferredIndex; ; index = (index + 1) % endpointCount) {
+      String url = options.endpoints().get(index) + path;
+      KelvinException failure;
+      try {
+        int timeoutMillis = waitMillis + retry.getAttemptTimeoutMillis();
+        HttpURLConnection request = createRequest(method, url, idempotencyKey, timeoutMillis);
+        try (InputStream input = HttpSender.send(request, body)) {
+          preferredIndex = index;
+          hasConnected = true;
+          return reader.readReply(request, input);
+        }
+      } catch (ConnectException | UnknownHostException refusal) {
+        failure = Retry.toException(url, refusal);
+      } catch (IOException networkFailure) {
+        failure = Retry.toException(url, networkFailure);
+        hasConnected = true;
+      } catch (KelvinException errorReply) {
+        failure = errorReply;
+        hasConnected = true;
+      }
+      if (!Retry.isTransient(failure)) {
+        throw failure;
+      }
+      preferredIndex = (index + 1) % endpointCount;
+      if (!hasConnected && retry.getElapsedMillis() >= FIRST_CONNECT_TIMEOUT_MILLIS) {
+        throw new KelvinException(
+            ErrorCode.UNAVAILABLE,
+            "no coordinator accepts connections at " + options + "; is the cluster running?",
+            failure);
+      }
+      retry.awaitNextAttempt(failure);
+    }
+  }
+
+  private HttpURLConnection createRequest(
+      String method, String url, @Nullable String idempotencyKey, int timeoutMillis)
+      throws IOException {
+    HttpURLConnection request = sender.createRequest(method, url, timeoutMillis);
+    request.setRequestProperty("Authorization", "Bearer " + options.token());
+    if (idempotencyKey != null) {
+      request.setRequestProperty("Idempotency-Key", idempotencyKey);
+      request.setRequestProperty("Content-Type", "application/json");
+    }
+    return request;
+  }
+}

@@ -1,0 +1,94 @@
+package io.kelvin.client;
+
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.Json;
+import io.kelvin.core.KelvinException;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A query that the cluster has accepted. Thread-safe. */
+public final class RemoteQuery {
+  /** Also the delay before a paused coordinator is noticed, so it is short. */
+  private static final int LONG_POLL_MILLIS = 500;
+
+  private static final long CANCEL_TIMEOUT_MILLIS = 3000;
+
+  private final Coordinators coordinators;
+  private final String id;
+  private final String path;
+
+  RemoteQuery(Coordinators coordinators, String id) {
+    this.coordinators = coordinators;
+    this.id = id;
+    this.path = "/v1/queries/" + Coordinators.encode(id);
+  }
+
+  public String getId() {
+    return id;
+  }
+
+  public Map<String, Object> getStatus() {
+    return coordinators.getJson(path);
+  }
+
+  /** Cancels the query, or releases its result. */
+  public Map<String, Object> cancel() {
+    return coordinators.sendJson("DELETE", path, null);
+  }
+
+  /** Like {@link #cancel}, but gives up soon and returns whether it succeeded. */
+  public boolean tryCancel() {
+    try {
+      coordinators.send(
+          "DELETE", path, null, 0, new Retry(CANCEL_TIMEOUT_MILLIS), HttpSender::readBytes);
+      return true;
+    } catch (KelvinException failure) {
+      return false;
+    }
+  }
+
+  Coordinators getCoordinators() {
+    return coordinators;
+  }
+
+  /**
+   * Returns the status and the slices that {@code cursor} has not seen, or all slices without one.
+   * Throws if the query has failed or was cancelled.
+   */
+  Map<String, Object> pollSlices(@Nullable String cursor) {
+    String parameters = cursor == null ? "" : "&cursor=" + Coordinators.encode(cursor);
+    Map<String, Object> status =
+        coordinators.send(
+            "GET",
+            path + "/slices?wait_millis=" + LONG_POLL_MILLIS + parameters,
+            null,
+            LONG_POLL_MILLIS,
+            coordinators.createRetry(),
+            HttpSender::readJson);
+    return switch (Json.getString(status, "state")) {
+      case "failed" -> throw HttpSender.toException(Json.getObject(status, "error"));
+      case "cancelled" ->
+          throw new KelvinException(ErrorCode.CANCELLED, "query " + id + " was cancelled");
+      default -> status;
+    };
+  }
+
+  /** Returns the slice pack of the Zarr metadata and coordinates under the given plan. */
+  byte[] fetchMetadata(String planHash) {
+    return coordinators.send(
+        "GET",
+        path + "/metadata",
+        null,
+        0,
+        coordinators.createRetry(),
+        (request, body) -> {
+          String actualHash = request.getHeaderField("Kelvin-Plan-Hash");
+          if (!planHash.equals(actualHash)) {
+            throw new KelvinException(
+                ErrorCode.FENCED,
+                "expected the metadata of plan " + planHash + ", got that of " + actualHash);
+          }
+          return HttpSender.readBytes(request, body);
+        });
+  }
+}

@@ -1,0 +1,229 @@
+package io.kelvin.client;
+
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.Json;
+import io.kelvin.core.KelvinException;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** Waits for one query, and downloads each slice of its result as soon as it is finished. */
+public final class ResultDownloader {
+  private static final long PROGRESS_INTERVAL_MILLIS = 100;
+
+  /** The key of the metadata pack among the slice indices. */
+  private static final long METADATA_INDEX = -1;
+
+  /** Receives progress on the thread that called {@link #download}. */
+  @FunctionalInterface
+  public interface ProgressListener {
+    void onProgress(Map<String, Object> status, long downloadedBytes, long listedBytes);
+  }
+
+  /**
+   * A complete result.
+   *
+   * @param status the final status of the query
+   * @param successNanos the {@link System#nanoTime} at which the query was seen to have succeeded
+   */
+  public record Download(
+      Path zarrDirectory, Map<String, Object> status, long byteCount, long successNanos) {}
+
+  /** The downloads under one plan. A new plan has other slices, and starts a new directory. */
+  private static final class PlanDownload {
+    final String planHash;
+    final PackExtractor extractor;
+    final Map<Long, Future<?>> transfers = new HashMap<>();
+    final Set<Long> sliceIndices = new HashSet<>();
+    final AtomicLong downloadedBytes = new AtomicLong();
+    long listedBytes;
+
+    PlanDownload(String planHash, Path directory) {
+      this.planHash = planHash;
+      this.extractor = new PackExtractor(directory);
+    }
+  }
+
+  private final RemoteQuery query;
+  private final Path stagingDirectory;
+  private final ProgressListener listener;
+  private final ExecutorService workers;
+  private final SuspectHosts suspectHosts = new SuspectHosts();
+  private int planCount;
+
+  /** The result will be a subdirectory of {@code stagingDirectory}, which must exist. */
+  public ResultDownloader(
+      RemoteQuery query, Path stagingDirectory, int connectionCount, ProgressListener listener) {
+    this.query = query;
+    this.stagingDirectory = stagingDirectory;
+    this.listener = listener;
+    this.workers =
+        Executors.newFixedThreadPool(connectionCount, Thread.ofPlatform().daemon().factory());
+  }
+
+  /** Returns once every file is written, or throws the error of the query. Call it once. */
+  public Download download() {
+    try {
+      return pollUntilComplete();
+    } finally {
+      workers.shutdownNow();
+    }
+  }
+
+  private Download pollUntilComplete() {
+    PlanDownload plan = null;
+    String cursor = null;
+    Retry retry = query.getCoordinators().createRetry();
+    long bytesAtLastFailure = -1;
+    long successNanos = 0;
+    while (true) {
+      Map<String, Object> status = query.pollSlices(cursor);
+      cursor = status.get("cursor") instanceof String nextCursor ? nextCursor : null;
+      boolean hasSucceeded = Json.getString(status, "state").equals("succeeded");
+      if (hasSucceeded && successNanos == 0) {
+        successNanos = System.nanoTime();
+      }
+      String planHash = Json.getString(status, "plan_hash", "");
+      if (planHash.isEmpty() && !hasSucceeded) {
+        listener.onProgress(status, 0, 0);
+        continue;
+      }
+      plan = selectPlan(plan, planHash);
+      startTransfers(plan, status, retry.getAttemptTimeoutMillis());
+      KelvinException failure = collectFailure(plan, status, hasSucceeded);
+      if (failure == null && hasSucceeded) {
+        long sliceCount = Json.getLong(status, "slice_count");
+        if (plan.sliceIndices.size() == sliceCount) {
+          return new Download(plan.extractor.getRoot(), status, plan.listedBytes, successNanos);
+        }
+        failure =
+            new KelvinException(
+                ErrorCode.INTERNAL,
+                "expected "
+                    + sliceCount
+                    + " slices, but "
+                    + plan.sliceIndices.size()
+                    + " are listed");
+      }
+      if (failure != null) {
+        // The deadline counts from the last progress, so that a long download survives many faults.
+        if (plan.downloadedBytes.get() != bytesAtLastFailure) {
+          bytesAtLastFailure = plan.downloadedBytes.get();
+          retry = query.getCoordinators().createRetry();
+        }
+        retry.awaitNextAttempt(failure);
+        cursor = null; // lists every slice again, with fresh URLs
+      }
+    }
+  }
+
+  private PlanDownload selectPlan(@Nullable PlanDownload plan, String planHash) {
+    if (plan != null && plan.planHash.equals(planHash)) {
+      return plan;
+    }
+    if (plan != null) {
+      plan.transfers.values().forEach(transfer -> transfer.cancel(true));
+    }
+    return new PlanDownload(planHash, stagingDirectory.resolve("plan-" + planCount++));
+  }
+
+  private void startTransfers(PlanDownload plan, Map<String, Object> status, int timeoutMillis) {
+    if (!plan.transfers.containsKey(METADATA_INDEX)) {
+      plan.transfers.put(METADATA_INDEX, workers.submit(() -> downloadMetadata(plan)));
+    }
+    for (Object element : Json.getList(status, "slices")) {
+      Map<String, Object> slice = Json.asObject(element, "slices");
+      long index = Json.getLong(slice, "slice");
+      long length = Json.getLong(slice, "length");
+      if (plan.sliceIndices.add(index)) {
+        plan.listedBytes += length;
+      }
+      if (!plan.transfers.containsKey(index)) {
+        List<String> urls = new ArrayList<>();
+        for (Object url : Json.getList(slice, "urls")) {
+          urls.add(Json.asString(url, "urls"));
+        }
+        plan.transfers.put(
+            index, workers.submit(() -> downloadSlice(plan, index, urls, length, timeoutMillis)));
+      }
+    }
+  }
+
+  /** Forgets the transfers that failed, so that they start again, and returns one failure. */
+  private @Nullable KelvinException collectFailure(
+      PlanDownload plan, Map<String, Object> status, boolean shouldWait) {
+    listener.onProgress(status, plan.downloadedBytes.get(), plan.listedBytes);
+    KelvinException failure = null;
+    for (var transfers = plan.transfers.values().iterator(); transfers.hasNext(); ) {
+      Future<?> transfer = transfers.next();
+      try {
+        while ((shouldWait || transfer.isDone()) && !awaitTransfer(transfer)) {
+          listener.onProgress(status, plan.downloadedBytes.get(), plan.listedBytes);
+        }
+      } catch (ExecutionException transferFailure) {
+        if (transferFailure.getCause() instanceof UncheckedIOException writeFailure) {
+          throw writeFailure;
+        }
+        transfers.remove();
+        failure = KelvinException.from(transferFailure);
+      }
+    }
+    return failure;
+  }
+
+  private static boolean awaitTransfer(Future<?> transfer) throws ExecutionException {
+    try {
+      transfer.get(PROGRESS_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+      return true;
+    } catch (TimeoutException stillRunning) {
+      return false;
+    } catch (InterruptedException interruption) {
+      throw Retry.toException(interruption);
+    }
+  }
+
+  private void downloadMetadata(PlanDownload plan) {
+    try {
+      plan.extractor.extractPack(new ByteArrayInputStream(query.fetchMetadata(plan.planHash)));
+    } catch (IOException failure) {
+      throw new KelvinException(ErrorCode.CORRUPT_DATA, "result metadata: " + failure, failure);
+    }
+  }
+
+  private void downloadSlice(
+      PlanDownload plan, long index, List<String> urls, long length, int timeoutMillis) {
+    HttpSender sender = query.getCoordinators().getSender();
+    var failure = new KelvinException(ErrorCode.DATA_UNAVAILABLE, "no compute node is live");
+    for (String url : suspectHosts.filterUrls(urls)) {
+      try (InputStream pack =
+          HttpSender.send(sender.createRequest("GET", url, timeoutMillis), null)) {
+        plan.extractor.extractPack(pack);
+        plan.downloadedBytes.addAndGet(length);
+        return;
+      } catch (IOException networkFailure) {
+        failure = Retry.toException(url, networkFailure);
+      } catch (KelvinException errorReply) {
+        failure = errorReply;
+      }
+      suspectHosts.addFailure(url);
+    }
+    throw new KelvinException(
+        failure.getCode(), "cannot download slice " + index + ": " + failure.getMessage(), failure);
+  }
+}

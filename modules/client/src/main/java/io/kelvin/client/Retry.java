@@ -1,0 +1,83 @@
+package io.kelvin.client;
+
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
+import java.io.IOException;
+import java.net.SocketTimeoutException;
+import java.security.cert.CertificateException;
+import java.util.concurrent.TimeUnit;
+
+/** The backoff, deadline and attempt timeout of one logical request. */
+final class Retry {
+  /** Short, since a paused node accepts connections and is revealed only by a timeout. */
+  private static final int INITIAL_TIMEOUT_MILLIS = 1500;
+
+  private static final int MAX_TIMEOUT_MILLIS = 30_000;
+  private static final long INITIAL_BACKOFF_MILLIS = 10;
+  private static final long MAX_BACKOFF_MILLIS = 400;
+
+  private final long startNanos = System.nanoTime();
+  private final long retryTimeoutMillis;
+  private int attemptTimeoutMillis = INITIAL_TIMEOUT_MILLIS;
+  private long backoffMillis = INITIAL_BACKOFF_MILLIS;
+
+  Retry(long retryTimeoutMillis) {
+    this.retryTimeoutMillis = retryTimeoutMillis;
+  }
+
+  /** Returns whether the same request may succeed later, or at another node. */
+  static boolean isTransient(KelvinException failure) {
+    ErrorCode code = failure.getCode();
+    return code == ErrorCode.UNAVAILABLE
+        || code == ErrorCode.NOT_LEADER
+        || code == ErrorCode.TIMEOUT;
+  }
+
+  /** Converts a network failure of a request to {@code url}. */
+  static KelvinException toException(String url, IOException failure) {
+    String message = HttpSender.getAuthority(url) + ": " + failure.getMessage();
+    if (failure.getCause() instanceof CertificateException) {
+      return new KelvinException(
+          ErrorCode.UNAUTHENTICATED,
+          "untrusted TLS certificate (see --ca-file) at " + message,
+          failure);
+    }
+    return new KelvinException(
+        failure instanceof SocketTimeoutException ? ErrorCode.TIMEOUT : ErrorCode.UNAVAILABLE,
+        message,
+        failure);
+  }
+
+  static KelvinException toException(InterruptedException interruption) {
+    Thread.currentThread().interrupt();
+    return new KelvinException(ErrorCode.CANCELLED, "the thread was interrupted", interruption);
+  }
+
+  /** Returns a timeout that doubles whenever one expires, so that a slow request completes. */
+  int getAttemptTimeoutMillis() {
+    return attemptTimeoutMillis;
+  }
+
+  long getElapsedMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+  }
+
+  /** Sleeps until the next attempt, or throws {@code failure} if the deadline has passed. */
+  void awaitNextAttempt(KelvinException failure) {
+    if (getElapsedMillis() >= retryTimeoutMillis) {
+      throw new KelvinException(
+          failure.getCode(),
+          failure.getMessage() + " (retried for " + getElapsedMillis() / 1000 + " s)",
+          failure);
+    }
+    if (failure.getCode() == ErrorCode.TIMEOUT) {
+      attemptTimeoutMillis = Math.min(2 * attemptTimeoutMillis, MAX_TIMEOUT_MILLIS);
+    }
+    try {
+      Thread.sleep(backoffMillis);
+    } catch (InterruptedException interruption) {
+      throw toException(interruption);
+    }
+    backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
+  }
+}

@@ -1,0 +1,124 @@
+package io.kelvin.client;
+
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.Json;
+import io.kelvin.core.KelvinException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
+import java.net.SocketTimeoutException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+
+/** Uploads encoded tiles of one dataset through the compute nodes. Thread-safe. */
+public final class TileUploader {
+  private static final long MAX_SESSION_AGE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** An attempt covers a transfer, two fsyncs and a commit, so it outlasts a plain request. */
+  private static final int TIMEOUT_FACTOR = 4;
+
+  private static final int MIN_BYTES_PER_MILLI = 2000;
+
+  /** The upload URLs, and the catalog version at which they were issued. */
+  private record Session(long baseVersion, List<String> urls, long creationNanos) {}
+
+  private final Coordinators coordinators;
+  private final String datasetPath;
+  private final SuspectHosts suspectHosts = new SuspectHosts();
+  private @Nullable Session cachedSession;
+
+  TileUploader(Coordinators coordinators, String datasetPath) {
+    this.coordinators = coordinators;
+    this.datasetPath = datasetPath;
+  }
+
+  /**
+   * Uploads a tile and waits for its commit.
+   *
+   * @param contentHash identifies the content and options, as hexadecimal digits
+   * @return the acknowledgement: tile_id, version, reading_count and replicas
+   */
+  public Map<String, Object> uploadTile(
+      String tileId, byte[] tile, String contentHash, boolean replace) {
+    // A replace must see every earlier change of the tile, so it cannot use a cached version.
+    Session session = replace ? fetchSession() : getSession();
+    String parameters =
+        "&tile_id=%s&replace=%s&base_version=%s&request_id=%s&content_hash=%s"
+            .formatted(
+                Coordinators.encode(tileId),
+                replace,
+                session.baseVersion(),
+                Coordinators.createRequestId(),
+                contentHash);
+    Retry retry = coordinators.createRetry();
+    while (true) {
+      List<String> urls = suspectHosts.filterUrls(session.urls());
+      String url = urls.get(ThreadLocalRandom.current().nextInt(urls.size()));
+      int timeoutMillis =
+          TIMEOUT_FACTOR * retry.getAttemptTimeoutMillis() + tile.length / MIN_BYTES_PER_MILLI;
+      KelvinException failure;
+      try {
+        return putTile(url + parameters, tile, timeoutMillis);
+      } catch (IOException networkFailure) {
+        failure = Retry.toException(url, networkFailure);
+      } catch (KelvinException errorReply) {
+        failure = errorReply;
+      }
+      if (!Retry.isTransient(failure) && failure.getCode() != ErrorCode.FENCED) {
+        throw failure;
+      }
+      suspectHosts.addFailure(url);
+      retry.awaitNextAttempt(failure);
+      session = getSession();
+    }
+  }
+
+  private Map<String, Object> putTile(String url, byte[] tile, int timeoutMillis)
+      throws IOException {
+    HttpURLConnection request = coordinators.getSender().createRequest("PUT", url, timeoutMillis);
+    request.setRequestProperty("Content-Type", "application/octet-stream");
+    request.setFixedLengthStreamingMode(tile.length);
+    // Socket writes have no timeout, and block for as long as the peer is paused.
+    var watchdog = new CompletableFuture<Boolean>().orTimeout(timeoutMillis, TimeUnit.MILLISECONDS);
+    watchdog.whenCompleteAsync(
+        (result, expiry) -> {
+          if (expiry instanceof TimeoutException) {
+            request.disconnect();
+          }
+        });
+    try (InputStream input = HttpSender.send(request, tile)) {
+      return HttpSender.readJson(request, input);
+    } catch (IOException | RuntimeException failure) {
+      if (watchdog.isCompletedExceptionally()) {
+        throw new SocketTimeoutException("no acknowledgement within " + timeoutMillis + " ms");
+      }
+      throw failure;
+    } finally {
+      watchdog.complete(true);
+    }
+  }
+
+  private synchronized Session getSession() {
+    if (cachedSession == null
+        || System.nanoTime() - cachedSession.creationNanos() > MAX_SESSION_AGE_NANOS) {
+      cachedSession = fetchSession();
+    }
+    return cachedSession;
+  }
+
+  private Session fetchSession() {
+    Map<String, Object> reply =
+        coordinators.sendJson("POST", datasetPath + "/uploads", new byte[0]);
+    List<String> urls =
+        Json.getList(reply, "urls").stream().map(url -> Json.asString(url, "urls")).toList();
+    if (urls.isEmpty()) {
+      throw new KelvinException(ErrorCode.INSUFFICIENT_NODES, "no compute node is live");
+    }
+    return new Session(Json.getLong(reply, "base_version"), urls, System.nanoTime());
+  }
+}
