@@ -1,0 +1,113 @@
+package io.kelvin.cli.command;
+
+import io.kelvin.cli.console.Arguments;
+import io.kelvin.cli.console.Flag;
+import io.kelvin.cli.console.Terminal;
+import io.kelvin.cli.launcher.ClusterStatus;
+import io.kelvin.cli.launcher.LocalCluster;
+import io.kelvin.client.KelvinClient;
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.Json;
+import io.kelvin.core.KelvinException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+
+/** The operator's commands that need more than one line of {@link CommandType}. */
+final class AdminCommands {
+  static final Flag ROLE = new Flag("role", "ROLE", "query, ingest or admin (query)");
+
+  private AdminCommands() {}
+
+  static Map<String, Object> addUser(KelvinClient client, Arguments arguments) {
+    return client.getAdmin().addUser(arguments.getOperand(0), arguments.getString(ROLE, "query"));
+  }
+
+  static Map<String, Object> setCoordinators(KelvinClient client, Arguments arguments) {
+    Map<String, String> addresses = new LinkedHashMap<>();
+    for (String operand : arguments.getOperands()) {
+      String[] idAndAddress = operand.split("=", 2);
+      if (idAndAddress.length < 2 || addresses.put(idAndAddress[0], idAndAddress[1]) != null) {
+        throw Arguments.createError("'" + operand + "' is not ID=HOST:PORT with a distinct ID");
+      }
+    }
+    return client.getAdmin().setCoordinators(addresses);
+  }
+
+  static Map<String, Object> writeBackup(KelvinClient client, Arguments arguments)
+      throws IOException {
+    Path file = Path.of(arguments.getOperand(0));
+    if (Files.exists(file) || !Files.isDirectory(file.toAbsolutePath().resolveSibling(""))) {
+      throw Arguments.createError("backup file " + file + " must be new, in an existing directory");
+    }
+    return Json.createObject(
+        "file", file.toString(), "bytes", client.getAdmin().downloadBackup(file));
+  }
+
+  static final class Drain implements Command {
+    private static final long POLL_MILLIS = 250;
+    private static final Flag NO_WAIT = new Flag("no-wait", "Return once draining has begun");
+    private static final Flag UNDO = new Flag("undo", "Put the node back into service");
+
+    @Override
+    public List<Flag> getFlags() {
+      return ConnectionFlags.appendTo(List.of(NO_WAIT, UNDO));
+    }
+
+    @Override
+    public int run(Arguments arguments, Terminal terminal) throws IOException {
+      KelvinClient client = ConnectionFlags.createClient(arguments);
+      String nodeId = arguments.getOperand(0);
+      Map<String, Object> node = client.getAdmin().setDraining(nodeId, !arguments.has(UNDO));
+      long initialCount = Math.max(1, countRemaining(node));
+      while (!arguments.has(UNDO)
+          && !arguments.has(NO_WAIT)
+          && !Json.getBoolean(node, "is_drained")) {
+        long remainingCount = countRemaining(node);
+        terminal.showProgress(
+            1 - (double) remainingCount / initialCount, () -> remainingCount + " remaining");
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(POLL_MILLIS));
+        node = ClusterStatus.indexNodes(client.getClusterStatus()).get(nodeId);
+        if (node == null || Json.getString(node, "state").equals("live")) {
+          throw new KelvinException(ErrorCode.CANCELLED, nodeId + " is no longer draining");
+        }
+      }
+      terminal.printResult(node);
+      return 0;
+    }
+
+    private static long countRemaining(Map<String, Object> node) {
+      return Json.getLong(node, "tile_count", 0) + Json.getLong(node, "query_count", 0);
+    }
+  }
+
+  /** In a local cluster, also stops the node. */
+  static final class RemoveNode implements Command {
+    private static final Flag FORCE = new Flag("force", "Remove it although tiles lose a replica");
+
+    @Override
+    public List<Flag> getFlags() {
+      return ConnectionFlags.appendTo(List.of(FORCE));
+    }
+
+    @Override
+    public int run(Arguments arguments, Terminal terminal) throws IOException {
+      String nodeId = arguments.getOperand(0);
+      Map<String, Object> reply =
+          ConnectionFlags.createClient(arguments)
+              .getAdmin()
+              .removeNode(nodeId, arguments.has(FORCE));
+      if (!ConnectionFlags.isRemote(arguments)) {
+        new LocalCluster(ConnectionFlags.getClusterDirectory(arguments), terminal)
+            .removeNode(nodeId);
+      }
+      terminal.printResult(reply, () -> "Removed " + nodeId);
+      return 0;
+    }
+  }
+}

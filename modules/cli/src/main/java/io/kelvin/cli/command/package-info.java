@@ -1,0 +1,2 @@
+/** The commands: each declares its flags, and calls the client or the launcher. */
+package io.kelvin.cli.command;

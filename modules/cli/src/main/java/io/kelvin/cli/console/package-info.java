@@ -1,0 +1,2 @@
+/** Parsing of arguments, and output for people and for programs. */
+package io.kelvin.cli.console;

@@ -1,0 +1,148 @@
+package io.kelvin.cli.ingest;
+
+import io.kelvin.cli.console.ByteSize;
+import io.kelvin.cli.console.Terminal;
+import io.kelvin.client.TileUploader;
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
+import io.kelvin.format.EncodedTile;
+import io.kelvin.format.TileEncoder;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads, encodes and uploads tiles in parallel.
+ *
+ * <p>An upload mostly waits for fsyncs and a commit, so there are more threads than cores, and
+ * semaphores bound how many of them compute and how much heap they hold.
+ */
+public final class IngestPipeline {
+  private static final int THREAD_COUNT = 96;
+  private static final long MAX_HEAP_BYTES_IN_FLIGHT = 2048 * ByteSize.MIB;
+  private static final int KIB = 1024;
+
+  /** Failures that the remaining tiles would meet too, each after a full retry timeout. */
+  private static final Set<ErrorCode> FATAL_CODES =
+      Set.of(
+          ErrorCode.UNAVAILABLE,
+          ErrorCode.TIMEOUT,
+          ErrorCode.NOT_LEADER,
+          ErrorCode.INSUFFICIENT_NODES,
+          ErrorCode.UNAUTHENTICATED,
+          ErrorCode.FORBIDDEN);
+
+  /** One tile's share of the heap. A tile that needs more than the whole budget runs alone. */
+  private final class HeapReservation implements AutoCloseable {
+    private int kibibytes;
+
+    void reserve(long bytes) {
+      kibibytes = Math.clamp(bytes / KIB, 1, heapBudgetKibibytes);
+      heapKibibytes.acquireUninterruptibly(kibibytes);
+    }
+
+    void shrink(long bytes) {
+      int keptKibibytes = (int) Math.min(bytes / KIB, kibibytes);
+      heapKibibytes.release(kibibytes - keptKibibytes);
+      kibibytes = keptKibibytes;
+    }
+
+    @Override
+    public void close() {
+      shrink(0);
+    }
+  }
+
+  private final TileUploader uploader;
+  private final boolean replace;
+  private final Terminal terminal;
+  private final int coreCount = Runtime.getRuntime().availableProcessors();
+  private final Semaphore cores = new Semaphore(coreCount, true);
+  private final int heapBudgetKibibytes =
+      (int) (Math.min(Runtime.getRuntime().maxMemory() / 2, MAX_HEAP_BYTES_IN_FLIGHT) / KIB);
+  private final Semaphore heapKibibytes = new Semaphore(heapBudgetKibibytes, true);
+  private volatile @Nullable KelvinException fatalFailure;
+
+  public IngestPipeline(TileUploader uploader, boolean replace, Terminal terminal) {
+    this.uploader = uploader;
+    this.replace = replace;
+    this.terminal = terminal;
+  }
+
+  /** Prints the outcome of each of the tiles {@code 0..tileCount-1}; returns the exit status. */
+  public int ingestTiles(int tileCount, IntFunction<TileInput> inputs) {
+    VectorModule.loadModule();
+    var report = new IngestReport(terminal, tileCount);
+    var nextIndex = new AtomicLong();
+    int threadCount = Math.clamp(tileCount, 1, Math.max(THREAD_COUNT, 2 * coreCount));
+    try (ExecutorService threads = Executors.newFixedThreadPool(threadCount)) {
+      for (int thread = 0; thread < threadCount; thread++) {
+        threads.execute(
+            () -> {
+              for (long index = nextIndex.getAndIncrement();
+                  index < tileCount;
+                  index = nextIndex.getAndIncrement()) {
+                ingestTile(inputs.apply((int) index), report);
+              }
+            });
+      }
+    }
+    return report.finish();
+  }
+
+  private void ingestTile(TileInput input, IngestReport report) {
+    String tileId = input.getTileId();
+    if (fatalFailure instanceof KelvinException failure) {
+      report.addFailure(
+          tileId, new KelvinException(failure.getCode(), "not attempted: " + failure.getMessage()));
+      return;
+    }
+    try (var reservation = new HeapReservation()) {
+      EncodedTile tile;
+      String contentHash;
+      cores.acquireUninterruptibly();
+      try {
+        tile =
+            TileEncoder.encode(
+                input.readData(
+                    reservation::reserve, warning -> report.addWarning(tileId, warning)));
+        contentHash = computeContentHash(tile, input);
+      } finally {
+        cores.release();
+      }
+      reservation.shrink(tile.bytes().length);
+      report.addAcknowledgement(
+          uploader.uploadTile(tileId, tile.bytes(), contentHash, replace), tile);
+    } catch (OutOfMemoryError failure) {
+      String message =
+          "the file does not fit in the heap of %s; select fewer --variables, or raise -Xmx in KELVIN_JAVA_OPTIONS"
+              .formatted(ByteSize.format(Runtime.getRuntime().maxMemory()));
+      report.addFailure(tileId, new KelvinException(ErrorCode.TOO_LARGE, message));
+    } catch (RuntimeException | Error failure) {
+      KelvinException error = KelvinException.from(failure);
+      if (FATAL_CODES.contains(error.getCode())) {
+        fatalFailure = error;
+      }
+      report.addFailure(tileId, error);
+    }
+  }
+
+  private static String computeContentHash(EncodedTile tile, TileInput input) {
+    try {
+      MessageDigest digest = MessageDigest.getInstance("SHA-256");
+      digest.update(tile.bytes());
+      digest.update(input.getOptionsText().getBytes(StandardCharsets.UTF_8));
+      return HexFormat.of().formatHex(digest.digest());
+    } catch (NoSuchAlgorithmException impossible) {
+      throw new IllegalStateException(impossible);
+    }
+  }
+}

@@ -1,0 +1,108 @@
+package io.kelvin.cli.ingest;
+
+import io.kelvin.cli.console.ByteSize;
+import io.kelvin.cli.console.Terminal;
+import io.kelvin.core.KelvinException;
+import io.kelvin.format.EncodedTile;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Prints the outcome of each tile, the progress and the totals. Thread-safe. */
+final class IngestReport {
+  private static final int MAX_WARNING_COUNT = 50;
+
+  private final Terminal terminal;
+  private final int tileCount;
+  private final long startNanos = System.nanoTime();
+  private final Set<String> printedWarnings = new HashSet<>();
+  private final Map<String, Long> removedByRangeCounts = new TreeMap<>();
+  private int acknowledgedCount;
+  private int failedCount;
+  private long readingCount;
+  private long invalidCoordinateCount;
+  private long byteCount;
+  private int exitStatus;
+
+  IngestReport(Terminal terminal, int tileCount) {
+    this.terminal = terminal;
+    this.tileCount = tileCount;
+  }
+
+  synchronized void addAcknowledgement(Map<String, Object> acknowledgement, EncodedTile tile) {
+    acknowledgedCount++;
+    readingCount += tile.readingCount();
+    invalidCoordinateCount += tile.invalidCoordinateCount();
+    byteCount += tile.bytes().length;
+    tile.removedByRangeCounts()
+        .forEach((name, count) -> removedByRangeCounts.merge(name, count, Long::sum));
+    if (terminal.isJson()) {
+      Map<String, Object> line = new LinkedHashMap<>(acknowledgement);
+      line.put("invalid_coordinate_count", tile.invalidCoordinateCount());
+      line.put("removed_by_range_counts", tile.removedByRangeCounts());
+      terminal.printResult(line);
+    }
+    showProgress();
+  }
+
+  synchronized void addFailure(String tileId, KelvinException failure) {
+    failedCount++;
+    // Status 1 has priority, since it may call for a retry; then 3, then 2.
+    int status = failure.getCode().getExitStatus();
+    exitStatus = status == 1 || exitStatus == 1 ? 1 : Math.max(exitStatus, status);
+    boolean namesTile = terminal.isJson() || failure.getMessage().contains(tileId);
+    terminal.printError(
+        namesTile
+            ? failure
+            : new KelvinException(failure.getCode(), tileId + ": " + failure.getMessage()),
+        tileId);
+    showProgress();
+  }
+
+  /** Prints a warning for the first tile that has it, since files of one product share theirs. */
+  synchronized void addWarning(String tileId, String warning) {
+    if (printedWarnings.size() < MAX_WARNING_COUNT && printedWarnings.add(warning)) {
+      terminal.printNote("warning: " + tileId + ": " + warning);
+    }
+  }
+
+  /** Prints the totals, and returns the exit status. */
+  synchronized int finish() {
+    if (!terminal.isJson()) {
+      terminal.printResult(Map.of(), this::formatTotals);
+    }
+    return exitStatus;
+  }
+
+  private String formatTotals() {
+    List<String> lines = new ArrayList<>();
+    lines.add(
+        String.format(
+            Locale.ROOT,
+            "Ingested %,d of %,d tile(s): %,d readings, %s per replica, in %.1f s",
+            acknowledgedCount,
+            tileCount,
+            readingCount,
+            ByteSize.format(byteCount),
+            (System.nanoTime() - startNanos) / 1e9));
+    if (invalidCoordinateCount > 0) {
+      lines.add(invalidCoordinateCount + " reading(s) have no valid lat, lon or time");
+    }
+    removedByRangeCounts.forEach(
+        (name, count) ->
+            lines.add(count + " value(s) of " + name + " are outside its valid range"));
+    return String.join("\n", lines);
+  }
+
+  private void showProgress() {
+    int finishedCount = acknowledgedCount + failedCount;
+    terminal.showProgress(
+        (double) finishedCount / tileCount,
+        () -> finishedCount + " of " + tileCount + " tiles, " + ByteSize.format(byteCount));
+  }
+}

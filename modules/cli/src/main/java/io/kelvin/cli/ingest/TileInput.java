@@ -1,0 +1,22 @@
+package io.kelvin.cli.ingest;
+
+import io.kelvin.format.TileData;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+
+/** The source of one tile. */
+public interface TileInput {
+  String getTileId();
+
+  /** Returns the options that belong to the identity of the tile, as text. */
+  String getOptionsText();
+
+  /**
+   * Produces the readings.
+   *
+   * @param reserveHeap to be called once, before the allocation, with its estimated bytes; it
+   *     blocks until they are available
+   * @param warnings receives what the user should be told
+   */
+  TileData readData(LongConsumer reserveHeap, Consumer<String> warnings);
+}

@@ -1,0 +1,98 @@
+package io.kelvin.cli.launcher;
+
+import static io.kelvin.cli.console.ByteSize.MIB;
+
+import io.kelvin.protocol.MemoryBudget;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The JVM options of a node. journal/jvm-sizing.md has the measurements behind them.
+ *
+ * <p>A storage node stays within 128 MiB of resident memory, and a compute node within its budget
+ * plus 200 MiB.
+ *
+ * @param memoryBytes a compute node's budget or a coordinator's largest heap; unused for storage
+ * @param coreCount the cores that the node may use
+ */
+public record JvmSizing(Role role, long memoryBytes, int coreCount) {
+  public static final long DEFAULT_COORDINATOR_BYTES = 2048 * MIB;
+
+  private static final int MAX_COORDINATOR_CORE_COUNT = 4;
+
+  /** Heap beyond the budget: the young generation, plans, connections and Netty's pools. */
+  private static final long COMPUTE_BASE_HEAP_BYTES = 88 * MIB;
+
+  /** Beyond this budget, a full collection on one thread would pause a node for too long. */
+  private static final long MAX_SERIAL_GC_BYTES = 2048 * MIB;
+
+  public List<String> getOptions() {
+    List<String> options =
+        new ArrayList<>(
+            List.of(
+                "-XX:+ExitOnOutOfMemoryError",
+                "-XX:-UsePerfData",
+                "-XX:+UseCompactObjectHeaders",
+                "--enable-native-access=ALL-UNNAMED",
+                "--sun-misc-unsafe-memory-access=allow",
+                "-XX:ActiveProcessorCount=" + getActiveCoreCount()));
+    options.addAll(
+        switch (role) {
+          case COORDINATOR -> List.of("-XX:+UseG1GC", "-Xms64m", "-Xmx" + formatSize(memoryBytes));
+          case STORAGE ->
+              List.of(
+                  "-XX:+UseSerialGC",
+                  "-XX:TieredStopAtLevel=1",
+                  "-Xms12m",
+                  "-Xmn4m",
+                  "-Xmx40m",
+                  "-XX:MaxDirectMemorySize=48m");
+          case COMPUTE -> getComputeOptions();
+        });
+    return options;
+  }
+
+  /** Returns the resident memory to plan for when many nodes share a machine. */
+  long estimateResidentBytes() {
+    return switch (role) {
+      case COORDINATOR -> memoryBytes / 4 + 200 * MIB;
+      case STORAGE -> 80 * MIB;
+      case COMPUTE -> memoryBytes + Math.clamp(memoryBytes / 4 + 96 * MIB, 0, 200 * MIB);
+    };
+  }
+
+  int estimateThreadCount() {
+    return role == Role.COORDINATOR ? 100 : 20 + 2 * getActiveCoreCount();
+  }
+
+  private int getActiveCoreCount() {
+    return switch (role) {
+      case COORDINATOR -> Math.min(coreCount, MAX_COORDINATOR_CORE_COUNT);
+      case STORAGE -> 1;
+      case COMPUTE -> coreCount;
+    };
+  }
+
+  private List<String> getComputeOptions() {
+    MemoryBudget budget = new MemoryBudget(memoryBytes);
+    long budgetHeapBytes = budget.getAccumulatorBytes() + budget.getBufferBytes() * 3 / 4;
+    long youngBytes = Math.clamp(memoryBytes / 4, 8 * MIB, 48 * MIB);
+    List<String> options =
+        new ArrayList<>(
+            List.of(
+                "--add-modules=jdk.incubator.vector",
+                memoryBytes > MAX_SERIAL_GC_BYTES ? "-XX:+UseParallelGC" : "-XX:+UseSerialGC",
+                "-Xmn" + formatSize(youngBytes),
+                "-Xms" + formatSize(budgetHeapBytes + youngBytes + 8 * MIB),
+                "-Xmx" + formatSize(budgetHeapBytes + COMPUTE_BASE_HEAP_BYTES),
+                "-XX:MaxDirectMemorySize=" + formatSize(budget.getBufferBytes() * 3 + 24 * MIB)));
+    if (memoryBytes >= 256 * MIB && System.getProperty("os.name").equals("Linux")) {
+      options.add("-XX:+UseTransparentHugePages");
+    }
+    return options;
+  }
+
+  private static String formatSize(long bytes) {
+    return Math.ceilDiv(bytes, MIB) + "m";
+  }
+}

@@ -1,0 +1,165 @@
+package io.kelvin.cli.launcher;
+
+import io.kelvin.cli.console.Terminal;
+import io.kelvin.cli.launcher.ClusterLayout.Node;
+import io.kelvin.cluster.NodeConfig;
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+
+/** Starts and stops the nodes of a cluster on this machine. They outlive this process. */
+public final class LocalCluster {
+  /** More JVMs starting at once would only starve the heartbeats of those that are running. */
+  private static final int STARTING_NODES_PER_CORE = 2;
+
+  private static final int MIN_STARTING_NODES = 12;
+
+  private final ClusterDirectory directory;
+  private final NodeProcesses processes;
+  private final Function<Node, List<String>> jvmOptions;
+  private final Terminal terminal;
+
+  public LocalCluster(ClusterDirectory directory, Terminal terminal) {
+    this(directory, node -> NodeCaches.getLocalOptions(node.role()), terminal);
+  }
+
+  /** {@code jvmOptions} gives the options of a node besides its sizing. */
+  public LocalCluster(
+      ClusterDirectory directory, Function<Node, List<String>> jvmOptions, Terminal terminal) {
+    this.directory = directory;
+    this.processes = new NodeProcesses(directory);
+    this.jvmOptions = jvmOptions;
+    this.terminal = terminal;
+  }
+
+  /**
+   * Applies {@code change} to the layout, starts every node that is not running, and waits until
+   * all are ready. On failure it stops the nodes that it started.
+   */
+  public void startCluster(UnaryOperator<ClusterLayout> change) throws IOException {
+    try (var _ = directory.acquireLock()) {
+      ClusterLayout previous =
+          directory.hasCluster() ? directory.readLayout() : ClusterLayout.EMPTY;
+      ClusterLayout layout = change.apply(previous);
+      Map<String, ProcessHandle> running = processes.findProcesses();
+      boolean onlyAddsNodes =
+          layout.nodes().containsAll(previous.nodes())
+              && layout.withNodes(previous.nodes()).equals(previous);
+      if (!running.isEmpty() && !(onlyAddsNodes && directory.hasCluster())) {
+        throw new KelvinException(
+            ErrorCode.CONFLICT,
+            "the cluster in "
+                + directory.getPath()
+                + " is running with other options; stop it first");
+      }
+      saveLayout(layout);
+      NodeCaches.prepareCaches(layout.nodes().size(), terminal);
+      startAll(layout, running);
+    }
+  }
+
+  /** Starts a node unless it is running, and waits until it is ready. It is never stopped again. */
+  public void startNode(String nodeId) throws IOException {
+    ClusterLayout layout = directory.readLayout();
+    Node node = layout.getNode(nodeId);
+    var monitor = new StartupMonitor(directory, layout, 1, terminal);
+    // The wait is outside the lock, since a coordinator may be waiting for another to be started.
+    try (var _ = directory.acquireLock()) {
+      ProcessHandle process = processes.findProcesses().get(nodeId);
+      monitor.addNode(
+          node, process == null ? startProcess(Machine.detect(), layout, node) : process);
+    }
+    monitor.awaitNodes(0);
+  }
+
+  /** Adds a node and starts it; returns its id. */
+  public String addNode(Role role) throws IOException {
+    directory.readLayout(); // fails before the lock creates a directory
+    ClusterLayout layout;
+    try (var _ = directory.acquireLock()) {
+      layout = directory.readLayout();
+      layout = layout.withNodeCount(role, layout.getNodes(role).size() + 1);
+      saveLayout(layout);
+    }
+    String nodeId = layout.nodes().getLast().id();
+    startNode(nodeId);
+    return nodeId;
+  }
+
+  /** Stops a node and drops it from the layout. Its data directory stays. */
+  public void removeNode(String nodeId) throws IOException {
+    try (var _ = directory.acquireLock()) {
+      if (processes.findProcesses().get(nodeId) instanceof ProcessHandle process) {
+        NodeProcesses.stopProcesses(List.of(process));
+      }
+      ClusterLayout layout = directory.readLayout();
+      directory.writeLayout(
+          layout.withNodes(
+              layout.nodes().stream().filter(node -> !node.id().equals(nodeId)).toList()));
+    }
+  }
+
+  /** Stops every node, even if the directory has been deleted; returns their number. */
+  public int stopCluster() {
+    return stopCluster(NodeProcesses.TERMINATE_TIMEOUT_MILLIS);
+  }
+
+  public int stopCluster(long terminateTimeoutMillis) {
+    // This takes no lock, so that it can end a start in progress, which fails when its nodes exit.
+    int stoppedCount = 0;
+    for (var running = processes.findProcesses();
+        !running.isEmpty();
+        running = processes.findProcesses()) {
+      NodeProcesses.stopProcesses(running.values(), terminateTimeoutMillis);
+      stoppedCount += running.size();
+    }
+    return stoppedCount;
+  }
+
+  private void saveLayout(ClusterLayout layout) throws IOException {
+    Machine.detect().checkCapacity(layout);
+    directory.createSecrets();
+    Map<String, String> config = ClusterDirectory.createSharedConfig(layout);
+    config.put("node.id", layout.getNodes(Role.COORDINATOR).getFirst().id());
+    config.put("node.role", Role.COORDINATOR.getName());
+    config.put("node.data_directory", "data");
+    config.put("node.memory", String.valueOf(layout.computeMemoryBytes()));
+    NodeConfig.parse(config, directory.getPath()); // rejects a bad setting before it is saved
+    directory.writeLayout(layout);
+  }
+
+  private void startAll(ClusterLayout layout, Map<String, ProcessHandle> running)
+      throws IOException {
+    Machine machine = Machine.detect();
+    int maxStartingCount =
+        Math.max(MIN_STARTING_NODES, STARTING_NODES_PER_CORE * machine.coreCount());
+    var monitor = new StartupMonitor(directory, layout, layout.nodes().size(), terminal);
+    List<ProcessHandle> started = new ArrayList<>();
+    try {
+      for (Node node : layout.nodes()) {
+        ProcessHandle process = running.get(node.id());
+        if (process == null) {
+          monitor.awaitNodes(maxStartingCount - 1);
+          process = startProcess(machine, layout, node);
+          started.add(process);
+        }
+        monitor.addNode(node, process);
+      }
+      monitor.awaitNodes(0);
+    } catch (IOException | RuntimeException failure) {
+      NodeProcesses.stopProcesses(started);
+      throw failure;
+    }
+  }
+
+  private ProcessHandle startProcess(Machine machine, ClusterLayout layout, Node node)
+      throws IOException {
+    return processes.startProcess(
+        node, machine.getSizing(layout, node.role()), jvmOptions.apply(node));
+  }
+}

@@ -1,0 +1,71 @@
+package io.kelvin.cli.launcher;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.kelvin.cli.console.ByteSize;
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.OptionalLong;
+import java.util.StringJoiner;
+
+/** The resources that this process may use, within its CPU affinity and its control group. */
+public record Machine(int coreCount, long memoryBytes, long maxThreadCount) {
+  public static Machine detect() {
+    return new Machine(
+        Runtime.getRuntime().availableProcessors(),
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize(),
+        Math.min(
+            readKernelNumber("kernel/pid_max").orElse(Long.MAX_VALUE),
+            readKernelNumber("kernel/threads-max").orElse(Long.MAX_VALUE)));
+  }
+
+  /** Returns the first number of a Linux kernel parameter. */
+  static OptionalLong readKernelNumber(String name) {
+    try (BufferedReader reader = Files.newBufferedReader(Path.of("/proc/sys", name))) {
+      return OptionalLong.of(Long.parseLong(String.valueOf(reader.readLine()).split("\\s", 2)[0]));
+    } catch (IOException | NumberFormatException unavailable) {
+      return OptionalLong.empty();
+    }
+  }
+
+  /** Refuses a cluster whose nodes could together exhaust the memory or the process ids. */
+  void checkCapacity(ClusterLayout layout) {
+    long neededBytes = 0;
+    long threadCount = 0;
+    StringJoiner details = new StringJoiner(", ");
+    for (Role role : Role.values()) {
+      int count = layout.getNodes(role).size();
+      JvmSizing sizing = getSizing(layout, role);
+      neededBytes += count * sizing.estimateResidentBytes();
+      threadCount += (long) count * sizing.estimateThreadCount();
+      details.add(
+          count + " " + role.getName() + " x " + ByteSize.format(sizing.estimateResidentBytes()));
+    }
+    if (neededBytes > memoryBytes) {
+      throw new KelvinException(
+          ErrorCode.REFUSED,
+          "the cluster needs %s of memory (%s), but this machine has %s; use fewer nodes or a smaller --compute-memory"
+              .formatted(ByteSize.format(neededBytes), details, ByteSize.format(memoryBytes)));
+    }
+    if (threadCount > maxThreadCount) {
+      throw new KelvinException(
+          ErrorCode.REFUSED,
+          "the cluster needs %d threads, but kernel.pid_max and kernel.threads-max allow %d"
+              .formatted(threadCount, maxThreadCount));
+    }
+  }
+
+  /** The compute nodes divide the cores among them. */
+  JvmSizing getSizing(ClusterLayout layout, Role role) {
+    return role == Role.COMPUTE
+        ? new JvmSizing(
+            role,
+            layout.computeMemoryBytes(),
+            Math.ceilDiv(coreCount, Math.max(1, layout.getNodes(role).size())))
+        : new JvmSizing(role, layout.coordinatorMemoryBytes(), coreCount);
+  }
+}

@@ -1,0 +1,2 @@
+/** Starts, finds and stops the processes of a cluster on this machine. */
+package io.kelvin.cli.launcher;

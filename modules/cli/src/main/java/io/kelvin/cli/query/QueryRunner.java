@@ -1,0 +1,100 @@
+package io.kelvin.cli.query;
+
+import io.kelvin.cli.console.ByteSize;
+import io.kelvin.cli.console.ShutdownHook;
+import io.kelvin.cli.console.Terminal;
+import io.kelvin.client.KelvinClient;
+import io.kelvin.client.RemoteQuery;
+import io.kelvin.client.ResultDownloader;
+import io.kelvin.client.StagedOutput;
+import io.kelvin.core.Json;
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Takes one query from submission to a published output. An interrupt signal cancels it. */
+public final class QueryRunner {
+  public static final int DEFAULT_CONNECTION_COUNT = 4;
+
+  private final KelvinClient client;
+  private final int connectionCount;
+  private final boolean keepResult;
+  private final Terminal terminal;
+  private volatile @Nullable RemoteQuery submittedQuery;
+
+  public QueryRunner(KelvinClient client, Terminal terminal) {
+    this(client, DEFAULT_CONNECTION_COUNT, false, terminal);
+  }
+
+  /** Unless {@code keepResult} is set, the cluster's copy is released after the download. */
+  public QueryRunner(
+      KelvinClient client, int connectionCount, boolean keepResult, Terminal terminal) {
+    this.client = client;
+    this.connectionCount = connectionCount;
+    this.keepResult = keepResult;
+    this.terminal = terminal;
+  }
+
+  /** Returns the query's id, snapshot, strategy and statistics, and the timing of the client. */
+  public Map<String, Object> runQuery(String queryJson, OutputFormat format) throws IOException {
+    try (var output = new StagedOutput(format.path(), format::isPreviousResult);
+        var _ = new ShutdownHook(() -> abortQuery(output), terminal)) {
+      long startNanos = System.nanoTime();
+      RemoteQuery query = client.submitQuery(queryJson);
+      submittedQuery = query;
+      ResultDownloader.Download download;
+      try {
+        download =
+            new ResultDownloader(
+                    query, output.getStagingDirectory(), connectionCount, this::showProgress)
+                .download();
+      } catch (RuntimeException failure) {
+        query.tryCancel();
+        throw failure;
+      }
+      if (!keepResult && !query.tryCancel()) {
+        terminal.printNote("warning: the result could not be released; it will expire");
+      }
+      output.publish(format.convertResult(download.zarrDirectory(), output.getStagingDirectory()));
+      long endNanos = System.nanoTime();
+      Map<String, Object> status = download.status();
+      return Json.createObject(
+          "query_id", query.getId(),
+          "snapshot_version", status.get("snapshot_version"),
+          "strategy", status.get("strategy"),
+          "output", format.path().toString(),
+          "stats", status.get("stats"),
+          "client",
+              Json.createObject(
+                  "wait_millis", TimeUnit.NANOSECONDS.toMillis(endNanos - startNanos),
+                  "engine_millis",
+                      TimeUnit.NANOSECONDS.toMillis(download.successNanos() - startNanos),
+                  "download_millis",
+                      TimeUnit.NANOSECONDS.toMillis(endNanos - download.successNanos()),
+                  "bytes_downloaded", download.byteCount()));
+    }
+  }
+
+  private void abortQuery(StagedOutput output) throws IOException {
+    output.close();
+    RemoteQuery query = submittedQuery;
+    if (query != null) {
+      query.tryCancel();
+    }
+  }
+
+  private void showProgress(Map<String, Object> status, long downloadedBytes, long listedBytes) {
+    String state = Json.getString(status, "state");
+    boolean isDownloading = state.equals("succeeded");
+    terminal.showProgress(
+        isDownloading
+            ? (double) downloadedBytes / Math.max(listedBytes, 1)
+            : Json.getDouble(status, "progress", 0),
+        () ->
+            state.equals("queued")
+                ? "queued: " + Json.getString(status, "reason", "")
+                : (isDownloading ? "downloading" : state)
+                    + (", " + ByteSize.format(downloadedBytes) + " received"));
+  }
+}

@@ -1,0 +1,2 @@
+/** Runs a query and writes its result in the requested format. */
+package io.kelvin.cli.query;
