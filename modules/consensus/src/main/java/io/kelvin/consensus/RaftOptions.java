@@ -27,6 +27,6 @@ public record RaftOptions(
   /** Creates options with the default election timeout and snapshot threshold. */
   public RaftOptions(
       String selfId, List<RaftMember> members, Path directory, boolean allowMissingMembers) {
-    this(selfId, members, directory, allowMissingMembers, 600, 32L << 20);
+    this(selfId, members, directory, allowMissingMembers, 500, 32L << 20);
   }
 }

@@ -1,0 +1,260 @@
+package io.kelvin.consensus;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import io.kelvin.consensus.proto.CommandBatch;
+import io.kelvin.transport.EventLoop;
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+import org.apache.ratis.util.LifeCycle;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Ratis's view of a {@link ReplicatedState}. Ratis's updater thread parses each entry and waits
+ * while the event loop applies it. Snapshots are captured on the loop and written in the
+ * background; Ratis learns of one only when its file is durable.
+ */
+final class LoopStateMachine<C extends MessageLite, R> extends BaseStateMachine {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LoopStateMachine.class);
+
+  /**
+   * The log grows by this share of the last snapshot before the next, which bounds the rewrites.
+   */
+  private static final int SNAPSHOT_LENGTH_DIVISOR = 16;
+
+  /** What the state machine needs from its owner. Both can be called on any thread. */
+  interface Callbacks {
+    void onLeadershipChanged();
+
+    /** Makes Ratis call {@link LoopStateMachine#takeSnapshot}. */
+    void requestSnapshot();
+  }
+
+  private final ReplicatedState<C, R> state;
+  private final CommandPipeline<C, R> pipeline;
+  private final EventLoop loop;
+  private final SnapshotStore store;
+  private final long snapshotThresholdBytes;
+  private final Callbacks callbacks;
+
+  private volatile LifeCycle.State lifeCycleState = LifeCycle.State.NEW;
+  private volatile boolean isStopping;
+  private volatile @Nullable Thread snapshotWriter;
+
+  /** The position of the snapshot that has been written and awaits {@link #takeSnapshot}. */
+  private volatile @Nullable TermIndex writtenPosition;
+
+  /** Confined to the updater thread. */
+  private long bytesSinceSnapshot;
+
+  LoopStateMachine(
+      ReplicatedState<C, R> state,
+      CommandPipeline<C, R> pipeline,
+      EventLoop loop,
+      RaftOptions options,
+      Callbacks callbacks) {
+    this.state = state;
+    this.pipeline = pipeline;
+    this.loop = loop;
+    this.callbacks = callbacks;
+    store = new SnapshotStore(options.directory());
+    snapshotThresholdBytes = options.snapshotThresholdBytes();
+  }
+
+  @Override
+  public SnapshotStore getStateMachineStorage() {
+    return store;
+  }
+
+  @Override
+  public LifeCycle.State getLifeCycleState() {
+    return lifeCycleState;
+  }
+
+  @Override
+  public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage storage)
+      throws IOException {
+    super.initialize(server, groupId, storage);
+    store.init(storage);
+    loadLatestSnapshot();
+  }
+
+  @Override
+  public void pause() {
+    lifeCycleState = LifeCycle.State.PAUSED;
+  }
+
+  @Override
+  public void reinitialize() throws IOException {
+    store.refreshLatest();
+    loadLatestSnapshot();
+  }
+
+  private void loadLatestSnapshot() throws IOException {
+    lifeCycleState = LifeCycle.State.RUNNING;
+    SingleFileSnapshotInfo snapshot = store.getLatestSnapshot();
+    if (snapshot != null) {
+      try (InputStream input =
+          new BufferedInputStream(Files.newInputStream(snapshot.getFile().getPath()))) {
+        runOnLoop(state.readSnapshot(input));
+      }
+      setLastAppliedTermIndex(snapshot.getTermIndex());
+      bytesSinceSnapshot = 0;
+    }
+  }
+
+  @Override
+  public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+    LogEntryProto entry = transaction.getLogEntry();
+    TermIndex position = TermIndex.valueOf(entry);
+    try {
+      CommandBatch batch =
+          CommandBatch.parseFrom(entry.getStateMachineLogEntry().getLogData().toByteArray());
+      if (batch.getFormatVersion() != CommandPipeline.FORMAT_VERSION) {
+        throw new IOException("its format version is " + batch.getFormatVersion());
+      }
+      if (batch.getTerm() == entry.getTerm()) {
+        List<C> commands = new ArrayList<>();
+        for (ByteString command : batch.getCommandsList()) {
+          commands.add(state.getCommandParser().parseFrom(command));
+        }
+        runOnLoop(() -> pipeline.applyBatch(batch, commands));
+      }
+      updateLastAppliedTermIndex(position);
+      bytesSinceSnapshot += entry.getSerializedSize();
+      startSnapshotIfDue(position);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot apply log entry " + position, e);
+    }
+    return CompletableFuture.completedFuture(Message.EMPTY);
+  }
+
+  /** Runs {@code action} on the loop and waits for it. If it fails, so does the loop. */
+  private void runOnLoop(Runnable action) throws IOException {
+    CompletableFuture<Boolean> hasSucceeded = new CompletableFuture<>();
+    loop.execute(
+        () -> {
+          try {
+            if (!isStopping) {
+              action.run();
+            }
+            hasSucceeded.complete(true);
+          } finally {
+            hasSucceeded.complete(false);
+          }
+        });
+    // A closed loop discards its actions, so the wait also watches isStopping.
+    while (!isStopping) {
+      try {
+        if (!hasSucceeded.get(100, TimeUnit.MILLISECONDS)) {
+          throw new IOException("the state machine failed");
+        }
+        return;
+      } catch (TimeoutException _) {
+        // The loop is busy.
+      } catch (InterruptedException | ExecutionException e) {
+        throw new IOException("the wait for the event loop failed", e);
+      }
+    }
+  }
+
+  private void startSnapshotIfDue(TermIndex position) throws IOException {
+    long threshold =
+        Math.max(snapshotThresholdBytes, store.getLatestLength() / SNAPSHOT_LENGTH_DIVISOR);
+    Thread writer = snapshotWriter;
+    if (bytesSinceSnapshot < threshold || (writer != null && writer.isAlive())) {
+      return;
+    }
+    bytesSinceSnapshot = 0;
+    if (writtenPosition != null) {
+      callbacks.requestSnapshot();
+      return;
+    }
+    runOnLoop(
+        () -> {
+          ReplicatedState.Snapshot snapshot = state.captureSnapshot();
+          snapshotWriter =
+              Thread.ofPlatform()
+                  .name("raft-snapshot")
+                  .daemon()
+                  .start(() -> writeSnapshot(snapshot, position));
+        });
+  }
+
+  private void writeSnapshot(ReplicatedState.Snapshot snapshot, TermIndex position) {
+    try {
+      store.writeTemporary(snapshot);
+      writtenPosition = position;
+      callbacks.requestSnapshot();
+    } catch (IOException e) {
+      LOGGER.warn("cannot write the snapshot at {}; the log stays uncompacted", position, e);
+    }
+  }
+
+  @Override
+  public long takeSnapshot() throws IOException {
+    TermIndex position = writtenPosition;
+    if (position != null) {
+      writtenPosition = null;
+      store.publishTemporary(position);
+    }
+    return store.getLatestIndex();
+  }
+
+  @Override
+  public CompletableFuture<Message> query(Message request) {
+    return CompletableFuture.completedFuture(Message.EMPTY);
+  }
+
+  @Override
+  public void notifyLeaderReady() {
+    callbacks.onLeadershipChanged();
+  }
+
+  @Override
+  public void notifyNotLeader(Collection<TransactionContext> pendingEntries) {
+    callbacks.onLeadershipChanged();
+  }
+
+  @Override
+  public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto failedEntry) {
+    if (!isStopping) {
+      loop.execute(
+          () -> {
+            throw new IllegalStateException("cannot write the Raft log", cause);
+          });
+    }
+  }
+
+  /**
+   * Stops applying entries and taking snapshots, and waits for a snapshot that is being written.
+   */
+  void stop() throws InterruptedException {
+    isStopping = true;
+    Thread writer = snapshotWriter;
+    if (writer != null) {
+      writer.join();
+    }
+  }
+}

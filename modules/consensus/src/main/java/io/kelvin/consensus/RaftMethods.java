@@ -1,0 +1,22 @@
+package io.kelvin.consensus;
+
+import com.google.protobuf.BytesValue;
+import com.google.protobuf.Empty;
+import io.kelvin.consensus.proto.MemberStatus;
+import io.kelvin.transport.Method;
+
+/** Methods between members. A BytesValue holds the Ratis message of the same name. */
+final class RaftMethods {
+  static final Method<BytesValue, BytesValue> REQUEST_VOTE = createMethod(900, "request_vote");
+  static final Method<BytesValue, BytesValue> APPEND_ENTRIES = createMethod(901, "append_entries");
+  static final Method<BytesValue, BytesValue> INSTALL_SNAPSHOT =
+      createMethod(902, "install_snapshot").asBulk();
+  static final Method<Empty, MemberStatus> GET_STATUS =
+      new Method<>(903, "get_raft_status", Empty.parser(), MemberStatus.parser());
+
+  private RaftMethods() {}
+
+  private static Method<BytesValue, BytesValue> createMethod(int id, String name) {
+    return new Method<>(id, name, BytesValue.parser(), BytesValue.parser());
+  }
+}

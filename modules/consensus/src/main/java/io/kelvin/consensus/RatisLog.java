@@ -1,0 +1,327 @@
+package io.kelvin.consensus;
+
+import com.google.protobuf.MessageLite;
+import io.kelvin.consensus.proto.MemberAddress;
+import io.kelvin.consensus.proto.MemberStatus;
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
+import io.kelvin.transport.EventLoop;
+import io.kelvin.transport.HostPort;
+import io.kelvin.transport.Transport;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftConfiguration;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link ReplicatedLog} on Apache Ratis, with an fsynced log, whose calls travel over the node's
+ * transport. If the log cannot be opened or written, an exception escapes on the event loop.
+ */
+public final class RatisLog<C extends MessageLite, R>
+    implements ReplicatedLog<C, R>, AutoCloseable {
+  private static final long LEADERSHIP_POLL_MILLIS = 50;
+
+  private final RaftOptions options;
+  private final EventLoop loop;
+  private final RestartGate gate;
+  private final RestartRecovery recovery;
+  private final TransportRpc rpc;
+  private final CommandPipeline<C, R> pipeline;
+  private final LoopStateMachine<C, R> stateMachine;
+  private final Thread starter =
+      Thread.ofPlatform().name("raft-start").daemon().unstarted(this::startServer);
+
+  private volatile @Nullable RatisServer server;
+  private volatile boolean isClosed;
+
+  // Confined to the event loop.
+  private @Nullable Listener listener;
+  private List<CompletableFuture<Void>> waitingBarriers = new ArrayList<>();
+  private List<CompletableFuture<Void>> barriersInFlight = List.of();
+
+  /** Registers Raft's methods with {@code transport}; {@link #start} opens the log. */
+  public RatisLog(
+      RaftOptions options, ReplicatedState<C, R> state, EventLoop loop, Transport transport) {
+    validateMembers(options.members());
+    if (options.members().stream().noneMatch(member -> member.id().equals(options.selfId()))) {
+      throw new KelvinException(
+          ErrorCode.INVALID_INPUT,
+          "coordinator " + options.selfId() + " is not among the members " + options.members());
+    }
+    this.options = options;
+    this.loop = loop;
+    gate = new RestartGate(options);
+    recovery = new RestartRecovery(options, gate, transport, loop, this::getStatus);
+    rpc = new TransportRpc(options, transport, gate);
+    pipeline = new CommandPipeline<>(state, loop, batch -> getServer().appendBatch(batch));
+    stateMachine = new LoopStateMachine<>(state, pipeline, loop, options, new StateCallbacks());
+    transport.register(
+        RaftMethods.GET_STATUS,
+        loop,
+        _ ->
+            CompletableFuture.completedFuture(
+                getStatus()
+                    .orElseThrow(
+                        () -> new KelvinException(ErrorCode.UNAVAILABLE, "the log is not open"))));
+  }
+
+  private final class StateCallbacks implements LoopStateMachine.Callbacks {
+    @Override
+    public void onLeadershipChanged() {
+      loop.execute(RatisLog.this::refreshLeadership);
+    }
+
+    @Override
+    public void requestSnapshot() {
+      findServer().ifPresent(RatisServer::requestSnapshot);
+    }
+  }
+
+  @Override
+  public void start(Listener newListener) {
+    listener = newListener;
+    starter.start();
+  }
+
+  /** Opens the log, which can take seconds with a large snapshot. */
+  private void startServer() {
+    try {
+      server = new RatisServer(options, getInitialMembers(), stateMachine, rpc);
+      loop.execute(recovery::pollPeers);
+      loop.execute(this::pollServer);
+    } catch (IOException | RuntimeException e) {
+      loop.execute(
+          () -> {
+            throw new KelvinException(
+                ErrorCode.CORRUPT_DATA,
+                ("cannot open the Raft log in %s: %s. If the other coordinators are intact, remove"
+                        + " that directory and restart; this one will catch up.")
+                    .formatted(options.directory(), e),
+                e);
+          });
+    }
+  }
+
+  /** Returns no members for a new coordinator that an existing group has yet to add. */
+  private List<RaftMember> getInitialMembers() {
+    if (stateMachine.getStateMachineStorage().hasConfiguration()) {
+      return options.members();
+    }
+    Collection<MemberStatus> statuses = recovery.fetchStatuses().join().values();
+    if (statuses.isEmpty()) {
+      return options.members();
+    }
+    MemberStatus mostRecent = RestartGate.findMostRecent(statuses);
+    boolean isJoining =
+        mostRecent.getLastIndex() >= 0
+            && mostRecent.getMembersList().stream()
+                .noneMatch(member -> member.getId().equals(options.selfId()));
+    return isJoining ? List.of() : options.members();
+  }
+
+  private void pollServer() {
+    refreshLeadership();
+    if (isClosed) {
+      return;
+    }
+    if (!getServer().getInfo().isAlive()) {
+      throw new IllegalStateException(
+          "coordinator %s was removed from the group, or its Raft server failed; see the log above"
+              .formatted(options.selfId()));
+    }
+    loop.schedule(LEADERSHIP_POLL_MILLIS, this::pollServer);
+  }
+
+  private void refreshLeadership() {
+    long term = findServer().map(RatisServer::getLeaderTerm).orElse(0L);
+    if (term == pipeline.getTerm() || listener == null) {
+      return;
+    }
+    if (pipeline.getTerm() != 0) {
+      Runnable failCommands = pipeline.endTerm();
+      List<CompletableFuture<Void>> barriers = new ArrayList<>(barriersInFlight);
+      barriers.addAll(waitingBarriers);
+      barriersInFlight = List.of();
+      waitingBarriers = new ArrayList<>();
+      listener.onLeadershipLost();
+      failCommands.run();
+      completeBarriers(barriers, CommandPipeline.createNotLeaderError());
+    }
+    if (term != 0) {
+      pipeline.beginTerm(term);
+      listener.onLeadershipAcquired(term);
+    }
+  }
+
+  @Override
+  public CompletableFuture<R> submit(C command) {
+    return pipeline.submit(command);
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitReadBarrier() {
+    if (pipeline.getTerm() == 0) {
+      return CompletableFuture.failedFuture(CommandPipeline.createNotLeaderError());
+    }
+    CompletableFuture<Void> barrier = new CompletableFuture<>();
+    waitingBarriers.add(barrier);
+    startBarrierRound();
+    return barrier;
+  }
+
+  /** Serves all waiting barriers with one round of heartbeats, once the last round has ended. */
+  private void startBarrierRound() {
+    if (!barriersInFlight.isEmpty() || waitingBarriers.isEmpty()) {
+      return;
+    }
+    List<CompletableFuture<Void>> barriers = waitingBarriers;
+    barriersInFlight = barriers;
+    waitingBarriers = new ArrayList<>();
+    long term = pipeline.getTerm();
+    getServer()
+        .awaitReadIndex()
+        .whenCompleteAsync(
+            (_, failure) -> {
+              refreshLeadership();
+              if (pipeline.getTerm() == term) {
+                barriersInFlight = List.of();
+                startBarrierRound();
+                completeBarriers(barriers, failure);
+              }
+            },
+            loop);
+  }
+
+  private static void completeBarriers(
+      List<CompletableFuture<Void>> barriers, @Nullable Throwable failure) {
+    for (CompletableFuture<Void> barrier : barriers) {
+      if (failure == null) {
+        barrier.complete(null);
+      } else {
+        barrier.completeExceptionally(KelvinException.from(failure));
+      }
+    }
+  }
+
+  @Override
+  public Optional<RaftMember> getLeader() {
+    return findServer().map(running -> running.getInfo().getLeaderId()).map(this::toMember);
+  }
+
+  @Override
+  public boolean isReady() {
+    return getStatus().isPresent()
+        && gate.isStateCurrent(stateMachine.getLastAppliedTermIndex())
+        && getMembers().stream().anyMatch(member -> member.id().equals(options.selfId()));
+  }
+
+  @Override
+  public List<RaftMember> getMembers() {
+    return findServer()
+        .map(running -> toMembers(running.getConfiguration().getCurrentPeers()))
+        .orElse(options.members());
+  }
+
+  @Override
+  public CompletableFuture<Void> setMembers(List<RaftMember> members) {
+    try {
+      validateMembers(members);
+      if (pipeline.getTerm() == 0) {
+        throw CommandPipeline.createNotLeaderError();
+      }
+    } catch (KelvinException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+    return getServer().setMembers(members).whenCompleteAsync((_, _) -> {}, loop);
+  }
+
+  private static void validateMembers(List<RaftMember> members) {
+    members.forEach(member -> HostPort.parse(member.address()));
+    if (members.isEmpty()
+        || members.stream().anyMatch(member -> member.id().isEmpty())
+        || members.stream().map(RaftMember::id).distinct().count() < members.size()
+        || members.stream().map(RaftMember::address).distinct().count() < members.size()) {
+      throw new KelvinException(
+          ErrorCode.INVALID_INPUT,
+          "members must be one or more distinct ids with distinct addresses, got " + members);
+    }
+  }
+
+  /** Returns this member's status, and tells the gate of its progress. */
+  private Optional<MemberStatus> getStatus() {
+    return findServer()
+        .filter(running -> running.getInfo().isAlive())
+        .map(
+            running -> {
+              long leaderTerm = running.getLeaderTerm();
+              TermIndex lastEntry = running.getLastEntry();
+              long term = running.getInfo().getCurrentTerm();
+              RaftConfiguration configuration = running.getConfiguration();
+              return MemberStatus.newBuilder()
+                  .setId(options.selfId())
+                  .setTerm(term)
+                  .setLastTerm(lastEntry.getTerm())
+                  .setLastIndex(lastEntry.getIndex())
+                  .setIsLeader(leaderTerm != 0 && leaderTerm == term)
+                  .setIsCaughtUp(gate.updateProgress(term, lastEntry))
+                  .addAllMembers(toAddresses(configuration.getCurrentPeers()))
+                  .addAllPreviousMembers(toAddresses(configuration.getPreviousPeers()))
+                  .build();
+            });
+  }
+
+  private List<MemberAddress> toAddresses(Collection<RaftPeer> peers) {
+    return toMembers(peers).stream()
+        .map(
+            member ->
+                MemberAddress.newBuilder().setId(member.id()).setAddress(member.address()).build())
+        .toList();
+  }
+
+  private List<RaftMember> toMembers(Collection<RaftPeer> peers) {
+    return peers.stream()
+        .map(peer -> toMember(peer.getId()))
+        .sorted(Comparator.comparing(RaftMember::id))
+        .toList();
+  }
+
+  private RaftMember toMember(RaftPeerId id) {
+    return new RaftMember(id.toString(), rpc.getAddress(id.toString()));
+  }
+
+  private Optional<RatisServer> findServer() {
+    return isClosed ? Optional.empty() : Optional.ofNullable(server);
+  }
+
+  private RatisServer getServer() {
+    return Objects.requireNonNull(server);
+  }
+
+  /** Stops this member. Any thread can call this. */
+  @Override
+  public void close() {
+    isClosed = true;
+    try {
+      stateMachine.stop();
+      starter.join();
+      if (server != null) {
+        getServer().close();
+      }
+      rpc.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

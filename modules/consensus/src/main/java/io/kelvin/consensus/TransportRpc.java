@@ -1,0 +1,252 @@
+package io.kelvin.consensus;
+
+import com.google.protobuf.BytesValue;
+import com.google.protobuf.UnsafeByteOperations;
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
+import io.kelvin.transport.Envelope;
+import io.kelvin.transport.HostPort;
+import io.kelvin.transport.Method;
+import io.kelvin.transport.Transport;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.thirdparty.com.google.protobuf.AbstractMessage;
+import org.apache.ratis.util.IOUtils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries Ratis's calls over the node's {@link Transport}, so that they share its port, its
+ * authentication and its TLS. Every vote and acknowledgement passes the {@link RestartGate} here.
+ */
+final class TransportRpc implements RaftServerRpc, ServerFactory {
+  private static final long SNAPSHOT_CHUNK_TIMEOUT_MILLIS = 30_000;
+
+  /** A failed call. Ratis logs these, and a stack trace would say nothing. */
+  private static final class CallException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    CallException(String message) {
+      super(message);
+    }
+
+    @Override
+    public synchronized Throwable fillInStackTrace() {
+      return this;
+    }
+  }
+
+  private interface BlockingHandler {
+    AbstractMessage handle(ByteBuffer request) throws IOException;
+  }
+
+  private final RaftOptions options;
+  private final Transport transport;
+  private final RestartGate gate;
+  private final long timeoutMillis;
+  private final Map<String, String> learnedAddresses = new ConcurrentHashMap<>();
+  private final Map<RaftPeerId, FollowerInfo> followers = new ConcurrentHashMap<>();
+  private final ExecutorService handlerThreads =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("raft-rpc-", 0).daemon().factory());
+  private volatile @Nullable RaftServer server;
+
+  TransportRpc(RaftOptions options, Transport transport, RestartGate gate) {
+    this.options = options;
+    this.transport = transport;
+    this.gate = gate;
+    timeoutMillis = 6L * options.electionTimeoutMillis();
+    registerHandler(RaftMethods.REQUEST_VOTE, this::handleRequestVote);
+    registerHandler(RaftMethods.APPEND_ENTRIES, this::handleAppendEntries);
+    registerHandler(RaftMethods.INSTALL_SNAPSHOT, this::handleInstallSnapshot);
+  }
+
+  /** Returns the configured address of a member, or else the one in the log. */
+  String getAddress(String id) {
+    return options.members().stream()
+        .filter(member -> member.id().equals(id))
+        .map(RaftMember::address)
+        .findFirst()
+        .orElseGet(() -> learnedAddresses.getOrDefault(id, ""));
+  }
+
+  private void registerHandler(Method<BytesValue, BytesValue> method, BlockingHandler handler) {
+    transport.register(
+        method,
+        request -> {
+          request.payload().close();
+          return CompletableFuture.supplyAsync(
+              () -> {
+                try {
+                  return Envelope.of(wrapMessage(handler.handle(getBytes(request.message()))));
+                } catch (IOException e) {
+                  throw new KelvinException(ErrorCode.UNAVAILABLE, e.toString(), e);
+                }
+              },
+              handlerThreads);
+        });
+  }
+
+  private AbstractMessage handleRequestVote(ByteBuffer bytes) throws IOException {
+    RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(bytes);
+    // Given the voter's last entry, Ratis would ignore a vote from an empty log. The gate's rule
+    // subsumes that one, and lets a single intact disk recover the group.
+    return getServer(gate.allowsVote(request)).requestVote(request).toBuilder()
+        .clearLastEntry()
+        .build();
+  }
+
+  private AbstractMessage handleAppendEntries(ByteBuffer bytes) throws IOException {
+    AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(bytes);
+    return getServer(gate.allowsLeader(request.getLeaderTerm())).appendEntries(request);
+  }
+
+  private AbstractMessage handleInstallSnapshot(ByteBuffer bytes) throws IOException {
+    InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(bytes);
+    return getServer(gate.allowsLeader(request.getLeaderTerm())).installSnapshot(request);
+  }
+
+  private RaftServer getServer(boolean isAllowed) throws IOException {
+    RaftServer current = server;
+    if (current == null || !isAllowed) {
+      throw new CallException("coordinator " + options.selfId() + " is recovering after a restart");
+    }
+    return current;
+  }
+
+  @Override
+  public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    getServer(gate.allowsVote(request));
+    return RequestVoteReplyProto.parseFrom(
+        callPeer(request.getServerRequest(), RaftMethods.REQUEST_VOTE, request, timeoutMillis));
+  }
+
+  @Override
+  public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
+      throws IOException {
+    RaftRpcRequestProto header = request.getServerRequest();
+    AppendEntriesReplyProto reply =
+        AppendEntriesReplyProto.parseFrom(
+            callPeer(header, RaftMethods.APPEND_ENTRIES, request, timeoutMillis));
+    FollowerInfo follower = followers.get(RaftPeerId.valueOf(header.getReplyId()));
+    if (reply.getResult() == AppendEntriesReplyProto.AppendResult.INCONSISTENCY
+        && follower != null
+        && reply.getNextIndex() <= follower.getMatchIndex()) {
+      // The follower has lost entries that it acknowledged. Ratis would never resend them, and this
+      // is its only call that lowers the match index.
+      follower.setSnapshotIndex(RaftLog.INVALID_LOG_INDEX);
+    }
+    return reply;
+  }
+
+  @Override
+  public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
+      throws IOException {
+    return InstallSnapshotReplyProto.parseFrom(
+        callPeer(
+            request.getServerRequest(),
+            RaftMethods.INSTALL_SNAPSHOT,
+            request,
+            SNAPSHOT_CHUNK_TIMEOUT_MILLIS));
+  }
+
+  @Override
+  public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
+      throws IOException {
+    throw new CallException("leadership transfer is not supported");
+  }
+
+  private ByteBuffer callPeer(
+      RaftRpcRequestProto header,
+      Method<BytesValue, BytesValue> method,
+      AbstractMessage request,
+      long callTimeoutMillis)
+      throws IOException {
+    String address = getAddress(header.getReplyId().toStringUtf8());
+    try {
+      return getBytes(
+          transport.call(address, method, wrapMessage(request), callTimeoutMillis).get());
+    } catch (ExecutionException e) {
+      throw new CallException(KelvinException.from(e).getMessage());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw IOUtils.toInterruptedIOException(method.name() + " was interrupted", e);
+    }
+  }
+
+  private static BytesValue wrapMessage(AbstractMessage message) {
+    return BytesValue.of(UnsafeByteOperations.unsafeWrap(message.toByteArray()));
+  }
+
+  private static ByteBuffer getBytes(BytesValue value) {
+    return ByteBuffer.wrap(value.getValue().toByteArray());
+  }
+
+  @Override
+  public RaftServerRpc newRaftServerRpc(RaftServer newServer) {
+    server = newServer;
+    return this;
+  }
+
+  @Override
+  public LogAppender newLogAppender(
+      RaftServer.Division division, LeaderState leaderState, FollowerInfo follower) {
+    followers.put(follower.getId(), follower);
+    addRaftPeers(List.of(follower.getPeer()));
+    return LogAppender.newLogAppenderDefault(division, leaderState, follower);
+  }
+
+  @Override
+  public void addRaftPeers(Collection<RaftPeer> peers) {
+    peers.forEach(peer -> learnedAddresses.put(peer.getId().toString(), peer.getAddress()));
+  }
+
+  @Override
+  public RpcType getRpcType() {
+    return new TransportRpcType();
+  }
+
+  @Override
+  public InetSocketAddress getInetSocketAddress() {
+    HostPort address = HostPort.parse(getAddress(options.selfId()));
+    return InetSocketAddress.createUnresolved(address.host(), address.port());
+  }
+
+  @Override
+  public void start() {}
+
+  @Override
+  public void handleException(RaftPeerId peerId, Exception failure, boolean reconnect) {}
+
+  @Override
+  public void close() {
+    server = null;
+    handlerThreads.shutdown();
+  }
+}

@@ -1,0 +1,215 @@
+package io.kelvin.consensus;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.google.protobuf.StringValue;
+import io.kelvin.consensus.TestGroup.Member;
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
+import io.kelvin.transport.Secret;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RatisLogTest {
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "a b c", "a b c d e"})
+  void appliesCommandsInOrderAndKeepsThemAcrossRestart(String ids) {
+    try (TestGroup group = new TestGroup(directory, ids.split(" ", -1))) {
+      group.setElectionTimeoutMillis(1000);
+      Member leader = group.startAll();
+      List<String> expected = IntStream.range(0, 2000).mapToObj(Integer::toString).toList();
+      List<CompletableFuture<Integer>> results = expected.stream().map(leader::submit).toList();
+      for (int index = 0; index < expected.size(); index++) {
+        assertEquals(index, results.get(index).join());
+      }
+      assertEquals(ErrorCode.CONFLICT, TestGroup.getErrorCode(leader.submit("reject")));
+      leader.evaluate(leader.log::awaitReadBarrier).join();
+      assertEquals(expected, group.waitForAgreement());
+
+      group.stopAll();
+      assertEquals(expected, group.startAll().getValues());
+    }
+  }
+
+  @Test
+  void followerRefusesCommandsAndReadsAndNamesTheLeader() {
+    try (TestGroup group = new TestGroup(directory, "a", "b", "c")) {
+      group.setElectionTimeoutMillis(1000);
+      Member leader = group.startAll();
+      Member follower = group.getMember(group.getOtherIds(leader.id).getFirst());
+      assertEquals(ErrorCode.NOT_LEADER, TestGroup.getErrorCode(follower.submit("x")));
+      assertEquals(
+          ErrorCode.NOT_LEADER,
+          TestGroup.getErrorCode(follower.evaluate(follower.log::awaitReadBarrier)));
+      assertEquals(leader.id, follower.evaluate(follower.log::getLeader).orElseThrow().id());
+    }
+  }
+
+  @Test
+  void commitsTheLargestCommandAndRefusesALargerOne() {
+    try (TestGroup group = new TestGroup(directory, "a", "b", "c")) {
+      group.setElectionTimeoutMillis(1000);
+      Member leader = group.startAll();
+      String largest = "x".repeat(RatisSettings.MAX_COMMAND_BYTES - 5);
+      assertEquals(ErrorCode.TOO_LARGE, TestGroup.getErrorCode(leader.submit(largest + "x")));
+      group.commit(largest);
+      assertEquals(List.of(largest), group.waitForAgreement());
+    }
+  }
+
+  @Test
+  void isolatedLeaderAnswersNothingAndIsReplaced() {
+    try (TestGroup group = new TestGroup(directory, "a", "b", "c")) {
+      group.startAll();
+      group.commit("before");
+      Member oldLeader = group.waitForLeader();
+      group.setIsolated(oldLeader.id, true);
+      CompletableFuture<Void> barrier = oldLeader.evaluate(oldLeader.log::awaitReadBarrier);
+      CompletableFuture<Integer> lost = oldLeader.submit("lost");
+      group.commit("after");
+      assertEquals(ErrorCode.NOT_LEADER, TestGroup.getErrorCode(barrier));
+      assertEquals(ErrorCode.NOT_LEADER, TestGroup.getErrorCode(lost));
+
+      group.setIsolated(oldLeader.id, false);
+      assertEquals(List.of("before", "after"), group.waitForAgreement());
+    }
+  }
+
+  @Test
+  void compactsTheLogAndSendsASnapshotToAnEmptyMember() throws IOException {
+    try (TestGroup group = new TestGroup(directory, "a", "b", "c")) {
+      group.setSnapshotThresholdBytes(16 << 10);
+      group.startAll();
+      List<String> expected = new ArrayList<>();
+      for (int index = 0; index < 100; index++) {
+        expected.add(index + "x".repeat(1000));
+        group.commit(expected.getLast());
+      }
+      for (String id : List.of("a", "b", "c")) {
+        TestGroup.waitUntil("the log is compacted", () -> !hasFirstSegment(group.getDirectory(id)));
+      }
+      String followerId = group.getOtherIds(group.waitForLeader().id).getFirst();
+      group.stopMember(followerId);
+      group.wipeDisk(followerId);
+      group.startAll();
+      assertEquals(expected, group.waitForAgreement());
+      Member follower = group.getMember(followerId);
+      assertTrue(follower.evaluate(follower.state::getRestoreCount) > 0);
+
+      group.stopAll();
+      group.startAll();
+      assertEquals(expected, group.waitForAgreement());
+    }
+  }
+
+  private static boolean hasFirstSegment(Path directory) {
+    Path logDirectory = directory.resolve(RatisSettings.GROUP_ID.getUuid() + "/current");
+    return Arrays.stream(logDirectory.toFile().list())
+        .anyMatch(name -> name.startsWith("log_0-") || name.equals("log_inprogress_0"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4 << 10, 32 << 20})
+  void replacesADeadMemberWithANewHost(int snapshotThresholdBytes) throws IOException {
+    try (TestGroup group = new TestGroup(directory, "a", "b", "c")) {
+      group.setSnapshotThresholdBytes(snapshotThresholdBytes);
+      group.startAll();
+      List<String> expected = new ArrayList<>();
+      for (int index = 0; index < 20; index++) {
+        expected.add(index + "x".repeat(1000));
+        group.commit(expected.getLast());
+      }
+      group.stopMember("c");
+      group.setConfiguredIds("a", "b", "d");
+      Member added = group.startMember("d");
+      assertFalse(added.isReady());
+      List<RaftMember> members = group.getConfiguredMembers();
+      TestGroup.waitUntil(
+          "the members change",
+          () -> {
+            Member leader = group.waitForLeader();
+            return leader
+                .evaluate(() -> leader.log.setMembers(members))
+                .handle((_, failure) -> failure == null)
+                .join();
+          });
+      TestGroup.waitUntil("the new member is ready", added::isReady);
+      assertEquals(members, added.evaluate(added.log::getMembers));
+
+      group.stopMember("a");
+      expected.add("without a");
+      group.commit(expected.getLast());
+      // The log, and not a configuration file that still lists c, decides whom to wait for.
+      group.setConfiguredIds("a", "b", "c");
+      TestGroup.waitUntil("a is ready", group.startMember("a")::isReady);
+      group.stopAll();
+      group.wipeDisk("d");
+      group.setConfiguredIds("a", "b", "d");
+      group.startAll();
+      assertEquals(expected, group.waitForAgreement());
+    }
+  }
+
+  @Test
+  void restartsOnNewAddresses() {
+    try (TestGroup group = new TestGroup(directory, "a", "b", "c")) {
+      group.startAll();
+      group.commit("before");
+      group.stopAll();
+      List.of("a", "b", "c").forEach(id -> group.rebindMember(id, TestGroup.SECRET));
+      group.startAll();
+      group.commit("after");
+      assertEquals(List.of("before", "after"), group.waitForAgreement());
+    }
+  }
+
+  @Test
+  void memberWithAnotherSecretReceivesNothing() {
+    try (TestGroup group = new TestGroup(directory, "a", "b", "c")) {
+      group.rebindMember("c", new Secret("the secret of another cluster"));
+      group.startMember("a", true);
+      group.startMember("b", true);
+      Member outsider = group.startMember("c", true);
+      group.commit("private");
+      TestGroup.sleepMillis(1000);
+      assertEquals(List.of(), outsider.getValues());
+      assertFalse(outsider.isReady());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"b", "a b c"})
+  void startsFromARestoredSnapshot(String restoredIds) throws IOException {
+    try (TestGroup group = new TestGroup(directory, "a", "b", "c")) {
+      ListState backup = new ListState();
+      backup.apply(StringValue.of("restored"));
+      for (String id : restoredIds.split(" ", -1)) {
+        SnapshotStore.initializeDirectory(group.getDirectory(id), backup.captureSnapshot());
+      }
+      group.startAll();
+      group.commit("new");
+      assertEquals(List.of("restored", "new"), group.waitForAgreement());
+      group.stopAll();
+      assertThrows(
+          KelvinException.class,
+          () ->
+              SnapshotStore.initializeDirectory(group.getDirectory("a"), backup.captureSnapshot()));
+      group.startAll();
+      assertEquals(List.of("restored", "new"), group.waitForAgreement());
+    }
+  }
+}
