@@ -53,9 +53,9 @@ final class BatchSplitter {
   }
 
   private Batch compressPage(int count) {
-    SelectionKernels.compress(page.cells, blockSelection, output.cells, count);
+    CompressKernels.compress(page.cells, blockSelection, output.cells, count);
     for (int input = 0; input < page.inputs.length; input++) {
-      SelectionKernels.compress(page.inputs[input], blockSelection, output.inputs[input], count);
+      CompressKernels.compress(page.inputs[input], blockSelection, output.inputs[input], count);
     }
     return output;
   }

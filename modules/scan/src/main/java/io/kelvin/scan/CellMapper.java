@@ -1,28 +1,34 @@
 package io.kelvin.scan;
 
-import static io.kelvin.scan.Species.DOUBLES;
-import static io.kelvin.scan.Species.DOUBLE_LANES;
-import static io.kelvin.scan.Species.HALF_INTS;
+import static io.kelvin.scan.Species.FLOATS;
+import static io.kelvin.scan.Species.INTS;
+import static io.kelvin.scan.Species.INT_LANES;
 
 import io.kelvin.core.BlockLayout;
 import io.kelvin.core.Grid;
-import jdk.incubator.vector.DoubleVector;
+import java.util.Arrays;
+import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
-import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
 
 /**
- * Maps the readings of a page to cells, with the arithmetic of {@link Grid#findColumn} and {@link
+ * Maps the readings of a page to cells, with the results of {@link Grid#findColumn} and {@link
  * Grid#findRow}.
  *
  * <p>A block key is the row-major number of a block, which is cheaper than its index on the curve.
  */
 final class CellMapper {
+  /** Correcting more readings one by one takes longer than mapping the whole page in float64. */
+  private static final int MAX_CORRECTION_COUNT = 32;
+
   /** The index of each reading's cell within its block. */
   final int[] cells = new int[Page.LENGTH];
 
   final int[] blockKeys = new int[Page.LENGTH];
 
+  private final int[] columns = new int[Page.LENGTH];
+  private final int[] rows = new int[Page.LENGTH];
+  private final long[] uncertain = new long[Page.WORD_COUNT];
   private final BlockLayout layout;
   private final Grid grid;
   private final double columnScale;
@@ -38,15 +44,45 @@ final class CellMapper {
   /** Maps readings that are all in the grid, at {@code (longitude - west) + longitudeShift}. */
   void mapInterior(
       double[] latitudes, double[] longitudes, double longitudeShift, int step, int count) {
-    computeIndices(longitudes, grid.west(), longitudeShift, columnScale, cells, count);
-    computeIndices(latitudes, grid.south(), 0, rowScale, blockKeys, count);
+    AxisKernels.mapInterior(longitudes, grid.west(), longitudeShift, columnScale, columns, count);
+    AxisKernels.mapInterior(latitudes, grid.south(), 0, rowScale, rows, count);
     combineIndices(step, count);
+  }
+
+  /** As {@link #mapInterior}, in float32 wherever that is certain to give the same cell. */
+  void mapFloat32(
+      float[] latitudes,
+      float[] longitudes,
+      ChunkPlan.Float32Axes axes,
+      double longitudeShift,
+      int step,
+      int count) {
+    approximateCells(latitudes, longitudes, axes.rows(), axes.columns(), step, count);
+    if (Page.countSelected(uncertain) > MAX_CORRECTION_COUNT) {
+      AxisKernels.mapInterior(longitudes, grid.west(), longitudeShift, columnScale, columns, count);
+      AxisKernels.mapInterior(latitudes, grid.south(), 0, rowScale, rows, count);
+      combineIndices(step, count);
+      return;
+    }
+    for (int index = Page.findSelected(uncertain, 0);
+        index >= 0 && index < count;
+        index = Page.findSelected(uncertain, index + 1)) {
+      int row = grid.findRow(latitudes[index]);
+      int column = grid.findColumn(longitudes[index]);
+      cells[index] = layout.getCellInBlock(step, row, column);
+      blockKeys[index] =
+          getFirstKey(step)
+              + (row >> layout.heightLog2()) * layout.getBlockColumnCount()
+              + (column >> layout.widthLog2());
+    }
   }
 
   /** Maps any readings, and removes those outside the grid from {@code selection}. */
   void mapBoundary(double[] latitudes, double[] longitudes, int step, long[] selection, int count) {
-    computeBoundaryColumns(longitudes, selection, count);
-    computeBoundaryRows(latitudes, selection, count);
+    AxisKernels.mapAnyLongitudes(longitudes, grid.west(), grid.span(), columnScale, columns, count);
+    AxisKernels.mapAnyLatitudes(
+        latitudes, grid.south(), grid.getLatitudeLimit(), rowScale, rows, count);
+    AxisKernels.deselectNegative(columns, rows, selection, count);
     combineIndices(step, count);
   }
 
@@ -78,65 +114,63 @@ final class CellMapper {
     return step / layout.stepsPerBlock() * layout.getSpatialBlockCount();
   }
 
-  private static void computeIndices(
-      double[] degrees, double origin, double shift, double scale, int[] output, int count) {
-    for (int index = 0; index < count; index += DOUBLE_LANES) {
-      DoubleVector position =
-          DoubleVector.fromArray(DOUBLES, degrees, index).sub(origin).add(shift).mul(scale);
-      ((IntVector) position.convertShape(VectorOperators.D2I, HALF_INTS, 0))
-          .intoArray(output, index);
+  /**
+   * Maps in float32, and selects the {@link #uncertain} readings. It repeats the end of {@link
+   * #combineIndices}, because a separate pass takes as long as all of this one.
+   */
+  private void approximateCells(
+      float[] latitudes,
+      float[] longitudes,
+      Float32Axis rowAxis,
+      Float32Axis columnAxis,
+      int step,
+      int count) {
+    int widthLog2 = layout.widthLog2();
+    int heightLog2 = layout.heightLog2();
+    int columnMask = (1 << widthLog2) - 1;
+    int rowMask = (1 << heightLog2) - 1;
+    int blockColumnCount = layout.getBlockColumnCount();
+    int firstCell = layout.getCellInBlock(step, 0, 0);
+    int firstKey = getFirstKey(step);
+    Arrays.fill(uncertain, 0);
+    long bits = 0;
+    for (int index = 0; index < Page.getWordCount(count) * Long.SIZE; index += INT_LANES) {
+      IntVector x =
+          FloatVector.fromArray(FLOATS, longitudes, index)
+              .sub(columnAxis.origin())
+              .mul(columnAxis.scale())
+              .add(columnAxis.bias())
+              .reinterpretAsInts();
+      IntVector y =
+          FloatVector.fromArray(FLOATS, latitudes, index)
+              .sub(rowAxis.origin())
+              .mul(rowAxis.scale())
+              .add(rowAxis.bias())
+              .reinterpretAsInts();
+      IntVector column =
+          x.lanewise(VectorOperators.LSHR, columnAxis.fractionBitCount())
+              .add(columnAxis.indexOffset());
+      IntVector row =
+          y.lanewise(VectorOperators.LSHR, rowAxis.fractionBitCount()).add(rowAxis.indexOffset());
+      row.and(rowMask)
+          .lanewise(VectorOperators.LSHL, widthLog2)
+          .or(column.and(columnMask))
+          .or(firstCell)
+          .intoArray(cells, index);
+      row.lanewise(VectorOperators.LSHR, heightLog2)
+          .mul(blockColumnCount)
+          .add(column.lanewise(VectorOperators.LSHR, widthLog2))
+          .add(firstKey)
+          .intoArray(blockKeys, index);
+      IntVector certainty =
+          x.and(columnAxis.getCertaintyMask()).min(y.and(rowAxis.getCertaintyMask()));
+      long lanes = certainty.compare(VectorOperators.EQ, 0).toLong();
+      bits = (bits >>> INT_LANES) | (lanes << (Long.SIZE - INT_LANES));
+      uncertain[index >>> 6] = bits;
     }
   }
 
-  private void computeBoundaryColumns(double[] longitudes, long[] selection, int count) {
-    double west = grid.west();
-    double span = grid.span();
-    double scale = columnScale;
-    int[] output = cells;
-    for (int word = 0; word < Page.getWordCount(count); word++) {
-      long bits = 0;
-      for (int bit = 0; bit < Long.SIZE; bit += DOUBLE_LANES) {
-        int index = word * Long.SIZE + bit;
-        DoubleVector offset = DoubleVector.fromArray(DOUBLES, longitudes, index).sub(west);
-        offset = offset.add(360.0, offset.lt(0.0));
-        offset = offset.add(360.0, offset.lt(0.0));
-        offset = offset.sub(360.0, offset.compare(VectorOperators.GE, 360.0));
-        VectorMask<Double> isSelected = offset.lt(span);
-        DoubleVector position = DoubleVector.zero(DOUBLES).blend(offset.mul(scale), isSelected);
-        ((IntVector) position.convertShape(VectorOperators.D2I, HALF_INTS, 0))
-            .intoArray(output, index);
-        bits |= isSelected.toLong() << bit;
-      }
-      selection[word] &= bits;
-    }
-  }
-
-  private void computeBoundaryRows(double[] latitudes, long[] selection, int count) {
-    double south = grid.south();
-    double limit = grid.getLatitudeLimit();
-    double scale = rowScale;
-    int[] output = blockKeys;
-    for (int word = 0; word < Page.getWordCount(count); word++) {
-      long bits = 0;
-      for (int bit = 0; bit < Long.SIZE; bit += DOUBLE_LANES) {
-        int index = word * Long.SIZE + bit;
-        DoubleVector latitude = DoubleVector.fromArray(DOUBLES, latitudes, index);
-        VectorMask<Double> isSelected =
-            latitude.compare(VectorOperators.GE, south).and(latitude.lt(limit));
-        DoubleVector position =
-            DoubleVector.zero(DOUBLES).blend(latitude.sub(south).mul(scale), isSelected);
-        ((IntVector) position.convertShape(VectorOperators.D2I, HALF_INTS, 0))
-            .intoArray(output, index);
-        bits |= isSelected.toLong() << bit;
-      }
-      selection[word] &= bits;
-    }
-  }
-
-  /** Turns the columns in {@link #cells} and the rows in {@link #blockKeys} into cells and keys. */
   private void combineIndices(int step, int count) {
-    int[] cells = this.cells;
-    int[] blockKeys = this.blockKeys;
     int lastColumn = grid.width() - 1;
     int lastRow = grid.height() - 1;
     int widthLog2 = layout.widthLog2();
@@ -146,9 +180,9 @@ final class CellMapper {
     int blockColumnCount = layout.getBlockColumnCount();
     int firstCell = layout.getCellInBlock(step, 0, 0);
     int firstKey = getFirstKey(step);
-    for (int index = 0; index < count; index += Species.INT_LANES) {
-      IntVector column = IntVector.fromArray(Species.INTS, cells, index).min(lastColumn);
-      IntVector row = IntVector.fromArray(Species.INTS, blockKeys, index).min(lastRow);
+    for (int index = 0; index < count; index += INT_LANES) {
+      IntVector column = IntVector.fromArray(INTS, columns, index).min(lastColumn);
+      IntVector row = IntVector.fromArray(INTS, rows, index).min(lastRow);
       row.and(rowMask)
           .lanewise(VectorOperators.LSHL, widthLog2)
           .or(column.and(columnMask))

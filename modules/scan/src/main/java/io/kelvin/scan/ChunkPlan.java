@@ -1,5 +1,7 @@
 package io.kelvin.scan;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * The work that one chunk needs, as far as its entry in the tile's index proves.
  *
@@ -9,6 +11,7 @@ package io.kelvin.scan;
  * @param constants that value for each of {@code constantColumns}
  * @param longitudeShift if all readings are in the grid's box, the multiple of 360 that each adds
  *     to {@code longitude - west}; otherwise NaN
+ * @param float32Axes present if lat and lon are decoded as float32, for the mapping alone
  * @param step the time step of all readings, or -1 if it must be found per reading
  * @param dropsMissing whether some reading may lack every primary input
  */
@@ -18,6 +21,7 @@ record ChunkPlan(
     int[] constantColumns,
     double[] constants,
     double longitudeShift,
+    @Nullable Float32Axes float32Axes,
     int step,
     boolean needsMask,
     boolean needsWhere,
@@ -25,7 +29,10 @@ record ChunkPlan(
 
   /** The plan of a chunk that cannot affect the result. */
   static final ChunkPlan SKIPPED =
-      new ChunkPlan(new int[0], new int[0], new int[0], new double[0], 0, 0, false, false, false);
+      new ChunkPlan(
+          new int[0], new int[0], new int[0], new double[0], 0, null, 0, false, false, false);
+
+  record Float32Axes(Float32Axis rows, Float32Axis columns) {}
 
   @SuppressWarnings("ReferenceEquality")
   boolean isSkipped() {

@@ -20,6 +20,7 @@ public final class ChunkScanner {
   private final ScanPlan plan;
   private final ColumnDecoder[] decoders;
   private final double[][] registers;
+  private final float[][] float32Coordinates = new float[2][Page.LENGTH];
   private final long[][] selections;
   private final long[] selection = new long[Page.WORD_COUNT];
   private final long[] presentInOne = new long[Page.WORD_COUNT];
@@ -77,7 +78,11 @@ public final class ChunkScanner {
     int count = Math.min(remainingCount, ColumnDecoder.MAX_PAGE_LENGTH);
     int[] decodedColumns = chunkPlan.decodedColumns();
     for (int position = 0; position < decodedColumns.length; position++) {
-      count = decoders[position].read(registers[decodedColumns[position]]);
+      int column = decodedColumns[position];
+      count =
+          column <= LON_COLUMN && chunkPlan.float32Axes() != null
+              ? decoders[position].read(float32Coordinates[column])
+              : decoders[position].read(registers[column]);
     }
     int[] constantColumns = chunkPlan.constantColumns();
     for (int position = 0; position < constantColumns.length; position++) {
@@ -118,7 +123,16 @@ public final class ChunkScanner {
     double[] latitudes = registers[LAT_COLUMN];
     double[] longitudes = registers[LON_COLUMN];
     int step = Math.max(chunkPlan.step(), 0);
-    if (chunkPlan.isInterior()) {
+    ChunkPlan.Float32Axes axes = chunkPlan.float32Axes();
+    if (axes != null) {
+      mapper.mapFloat32(
+          float32Coordinates[LAT_COLUMN],
+          float32Coordinates[LON_COLUMN],
+          axes,
+          chunkPlan.longitudeShift(),
+          step,
+          count);
+    } else if (chunkPlan.isInterior()) {
       mapper.mapInterior(latitudes, longitudes, chunkPlan.longitudeShift(), step, count);
     } else {
       mapper.mapBoundary(latitudes, longitudes, step, selection, count);
@@ -133,10 +147,10 @@ public final class ChunkScanner {
 
   /** Removes the unselected readings, so that costly inputs are not evaluated for them. */
   private void compressPage(int count, int selectedCount) {
-    SelectionKernels.compress(mapper.cells, selection, mapper.cells, count);
-    SelectionKernels.compress(mapper.blockKeys, selection, mapper.blockKeys, count);
+    CompressKernels.compress(mapper.cells, selection, mapper.cells, count);
+    CompressKernels.compress(mapper.blockKeys, selection, mapper.blockKeys, count);
     for (int column : plan.inputProgram.columns()) {
-      SelectionKernels.compress(registers[column], selection, registers[column], count);
+      CompressKernels.compress(registers[column], selection, registers[column], count);
     }
     Page.selectAll(selection, selectedCount);
   }
@@ -144,12 +158,7 @@ public final class ChunkScanner {
   private void deselectMissing(int count) {
     Arrays.fill(presentInAny, 0);
     for (int input : plan.primaryInputs) {
-      SelectionKernels.selectRange(
-          page.inputs[input],
-          Double.NEGATIVE_INFINITY,
-          Double.POSITIVE_INFINITY,
-          presentInOne,
-          count);
+      SelectionKernels.selectPresent(page.inputs[input], presentInOne, count);
       Page.unite(presentInAny, presentInOne, presentInAny);
     }
     Page.intersect(selection, presentInAny, selection);

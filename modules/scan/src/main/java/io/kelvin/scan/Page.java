@@ -24,7 +24,7 @@ final class Page {
   }
 
   /** Returns the bits of a word that belong to the first {@code readingCount} readings. */
-  static long getValidBits(int word, int readingCount) {
+  private static long getValidBits(int word, int readingCount) {
     int bitCount = readingCount - word * Long.SIZE;
     return bitCount >= Long.SIZE ? -1L : bitCount <= 0 ? 0 : (1L << bitCount) - 1;
   }
@@ -64,10 +64,6 @@ final class Page {
       }
     }
     return -1;
-  }
-
-  static boolean isSelected(long[] selection, int index) {
-    return (selection[index >>> 6] & (1L << index)) != 0;
   }
 
   static void deselect(long[] selection, int index) {

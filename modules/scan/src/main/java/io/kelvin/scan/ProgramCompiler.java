@@ -1,8 +1,5 @@
 package io.kelvin.scan;
 
-import static java.lang.Double.NEGATIVE_INFINITY;
-import static java.lang.Double.POSITIVE_INFINITY;
-
 import io.kelvin.core.Operator;
 import io.kelvin.scan.ProgramBuilder.ValueKernel;
 import java.util.Arrays;
@@ -61,6 +58,12 @@ final class ProgramCompiler {
     if (term.node().id() != node.id()) {
       return emitAffine(term, 0);
     }
+    if (operator == Operator.BIT_AND && operands.getLast() instanceof Node.Constant mask) {
+      return builder.addValue(
+          operator.getCost(),
+          (x, _, _, output, count) -> BitwiseKernels.andConstant(x, mask.value(), output, count),
+          getValue(operands.getFirst()));
+    }
     return switch (operator) {
       case ADD -> emitSum(toTerm(operands.get(0)), toTerm(operands.get(1)), 1);
       case SUBTRACT -> emitSum(toTerm(operands.get(0)), toTerm(operands.get(1)), -1);
@@ -87,8 +90,14 @@ final class ProgramCompiler {
       case ABS -> (x, _, _, output, count) -> ArithmeticKernels.abs(x, output, count);
       case SQRT -> (x, _, _, output, count) -> ArithmeticKernels.sqrt(x, output, count);
       case FLOOR -> (x, _, _, output, count) -> ArithmeticKernels.floor(x, output, count);
-      case BIT_AND, BIT_OR, BIT_XOR, SHIFT_RIGHT ->
-          (x, y, _, output, count) -> BitwiseKernels.apply(operator, x, y, output, count);
+      case BIT_AND ->
+          (x, y, _, output, count) -> BitwiseKernels.combineBits(x, y, -1, 0, output, count);
+      case BIT_OR ->
+          (x, y, _, output, count) -> BitwiseKernels.combineBits(x, y, -1, -1, output, count);
+      case BIT_XOR ->
+          (x, y, _, output, count) -> BitwiseKernels.combineBits(x, y, 0, -1, output, count);
+      case SHIFT_RIGHT ->
+          (x, y, _, output, count) -> BitwiseKernels.shiftRight(x, y, output, count);
       default ->
           (x, y, _, output, count) -> ArithmeticKernels.applyScalar(operator, x, y, output, count);
     };
@@ -191,7 +200,10 @@ final class ProgramCompiler {
               getSelection(first, outcome),
               getSelection(last, outcome));
       case ISNAN -> {
-        int present = emitRange(getValue(first), NEGATIVE_INFINITY, POSITIVE_INFINITY);
+        int present =
+            builder.addSelection(
+                (x, _, output, count) -> SelectionKernels.selectPresent(x, output, count),
+                getValue(first));
         yield outcome
             ? builder.addSelection(
                 (_, selections, output, _) -> Page.invert(selections[present], output))
@@ -225,18 +237,16 @@ final class ProgramCompiler {
     boolean selectsBelow = (operator.apply(-1, 0, 0) == 1) == outcome;
     boolean selectsEqual = (operator.apply(0, 0, 0) == 1) == outcome;
     boolean selectsAbove = (operator.apply(1, 0, 0) == 1) == outcome;
-    double belowLimit = selectsEqual ? threshold : Math.nextDown(threshold);
-    double aboveLimit = selectsEqual ? threshold : Math.nextUp(threshold);
-    if (selectsBelow && selectsAbove) {
-      return emitCombination(
-          false,
-          emitRange(value, NEGATIVE_INFINITY, belowLimit),
-          emitRange(value, aboveLimit, POSITIVE_INFINITY));
+    if (!selectsBelow && !selectsAbove) {
+      return builder.addSelection(
+          (x, _, output, count) -> SelectionKernels.selectEqual(x, threshold, output, count),
+          value);
     }
-    return emitRange(
-        value,
-        selectsBelow ? NEGATIVE_INFINITY : aboveLimit,
-        selectsAbove ? POSITIVE_INFINITY : belowLimit);
+    int above = selectsAbove ? emitBeyond(value, 1, threshold, selectsEqual) : -1;
+    int below = selectsBelow ? emitBeyond(value, -1, threshold, selectsEqual) : -1;
+    return selectsAbove && selectsBelow
+        ? emitCombination(false, above, below)
+        : Math.max(above, below);
   }
 
   private static Operator swapOperands(Operator comparison) {
@@ -249,9 +259,11 @@ final class ProgramCompiler {
     };
   }
 
-  private int emitRange(int value, double min, double max) {
+  private int emitBeyond(int value, double sign, double threshold, boolean isInclusive) {
+    double min = isInclusive ? sign * threshold : Math.nextUp(sign * threshold);
     return builder.addSelection(
-        (x, _, output, count) -> SelectionKernels.selectRange(x, min, max, output, count), value);
+        (x, _, output, count) -> SelectionKernels.selectAtLeast(x, sign, min, output, count),
+        value);
   }
 
   private int emitCombination(boolean isIntersection, int first, int second) {

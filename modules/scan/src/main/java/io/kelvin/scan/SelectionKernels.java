@@ -17,19 +17,28 @@ import jdk.incubator.vector.VectorOperators;
 final class SelectionKernels {
   private SelectionKernels() {}
 
-  /** Selects the values in a closed range; the bits past {@code count} are undefined. */
-  static void selectRange(double[] values, double min, double max, long[] output, int count) {
-    DoubleVector minVector = DoubleVector.broadcast(DOUBLES, min);
-    DoubleVector maxVector = DoubleVector.broadcast(DOUBLES, max);
+  /** Selects where {@code sign * value >= min}; the bits past {@code count} are undefined. */
+  static void selectAtLeast(double[] values, double sign, double min, long[] output, int count) {
     for (int word = 0; word < Page.getWordCount(count); word++) {
       long bits = 0;
       for (int bit = 0; bit < Long.SIZE; bit += DOUBLE_LANES) {
         DoubleVector value = DoubleVector.fromArray(DOUBLES, values, word * Long.SIZE + bit);
-        VectorMask<Double> isInRange =
-            value
-                .compare(VectorOperators.GE, minVector)
-                .and(value.compare(VectorOperators.LE, maxVector));
-        bits |= isInRange.toLong() << bit;
+        bits |= value.mul(sign).compare(VectorOperators.GE, min).toLong() << bit;
+      }
+      output[word] = bits;
+    }
+  }
+
+  static void selectPresent(double[] values, long[] output, int count) {
+    selectAtLeast(values, 1, Double.NEGATIVE_INFINITY, output, count);
+  }
+
+  static void selectEqual(double[] values, double expected, long[] output, int count) {
+    for (int word = 0; word < Page.getWordCount(count); word++) {
+      long bits = 0;
+      for (int bit = 0; bit < Long.SIZE; bit += DOUBLE_LANES) {
+        DoubleVector value = DoubleVector.fromArray(DOUBLES, values, word * Long.SIZE + bit);
+        bits |= value.compare(VectorOperators.EQ, expected).toLong() << bit;
       }
       output[word] = bits;
     }
@@ -71,49 +80,6 @@ final class SelectionKernels {
               DoubleVector.fromArray(DOUBLES, second, index),
               VectorMask.fromLong(DOUBLES, secondSelection[index >>> 6] >>> index))
           .intoArray(output, index);
-    }
-  }
-
-  /** Copies the selected values to the start of {@code output}, which may be {@code values}. */
-  static void compress(double[] values, long[] selection, double[] output, int count) {
-    int outputIndex = 0;
-    if (!Species.HAS_COMPRESS) {
-      for (int index = 0; index < count; index++) {
-        output[outputIndex] = values[index];
-        outputIndex += (int) (selection[index >>> 6] >>> index) & 1;
-      }
-      return;
-    }
-    for (int word = 0; word < Page.getWordCount(count); word++) {
-      long bits = selection[word];
-      for (int bit = 0; bit < Long.SIZE; bit += DOUBLE_LANES) {
-        long lanes = (bits >>> bit) & ((1L << DOUBLE_LANES) - 1);
-        DoubleVector.fromArray(DOUBLES, values, word * Long.SIZE + bit)
-            .compress(VectorMask.fromLong(DOUBLES, lanes))
-            .intoArray(output, outputIndex);
-        outputIndex += Long.bitCount(lanes);
-      }
-    }
-  }
-
-  static void compress(int[] values, long[] selection, int[] output, int count) {
-    int outputIndex = 0;
-    if (!Species.HAS_COMPRESS) {
-      for (int index = 0; index < count; index++) {
-        output[outputIndex] = values[index];
-        outputIndex += (int) (selection[index >>> 6] >>> index) & 1;
-      }
-      return;
-    }
-    for (int word = 0; word < Page.getWordCount(count); word++) {
-      long bits = selection[word];
-      for (int bit = 0; bit < Long.SIZE; bit += INT_LANES) {
-        long lanes = (bits >>> bit) & ((1L << INT_LANES) - 1);
-        IntVector.fromArray(INTS, values, word * Long.SIZE + bit)
-            .compress(VectorMask.fromLong(INTS, lanes))
-            .intoArray(output, outputIndex);
-        outputIndex += Long.bitCount(lanes);
-      }
     }
   }
 }

@@ -14,6 +14,8 @@ final class Species {
   static final VectorSpecies<Integer> INTS =
       VectorSpecies.of(int.class, VectorShape.forBitSize(BIT_COUNT));
 
+  static final VectorSpecies<Float> FLOATS = INTS.withLanes(float.class);
+
   /** Has as many lanes as {@link #DOUBLES}. */
   static final VectorSpecies<Integer> HALF_INTS =
       VectorSpecies.of(int.class, VectorShape.forBitSize(BIT_COUNT / 2));
@@ -21,8 +23,8 @@ final class Species {
   static final int DOUBLE_LANES = BIT_COUNT / Double.SIZE;
   static final int INT_LANES = BIT_COUNT / Integer.SIZE;
 
-  /** Narrower hardware has no instruction to compress lanes; its emulation allocates. */
-  static final boolean HAS_COMPRESS = BIT_COUNT >= 256;
+  /** AVX2 and NEON have no instruction that compresses lanes. */
+  static final boolean HAS_COMPRESS = BIT_COUNT == 512;
 
   private Species() {}
 }

@@ -116,13 +116,6 @@ public final class TileScan {
     double shift = findInteriorShift(latitudes, longitudes);
     boolean isInterior = !Double.isNaN(shift);
     boolean[] isNeeded = new boolean[ranges.length];
-    isNeeded[LAT_COLUMN] =
-        needsMask || !isInterior || grid.findRow(latitudes.min()) != grid.findRow(latitudes.max());
-    isNeeded[LON_COLUMN] =
-        needsMask
-            || !isInterior
-            || grid.findColumn(longitudes.min()) != grid.findColumn(longitudes.max());
-    isNeeded[TIME_COLUMN] = step < 0;
     for (int column : plan.inputProgram.columns()) {
       isNeeded[column] = true;
     }
@@ -131,6 +124,16 @@ public final class TileScan {
         isNeeded[column] = true;
       }
     }
+    boolean needsFloat64 = needsMask || !isInterior;
+    boolean spansRows = grid.findRow(latitudes.min()) != grid.findRow(latitudes.max());
+    boolean spansColumns = grid.findColumn(longitudes.min()) != grid.findColumn(longitudes.max());
+    ChunkPlan.Float32Axes axes =
+        needsFloat64 || isNeeded[LAT_COLUMN] || isNeeded[LON_COLUMN] || !spansRows || !spansColumns
+            ? null
+            : createFloat32Axes(latitudes, longitudes, shift);
+    isNeeded[LAT_COLUMN] |= needsFloat64 || spansRows;
+    isNeeded[LON_COLUMN] |= needsFloat64 || spansColumns;
+    isNeeded[TIME_COLUMN] |= step < 0;
     int[] decodedColumns = new int[ranges.length];
     int[] decodedTileColumns = new int[ranges.length];
     int[] constantColumns = new int[ranges.length];
@@ -153,10 +156,23 @@ public final class TileScan {
         Arrays.copyOf(constantColumns, constantCount),
         constants,
         shift,
+        axes,
         step,
         needsMask,
         needsWhere,
         dropsMissing);
+  }
+
+  private ChunkPlan.@Nullable Float32Axes createFloat32Axes(
+      ValueRange latitudes, ValueRange longitudes, double shift) {
+    if (!index.isFloat32(LAT_COLUMN) || !index.isFloat32(LON_COLUMN)) {
+      return null;
+    }
+    double minRow = (latitudes.min() - grid.south()) * grid.getRowScale();
+    double minColumn = (longitudes.min() - grid.west() + shift) * grid.getColumnScale();
+    Float32Axis rows = Float32Axis.create(latitudes, minRow, grid.getRowScale());
+    Float32Axis columns = Float32Axis.create(longitudes, minColumn, grid.getColumnScale());
+    return rows == null || columns == null ? null : new ChunkPlan.Float32Axes(rows, columns);
   }
 
   /** Returns {@link ChunkPlan#longitudeShift}. The mapping is monotonic, so the ends decide. */

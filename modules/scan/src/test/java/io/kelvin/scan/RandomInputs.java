@@ -118,6 +118,8 @@ final class RandomInputs {
     int minLongitude = random.nextBoolean() ? -180 : 0;
     long firstTime = random.nextInt(1, 6) * DAY_MILLIS - random.nextInt(2);
     long duration = 1L << random.nextInt(31);
+    boolean isFloat32 = random.nextBoolean();
+    int perturbationInterval = random.nextBoolean() ? 12 : 1000;
     boolean hasInvalidReadings = random.nextInt(4) == 0;
     double[] latitudes = new double[count];
     double[] longitudes = new double[count];
@@ -128,8 +130,10 @@ final class RandomInputs {
           south + extent * (shape.rowCount() == 1 ? random.nextDouble() : rowFraction);
       double longitude = west + extent * (reading % shape.columnCount()) / shape.columnCount();
       longitude -= 360 * Math.floor((longitude - minLongitude) / 360);
-      latitudes[reading] = Math.clamp(perturbCoordinate(latitude, extent), -90, 90);
-      longitudes[reading] = Math.clamp(perturbCoordinate(longitude, extent), -180, 360);
+      latitude = Math.clamp(perturbCoordinate(latitude, extent, perturbationInterval), -90, 90);
+      longitude = Math.clamp(perturbCoordinate(longitude, extent, perturbationInterval), -180, 360);
+      latitudes[reading] = isFloat32 ? (float) latitude : latitude;
+      longitudes[reading] = isFloat32 ? (float) longitude : longitude;
       times[reading] = firstTime + random.nextLong(duration);
       switch (hasInvalidReadings ? random.nextInt(50) : -1) {
         case 0 -> latitudes[reading] = Double.NaN;
@@ -146,9 +150,9 @@ final class RandomInputs {
   }
 
   /** Moves some coordinates onto a multiple of a power of two, or next to it. */
-  private double perturbCoordinate(double degrees, double extent) {
+  private double perturbCoordinate(double degrees, double extent, int interval) {
     double rounded = Math.rint(degrees / extent * 16) * extent / 16;
-    return switch (random.nextInt(12)) {
+    return switch (random.nextInt(interval)) {
       case 0 -> rounded;
       case 1 -> Math.nextDown(rounded);
       case 2 -> Math.nextUp(rounded);

@@ -84,8 +84,17 @@ final class TestTile {
     return slices;
   }
 
+  /** Uses float32 if that holds every value. */
   private static PackedColumn createColumn(String name, double[] values, Shape shape) {
+    float[] floats = new float[values.length];
+    for (int index = 0; index < values.length; index++) {
+      floats[index] = (float) values[index];
+      if (Double.compare(floats[index], values[index]) != 0) {
+        return new PackedColumn(
+            name, "", PackedType.FLOAT64, values, shape.getDenseStrides(), Packing.IDENTITY);
+      }
+    }
     return new PackedColumn(
-        name, "", PackedType.FLOAT64, values, shape.getDenseStrides(), Packing.IDENTITY);
+        name, "", PackedType.FLOAT32, floats, shape.getDenseStrides(), Packing.IDENTITY);
   }
 }

@@ -1,0 +1,81 @@
+package io.kelvin.scan;
+
+import static io.kelvin.scan.Species.DOUBLES;
+import static io.kelvin.scan.Species.DOUBLE_LANES;
+import static io.kelvin.scan.Species.HALF_INTS;
+import static io.kelvin.scan.Species.INTS;
+import static io.kelvin.scan.Species.INT_LANES;
+
+import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.VectorMask;
+import jdk.incubator.vector.VectorOperators;
+
+/** Turns coordinates into columns or rows, which are not yet clamped to the last one. */
+final class AxisKernels {
+  private AxisKernels() {}
+
+  /** Maps coordinates that are all in the grid. */
+  static void mapInterior(
+      double[] degrees, double origin, double shift, double scale, int[] output, int count) {
+    for (int index = 0; index < count; index++) {
+      output[index] = computeIndex(degrees[index], origin, shift, scale);
+    }
+  }
+
+  static void mapInterior(
+      float[] degrees, double origin, double shift, double scale, int[] output, int count) {
+    for (int index = 0; index < count; index++) {
+      output[index] = computeIndex(degrees[index], origin, shift, scale);
+    }
+  }
+
+  /** Maps valid or missing longitudes; the column of one outside the grid is -1. */
+  static void mapAnyLongitudes(
+      double[] longitudes, double west, double span, double scale, int[] output, int count) {
+    for (int index = 0; index < count; index += DOUBLE_LANES) {
+      DoubleVector offset = DoubleVector.fromArray(DOUBLES, longitudes, index).sub(west);
+      offset = offset.add(360.0, offset.compare(VectorOperators.LT, 0.0));
+      offset = offset.add(360.0, offset.compare(VectorOperators.LT, 0.0));
+      offset = offset.sub(360.0, offset.compare(VectorOperators.GE, 360.0));
+      DoubleVector position =
+          DoubleVector.broadcast(DOUBLES, -1.0)
+              .blend(offset.mul(scale), offset.compare(VectorOperators.LT, span));
+      ((IntVector) position.convertShape(VectorOperators.D2I, HALF_INTS, 0))
+          .intoArray(output, index);
+    }
+  }
+
+  /** Maps valid or missing latitudes; the row of one outside {@code [south, limit)} is -1. */
+  static void mapAnyLatitudes(
+      double[] latitudes, double south, double limit, double scale, int[] output, int count) {
+    for (int index = 0; index < count; index += DOUBLE_LANES) {
+      DoubleVector latitude = DoubleVector.fromArray(DOUBLES, latitudes, index);
+      VectorMask<Double> isSelected =
+          latitude
+              .compare(VectorOperators.GE, south)
+              .and(latitude.compare(VectorOperators.LT, limit));
+      DoubleVector position =
+          DoubleVector.broadcast(DOUBLES, -1.0).blend(latitude.sub(south).mul(scale), isSelected);
+      ((IntVector) position.convertShape(VectorOperators.D2I, HALF_INTS, 0))
+          .intoArray(output, index);
+    }
+  }
+
+  static void deselectNegative(int[] columns, int[] rows, long[] selection, int count) {
+    for (int word = 0; word < Page.getWordCount(count); word++) {
+      long bits = 0;
+      for (int bit = 0; bit < Long.SIZE; bit += INT_LANES) {
+        int index = word * Long.SIZE + bit;
+        IntVector signs =
+            IntVector.fromArray(INTS, columns, index).or(IntVector.fromArray(INTS, rows, index));
+        bits |= signs.compare(VectorOperators.GE, 0).toLong() << bit;
+      }
+      selection[word] &= bits;
+    }
+  }
+
+  private static int computeIndex(double degrees, double origin, double shift, double scale) {
+    return (int) ((degrees - origin + shift) * scale);
+  }
+}
