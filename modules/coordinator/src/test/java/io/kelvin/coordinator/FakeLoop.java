@@ -12,7 +12,8 @@ final class FakeLoop implements EventLoop {
   private record Event(long millis, long sequence, Runnable action) {}
 
   private final PriorityQueue<Event> events =
-      new PriorityQueue<>(Comparator.comparingLong(Event::millis).thenComparing(Event::sequence));
+      new PriorityQueue<>(
+          Comparator.comparingLong(Event::millis).thenComparingLong(Event::sequence));
   private long nowMillis;
   private long sequence;
 

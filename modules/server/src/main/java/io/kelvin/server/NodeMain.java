@@ -2,6 +2,7 @@ package io.kelvin.server;
 
 import io.kelvin.cluster.NodeConfig;
 import io.kelvin.compute.ComputeNode;
+import io.kelvin.coordinator.CoordinatorNode;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.storage.StorageNode;
@@ -48,6 +49,7 @@ public final class NodeMain {
 
   private static AutoCloseable startNode(NodeConfig config) {
     return switch (config.role()) {
+      case NODE_ROLE_COORDINATOR -> CoordinatorNode.start(config);
       case NODE_ROLE_STORAGE -> StorageNode.start(config);
       case NODE_ROLE_COMPUTE -> ComputeNode.start(config);
       default -> throw new IllegalArgumentException("unknown role " + config.role());

@@ -44,6 +44,8 @@ public final class Admission {
   }
 
   /**
+   * Why a query waits.
+   *
    * @param position 1 for the head of the queue
    */
   public record QueueStatus(int position, String reason) {}
@@ -86,7 +88,7 @@ public final class Admission {
       ReserveMemoryRequest request, String user, String driverNodeId) {
     Waiter waiter =
         waiters.computeIfAbsent(
-            request.getQueryId(), unused -> new Waiter(request, user, loop.getMillis()));
+            request.getQueryId(), _ -> new Waiter(request, user, loop.getMillis()));
     CompletableFuture<ReserveMemoryResponse> superseded = waiter.response;
     CompletableFuture<ReserveMemoryResponse> response = new CompletableFuture<>();
     waiter.request = request;

@@ -45,8 +45,7 @@ final class ReservationTable {
   /** Makes each of the query's entries end with the next heartbeat of its node. */
   void expireQuery(long queryId) {
     for (Map<Long, Entry> entries : entriesByNode.values()) {
-      entries.computeIfPresent(
-          queryId, (unused, entry) -> new Entry(entry.bytes(), NEXT_HEARTBEAT));
+      entries.computeIfPresent(queryId, (_, entry) -> new Entry(entry.bytes(), NEXT_HEARTBEAT));
     }
   }
 
@@ -69,6 +68,6 @@ final class ReservationTable {
   }
 
   private Map<Long, Entry> getOrCreateEntries(String nodeId) {
-    return entriesByNode.computeIfAbsent(nodeId, unused -> new HashMap<>());
+    return entriesByNode.computeIfAbsent(nodeId, _ -> new HashMap<>());
   }
 }

@@ -92,7 +92,7 @@ final class BackupRoute {
               .formatted(catalog.getVersion(), version));
     }
     return Delays.createDelay(loop, CATCH_UP_DELAY_MILLIS)
-        .thenCompose(unused -> captureSnapshot(version, remainingCount - 1));
+        .thenCompose(_ -> captureSnapshot(version, remainingCount - 1));
   }
 
   /** Writes the snapshot to a file first, so that the response can state its length. */

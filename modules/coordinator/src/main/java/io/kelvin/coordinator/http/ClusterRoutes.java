@@ -91,16 +91,28 @@ final class ClusterRoutes {
   private static Map<String, Object> describeNode(LeaderServices leader, Node node) {
     Map<String, Object> json =
         Json.createObject(
-            "id", node.getId(),
-            "role", node.isStorage() ? "storage" : "compute",
-            "state", getStateName(node),
-            "is_drained", leader.isDrained(node),
-            "incarnation", Long.toHexString(node.getIncarnation()),
-            "address", node.getAddress(),
-            "host", node.getInfo().getHost(),
-            "core_count", node.getInfo().getCoreCount(),
-            "stored_bytes", node.getHeartbeat().getStoredBytes(),
-            "free_disk_bytes", node.getHeartbeat().getFreeDiskBytes());
+            "id",
+            node.getId(),
+            "role",
+            node.isStorage() ? "storage" : "compute",
+            "state",
+            getStateName(node),
+            "is_drained",
+            leader.isDrained(node),
+            "incarnation",
+            Long.toHexString(node.getIncarnation()),
+            "pid",
+            node.getInfo().getProcessId(),
+            "address",
+            node.getAddress(),
+            "host",
+            node.getInfo().getHost(),
+            "core_count",
+            node.getInfo().getCoreCount(),
+            "stored_bytes",
+            node.getHeartbeat().getStoredBytes(),
+            "free_disk_bytes",
+            node.getHeartbeat().getFreeDiskBytes());
     if (node.isStorage()) {
       json.put("tile_count", leader.term().getCatalog().getReplicaCount(node.getNumber()));
     } else {
@@ -129,7 +141,7 @@ final class ClusterRoutes {
     return leader
         .membership()
         .setDraining(node, isDraining)
-        .thenApply(unused -> HttpResponse.json(200, describeNode(leader, node)));
+        .thenApply(_ -> HttpResponse.json(200, describeNode(leader, node)));
   }
 
   private static CompletableFuture<HttpResponse> removeNode(ApiCall call) {
@@ -137,7 +149,7 @@ final class ClusterRoutes {
     return call.leader()
         .replication()
         .removeNode(node, call.request().getBooleanParameter("force", false))
-        .thenApply(unused -> HttpResponse.json(200, Map.of("id", node.getId())));
+        .thenApply(_ -> HttpResponse.json(200, Map.of("id", node.getId())));
   }
 
   private CompletableFuture<HttpResponse> setCoordinators(ApiCall call) {
@@ -146,8 +158,7 @@ final class ClusterRoutes {
         .thenCompose(
             addresses ->
                 log.setMembers(parseMembers(addresses))
-                    .thenApply(
-                        unused -> HttpResponse.json(200, Map.of("coordinators", addresses))));
+                    .thenApply(_ -> HttpResponse.json(200, Map.of("coordinators", addresses))));
   }
 
   private static List<RaftMember> parseMembers(Map<String, Object> addresses) {
@@ -164,7 +175,7 @@ final class ClusterRoutes {
     return call.leader()
         .replication()
         .enableCollection()
-        .thenApply(unused -> HttpResponse.json(200, Map.of("is_collection_enabled", true)));
+        .thenApply(_ -> HttpResponse.json(200, Map.of("is_collection_enabled", true)));
   }
 
   private static Node getNode(ApiCall call) {

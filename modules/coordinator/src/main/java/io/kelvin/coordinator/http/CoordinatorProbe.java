@@ -43,7 +43,7 @@ final class CoordinatorProbe {
             members.stream()
                 .map(member -> getState(member).thenAccept(state -> states.put(member.id(), state)))
                 .toArray(CompletableFuture<?>[]::new))
-        .thenApply(unused -> states);
+        .thenApply(_ -> states);
   }
 
   private CompletableFuture<String> getState(RaftMember member) {

@@ -101,7 +101,7 @@ final class Forwarder {
                         .formatted(selfId));
               }
               return Delays.createDelay(loop, RETRY_DELAY_MILLIS)
-                  .thenCompose(unused -> sendWithRetries(message, body, remainingRetryCount - 1));
+                  .thenCompose(_ -> sendWithRetries(message, body, remainingRetryCount - 1));
             },
             loop);
   }
@@ -153,7 +153,7 @@ final class Forwarder {
   private CompletableFuture<HttpResponse> serveLocally(ForwardHttpRequest message, byte[] body) {
     return CompletableFuture.completedFuture(message)
         .thenCompose(
-            unused ->
+            _ ->
                 router.serveRequest(
                     HttpRequest.of(
                         message.getMethod(), message.getUri(), message.getHeadersMap(), body)))

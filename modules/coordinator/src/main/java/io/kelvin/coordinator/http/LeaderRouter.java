@@ -53,7 +53,7 @@ final class LeaderRouter {
         .term()
         .awaitReadBarrier()
         .thenCompose(
-            unused -> {
+            _ -> {
               // Without a valid token, a client learns nothing of which paths exist.
               authenticator.authorizeRequest(request, UserRole.USER_ROLE_QUERY);
               return router.handle(request);

@@ -80,7 +80,7 @@ final class UserRoutes {
               return call.leader()
                   .term()
                   .submit(Command.newBuilder().setPutUser(PutUser.newBuilder().setUser(user)))
-                  .thenApply(unused -> user);
+                  .thenApply(_ -> user);
             })
         .thenApply(
             user -> {
@@ -99,7 +99,7 @@ final class UserRoutes {
         .term()
         .submit(Command.newBuilder().setRemoveUser(RemoveUser.newBuilder().setName(name)))
         .thenApply(
-            unused -> {
+            _ -> {
               LOG.info("user {} removed user {}", call.user().getName(), name);
               return HttpResponse.json(200, Map.of("name", name));
             });

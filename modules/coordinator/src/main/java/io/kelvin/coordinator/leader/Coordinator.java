@@ -39,7 +39,7 @@ public final class Coordinator implements ReplicatedLog.Listener {
             leader
                 .term()
                 .awaitReadBarrier()
-                .thenApply(unused -> leader.replication().locateTiles(request)));
+                .thenApply(_ -> leader.replication().locateTiles(request)));
     register(
         LeaderMethods.RESERVE_MEMORY, (leader, request) -> leader.queries().reserveMemory(request));
     register(

@@ -74,7 +74,7 @@ public final class FailureDetector {
   }
 
   void recordHeartbeat(String nodeId) {
-    Arrivals arrivals = arrivalsByNode.computeIfAbsent(nodeId, unused -> new Arrivals());
+    Arrivals arrivals = arrivalsByNode.computeIfAbsent(nodeId, _ -> new Arrivals());
     long nowMillis = getObservedMillis();
     arrivals.lastGapMillis = arrivals.lastGapMillis < 0 ? 0 : nowMillis - arrivals.lastMillis;
     arrivals.lastMillis = nowMillis;

@@ -174,7 +174,7 @@ public final class Membership implements Admission.ComputeNodes {
         needsProbe ? probeIncarnation(info) : CompletableFuture.completedFuture(null);
     return probe
         .thenCompose(
-            unused ->
+            _ ->
                 term.submit(
                     Command.newBuilder().setRegisterNode(RegisterNode.newBuilder().setInfo(info))))
         .whenComplete((result, failure) -> registeringNodeIds.remove(info.getNodeId()))
@@ -253,7 +253,7 @@ public final class Membership implements Admission.ComputeNodes {
     if (node.state != Node.State.STARTING) {
       return CompletableFuture.completedFuture(node);
     }
-    CompletableFuture<Node> response = node.liveSignal.thenApply(unused -> node);
+    CompletableFuture<Node> response = node.liveSignal.thenApply(_ -> node);
     term.getLoop().schedule(STARTING_HOLD_MILLIS, () -> response.complete(node));
     return response;
   }

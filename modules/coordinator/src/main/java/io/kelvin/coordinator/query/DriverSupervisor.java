@@ -110,7 +110,7 @@ final class DriverSupervisor {
     }
     term.call(node.getAddress(), DriverMethods.START_DRIVER, request.build(), CALL_TIMEOUT_MILLIS)
         .whenComplete(
-            (unused, failure) -> {
+            (_, failure) -> {
               if (failure != null && query.epoch == epoch && !query.hasFullReport) {
                 handleStartFailure(query, KelvinException.from(failure));
               }

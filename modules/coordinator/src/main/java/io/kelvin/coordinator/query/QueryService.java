@@ -158,7 +158,7 @@ public final class QueryService {
   }
 
   public CompletableFuture<Empty> finishQuery(FinishQueryRequest request) {
-    return commitEnd(request, false).thenApply(unused -> Empty.getDefaultInstance());
+    return commitEnd(request, false).thenApply(_ -> Empty.getDefaultInstance());
   }
 
   /** Applies a heartbeat's reservations, and returns the ids of those whose query has ended. */
@@ -179,7 +179,7 @@ public final class QueryService {
     // An unknown query may be one that a later leader accepted.
     return inactiveIds.stream().allMatch(id -> term.getCatalog().findQuery(id).isPresent())
         ? CompletableFuture.completedFuture(inactiveIds)
-        : term.awaitReadBarrier().thenApply(unused -> inactiveIds);
+        : term.awaitReadBarrier().thenApply(_ -> inactiveIds);
   }
 
   private AcceptQuery.Builder createAcceptance(Query query, String user) {
@@ -274,7 +274,7 @@ public final class QueryService {
       // The next query gets the memory without waiting for the commit.
       query.isEnding = true;
       releaseMemory(query, stopsDriver);
-      commit.whenComplete((unused, failure) -> query.isEnding = false);
+      commit.whenComplete((_, failure) -> query.isEnding = false);
     }
     return commit;
   }

@@ -57,8 +57,7 @@ public final class QueryTable {
 
   /** Completes with the status when the query has ended, or after {@code waitMillis}. */
   public CompletableFuture<QueryStatus> awaitEnd(long queryId, long waitMillis) {
-    return awaitChange(queryId, false, waitMillis)
-        .thenApply(unused -> getStatus(getRecord(queryId)));
+    return awaitChange(queryId, false, waitMillis).thenApply(_ -> getStatus(getRecord(queryId)));
   }
 
   /**
@@ -70,7 +69,7 @@ public final class QueryTable {
     long sequence = parseCursor(cursor);
     boolean hasNews = query != null && query.slices.getLastSequence() > sequence;
     return awaitChange(queryId, true, hasNews ? 0 : waitMillis)
-        .thenApply(unused -> listSlices(queryId, sequence));
+        .thenApply(_ -> listSlices(queryId, sequence));
   }
 
   /** Returns whether the node runs the driver of a query. */

@@ -75,7 +75,7 @@ final class BlobClient {
             .setCursor(cursor)
             .build();
     return term.call(node.getAddress(), BlobMethods.LIST_BLOBS, request, TIMEOUT_MILLIS)
-        .thenCompose(page -> pageHandler.apply(page).thenApply(unused -> page.getNextCursor()))
+        .thenCompose(page -> pageHandler.apply(page).thenApply(_ -> page.getNextCursor()))
         .thenCompose(
             next ->
                 next.isEmpty()

@@ -30,7 +30,7 @@ final class BlobIdAllocator {
     if (reservation.isDone()) {
       reservation = reserveRange();
     }
-    return reservation.thenCompose(unused -> allocateBlobId());
+    return reservation.thenCompose(_ -> allocateBlobId());
   }
 
   private CompletableFuture<Void> reserveRange() {

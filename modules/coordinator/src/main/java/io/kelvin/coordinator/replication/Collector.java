@@ -100,7 +100,7 @@ final class Collector {
       // once the watermark has passed.
       if (term.getCatalog().isCollectable(tile.getBlobId())) {
         for (Node node : replicaSets.getReplicas(tile, Node::isLive)) {
-          blobIdsByNode.computeIfAbsent(node, unused -> new ArrayList<>()).add(tile.getBlobId());
+          blobIdsByNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(tile.getBlobId());
         }
       }
     }

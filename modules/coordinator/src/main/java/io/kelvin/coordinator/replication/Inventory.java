@@ -81,7 +81,7 @@ final class Inventory {
         nodes.stream().mapToLong(node -> term.getCatalog().getReplicaCount(node.getNumber())).sum();
     long periodMillis = Math.max(MIN_PERIOD_MILLIS, replicaCount / REPLICAS_PER_MILLI);
     for (Node node : nodes) {
-      long endMillis = lastEndMillis.computeIfAbsent(node, unused -> nowMillis);
+      long endMillis = lastEndMillis.computeIfAbsent(node, _ -> nowMillis);
       Long failureMillis = lastFailureMillis.get(node);
       boolean isDue =
           node.getState() == Node.State.STARTING
@@ -100,7 +100,7 @@ final class Inventory {
     CompletableFuture<Void> completion = reconciliation.run();
     term.logFailure(completion, "the inventory of node " + node.getId());
     completion.whenCompleteAsync(
-        (unused, failure) -> {
+        (_, failure) -> {
           if (term.hasEnded() || !running.remove(node, reconciliation)) {
             return;
           }
@@ -143,11 +143,11 @@ final class Inventory {
                 return CompletableFuture.completedFuture(null);
               })
           .thenCompose(
-              unused -> {
+              _ -> {
                 expectedIds = ids.build().sorted().distinct().toArray();
                 return blobs.listBlobs(info, BlobKind.BLOB_KIND_TILE, this::comparePage);
               })
-          .thenCompose(unused -> removeMissingReplicas());
+          .thenCompose(_ -> removeMissingReplicas());
     }
 
     private CompletableFuture<?> comparePage(ListBlobsResponse page) {
@@ -198,7 +198,7 @@ final class Inventory {
           ? CompletableFuture.completedFuture(null)
           : replicaSets
               .removeReplicas(copy, missingIds, 0)
-              .thenCompose(unused -> removeMissingReplicasFrom(nextIndex));
+              .thenCompose(_ -> removeMissingReplicasFrom(nextIndex));
     }
   }
 }

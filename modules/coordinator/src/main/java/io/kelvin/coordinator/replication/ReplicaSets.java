@@ -122,9 +122,9 @@ public final class ReplicaSets {
       Function<List<TileRecord>, CompletableFuture<?>> batchHandler,
       CompletableFuture<Void> completion) {
     term.yieldLoop()
-        .thenCompose(unused -> batchHandler.apply(cursor.readNext(BATCH_SIZE)))
+        .thenCompose(_ -> batchHandler.apply(cursor.readNext(BATCH_SIZE)))
         .whenComplete(
-            (unused, failure) -> {
+            (_, failure) -> {
               if (failure != null) {
                 completion.completeExceptionally(failure);
               } else if (cursor.isDone()) {

@@ -156,7 +156,7 @@ public final class Replication {
     BlobCopy copy = node.toCopy();
     return replicaSets
         .scanNode(node, ids -> replicaSets.removeReplicas(copy, ids, force ? 0 : MIN_REPLICA_COUNT))
-        .thenCompose(unused -> membership.removeNode(node));
+        .thenCompose(_ -> membership.removeNode(node));
   }
 
   /** Turns collection on after a restore, provided that every storage node's disk is reconciled. */

@@ -77,10 +77,9 @@ final class ResultRepair {
       isRunning = false;
       return;
     }
-    CompletableFuture<Void> repair =
-        term.yieldLoop().thenCompose(unused -> repairSlices(queryId, 0));
+    CompletableFuture<Void> repair = term.yieldLoop().thenCompose(_ -> repairSlices(queryId, 0));
     term.logFailure(repair, "repairing the result of query %016x".formatted(queryId));
-    repair.whenComplete((unused, failure) -> repairNextQuery());
+    repair.whenComplete((_, failure) -> repairNextQuery());
   }
 
   private CompletableFuture<Void> repairSlices(long queryId, int firstIndex) {
@@ -112,11 +111,11 @@ final class ResultRepair {
     return allTransfers
         .exceptionally(failure -> null)
         .thenCompose(
-            unused ->
+            _ ->
                 update.getSlicesCount() == 0
                     ? CompletableFuture.completedFuture(null)
                     : term.submit(Command.newBuilder().setCheckpointQuery(update)))
-        .thenCompose(unused -> repairSlices(queryId, nextIndex));
+        .thenCompose(_ -> repairSlices(queryId, nextIndex));
   }
 
   /** A node that restarted is the preferred target: it fetches nothing if it kept its copy. */

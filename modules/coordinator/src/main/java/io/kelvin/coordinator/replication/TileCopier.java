@@ -93,7 +93,7 @@ final class TileCopier {
                   term.yieldLoop().thenRun(onTransferEnd);
                 })
             .thenCompose(copy -> replicaSets.addReplicas(copy, List.of(blobId)))
-            .whenComplete((unused, failure) -> unlockTile(blobId));
+            .whenComplete((_, failure) -> unlockTile(blobId));
     term.logFailure(
         completion,
         "copying tile blob %x from %s to %s".formatted(blobId, source.getId(), target.getId()));

@@ -49,7 +49,7 @@ public final class TileIngest {
     }
     // An acknowledgement or a conflict is final, so it must not come from a deposed leader.
     return term.awaitReadBarrier()
-        .thenApply(unused -> term.getCatalog().findAcknowledgement(commit))
+        .thenApply(_ -> term.getCatalog().findAcknowledgement(commit))
         .thenCompose(
             known ->
                 known.isEmpty()

@@ -77,7 +77,7 @@ final class Trimmer {
       if (replicas.stream().filter(Node::isSchedulable).count() >= replicaCount
           && !inventory.isReconciling(surplus)) {
         copier.lockTile(tile.getBlobId());
-        blobIdsByNode.computeIfAbsent(surplus, unused -> new ArrayList<>()).add(tile.getBlobId());
+        blobIdsByNode.computeIfAbsent(surplus, _ -> new ArrayList<>()).add(tile.getBlobId());
       }
     }
     return CompletableFuture.allOf(
@@ -103,6 +103,6 @@ final class Trimmer {
     return replicaSets
         .removeReplicas(node.toCopy(), blobIds, term.getOptions().replicaCount())
         .thenAccept(removedIds -> blobs.deleteBlobs(info, BlobKind.BLOB_KIND_TILE, removedIds))
-        .whenComplete((unused, failure) -> blobIds.forEach(copier::unlockTile));
+        .whenComplete((_, failure) -> blobIds.forEach(copier::unlockTile));
   }
 }

@@ -101,7 +101,7 @@ public final class LeaderTerm {
    * otherwise. A deposed leader must not reject requests on the basis of its old state.
    */
   public <T> CompletableFuture<T> rejectIfLeader(KelvinException error) {
-    return awaitReadBarrier().thenCompose(unused -> CompletableFuture.failedFuture(error));
+    return awaitReadBarrier().thenCompose(_ -> CompletableFuture.failedFuture(error));
   }
 
   public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
@@ -136,7 +136,7 @@ public final class LeaderTerm {
   /** Logs a failure of background work that a later pass repeats. */
   public void logFailure(CompletableFuture<?> work, String description) {
     work.whenComplete(
-        (unused, failure) -> {
+        (_, failure) -> {
           if (failure != null && !hasEnded) {
             KelvinException error = KelvinException.from(failure);
             LOG.warn(

@@ -1,0 +1,95 @@
+package io.kelvin.coordinator;
+
+import io.kelvin.catalog.CatalogState;
+import io.kelvin.cluster.ClusterConfig;
+import io.kelvin.cluster.NodeConfig;
+import io.kelvin.cluster.NodeRuntime;
+import io.kelvin.cluster.Setting;
+import io.kelvin.consensus.RaftMember;
+import io.kelvin.consensus.RaftOptions;
+import io.kelvin.consensus.RatisLog;
+import io.kelvin.coordinator.http.HttpApi;
+import io.kelvin.coordinator.leader.Coordinator;
+import io.kelvin.coordinator.term.LeaderOptions;
+import io.kelvin.coordinator.term.LeaderTerm;
+import io.kelvin.protocol.proto.Command;
+import io.kelvin.protocol.proto.CommandResult;
+import io.kelvin.transport.EventLoop;
+import io.kelvin.transport.http.HttpHandler;
+import java.security.SecureRandom;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+
+/** A coordinator process: the replicated catalog, the leader's services and the HTTP API. */
+public final class CoordinatorNode implements AutoCloseable {
+  /** The subdirectory of the data directory that holds the Raft log and its snapshots. */
+  public static final String RAFT_DIRECTORY_NAME = "raft";
+
+  private static final int WORKER_THREAD_COUNT = 2;
+
+  private final NodeRuntime runtime;
+
+  private CoordinatorNode(NodeRuntime runtime) {
+    this.runtime = runtime;
+  }
+
+  /** Returns once the node listens; {@code GET /health} tells when it has caught up. */
+  public static CoordinatorNode start(NodeConfig config) {
+    NodeRuntime runtime = new NodeRuntime(config);
+    try {
+      startServices(runtime, config);
+    } catch (RuntimeException failure) {
+      runtime.close();
+      throw failure;
+    }
+    return new CoordinatorNode(runtime);
+  }
+
+  @Override
+  public void close() {
+    runtime.close();
+  }
+
+  private static void startServices(NodeRuntime runtime, NodeConfig config) {
+    EventLoop loop = runtime.getLoop();
+    CatalogState catalog = new CatalogState();
+    RatisLog<Command, CommandResult> log =
+        runtime.own(
+            new RatisLog<>(createRaftOptions(config), catalog, loop, runtime.getTransport()));
+    Coordinator coordinator =
+        new Coordinator(
+            new LeaderTerm.Environment(
+                loop,
+                runtime.getTransport(),
+                catalog,
+                log,
+                new SplittableRandom(new SecureRandom().nextLong()),
+                createLeaderOptions(config.cluster())));
+    HttpHandler handler =
+        HttpApi.createHandler(
+            config, coordinator, catalog, runtime.createThreadPool("api", WORKER_THREAD_COUNT));
+    CompletableFuture.runAsync(() -> log.start(coordinator), loop).join();
+    runtime.startHttpServer(handler);
+  }
+
+  private static RaftOptions createRaftOptions(NodeConfig config) {
+    return new RaftOptions(
+        config.nodeId(),
+        config.cluster().coordinators().stream()
+            .map(coordinator -> new RaftMember(coordinator.id(), coordinator.address()))
+            .toList(),
+        config.dataDirectory().resolve(RAFT_DIRECTORY_NAME),
+        config.isMissingMembersAllowed());
+  }
+
+  private static LeaderOptions createLeaderOptions(ClusterConfig cluster) {
+    return new LeaderOptions(
+        (int) cluster.get(Setting.REPLICA_COUNT),
+        cluster.get(Setting.MAX_RESULT_BYTES),
+        (int) cluster.get(Setting.MAX_QUEUE_LENGTH),
+        1_000 * cluster.get(Setting.SNAPSHOT_RETENTION_SECONDS),
+        1_000 * cluster.get(Setting.RESULT_RETENTION_SECONDS),
+        1_000 * cluster.get(Setting.UPLOAD_TIMEOUT_SECONDS),
+        1_000 * cluster.get(Setting.REPAIR_GRACE_SECONDS));
+  }
+}
