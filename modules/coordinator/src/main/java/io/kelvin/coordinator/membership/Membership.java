@@ -233,7 +233,7 @@ public final class Membership implements Admission.ComputeNodes {
       setState(node, Node.State.DEAD);
     }
     node.record = record;
-    // has_been_live says nothing of a node that the catalog forgot, by removal or by a restore.
+    // has_been_live says nothing of a node that this catalog has not registered before.
     recordHeartbeat(
         node, isSameProcess ? heartbeat : heartbeat.toBuilder().clearHasBeenLive().build(), true);
     return holdWhileStarting(node);
@@ -244,7 +244,9 @@ public final class Membership implements Admission.ComputeNodes {
     node.heartbeatMillis = term.getMillis();
     detector.recordHeartbeat(node.getId());
     if (isFirst) {
-      boolean needsInventory = node.isStorage() && !heartbeat.getHasBeenLive();
+      // A restored catalog has the replicas of its backup, whatever an earlier leader reconciled.
+      boolean isRestored = !term.getCatalog().isCollectionEnabled();
+      boolean needsInventory = node.isStorage() && (isRestored || !heartbeat.getHasBeenLive());
       setState(node, needsInventory ? Node.State.STARTING : Node.State.LIVE);
     }
   }
