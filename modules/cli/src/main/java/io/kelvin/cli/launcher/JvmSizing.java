@@ -38,7 +38,13 @@ public record JvmSizing(Role role, long memoryBytes, int coreCount) {
                 "-XX:ActiveProcessorCount=" + getActiveCoreCount()));
     options.addAll(
         switch (role) {
-          case COORDINATOR -> List.of("-XX:+UseG1GC", "-Xms64m", "-Xmx" + formatSize(memoryBytes));
+          // A coordinator sizes accumulators with the classes that implement them.
+          case COORDINATOR ->
+              List.of(
+                  "--add-modules=jdk.incubator.vector",
+                  "-XX:+UseG1GC",
+                  "-Xms64m",
+                  "-Xmx" + formatSize(memoryBytes));
           case STORAGE ->
               List.of(
                   "-XX:+UseSerialGC",
