@@ -12,10 +12,11 @@ import java.nio.ByteBuffer;
 interface Accumulator {
   int GROUP_SIZE = Long.SIZE;
 
-  /** Rounds {@code elementCount} up to whole groups. */
-  static int padToGroups(int elementCount) {
-    return Math.addExact(elementCount, GROUP_SIZE - 1) & -GROUP_SIZE;
-  }
+  /**
+   * A scatter loop makes this many passes over a batch, each over every n-th reading. Neighbouring
+   * readings often share a cell, and each update of a cell waits for the one before.
+   */
+  int SCATTER_STRIDE = 4;
 
   /** Adds the current batch of {@code workspace}. */
   void add(Workspace workspace);

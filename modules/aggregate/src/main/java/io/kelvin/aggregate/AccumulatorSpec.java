@@ -20,9 +20,7 @@ sealed interface AccumulatorSpec {
   record Counts(CounterIndexer indexer, boolean isNarrow) implements AccumulatorSpec {
     @Override
     public Accumulator createAccumulator(int cellCount, PartialContext context) {
-      return isNarrow
-          ? new ShortCounters(indexer, cellCount, context)
-          : new IntCounters(indexer, cellCount, context);
+      return new Counters(indexer, isNarrow, cellCount, context);
     }
 
     @Override
@@ -36,10 +34,10 @@ sealed interface AccumulatorSpec {
     }
   }
 
-  record FixedPoint(int input, int unitExponent) implements AccumulatorSpec {
+  record FixedPoint(int input, int unitExponent, int valueBits) implements AccumulatorSpec {
     @Override
     public Accumulator createAccumulator(int cellCount, PartialContext context) {
-      return new FixedPointSum(input, unitExponent, cellCount, context);
+      return new FixedPointSum(input, unitExponent, valueBits, cellCount, context);
     }
 
     @Override

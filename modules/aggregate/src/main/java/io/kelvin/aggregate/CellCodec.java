@@ -13,18 +13,14 @@ final class CellCodec {
   private CellCodec() {}
 
   /** Returns the most bytes that one index below {@code cellCount} takes. */
-  static int getMaxWidth(long cellCount) {
+  private static int getMaxWidth(long cellCount) {
     return cellCount <= 1 ? 0 : cellCount <= 1 << Character.SIZE ? Character.BYTES : Integer.BYTES;
   }
 
   static void writeCells(int[] cells, int length, ByteBuffer target) {
-    int min = Integer.MAX_VALUE;
-    int max = 0;
-    for (int index = 0; index < length; index++) {
-      min = Math.min(min, cells[index]);
-      max = Math.max(max, cells[index]);
-    }
-    int width = getMaxWidth(max - min + 1L);
+    long range = CellRange.findRange(cells, length);
+    int min = CellRange.getMinCell(range);
+    int width = getMaxWidth(CellRange.getMaxCell(range) - min + 1L);
     int start = target.putInt(min).put((byte) width).position();
     if (width == Character.BYTES) {
       for (int index = 0; index < length; index++) {

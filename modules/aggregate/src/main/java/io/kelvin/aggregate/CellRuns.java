@@ -18,7 +18,7 @@ import jdk.incubator.vector.VectorOperators;
  */
 final class CellRuns {
   /** The mean run length below which the runs are not listed. */
-  private static final int MIN_MEAN_LENGTH = Integer.getInteger("minrun", 4);
+  private static final int MIN_MEAN_LENGTH = 6;
 
   private static final int UNROLL_COUNT = 4;
 
@@ -43,7 +43,7 @@ final class CellRuns {
       }
       boundaryMasks[maskIndex] = mask;
       runCount += Long.bitCount(mask);
-      if (!hasMeanLength(MIN_MEAN_LENGTH)) {
+      if (!isListed()) {
         return;
       }
     }
@@ -86,12 +86,7 @@ final class CellRuns {
 
   /** Returns whether the runs are listed. */
   boolean isListed() {
-    return hasMeanLength(MIN_MEAN_LENGTH);
-  }
-
-  /** Returns whether the runs are listed and have a mean length of at least {@code length}. */
-  boolean hasMeanLength(int length) {
-    return runCount * Math.max(length, MIN_MEAN_LENGTH) <= readingCount;
+    return runCount * MIN_MEAN_LENGTH <= readingCount;
   }
 
   int getRunCount() {
@@ -99,12 +94,16 @@ final class CellRuns {
   }
 
   /**
-   * Replaces {@code terms}, one per reading, with their sums, one per run.
+   * Replaces {@code terms}, one per reading, with their sums, one per run, if the runs are listed.
+   * Returns the resulting number of terms.
    *
    * <p>Each vector lane forms its own suffix sum, so the lanes of the vector at index i add up to
    * the sum of all terms from i on. A run's sum is the difference of two such sums.
    */
-  void sumByRun(long[] terms) {
+  int sumByRunIfListed(long[] terms) {
+    if (!isListed()) {
+      return readingCount;
+    }
     LongVector suffixSums = LongVector.zero(LONGS);
     suffixSums.intoArray(terms, readingCount);
     for (int index = (readingCount - 1) & -DOUBLE_LANES; index >= 0; index -= DOUBLE_LANES) {
@@ -119,5 +118,6 @@ final class CellRuns {
       terms[run] = suffixSum - next;
       suffixSum = next;
     }
+    return runCount;
   }
 }

@@ -7,7 +7,7 @@ import io.kelvin.core.Batch;
 import jdk.incubator.vector.DoubleVector;
 
 /**
- * Counts the readings of each cell whose input is not missing.
+ * Counts the readings of each cell whose input is not missing, in 32-bit counters.
  *
  * @param input the index in {@link Batch#inputs}, or {@link #EVERY_READING}
  */
@@ -23,32 +23,46 @@ record CountIndexer(int input) implements CounterIndexer {
   public void addBatch(Workspace workspace, Counters counters) {
     Batch batch = workspace.getBatch();
     CellRuns runs = workspace.getRuns();
-    long[] amounts = workspace.getLongColumns(1)[0];
-    if (input != EVERY_READING) {
-      markPresentValues(batch.inputs[input], batch.count, amounts);
-      if (runs.isListed()) {
-        runs.sumByRun(amounts);
-        counters.addToCounters(runs.cells, amounts, runs.getRunCount());
-      } else {
-        counters.addToCounters(batch.cells, amounts, batch.count);
+    int[] amounts = workspace.ints;
+    if (input != EVERY_READING && hasMissingValue(batch.inputs[input], batch.count)) {
+      long[] terms = workspace.getLongColumns(1)[0];
+      markPresentValues(batch.inputs[input], batch.count, terms);
+      int length = runs.sumByRunIfListed(terms);
+      for (int index = 0; index < length; index++) {
+        amounts[index] = (int) terms[index];
       }
+      counters.addToWords(runs.isListed() ? runs.cells : batch.cells, amounts, length);
     } else if (runs.isListed()) {
       for (int run = 0; run < runs.getRunCount(); run++) {
         amounts[run] = runs.starts[run + 1] - runs.starts[run];
       }
-      counters.addToCounters(runs.cells, amounts, runs.getRunCount());
+      counters.addToWords(runs.cells, amounts, runs.getRunCount());
     } else {
-      counters.incrementCounters(batch.cells, batch.count);
+      counters.incrementWords(batch.cells, batch.count);
     }
   }
 
-  private static void markPresentValues(double[] values, int length, long[] amounts) {
+  private static boolean hasMissingValue(double[] values, int length) {
+    int index = 0;
+    for (; index < DOUBLES.loopBound(length); index += DOUBLE_LANES) {
+      DoubleVector vector = DoubleVector.fromArray(DOUBLES, values, index);
+      if (!vector.eq(vector).allTrue()) {
+        return true;
+      }
+    }
+    while (index < length && !Double.isNaN(values[index])) {
+      index++;
+    }
+    return index < length;
+  }
+
+  private static void markPresentValues(double[] values, int length, long[] terms) {
     // The bits of Double.MIN_VALUE are the integer 1.
     DoubleVector ones = DoubleVector.broadcast(DOUBLES, Double.MIN_VALUE);
     DoubleVector zeros = DoubleVector.zero(DOUBLES);
     for (int index = 0; index < length; index += DOUBLE_LANES) {
       DoubleVector vector = DoubleVector.fromArray(DOUBLES, values, index);
-      zeros.blend(ones, vector.eq(vector)).reinterpretAsLongs().intoArray(amounts, index);
+      zeros.blend(ones, vector.eq(vector)).reinterpretAsLongs().intoArray(terms, index);
     }
   }
 }

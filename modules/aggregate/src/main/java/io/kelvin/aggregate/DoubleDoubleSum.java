@@ -14,8 +14,6 @@ import jdk.incubator.vector.VectorOperators;
  * second sum rounds too, or the first overflows, the remainder goes to the overflow table.
  */
 final class DoubleDoubleSum extends SumAccumulator {
-  private static final int MIN_MEAN_RUN_LENGTH = Integer.getInteger("ddrun", 5);
-
   /** The width of a fixed-point limb whose sum over a batch is still exact as a double. */
   private static final int LIMB_BITS =
       Double.PRECISION - Integer.numberOfTrailingZeros(Batch.CAPACITY);
@@ -42,11 +40,10 @@ final class DoubleDoubleSum extends SumAccumulator {
   @Override
   public void add(Workspace workspace) {
     Batch batch = workspace.getBatch();
+    double[] source = term.computeTerms(workspace, input, overflow);
     double[] terms = workspace.doubles;
-    double maxMagnitude =
-        copyPresentTerms(term.computeTerms(workspace, input, overflow), batch.count, terms);
-    CellRuns runs = workspace.getRuns();
-    if (!runs.hasMeanLength(MIN_MEAN_RUN_LENGTH) || !tryAddRuns(workspace, maxMagnitude)) {
+    double maxMagnitude = copyPresentTerms(source, batch.count, terms);
+    if (!workspace.getRuns().isListed() || !tryAddRuns(workspace, maxMagnitude)) {
       addTerms(batch.cells, terms, batch.count);
     }
   }
@@ -81,7 +78,7 @@ final class DoubleDoubleSum extends SumAccumulator {
     int runCount = runs.getRunCount();
     for (int limb = 0; limb < 2; limb++) {
       long[] sums = limbs[limb];
-      runs.sumByRun(sums);
+      runs.sumByRunIfListed(sums);
       double unit = Math.scalb(1.0, highExponent - limb * LIMB_BITS);
       for (int run = 0; run < runCount; run++) {
         terms[run] = (double) sums[run] * unit;
@@ -112,8 +109,10 @@ final class DoubleDoubleSum extends SumAccumulator {
   }
 
   private void addTerms(int[] cells, double[] terms, int length) {
-    for (int index = 0; index < length; index++) {
-      addToElement(cells[index], terms[index]);
+    for (int first = 0; first < SCATTER_STRIDE; first++) {
+      for (int index = first; index < length; index += SCATTER_STRIDE) {
+        addToElement(cells[index], terms[index]);
+      }
     }
   }
 

@@ -2,19 +2,18 @@ package io.kelvin.aggregate;
 
 import static io.kelvin.aggregate.Species.DOUBLES;
 import static io.kelvin.aggregate.Species.DOUBLE_LANES;
-import static io.kelvin.aggregate.Species.LONGS;
 
 import io.kelvin.core.Batch;
 import java.nio.ByteBuffer;
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.LongVector;
-import jdk.incubator.vector.VectorOperators;
 
 /**
  * Sums of values that are all multiples of {@code 2^unitExponent}, as 64-bit integers.
  *
- * <p>Between updates every element is in [-2^62, 2^62), and a batch adds less than 2^62, so the
- * inner loop cannot wrap around. It only records whether an element left that range.
+ * <p>The inner loop does not check for overflow. A scan evicts the elements beyond 2^62, after
+ * which the elements can grow by 2^61, and that lasts for a known number of readings. If the values
+ * are so wide that scans would cost more than checks, every addition is checked instead.
  */
 final class FixedPointSum extends SumAccumulator {
   /** The limit on the bits of a value's magnitude, in units. */
@@ -30,12 +29,19 @@ final class FixedPointSum extends SumAccumulator {
   private final double unit;
   private final long[] sums;
 
-  FixedPointSum(int input, int unitExponent, int cellCount, PartialContext context) {
+  /** The number of readings that can follow a scan without checks. */
+  private final long fullHeadroom;
+
+  private long headroom;
+
+  FixedPointSum(int input, int unitExponent, int valueBits, int cellCount, PartialContext context) {
     super(cellCount, context);
     this.input = input;
     this.unitExponent = unitExponent;
     unit = Math.scalb(1.0, unitExponent);
     sums = new long[getElementCount()];
+    fullHeadroom = (ELEMENT_LIMIT / 2) >> valueBits;
+    headroom = fullHeadroom;
   }
 
   /** Returns the double whose sum with a value has the value's units in its low bits. */
@@ -49,12 +55,22 @@ final class FixedPointSum extends SumAccumulator {
     long[] terms = workspace.getLongColumns(1)[0];
     convertToUnits(batch.inputs[input], batch.count, getConversionBias(unitExponent), terms);
     CellRuns runs = workspace.getRuns();
-    if (runs.isListed()) {
-      runs.sumByRun(terms);
-      addTerms(runs.cells, terms, runs.getRunCount());
-    } else {
-      addTerms(batch.cells, terms, batch.count);
+    int length = runs.sumByRunIfListed(terms);
+    int[] cells = runs.isListed() ? runs.cells : batch.cells;
+    if (fullHeadroom < Math.max(sums.length, Batch.CAPACITY)) {
+      for (int index = 0; index < length; index++) {
+        addToElement(cells[index], terms[index]);
+      }
+      return;
     }
+    if (headroom < batch.count) {
+      for (int cell = 0; cell < sums.length; cell++) {
+        addToElement(cell, 0);
+      }
+      headroom = fullHeadroom;
+    }
+    headroom -= batch.count;
+    addTerms(cells, terms, length);
   }
 
   private static void convertToUnits(double[] values, int length, double bias, long[] terms) {
@@ -72,22 +88,20 @@ final class FixedPointSum extends SumAccumulator {
 
   private void addTerms(int[] cells, long[] terms, int length) {
     long[] sums = this.sums;
-    long signBits = 0;
-    for (int index = 0; index < length; index++) {
-      int cell = cells[index];
-      long sum = sums[cell] + terms[index];
-      sums[cell] = sum;
-      signBits |= sum + ELEMENT_LIMIT;
-    }
-    for (int index = 0; signBits < 0 && index < length; index++) {
-      addToElement(cells[index], 0);
+    for (int first = 0; first < SCATTER_STRIDE; first++) {
+      for (int index = first; index < length; index += SCATTER_STRIDE) {
+        sums[cells[index]] += terms[index];
+      }
     }
   }
 
+  /** Adds any term, and leaves the element within {@link #ELEMENT_LIMIT}. */
   private void addToElement(int cell, long term) {
-    long sum = sums[cell] + term;
-    if (sum + ELEMENT_LIMIT < 0) {
-      overflow.addScaled(cell, sum, unitExponent);
+    long element = sums[cell];
+    long sum = element + term;
+    if (((element + ELEMENT_LIMIT) | (term + ELEMENT_LIMIT) | (sum + ELEMENT_LIMIT)) < 0) {
+      overflow.addScaled(cell, element, unitExponent);
+      overflow.addScaled(cell, term, unitExponent);
       sum = 0;
     }
     sums[cell] = sum;
@@ -108,19 +122,12 @@ final class FixedPointSum extends SumAccumulator {
 
   @Override
   public long getOccupancy(int start) {
-    long mask = 0;
-    for (int offset = 0; offset < GROUP_SIZE; offset += DOUBLE_LANES) {
-      LongVector group = LongVector.fromArray(LONGS, sums, start + offset);
-      mask |= group.compare(VectorOperators.NE, 0).toLong() << offset;
-    }
-    return mask;
+    return Groups.findOccupied(sums, start, 0);
   }
 
   @Override
   public void exportGroup(int start, long mask, ByteBuffer target) {
-    for (; mask != 0; mask &= mask - 1) {
-      target.putLong(sums[start + Long.numberOfTrailingZeros(mask)]);
-    }
+    Groups.exportElements(sums, start, mask, target);
   }
 
   @Override

@@ -12,7 +12,6 @@ import jdk.incubator.vector.VectorOperators;
 /** The greatest key of a float32 {@link KeyField} in each cell: its maximum or minimum. */
 final class FloatExtreme implements Accumulator {
   private static final int EMPTY = Integer.MIN_VALUE;
-  private static final int MIN_MEAN_RUN_LENGTH = Integer.getInteger("maxrun", 8);
 
   private final KeyField field;
   private final int cellCount;
@@ -21,7 +20,7 @@ final class FloatExtreme implements Accumulator {
   FloatExtreme(KeyField field, int cellCount) {
     this.field = field;
     this.cellCount = cellCount;
-    maxima = new int[Accumulator.padToGroups(cellCount)];
+    maxima = new int[Groups.padToGroups(cellCount)];
     Arrays.fill(maxima, EMPTY);
   }
 
@@ -31,7 +30,7 @@ final class FloatExtreme implements Accumulator {
     int[] keys = workspace.ints;
     field.encodeIntKeys(batch, keys);
     CellRuns runs = workspace.getRuns();
-    if (runs.hasMeanLength(MIN_MEAN_RUN_LENGTH)) {
+    if (runs.isListed()) {
       reduceRuns(runs.starts, runs.getRunCount(), keys);
       addKeys(runs.cells, keys, runs.getRunCount());
     } else {
@@ -61,9 +60,11 @@ final class FloatExtreme implements Accumulator {
 
   private void addKeys(int[] cells, int[] keys, int length) {
     int[] maxima = this.maxima;
-    for (int index = 0; index < length; index++) {
-      int cell = cells[index];
-      maxima[cell] = Math.max(maxima[cell], keys[index]);
+    for (int first = 0; first < SCATTER_STRIDE; first++) {
+      for (int index = first; index < length; index += SCATTER_STRIDE) {
+        int cell = cells[index];
+        maxima[cell] = Math.max(maxima[cell], keys[index]);
+      }
     }
   }
 
@@ -87,19 +88,12 @@ final class FloatExtreme implements Accumulator {
 
   @Override
   public long getOccupancy(int start) {
-    long mask = 0;
-    for (int offset = 0; offset < GROUP_SIZE; offset += INT_LANES) {
-      IntVector group = IntVector.fromArray(INTS, maxima, start + offset);
-      mask |= group.compare(VectorOperators.NE, EMPTY).toLong() << offset;
-    }
-    return mask;
+    return Groups.findOccupied(maxima, start, EMPTY);
   }
 
   @Override
   public void exportGroup(int start, long mask, ByteBuffer target) {
-    for (; mask != 0; mask &= mask - 1) {
-      target.putInt(maxima[start + Long.numberOfTrailingZeros(mask)]);
-    }
+    Groups.exportElements(maxima, start, mask, target);
   }
 
   @Override

@@ -3,6 +3,8 @@ package io.kelvin.aggregate;
 import static io.kelvin.aggregate.Species.DOUBLES;
 import static io.kelvin.aggregate.Species.DOUBLE_LANES;
 import static io.kelvin.aggregate.Species.HALF_INTS;
+import static io.kelvin.aggregate.Species.INTS;
+import static io.kelvin.aggregate.Species.INT_LANES;
 
 import io.kelvin.core.Batch;
 import jdk.incubator.vector.DoubleVector;
@@ -13,7 +15,7 @@ import jdk.incubator.vector.VectorOperators;
 /** Counts each value in [low, high] in the counter {@code cell * binCount + bin}. */
 record HistogramIndexer(int input, double low, double high, int binCount)
     implements CounterIndexer {
-  /** Adding this to an integer of small magnitude leaves the integer in the low 32 bits. */
+  /** Adding this to a number of small magnitude leaves the nearest integer in the low 32 bits. */
   private static final double INTEGER_BIAS = 0x1.8p52;
 
   @Override
@@ -24,46 +26,44 @@ record HistogramIndexer(int input, double low, double high, int binCount)
   @Override
   public void addBatch(Workspace workspace, Counters counters) {
     Batch batch = workspace.getBatch();
-    int length = computeIndices(batch, counters.getElementCount(), workspace.ints);
-    counters.incrementCounters(workspace.ints, length);
+    computeBins(batch.inputs[input], batch.count, workspace.ints);
+    locateCounters(batch, counters.getPackingLog2(), workspace.ints, workspace.secondInts);
+    counters.addToWords(workspace.ints, workspace.secondInts, batch.count);
   }
 
-  /**
-   * Writes a counter index per reading, and returns how many it wrote. A reading without a bin gets
-   * one of the counters from {@code discardStart} on, and a whole vector of them is left out.
-   */
-  private int computeIndices(Batch batch, int discardStart, int[] indices) {
-    double[] values = batch.inputs[input];
-    int[] cells = batch.cells;
-    int count = batch.count;
+  /** Writes each value's bin: {@code binCount} may stand for the last one, and -1 means none. */
+  private void computeBins(double[] values, int length, int[] bins) {
     double scale = binCount / (high - low);
-    DoubleVector lastBin = DoubleVector.broadcast(DOUBLES, (double) (binCount - 1));
     DoubleVector noBin = DoubleVector.broadcast(DOUBLES, INTEGER_BIAS - 1);
-    IntVector discardIndices = IntVector.broadcast(HALF_INTS, discardStart).addIndex(1);
-    int length = 0;
-    int lastLength = 0;
-    for (int index = 0; index < count; index += DOUBLE_LANES) {
+    for (int index = 0; index < length; index += DOUBLE_LANES) {
       DoubleVector vector = DoubleVector.fromArray(DOUBLES, values, index);
       VectorMask<Double> hasBin =
           vector.compare(VectorOperators.GE, low).and(vector.compare(VectorOperators.LE, high));
       DoubleVector position = vector.sub(low).mul(scale);
-      position = lastBin.blend(position, position.lt(lastBin));
       DoubleVector nearest = position.add(INTEGER_BIAS);
       DoubleVector floor = nearest.blend(nearest.sub(1), position.lt(nearest.sub(INTEGER_BIAS)));
-      IntVector bins =
-          (IntVector)
-              noBin
-                  .blend(floor, hasBin)
-                  .reinterpretAsLongs()
-                  .convertShape(VectorOperators.L2I, HALF_INTS, 0);
-      IntVector.fromArray(HALF_INTS, cells, index)
-          .mul(binCount)
-          .add(bins)
-          .blend(discardIndices, bins.lt(0))
-          .intoArray(indices, length);
-      lastLength = ((int) -hasBin.toLong() >> (Integer.SIZE - 1)) & DOUBLE_LANES;
-      length += lastLength;
+      noBin
+          .blend(floor, hasBin)
+          .reinterpretAsLongs()
+          .convertShape(VectorOperators.L2I, HALF_INTS, 0)
+          .reinterpretAsInts()
+          .intoArray(bins, index);
     }
-    return length - Math.min(lastLength, -count & (DOUBLE_LANES - 1));
+  }
+
+  /** Replaces each bin with the index of its word, and writes the amount to add to that word. */
+  private void locateCounters(Batch batch, int packingLog2, int[] bins, int[] amounts) {
+    int[] cells = batch.cells;
+    int count = batch.count;
+    IntVector ones = IntVector.broadcast(INTS, 1);
+    for (int index = 0; index < count; index += INT_LANES) {
+      IntVector bin = IntVector.fromArray(INTS, bins, index);
+      IntVector counter =
+          IntVector.fromArray(INTS, cells, index).mul(binCount).add(bin.max(0).min(binCount - 1));
+      counter.lanewise(VectorOperators.LSHR, packingLog2).intoArray(bins, index);
+      ones.blend(1 << Short.SIZE, counter.and(packingLog2).eq(1))
+          .blend(0, bin.lt(0))
+          .intoArray(amounts, index);
+    }
   }
 }

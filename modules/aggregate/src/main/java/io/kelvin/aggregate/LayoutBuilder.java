@@ -168,7 +168,7 @@ final class LayoutBuilder {
             && range.getMagnitudeBits() <= FixedPointSum.MAX_VALUE_BITS;
     return addSpec(
         isFixedPoint
-            ? new AccumulatorSpec.FixedPoint(input, unitExponent)
+            ? new AccumulatorSpec.FixedPoint(input, unitExponent, range.getMagnitudeBits())
             : new AccumulatorSpec.DoubleDouble(input, SumTerm.VALUE));
   }
 

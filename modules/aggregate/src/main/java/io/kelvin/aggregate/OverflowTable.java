@@ -3,37 +3,42 @@ package io.kelvin.aggregate;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.function.IntConsumer;
 
 /**
  * Sparse exact sums, by element index, of whatever does not fit in an accumulator's elements.
  *
  * <p>An entry is one limb of one element's sum: a signed 64-bit multiple of {@code 2^(32 * limb)}.
- * The hash table is chained by element, so one chain has all limbs of a sum. A piece is a sequence
- * of entries (int32 element, int16 limb, int64 value).
+ * The hash table is chained by element, so one chain has all limbs of a sum. Slot i holds entry i
+ * and the head of chain i; entries count from 1, so that a new table is all zeros. A piece is a
+ * sequence of entries (int32 element, int32 limb, int64 value).
  */
 final class OverflowTable implements VariableState {
   private static final int LIMB_BITS = 32;
   private static final long LIMB_MASK = (1L << LIMB_BITS) - 1;
   private static final long MAX_LIMB_VALUE = 1L << 61;
-  private static final int ENTRY_BYTES = Integer.BYTES + Short.BYTES + Long.BYTES;
-  private static final int BYTES_PER_SLOT = ENTRY_BYTES + 2 * Integer.BYTES;
-  private static final int ENTRIES_PER_PIECE = 1 << 16;
-  private static final int MAX_CAPACITY = 1 << 30;
-  private static final int NO_ENTRY = -1;
 
-  /** A table of this capacity is part of a partial's constant overhead, and needs no budget. */
+  /** A shifted mantissa of at most this many bits is added to one limb. */
+  private static final int MAX_UNSPLIT_BITS = 56;
+
+  private static final int ELEMENT_OFFSET = 0;
+  private static final int LIMB_OFFSET = 4;
+  private static final int VALUE_OFFSET = 8;
+  private static final int ENTRY_BYTES = 16;
+  private static final int NEXT_OFFSET = 16;
+  private static final int HEAD_OFFSET = 20;
+  private static final int SLOT_BYTES = 24;
+
+  private static final int NO_ENTRY = 0;
+  private static final int ENTRIES_PER_PIECE = 60_000;
   private static final int INITIAL_CAPACITY = 16;
+  private static final int MAX_CAPACITY = 1 << 26;
 
   private final PartialContext context;
-  private int[] chainHeads = {};
-  private int[] nextEntries = {};
-  private int[] elements = {};
-  private short[] limbs = {};
-  private long[] values = {};
+  private SpillableBuffer storage = SpillableBuffer.EMPTY;
+  private ByteBuffer slots = storage.getBytes();
+  private int capacity;
   private int entryCount;
-  private long reservedBytes;
 
   OverflowTable(PartialContext context) {
     this.context = context;
@@ -47,7 +52,8 @@ final class OverflowTable implements VariableState {
   void addScaled(int element, long mantissa, int exponent) {
     int limb = Math.floorDiv(exponent, LIMB_BITS);
     int shift = Math.floorMod(exponent, LIMB_BITS);
-    if (Math.abs(mantissa >> 1) < 1L << (LIMB_BITS * 2 - 8 - shift)) {
+    long excess = mantissa >> (MAX_UNSPLIT_BITS - shift);
+    if (excess == 0 || excess == -1) {
       addToLimb(element, limb, mantissa << shift);
       return;
     }
@@ -62,32 +68,30 @@ final class OverflowTable implements VariableState {
     if (value == 0) {
       return;
     }
-    int entry = findEntry(element);
-    while (entry != NO_ENTRY && (elements[entry] != element || limbs[entry] != limb)) {
-      entry = nextEntries[entry];
+    int entry = findFirstEntry(element);
+    while (entry != NO_ENTRY && getField(entry, LIMB_OFFSET) != limb) {
+      entry = findEntry(element, getField(entry, NEXT_OFFSET));
     }
     if (entry == NO_ENTRY) {
       entry = insertEntry(element, limb);
     }
-    long sum = values[entry] + value;
-    if (Math.abs(sum) <= MAX_LIMB_VALUE) {
-      values[entry] = sum;
-    } else {
-      values[entry] = sum & LIMB_MASK;
+    long sum = getValue(entry) + value;
+    boolean hasCarry = Math.abs(sum) > MAX_LIMB_VALUE;
+    slots.putLong(entry * SLOT_BYTES + VALUE_OFFSET, hasCarry ? sum & LIMB_MASK : sum);
+    if (hasCarry) {
       addToLimb(element, limb + 1, sum >> LIMB_BITS);
     }
   }
 
   boolean containsElement(int element) {
-    return findEntry(element) != NO_ENTRY;
+    return findFirstEntry(element) != NO_ENTRY;
   }
 
   ExactNumber getSum(int element) {
     ExactNumber sum = ExactNumber.ZERO;
-    for (int entry = findEntry(element); entry != NO_ENTRY; entry = nextEntries[entry]) {
-      if (elements[entry] == element) {
-        sum = sum.add(ExactNumber.valueOf(values[entry], limbs[entry] * LIMB_BITS));
-      }
+    int entry = findFirstEntry(element);
+    for (; entry != NO_ENTRY; entry = findEntry(element, getField(entry, NEXT_OFFSET))) {
+      sum = sum.add(ExactNumber.valueOf(getValue(entry), getField(entry, LIMB_OFFSET) * LIMB_BITS));
     }
     return sum;
   }
@@ -100,70 +104,80 @@ final class OverflowTable implements VariableState {
 
   /** Calls {@code action} once for each element that has a sum. */
   void forEachElement(IntConsumer action) {
-    for (int entry = 0; entry < entryCount; entry++) {
-      if (findEntry(elements[entry]) == entry) {
-        action.accept(elements[entry]);
+    for (int entry = 1; entry <= entryCount; entry++) {
+      int element = getField(entry, ELEMENT_OFFSET);
+      if (findFirstEntry(element) == entry) {
+        action.accept(element);
       }
     }
   }
 
-  /** Returns the first entry of {@code element} in its chain. */
-  private int findEntry(int element) {
-    int entry = entryCount == 0 ? NO_ENTRY : chainHeads[getChain(element)];
-    while (entry != NO_ENTRY && elements[entry] != element) {
-      entry = nextEntries[entry];
+  private int getField(int slot, int offset) {
+    return slots.getInt(slot * SLOT_BYTES + offset);
+  }
+
+  private void setField(int slot, int offset, int value) {
+    slots.putInt(slot * SLOT_BYTES + offset, value);
+  }
+
+  private long getValue(int entry) {
+    return slots.getLong(entry * SLOT_BYTES + VALUE_OFFSET);
+  }
+
+  private int findFirstEntry(int element) {
+    return entryCount == 0
+        ? NO_ENTRY
+        : findEntry(element, getField(getChain(element), HEAD_OFFSET));
+  }
+
+  /** Returns the first entry of {@code element} in the chain from {@code entry} on. */
+  private int findEntry(int element, int entry) {
+    while (entry != NO_ENTRY && getField(entry, ELEMENT_OFFSET) != element) {
+      entry = getField(entry, NEXT_OFFSET);
     }
     return entry;
   }
 
   private int getChain(int element) {
-    return (element * 0x9E3779B9) >>> Integer.numberOfLeadingZeros(chainHeads.length - 1);
+    return (element * 0x9E3779B9) >>> Integer.numberOfLeadingZeros(capacity - 1);
   }
 
   private int insertEntry(int element, int limb) {
-    if (entryCount == values.length) {
+    if (entryCount + 1 >= capacity) {
       growCapacity();
     }
-    elements[entryCount] = element;
-    limbs[entryCount] = (short) limb;
+    entryCount++;
+    setField(entryCount, ELEMENT_OFFSET, element);
+    setField(entryCount, LIMB_OFFSET, limb);
     linkEntry(entryCount);
-    return entryCount++;
+    return entryCount;
   }
 
   private void linkEntry(int entry) {
-    int chain = getChain(elements[entry]);
-    nextEntries[entry] = chainHeads[chain];
-    chainHeads[chain] = entry;
+    int chain = getChain(getField(entry, ELEMENT_OFFSET));
+    setField(entry, NEXT_OFFSET, getField(chain, HEAD_OFFSET));
+    setField(chain, HEAD_OFFSET, entry);
   }
 
   private void growCapacity() {
-    int capacity = Math.max(INITIAL_CAPACITY, Math.min(entryCount, MAX_CAPACITY / 2) * 2);
-    long bytes = capacity == INITIAL_CAPACITY ? 0 : (long) capacity * BYTES_PER_SLOT;
-    if (capacity == entryCount || (bytes > 0 && !context.tryReserve(bytes))) {
+    if (capacity == MAX_CAPACITY) {
       throw new KelvinException(
           ErrorCode.REFUSED,
-          "exact sums and counts of one block need "
-              + bytes
-              + " more bytes than the compute node's memory budget has free; raise the budget,"
-              + " or reduce the grid size or the range of the summed values");
+          "the exact sums of one block need more than "
+              + MAX_CAPACITY
+              + " 32-bit limbs; reduce the range of magnitudes of the summed values");
     }
-    elements = Arrays.copyOf(elements, capacity);
-    limbs = Arrays.copyOf(limbs, capacity);
-    values = Arrays.copyOf(values, capacity);
-    nextEntries = new int[capacity];
-    chainHeads = new int[capacity];
-    Arrays.fill(chainHeads, NO_ENTRY);
-    for (int entry = 0; entry < entryCount; entry++) {
+    int newCapacity = Math.max(INITIAL_CAPACITY, 2 * capacity);
+    SpillableBuffer grown = SpillableBuffer.allocate(newCapacity * SLOT_BYTES, context);
+    for (int entry = 1; entry <= entryCount; entry++) {
+      grown.getBytes().put(entry * SLOT_BYTES, slots, entry * SLOT_BYTES, ENTRY_BYTES);
+    }
+    storage.close();
+    storage = grown;
+    slots = grown.getBytes();
+    capacity = newCapacity;
+    for (int entry = 1; entry <= entryCount; entry++) {
       linkEntry(entry);
-    }
-    releaseReservation();
-    reservedBytes = bytes;
-  }
-
-  private void releaseReservation() {
-    if (reservedBytes > 0) {
-      context.release(reservedBytes);
-      reservedBytes = 0;
     }
   }
 
@@ -174,25 +188,26 @@ final class OverflowTable implements VariableState {
 
   @Override
   public ByteBuffer exportPiece(int pieceIndex, int headerBytes) {
-    int start = pieceIndex * ENTRIES_PER_PIECE;
-    int end = Math.min(entryCount, start + ENTRIES_PER_PIECE);
-    ByteBuffer piece = Buffers.allocate(headerBytes + (long) (end - start) * ENTRY_BYTES);
-    piece.position(headerBytes);
-    for (int entry = start; entry < end; entry++) {
-      piece.putInt(elements[entry]).putShort(limbs[entry]).putLong(values[entry]);
+    int skippedCount = pieceIndex * ENTRIES_PER_PIECE;
+    int count = Math.min(ENTRIES_PER_PIECE, entryCount - skippedCount);
+    ByteBuffer piece = Buffers.allocate(headerBytes + (long) count * ENTRY_BYTES);
+    for (int index = 0; index < count; index++) {
+      int entry = 1 + skippedCount + index;
+      piece.put(headerBytes + index * ENTRY_BYTES, slots, entry * SLOT_BYTES, ENTRY_BYTES);
     }
-    return piece.flip();
+    return piece;
   }
 
   @Override
   public void importPiece(ByteBuffer piece) {
     while (piece.hasRemaining()) {
-      addToLimb(piece.getInt(), piece.getShort(), piece.getLong());
+      addToLimb(piece.getInt(), piece.getInt(), piece.getLong());
     }
   }
 
   @Override
   public void close() {
-    releaseReservation();
+    storage.close();
+    storage = SpillableBuffer.EMPTY;
   }
 }

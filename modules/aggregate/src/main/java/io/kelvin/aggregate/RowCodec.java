@@ -94,7 +94,7 @@ final class RowCodec {
 
     @Override
     public void writeTo(ByteBuffer target) {
-      target.put(bytes.array(), 0, bytes.position());
+      target.put(bytes.slice(0, bytes.position()));
     }
 
     @Override

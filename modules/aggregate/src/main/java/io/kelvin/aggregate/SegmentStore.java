@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * <p>The file is open only during a call, because a node may hold thousands of stores. It has no
  * meaning without this object, which keeps the checksum of each of its extents.
  */
+@SuppressWarnings(
+    "ByteBufferBackingArray") // This class allocates the buffers whose arrays it uses.
 final class SegmentStore implements VariableState {
   static final int MAX_PIECE_BYTES = 256 << 10;
   private static final int MIN_PAGE_BYTES = 4 << 10;
@@ -112,13 +114,7 @@ final class SegmentStore implements VariableState {
         }
       }
     } catch (IOException failure) {
-      throw new KelvinException(
-          ErrorCode.DISK_FULL,
-          "the values of a percentile exceed the memory budget, and cannot be written to "
-              + context.getSpillDirectory()
-              + ": "
-              + failure,
-          failure);
+      throw SpillableBuffer.createSpillError("values of a percentile", context, failure);
     }
   }
 

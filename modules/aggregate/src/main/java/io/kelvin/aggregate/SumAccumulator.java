@@ -47,7 +47,7 @@ abstract sealed class SumAccumulator implements Accumulator permits FixedPointSu
 
   @Override
   public final int getElementCount() {
-    return Accumulator.padToGroups(cellCount);
+    return Groups.padToGroups(cellCount);
   }
 
   @Override

@@ -1,16 +1,24 @@
 package io.kelvin.aggregate;
 
+import static io.kelvin.aggregate.Species.DOUBLE_LANES;
+import static io.kelvin.aggregate.Species.HALF_INTS;
+import static io.kelvin.aggregate.Species.LONGS;
+
 import io.kelvin.core.Batch;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorOperators;
 
 /**
  * The lexicographically greatest tuple of keys in each cell, among the readings whose first field
  * is not missing. This is {@code best}, and with one field the minimum or maximum of a float64.
  *
  * <p>A tuple is packed into signed 64-bit words that compare in the same order: a float64 key takes
- * a word, and two consecutive float32 keys share one. The first word rejects most readings.
+ * a word, and two consecutive float32 keys share one. Each word has its own array, and a comparison
+ * of first words rejects most readings.
  */
 final class TupleMaximum implements Accumulator {
   /** Above the first word of any tuple whose first field is missing, and below all others. */
@@ -18,19 +26,19 @@ final class TupleMaximum implements Accumulator {
 
   private final List<KeyField> fields;
   private final int cellCount;
-  private final int wordCount;
   private final int[] fieldPositions;
-  private final long[] words;
+
+  /** Indexed by word, then by cell. */
+  private final long[][] words;
 
   TupleMaximum(List<KeyField> fields, int cellCount) {
     this.fields = fields;
     this.cellCount = cellCount;
     fieldPositions = getFieldPositions(fields);
-    wordCount = getWordCount(fields);
-    words = new long[Math.multiplyExact(getElementCount(), wordCount)];
-    Arrays.fill(words, Long.MIN_VALUE);
-    for (int index = 0; index < words.length; index += wordCount) {
-      words[index] = EMPTY_FIRST_WORD;
+    words = new long[getWordCount(fields)][];
+    for (int word = 0; word < words.length; word++) {
+      words[word] = new long[Groups.padToGroups(cellCount)];
+      Arrays.fill(words[word], word == 0 ? EMPTY_FIRST_WORD : Long.MIN_VALUE);
     }
   }
 
@@ -53,125 +61,168 @@ final class TupleMaximum implements Accumulator {
   @Override
   public void add(Workspace workspace) {
     Batch batch = workspace.getBatch();
-    long[][] columns = workspace.getLongColumns(wordCount);
+    long[][] columns = getScratchColumns(workspace);
     for (int field = 0; field < fieldPositions.length; field++) {
-      encodeField(field, batch, workspace.ints, columns[fieldPositions[field] / 2]);
-    }
-    if (wordCount == 1) {
-      addSingleWords(batch.cells, columns[0], batch.count);
-      return;
-    }
-    int[] candidates = workspace.ints;
-    int candidateCount = findCandidates(batch.cells, columns[0], batch.count, candidates);
-    for (int index = 0; index < candidateCount; index++) {
-      offerTuple(batch.cells[candidates[index]], columns, candidates[index]);
-    }
-  }
-
-  private void encodeField(int field, Batch batch, int[] keys, long[] column) {
-    KeyField keyField = fields.get(field);
-    int count = batch.count;
-    if (!keyField.isFloat32()) {
-      keyField.encodeLongKeys(batch, column);
-    } else if (fieldPositions[field] % 2 == 0) {
-      keyField.encodeIntKeys(batch, keys);
-      for (int index = 0; index < count; index++) {
-        column[index] = (long) keys[index] << Integer.SIZE;
-      }
-    } else {
-      keyField.encodeIntKeys(batch, keys);
-      for (int index = 0; index < count; index++) {
-        column[index] += (long) keys[index] - Integer.MIN_VALUE;
+      KeyField keyField = fields.get(field);
+      long[] column = columns[fieldPositions[field] / 2];
+      if (keyField.isFloat32()) {
+        keyField.encodeIntKeys(batch, workspace.ints);
+        packKeys(workspace.ints, batch.count, fieldPositions[field] % 2 == 0, column);
+      } else {
+        keyField.encodeLongKeys(batch, column);
       }
     }
+    offerTuples(batch.cells, batch.count, workspace);
   }
 
-  private void addSingleWords(int[] cells, long[] keys, int length) {
-    long[] words = this.words;
-    for (int index = 0; index < length; index++) {
-      int cell = cells[index];
-      words[cell] = Math.max(words[cell], keys[index]);
+  /** Returns a column per word for the offered tuples, and one more for stored first words. */
+  private long[][] getScratchColumns(Workspace workspace) {
+    return workspace.getLongColumns(words.length + 1);
+  }
+
+  /** Sets the high half of each word and clears the low one, or sets the low half. */
+  private static void packKeys(int[] keys, int length, boolean isHighHalf, long[] column) {
+    for (int index = 0; index < length; index += DOUBLE_LANES) {
+      LongVector wide =
+          IntVector.fromArray(HALF_INTS, keys, index)
+              .convertShape(VectorOperators.I2L, LONGS, 0)
+              .reinterpretAsLongs();
+      if (isHighHalf) {
+        wide.lanewise(VectorOperators.LSHL, Integer.SIZE).intoArray(column, index);
+      } else {
+        wide.sub(Integer.MIN_VALUE)
+            .or(LongVector.fromArray(LONGS, column, index))
+            .intoArray(column, index);
+      }
     }
   }
 
-  /** Lists the readings whose first word is not below their cell's, without a branch or a chain. */
-  private int findCandidates(int[] cells, long[] firstWords, int length, int[] candidates) {
-    long[] words = this.words;
-    int wordCount = this.wordCount;
-    int candidateCount = 0;
-    for (int index = 0; index < length; index++) {
-      candidates[candidateCount] = index;
-      // Halving both words prevents an overflow, and can only admit more candidates.
-      long difference = (firstWords[index] >> 1) - (words[cells[index] * wordCount] >> 1);
-      candidateCount += (int) (~difference >>> (Long.SIZE - 1));
+  /** Offers tuple i of the scratch columns to {@code cells[i]}. */
+  private void offerTuples(int[] cells, int length, Workspace workspace) {
+    long[][] columns = getScratchColumns(workspace);
+    long[] offered = columns[0];
+    long[] firstWords = words[0];
+    long[] stored = columns[words.length];
+    gatherWords(firstWords, cells, length, stored);
+
+    // Rows that win by their first word fill this list from the start, and ties from the end.
+    int[] rows = workspace.ints;
+    int winnerCount = 0;
+    int tieStart = rows.length;
+    for (int start = 0; start < length; start += GROUP_SIZE) {
+      long mask = findCandidates(offered, stored, start);
+      mask &= -1L >>> Math.max(0, start + GROUP_SIZE - length);
+      for (; mask != 0; mask &= mask - 1) {
+        int row = start + Long.numberOfTrailingZeros(mask);
+        int cell = cells[row];
+        if (offered[row] > firstWords[cell]) {
+          firstWords[cell] = offered[row];
+          rows[winnerCount++] = row;
+        } else if (offered[row] == firstWords[cell]) {
+          rows[--tieStart] = row;
+        }
+      }
     }
-    return candidateCount;
+    for (int word = 1; word < words.length; word++) {
+      copyWinners(rows, winnerCount, cells, columns[word], words[word]);
+    }
+    for (int index = tieStart; index < rows.length; index++) {
+      offerTuple(cells[rows[index]], columns, rows[index]);
+    }
   }
 
-  /** Stores the tuple {@code columns[*][row]} in {@code cell} if it is greater than the cell's. */
+  /** Nothing in this loop depends on a loaded word, so its cache misses overlap. */
+  private static void gatherWords(long[] words, int[] cells, int length, long[] target) {
+    for (int index = 0; index < length; index++) {
+      target[index] = words[cells[index]];
+    }
+  }
+
+  /** Returns the mask of the 64 rows from {@code start} that the first word does not reject. */
+  private static long findCandidates(long[] offered, long[] stored, int start) {
+    long mask = 0;
+    for (int offset = 0; offset < GROUP_SIZE; offset += DOUBLE_LANES) {
+      LongVector left = LongVector.fromArray(LONGS, offered, start + offset);
+      LongVector right = LongVector.fromArray(LONGS, stored, start + offset);
+      mask |= left.compare(VectorOperators.GE, right).toLong() << offset;
+    }
+    return mask;
+  }
+
+  private static void copyWinners(
+      int[] rows, int length, int[] cells, long[] source, long[] target) {
+    for (int index = 0; index < length; index++) {
+      target[cells[rows[index]]] = source[rows[index]];
+    }
+  }
+
   private void offerTuple(int cell, long[][] columns, int row) {
-    int start = cell * wordCount;
     int word = 0;
-    while (word < wordCount - 1 && columns[word][row] == words[start + word]) {
+    while (word < words.length - 1 && columns[word][row] == words[word][cell]) {
       word++;
     }
-    if (columns[word][row] > words[start + word]) {
-      for (; word < wordCount; word++) {
-        words[start + word] = columns[word][row];
+    if (columns[word][row] > words[word][cell]) {
+      for (; word < words.length; word++) {
+        words[word][cell] = columns[word][row];
       }
     }
+  }
+
+  /** Writes the cells of a group's mask to {@code cells}, and returns their number. */
+  private static int listCells(int start, long mask, int[] cells) {
+    int length = 0;
+    for (; mask != 0; mask &= mask - 1) {
+      cells[length++] = start + Long.numberOfTrailingZeros(mask);
+    }
+    return length;
   }
 
   @Override
   public void mergeElements(Accumulator other) {
-    long[] otherWords = ((TupleMaximum) other).words;
-    long[][] columns = Workspace.getForCurrentThread().getLongColumns(wordCount);
-    for (int cell = 0; cell < cellCount; cell++) {
-      for (int word = 0; word < wordCount; word++) {
-        columns[word][0] = otherWords[cell * wordCount + word];
+    Workspace workspace = Workspace.getForCurrentThread();
+    long[][] columns = getScratchColumns(workspace);
+    int[] cells = workspace.secondInts;
+    for (int start = 0; start < getElementCount(); start += GROUP_SIZE) {
+      int length = listCells(start, other.getOccupancy(start), cells);
+      for (int word = 0; word < words.length; word++) {
+        gatherWords(((TupleMaximum) other).words[word], cells, length, columns[word]);
       }
-      offerTuple(cell, columns, 0);
+      offerTuples(cells, length, workspace);
     }
   }
 
   @Override
   public int getElementCount() {
-    return Accumulator.padToGroups(cellCount);
+    return words[0].length;
   }
 
   @Override
   public int getElementBytes() {
-    return wordCount * Long.BYTES;
+    return words.length * Long.BYTES;
   }
 
   @Override
   public long getOccupancy(int start) {
-    long mask = 0;
-    for (int offset = 0; offset < GROUP_SIZE; offset++) {
-      mask |= (words[(start + offset) * wordCount] != EMPTY_FIRST_WORD ? 1L : 0L) << offset;
-    }
-    return mask;
+    return Groups.findOccupied(words[0], start, EMPTY_FIRST_WORD);
   }
 
   @Override
   public void exportGroup(int start, long mask, ByteBuffer target) {
-    for (; mask != 0; mask &= mask - 1) {
-      int cell = start + Long.numberOfTrailingZeros(mask);
-      for (int word = 0; word < wordCount; word++) {
-        target.putLong(words[cell * wordCount + word]);
-      }
+    for (long[] column : words) {
+      Groups.exportElements(column, start, mask, target);
     }
   }
 
   @Override
   public void importGroup(int start, long mask, ByteBuffer source) {
-    long[][] columns = Workspace.getForCurrentThread().getLongColumns(wordCount);
-    for (; mask != 0; mask &= mask - 1) {
-      for (int word = 0; word < wordCount; word++) {
-        columns[word][0] = source.getLong();
-      }
-      offerTuple(start + Long.numberOfTrailingZeros(mask), columns, 0);
+    Workspace workspace = Workspace.getForCurrentThread();
+    long[][] columns = getScratchColumns(workspace);
+    int length = listCells(start, mask, workspace.secondInts);
+    for (int word = 0; word < words.length; word++) {
+      source.asLongBuffer().get(columns[word], 0, length);
+      Buffers.skipBytes(source, length * Long.BYTES);
     }
+    offerTuples(workspace.secondInts, length, workspace);
   }
 
   @Override
@@ -183,9 +234,10 @@ final class TupleMaximum implements Accumulator {
   ByteBuffer finishField(int field) {
     KeyField keyField = fields.get(field);
     int position = fieldPositions[field];
+    long[] column = words[position / 2];
     ByteBuffer result = Buffers.allocate((long) cellCount * keyField.getDataType().getByteCount());
     for (int cell = 0; cell < cellCount; cell++) {
-      long key = words[cell * wordCount + position / 2];
+      long key = column[cell];
       if (keyField.isFloat32()) {
         key = position % 2 == 0 ? key >> Integer.SIZE : (int) key ^ Integer.MIN_VALUE;
       }

@@ -8,6 +8,7 @@ final class Workspace {
   private static final ThreadLocal<Workspace> INSTANCES = ThreadLocal.withInitial(Workspace::new);
 
   final int[] ints = new int[LENGTH];
+  final int[] secondInts = new int[LENGTH];
   final double[] doubles = new double[LENGTH];
   private long[][] longColumns = new long[2][LENGTH];
 

@@ -1,0 +1,163 @@
+package io.kelvin.aggregate;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.kelvin.core.Batch;
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Percentiles of more readings than the memory budget holds. */
+final class PercentileTest {
+  private static final String MEDIAN = "'median': {'op': 'median', 'value': 'x'}";
+  private static final double[] PERCENTS = {50, 0, 99.9, 100};
+  private static final String AGGREGATES =
+      MEDIAN
+          + ", 'p0': {'op': 'percentile', 'value': 'x', 'q': 0}"
+          + ", 'p999': {'op': 'percentile', 'value': 'x', 'q': 99.9}"
+          + ", 'p100': {'op': 'percentile', 'value': 'x', 'q': 100}";
+
+  @TempDir Path spillDirectory;
+
+  private List<Path> listSpillFiles() throws IOException {
+    try (Stream<Path> files = Files.list(spillDirectory)) {
+      return files.toList();
+    }
+  }
+
+  /** The expected values are {@code numpy.percentile(arange(n), q, method="inverted_cdf")}. */
+  @ParameterizedTest
+  @CsvSource({"1,0,0", "4,50,1", "5,50,2", "4,100,3", "100,7,7", "100,29,28", "1000,99.9,999"})
+  void rankMatchesNumPy(long count, double percent, long expectedRank) {
+    assertEquals(expectedRank, PercentileSelector.getRank(count, percent));
+  }
+
+  private static double generateValue(String distribution, Random random, int index) {
+    return switch (distribution) {
+      case "float32" -> (float) random.nextGaussian();
+      case "extreme" -> Math.scalb(random.nextDouble(-1, 1), random.nextInt(-1070, 1024));
+      case "outliers" -> index % 5000 == 0 ? -1e300 : 1 + random.nextInt(1000) * 0x1p-52;
+      case "repeated" -> Math.floorDiv(index, 700) % 9;
+      default -> throw new AssertionError(distribution);
+    };
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "float32,1,0", "float32,3000,300000", "float32,70000,0", "float32,50,100000000",
+    "extreme,1,20000", "extreme,40000,0", "outliers,3,0", "repeated,2,50000"
+  })
+  void spilledValuesGiveExactPercentiles(String distribution, int cellCount, long budgetBytes)
+      throws IOException {
+    Random random = new Random(cellCount);
+    double[] values = new double[200 * Batch.CAPACITY];
+    Arrays.setAll(values, index -> generateValue(distribution, random, index));
+    AccumulatorLayout layout = Fixtures.createLayout(AGGREGATES, values.length, values);
+    BudgetContext context = new BudgetContext(budgetBytes, spillDirectory);
+    DoubleStream.Builder[] cellValues = new DoubleStream.Builder[cellCount];
+    Arrays.setAll(cellValues, _ -> DoubleStream.builder());
+
+    ByteBuffer[] results;
+    try (BlockPartial holder = layout.newPartial(cellCount, context);
+        BlockPartial owner = layout.newPartial(cellCount, context)) {
+      Batch batch = new Batch(1);
+      for (int index = 0; index < values.length; index++) {
+        int cell = distribution.equals("repeated") ? index / 900 % 2 : random.nextInt(cellCount);
+        cellValues[cell].add(values[index]);
+        batch.cells[batch.count] = cell;
+        batch.inputs[0][batch.count++] = values[index];
+        if (batch.count == Batch.CAPACITY) {
+          (random.nextBoolean() ? holder : owner).add(batch);
+          batch.count = 0;
+        }
+      }
+      for (int piece = 0; piece < holder.getPieceCount(); piece++) {
+        ByteBuffer bytes = holder.exportPiece(piece);
+        assertTrue(bytes.remaining() <= 1 << 20);
+        owner.importPiece(bytes);
+      }
+      boolean fitsBudget = distribution.equals("repeated") || budgetBytes > 20L * values.length;
+      assertEquals(fitsBudget, listSpillFiles().isEmpty());
+      results = owner.finish();
+    }
+
+    double[][] sorted =
+        Arrays.stream(cellValues)
+            .map(cell -> cell.build().sorted().toArray())
+            .toArray(double[][]::new);
+    for (int index = 0; index < PERCENTS.length; index++) {
+      double percent = PERCENTS[index];
+      double[] expected =
+          Arrays.stream(sorted)
+              .mapToDouble(cell -> ReferenceAggregator.selectPercentile(cell, percent) + 0.0)
+              .toArray();
+      assertArrayEquals(expected, Fixtures.readArray(layout, results, index));
+    }
+    assertEquals(0, context.reservedBytes);
+    assertEquals(List.of(), listSpillFiles());
+  }
+
+  @Test
+  void cellWithBillionsOfReadingsGivesItsMedian() {
+    double[] values =
+        IntStream.range(0, Batch.CAPACITY).mapToDouble(index -> index >> 10).toArray();
+    values[Batch.CAPACITY / 2 - 1] = 0.5;
+    AccumulatorLayout layout = Fixtures.createLayout(MEDIAN, 1L << 40, values);
+    BudgetContext context = new BudgetContext(1 << 20, spillDirectory);
+    try (BlockPartial part = layout.newPartial(1, context);
+        BlockPartial total = layout.newPartial(1, context)) {
+      for (int batch = 0; batch < 1 << 10; batch++) {
+        part.add(Fixtures.createBatch(0, values));
+      }
+      // 2^11 readings a batch, 2^10 batches and 2^11 + 1 copies make more than 2^32 readings.
+      for (int copy = 0; copy <= 1 << 11; copy++) {
+        total.merge(part);
+      }
+      assertEquals(0.5f, total.finish()[0].getFloat(0));
+    }
+  }
+
+  @Test
+  void damagedSpillFileFailsTheQuery() throws IOException {
+    AccumulatorLayout layout = Fixtures.createLayout(MEDIAN, 3, 1, 2, 3);
+    try (BlockPartial partial = layout.newPartial(1, new BudgetContext(0, spillDirectory))) {
+      partial.add(Fixtures.createBatch(0, 1, 2, 3));
+      Path file = listSpillFiles().getFirst();
+      byte[] bytes = Files.readAllBytes(file);
+      bytes[bytes.length - 1] ^= 1;
+      Files.write(file, bytes);
+      assertEquals(
+          ErrorCode.CORRUPT_DATA, assertThrows(KelvinException.class, partial::finish).getCode());
+      Files.write(file, new byte[1]);
+      assertEquals(
+          ErrorCode.CORRUPT_DATA, assertThrows(KelvinException.class, partial::finish).getCode());
+    }
+  }
+
+  @Test
+  void unwritableSpillDirectoryFailsTheQuery() {
+    AccumulatorLayout layout = Fixtures.createLayout(MEDIAN, 1, 1);
+    PartialContext context = new BudgetContext(0, spillDirectory.resolve("absent"));
+    try (BlockPartial partial = layout.newPartial(1, context)) {
+      Batch batch = Fixtures.createBatch(0, 1);
+      KelvinException failure = assertThrows(KelvinException.class, () -> partial.add(batch));
+      assertEquals(ErrorCode.DISK_FULL, failure.getCode());
+    }
+  }
+}

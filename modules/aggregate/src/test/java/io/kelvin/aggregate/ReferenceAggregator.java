@@ -1,0 +1,92 @@
+package io.kelvin.aggregate;
+
+import io.kelvin.core.Aggregate;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.util.Arrays;
+import java.util.List;
+
+/** The definition of every aggregate over one cell, in plain decimal arithmetic. */
+final class ReferenceAggregator {
+  /** More digits than any double, or any midpoint of two doubles, has. */
+  private static final MathContext QUOTIENT_CONTEXT = new MathContext(1200);
+
+  private ReferenceAggregator() {}
+
+  /**
+   * Returns the cell's elements in one result array.
+   *
+   * @param readings the values of the aggregate's inputs, per reading
+   */
+  static double[] aggregateCell(Aggregate aggregate, int arrayIndex, List<double[]> readings) {
+    if (aggregate.getInputs().isEmpty()) {
+      return new double[] {readings.size()};
+    }
+    List<double[]> present = readings.stream().filter(row -> !Double.isNaN(row[0])).toList();
+    double[] values = present.stream().mapToDouble(row -> row[0]).sorted().toArray();
+    int count = values.length;
+    if (aggregate instanceof Aggregate.Histogram histogram) {
+      return countBins(histogram, values);
+    }
+    double result =
+        switch (aggregate) {
+          case Aggregate.Count _ -> count;
+          case Aggregate.Sum _ -> Fixtures.sumExactly(values, 1).doubleValue();
+          case Aggregate.Mean _ -> {
+            double mean = Fixtures.sumExactly(values, 1).doubleValue() / count;
+            yield Double.isFinite(mean) ? mean : Double.NaN;
+          }
+          case Aggregate.Min _ -> count == 0 ? Double.NaN : values[0];
+          case Aggregate.Max _ -> count == 0 ? Double.NaN : values[count - 1];
+          case Aggregate.Best _ ->
+              present.stream()
+                  .max((left, right) -> Arrays.compare(toRanks(left), toRanks(right)))
+                  .map(row -> row[1 + arrayIndex])
+                  .orElse(Double.NaN);
+          case Aggregate.Variance variance -> computeVariance(values, variance.ddof());
+          case Aggregate.Std std -> Math.sqrt(computeVariance(values, std.ddof()));
+          case Aggregate.Percentile percentile -> selectPercentile(values, percentile.percent());
+          case Aggregate.Histogram _ -> throw new AssertionError(aggregate);
+        };
+    return new double[] {result + 0.0};
+  }
+
+  private static double[] toRanks(double[] row) {
+    return Arrays.stream(row)
+        .map(value -> Double.isNaN(value) ? Double.NEGATIVE_INFINITY : value + 0.0)
+        .toArray();
+  }
+
+  private static double[] countBins(Aggregate.Histogram histogram, double[] values) {
+    double[] counts = new double[histogram.binCount()];
+    double scale = counts.length / (histogram.high() - histogram.low());
+    for (double value : values) {
+      if (histogram.low() <= value && value <= histogram.high()) {
+        counts[(int) Math.min(Math.floor((value - histogram.low()) * scale), counts.length - 1)]++;
+      }
+    }
+    return counts;
+  }
+
+  private static double computeVariance(double[] values, int ddof) {
+    long count = values.length;
+    if (count <= ddof) {
+      return Double.NaN;
+    }
+    return Fixtures.sumExactly(values, 2)
+        .multiply(BigDecimal.valueOf(count))
+        .subtract(Fixtures.sumExactly(values, 1).pow(2))
+        .divide(BigDecimal.valueOf(count * (count - ddof)), QUOTIENT_CONTEXT)
+        .doubleValue();
+  }
+
+  /** Returns the first value at which the empirical distribution function reaches the percent. */
+  static double selectPercentile(double[] sortedValues, double percent) {
+    for (int index = 0; index < sortedValues.length; index++) {
+      if (index + 1 >= sortedValues.length * (percent / 100)) {
+        return sortedValues[index];
+      }
+    }
+    return Double.NaN;
+  }
+}
