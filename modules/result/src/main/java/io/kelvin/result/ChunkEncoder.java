@@ -1,10 +1,12 @@
 package io.kelvin.result;
 
 import io.kelvin.core.DataType;
+import io.kelvin.core.Json;
 import io.kelvin.core.ResultArray;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
+import java.util.Map;
 
 /** Encodes the dense buffers of finished blocks as Zarr chunks. Thread-safe. */
 public final class ChunkEncoder {
@@ -12,9 +14,7 @@ public final class ChunkEncoder {
 
   /** Encodes the remaining bytes of {@code dense}, whose position does not change. */
   public static byte[] encode(ResultArray array, ByteBuffer dense) {
-    byte[] chunk = new byte[dense.remaining()];
-    dense.get(dense.position(), chunk);
-    return chunk;
+    return BloscFrame.encodeFrame(dense, array.dataType().getByteCount());
   }
 
   /** Returns whether every element is the fill value, so that the chunk can be omitted. */
@@ -31,6 +31,10 @@ public final class ChunkEncoder {
   }
 
   static List<?> describeCodecs(ResultArray array) {
-    return List.of(ArrayMetadata.BYTES_CODEC);
+    Map<String, Object> blosc =
+        Json.createObject("cname", "lz4", "clevel", 5, "shuffle", "shuffle", "blocksize", 0);
+    blosc.put("typesize", array.dataType().getByteCount());
+    return List.of(
+        ArrayMetadata.BYTES_CODEC, Json.createObject("name", "blosc", "configuration", blosc));
   }
 }

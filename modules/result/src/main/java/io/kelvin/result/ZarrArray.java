@@ -144,7 +144,9 @@ public final class ZarrArray {
       int byteCount =
           Arrays.stream(chunkShape).reduce(dataType.getByteCount(), Math::multiplyExact);
       byte[] bytes = Files.readAllBytes(file);
-      if (bytes.length != byteCount) {
+      if (isCompressed) {
+        bytes = BloscFrame.decodeFrame(bytes, byteCount);
+      } else if (bytes.length != byteCount) {
         throw new IllegalArgumentException("it has " + bytes.length + " bytes, not " + byteCount);
       }
       return ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
