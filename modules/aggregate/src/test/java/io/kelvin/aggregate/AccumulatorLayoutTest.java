@@ -151,7 +151,7 @@ final class AccumulatorLayoutTest {
       255,
       0.1f,
       16777215,
-      1e-45f,
+      Float.MIN_VALUE,
       3e38f,
       0x1p62,
       0x1p63,

@@ -45,7 +45,7 @@ final class AggregateHarnessTest {
       """;
   private static final int ROUTING_COUNT = 3;
 
-  private enum Distribution {
+  enum Distribution {
     PACKED(random -> random.nextInt(-3000, 6000) * 0.005f + 273.15f),
     SMALL_INTEGERS(random -> random.nextInt(-3, 4) * -1.0),
     CONSTANT(_ -> 0.1),

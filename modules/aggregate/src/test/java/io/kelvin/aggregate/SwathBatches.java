@@ -95,9 +95,9 @@ final class SwathBatches {
     double haze = Math.clamp(cloud, 0, 1);
     double celsius = 28 - latitude / 4 + Math.sin(longitude / 4) + random.nextGaussian(0, 0.25);
     Map<String, Double> variables = new HashMap<>();
-    variables.put("sst", cloud > 0.45 ? Double.NaN : (int) (celsius * 200) * 0.005f + 273.15f);
-    variables.put("red", (double) ((int) random.nextGaussian(1400 + 5000 * haze, 50) * 1e-4f));
-    variables.put("nir", (double) ((int) random.nextGaussian(3500 + 3000 * haze, 50) * 1e-4f));
+    variables.put("sst", cloud > 0.45 ? Double.NaN : ((int) (celsius * 200)) * 0.005f + 273.15f);
+    variables.put("red", (double) (((int) random.nextGaussian(1400 + 5000 * haze, 50)) * 1e-4f));
+    variables.put("nir", (double) (((int) random.nextGaussian(3500 + 3000 * haze, 50)) * 1e-4f));
     variables.put("radiance", (double) (float) Math.exp(random.nextGaussian(3 * cloud, 0.3)));
     variables.put("quality", Math.clamp(Math.rint(3.5 - 4 * cloud), 0, 5));
     return variables;
