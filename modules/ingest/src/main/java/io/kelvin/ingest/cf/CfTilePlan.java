@@ -35,11 +35,16 @@ public final class CfTilePlan implements TilePlan {
   public CfTilePlan(Container container, String fileName, IngestOptions options) {
     VariableCatalog catalog = new VariableCatalog(container);
     List<String> warnings = new ArrayList<>();
-    List<Skipped> skipped = new ArrayList<>(container.unreadable());
+    List<Skipped> skipped = new ArrayList<>();
+    container
+        .unreadable()
+        .forEach(object -> skipped.add(new Skipped(object.path(), object.reason())));
     List<SourceVariable> requested =
         options.variables().stream().map(name -> catalog.resolve("--variables", name)).toList();
+    Overrides overrides =
+        new Overrides(options, (flag, name) -> catalog.resolve(flag, name).path());
     GeolocationFinder finder = new GeolocationFinder(catalog);
-    Geolocation geolocation = finder.choose(options, requested);
+    Geolocation geolocation = finder.choose(options, requested, overrides);
     ReadingSpace extended = ReadingSpace.create(geolocation, catalog);
     timeRule =
         new TimeFinder(container, catalog, extended, fileName, warnings).find(options.time());
@@ -60,8 +65,6 @@ public final class CfTilePlan implements TilePlan {
         new VariableSelector(catalog, space, finder.findAll(), skipped, warnings);
     selections = selector.select(requested, coordinates);
 
-    Overrides overrides =
-        new Overrides(options, (flag, name) -> catalog.resolve(flag, name).path());
     List<SourceVariable> inputs = new ArrayList<>(List.of(geolocation.lat(), geolocation.lon()));
     inputs.addAll(timeRule.inputs());
     inputs.forEach(input -> readers.put(input, ColumnReader.create(input, overrides, true)));

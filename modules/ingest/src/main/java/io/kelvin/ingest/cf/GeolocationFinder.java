@@ -7,10 +7,12 @@ import static io.kelvin.ingest.cf.VariableCatalog.preferHighest;
 
 import io.kelvin.ingest.IngestOptions;
 import io.kelvin.ingest.source.Failures;
+import io.kelvin.ingest.source.Overrides;
 import io.kelvin.ingest.source.SourceVariable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.regex.Pattern;
 
 /** Finds the latitude and longitude pairs of a file, and chooses one or reports the ambiguity. */
@@ -55,12 +57,20 @@ final class GeolocationFinder {
   }
 
   /** Chooses the pair for {@code requested}, the variables of {@code --variables}. */
-  Geolocation choose(IngestOptions options, List<SourceVariable> requested) {
+  Geolocation choose(IngestOptions options, List<SourceVariable> requested, Overrides overrides) {
     List<SourceVariable> latChoices =
         options.lat() == null ? lats : List.of(catalog.resolve("--lat", options.lat()));
     List<SourceVariable> lonChoices =
         options.lon() == null ? lons : List.of(catalog.resolve("--lon", options.lon()));
     List<Geolocation> pairs = findPairs(latChoices, lonChoices);
+    if (options.lat() == null
+        && options.lon() == null
+        && pairs.stream().allMatch(Geolocation::isScalar)) {
+      Optional<Geolocation> computed = ProjectedGrid.find(catalog, overrides);
+      if (computed.isPresent()) {
+        return computed.get();
+      }
+    }
     if (pairs.isEmpty()) {
       throw Failures.createInvalid(
           "found no latitude and longitude; give --lat PATH and --lon PATH from the variables "

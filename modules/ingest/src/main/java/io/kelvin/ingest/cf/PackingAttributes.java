@@ -7,7 +7,6 @@ import io.kelvin.ingest.source.Attributes;
 import io.kelvin.ingest.source.Failures;
 import io.kelvin.ingest.source.NumericArray;
 import io.kelvin.ingest.source.SourceVariable;
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -125,10 +124,14 @@ final class PackingAttributes {
     return new ValidRange(min, max);
   }
 
-  private static @Nullable Number getTighterBound(
-      @Nullable Number current, Number candidate, int sign) {
-    double limit = current == null ? Double.NEGATIVE_INFINITY : sign * current.doubleValue();
-    return sign * candidate.doubleValue() > limit ? candidate : current;
+  private @Nullable Number getTighterBound(@Nullable Number current, Number candidate, int sign) {
+    double limit = current == null ? Double.NEGATIVE_INFINITY : sign * toDouble(current);
+    return sign * toDouble(candidate) > limit ? candidate : current;
+  }
+
+  private double toDouble(Number packed) {
+    boolean isBitPattern = type == PackedType.UINT64 && packed instanceof Long value && value < 0;
+    return packed.doubleValue() + (isBitPattern ? 0x1p64 : 0);
   }
 
   /** Returns an attribute's element in the form that {@link Packing} expects for this type. */
@@ -138,9 +141,7 @@ final class PackingAttributes {
       return number;
     }
     if (numbers.type() == PackedType.UINT64) {
-      return type == PackedType.UINT64
-          ? number
-          : (Number) new BigDecimal(Long.toUnsignedString(value)).doubleValue();
+      return type == PackedType.UINT64 ? number : (Number) (value + 0x1p64);
     }
     return variable.type() == PackedType.UINT64 ? (Number) value.doubleValue() : reinterpret(value);
   }

@@ -1,7 +1,7 @@
 package io.kelvin.ingest.cf;
 
-import io.kelvin.ingest.FileDescription.Skipped;
 import io.kelvin.ingest.source.Container;
+import io.kelvin.ingest.source.Container.Unreadable;
 import io.kelvin.ingest.source.Failures;
 import io.kelvin.ingest.source.SourceVariable;
 import java.util.Arrays;
@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 
 /** Look-ups among the variables of a file, and the steps that narrow a list of candidates. */
 final class VariableCatalog {
@@ -63,7 +64,7 @@ final class VariableCatalog {
           "%s %s is ambiguous; give one of the paths %s"
               .formatted(flag, reference, Failures.formatList(matches)));
     }
-    for (Skipped object : container.unreadable()) {
+    for (Unreadable object : container.unreadable()) {
       if (object.path().endsWith(path)) {
         throw Failures.createInvalid(
             "%s %s cannot be read: %s".formatted(flag, reference, object.reason()));
@@ -72,6 +73,21 @@ final class VariableCatalog {
     throw Failures.createInvalid(
         "%s %s is not a variable of the file, which has %s"
             .formatted(flag, reference, Failures.formatList(getAll())));
+  }
+
+  /** Returns the grid mappings that the file's variables refer to. */
+  List<GridMapping> findGridMappings() {
+    Set<String> names = new HashSet<>();
+    getAll()
+        .forEach(
+            variable -> names.add(getLastSegment(variable.attributes().getText("grid_mapping"))));
+    return Stream.concat(
+            getAll().stream()
+                .map(variable -> new GridMapping(variable.path(), variable.attributes())),
+            container.unreadable().stream()
+                .map(object -> new GridMapping(object.path(), object.attributes())))
+        .filter(mapping -> names.contains(getLastSegment(mapping.path())))
+        .toList();
   }
 
   /** Returns whether {@code variable} holds the cell boundaries of a coordinate. */

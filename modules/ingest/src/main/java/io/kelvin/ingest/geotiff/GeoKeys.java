@@ -1,7 +1,8 @@
 package io.kelvin.ingest.geotiff;
 
+import io.kelvin.ingest.projection.MapProjection;
+import io.kelvin.ingest.projection.Proj4Projection;
 import io.kelvin.ingest.source.Failures;
-import io.kelvin.ingest.source.MapProjection;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -74,7 +75,7 @@ final class GeoKeys {
     int code = getCode(PROJECTED_SYSTEM);
     boolean isProjected = modelType == 1 || (modelType != 2 && code != 0);
     if (isProjected && isEpsgCode(code)) {
-      String parameters = MapProjection.findEpsgParameters(code);
+      String parameters = Proj4Projection.findEpsgDefinition(code);
       if (valuesByKey.containsKey(LINEAR_UNITS)
           && METERS_BY_UNIT_CODE.containsKey(getCode(LINEAR_UNITS))) {
         parameters =
@@ -82,7 +83,10 @@ final class GeoKeys {
                 + " +to_meter="
                 + getMetersPerUnit();
       }
-      return Optional.of(new MapProjection("EPSG:" + code, parameters));
+      return Optional.of(new Proj4Projection("EPSG:" + code, parameters));
+    }
+    if (modelType == USER_DEFINED) {
+      throw MapProjection.createUnsupported("a coordinate system that is given only as text");
     }
     if (!isProjected && modelType != 2 && (modelType != 0 || getCode(GEOGRAPHIC_SYSTEM) == 0)) {
       throw Failures.createInvalid(
@@ -94,7 +98,7 @@ final class GeoKeys {
     }
     String parameters =
         getMethodParameters() + " " + getDatumParameters() + " +to_meter=" + getMetersPerUnit();
-    return Optional.of(new MapProjection(parameters, parameters));
+    return Optional.of(new Proj4Projection(parameters, parameters));
   }
 
   private void checkDegreesFromGreenwich() {
@@ -106,8 +110,7 @@ final class GeoKeys {
     if ((units != 0 && units != DEGREE_CODE && units != SUPPLIER_DEGREE_CODE)
         || hasOtherMeridian
         || getNumber(0, PRIME_MERIDIAN_LONGITUDE) != 0) {
-      throw MapProjection.createUnsupported(
-          "of the file", "a longitude that is not in degrees from Greenwich");
+      throw MapProjection.createUnsupported("a longitude that is not in degrees from Greenwich");
     }
   }
 
@@ -134,12 +137,11 @@ final class GeoKeys {
           case 14 -> "stere" + origin + scale;
           case 15 -> "stere +lat_0=" + Math.copySign(90, latitude) + " +lat_ts=" + latitude + scale;
           case 16 -> "sterea" + origin + scale;
-          case 17 -> "eqc +lat_ts=" + parallel + origin;
+
           case 24 -> "sinu";
           case 28 -> "cea +lat_ts=" + parallel;
           default ->
-              throw MapProjection.createUnsupported(
-                  "of the file", "GeoTIFF projection method " + getCode(METHOD));
+              throw MapProjection.createUnsupported("GeoTIFF projection method " + getCode(METHOD));
         };
     return "+proj=%s +lon_0=%s +x_0=%s +y_0=%s"
         .formatted(
@@ -154,7 +156,7 @@ final class GeoKeys {
     int datum = getCode(DATUM);
     // The classic geographic systems are numbered 2000 below their datums.
     if (isEpsgCode(code) || (datum >= 6200 && datum <= 6326)) {
-      return MapProjection.findEpsgParameters(isEpsgCode(code) ? code : datum - 2000)
+      return Proj4Projection.findEpsgDefinition(isEpsgCode(code) ? code : datum - 2000)
           .replace("+proj=longlat", "");
     }
     double major = getNumber(0, SEMI_MAJOR_AXIS);
@@ -163,8 +165,7 @@ final class GeoKeys {
         getNumber(
             inverseFlattening == 0 ? major : major - major / inverseFlattening, SEMI_MINOR_AXIS);
     if (!(minor > 0 && major >= minor)) {
-      throw MapProjection.createUnsupported(
-          "of the file", "an ellipsoid with axes " + major + " and " + minor);
+      throw MapProjection.createUnsupported("an ellipsoid with axes " + major + " and " + minor);
     }
     double[] shift = valuesByKey.get(TO_WGS84);
     return "+a="
@@ -183,7 +184,7 @@ final class GeoKeys {
     double meters =
         code == 0 ? 1 : METERS_BY_UNIT_CODE.getOrDefault(code, getNumber(0, LINEAR_UNIT_SIZE));
     if (!(meters > 0)) {
-      throw MapProjection.createUnsupported("of the file", "linear unit " + code);
+      throw MapProjection.createUnsupported("linear unit " + code);
     }
     return meters;
   }

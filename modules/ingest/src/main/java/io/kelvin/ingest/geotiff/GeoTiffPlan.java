@@ -9,11 +9,11 @@ import io.kelvin.format.TileData;
 import io.kelvin.ingest.FileDescription;
 import io.kelvin.ingest.FileDescription.Skipped;
 import io.kelvin.ingest.IngestOptions;
+import io.kelvin.ingest.projection.MapProjection;
 import io.kelvin.ingest.source.Failures;
 import io.kelvin.ingest.source.FileTime;
 import io.kelvin.ingest.source.InputFile;
 import io.kelvin.ingest.source.Instants;
-import io.kelvin.ingest.source.MapProjection;
 import io.kelvin.ingest.source.NumericArray;
 import io.kelvin.ingest.source.Overrides;
 import io.kelvin.ingest.source.TilePlan;
@@ -25,7 +25,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -168,42 +167,32 @@ public final class GeoTiffPlan implements TilePlan {
     Shape shape = Shape.ofRows(raster.rowCount, raster.columnCount);
     List<PackedColumn> variables = readBands();
     if (isRegularGrid()) {
-      PackedColumn lat =
-          createCoordinate("lat", raster.rowCount, row -> transform.getY(row, 0), Strides.PER_ROW);
-      PackedColumn lon =
-          createCoordinate(
-              "lon", raster.columnCount, column -> getLongitude(0, column), Strides.PER_COLUMN);
-      return new TileData(shape, lat, lon, time.toColumn(), variables);
+      double[] lats =
+          IntStream.range(0, raster.rowCount).mapToDouble(row -> transform.getY(row, 0)).toArray();
+      double[] lons =
+          IntStream.range(0, raster.columnCount)
+              .mapToDouble(column -> wrapLongitude(transform.getX(0, column)))
+              .toArray();
+      return new TileData(
+          shape,
+          createCoordinate("lat", lats, Strides.PER_ROW),
+          createCoordinate("lon", lons, Strides.PER_COLUMN),
+          time.toColumn(),
+          variables);
     }
-    int width = raster.columnCount;
+    double[] lons = new double[shape.getReadingCount()];
+    double[] lats = new double[shape.getReadingCount()];
+    MapProjection inverse =
+        projection != null
+            ? projection
+            : (xs, _, start, end) ->
+                IntStream.range(start, end).forEach(index -> xs[index] = wrapLongitude(xs[index]));
+    inverse.locatePixels(raster.columnCount, transform::getX, transform::getY, lons, lats);
     Strides dense = shape.getDenseStrides();
-    if (projection == null) {
-      PackedColumn lat =
-          createCoordinate(
-              "lat",
-              shape.getReadingCount(),
-              index -> transform.getY(index / width, index % width),
-              dense);
-      PackedColumn lon =
-          createCoordinate(
-              "lon",
-              shape.getReadingCount(),
-              index -> getLongitude(index / width, index % width),
-              dense);
-      return new TileData(shape, lat, lon, time.toColumn(), variables);
-    }
-    MapProjection.Coordinates coordinates =
-        projection.computeCoordinates(
-            raster.rowCount,
-            width,
-            (row, column, position) -> {
-              position[0] = transform.getX(row, column);
-              position[1] = transform.getY(row, column);
-            });
     return new TileData(
         shape,
-        createCoordinate("lat", coordinates.lats(), dense),
-        createCoordinate("lon", coordinates.lons(), dense),
+        createCoordinate("lat", lats, dense),
+        createCoordinate("lon", lons, dense),
         time.toColumn(),
         variables);
   }
@@ -249,15 +238,8 @@ public final class GeoTiffPlan implements TilePlan {
   }
 
   /** A raster that crosses the antimeridian may run past the longitudes that a tile accepts. */
-  private double getLongitude(int row, int column) {
-    double longitude = transform.getX(row, column);
+  private static double wrapLongitude(double longitude) {
     return longitude < -180 ? longitude + 360 : longitude > 360 ? longitude - 360 : longitude;
-  }
-
-  private static PackedColumn createCoordinate(
-      String name, int length, IntToDoubleFunction function, Strides strides) {
-    return createCoordinate(
-        name, IntStream.range(0, length).mapToDouble(function).toArray(), strides);
   }
 
   private static PackedColumn createCoordinate(String name, double[] degrees, Strides strides) {

@@ -1,9 +1,9 @@
 package io.kelvin.ingest.hdf5;
 
 import io.kelvin.format.PackedType;
-import io.kelvin.ingest.FileDescription.Skipped;
 import io.kelvin.ingest.source.Attributes;
 import io.kelvin.ingest.source.Container;
+import io.kelvin.ingest.source.Container.Unreadable;
 import io.kelvin.ingest.source.Dimension;
 import io.kelvin.ingest.source.Failures;
 import io.kelvin.ingest.source.InputFile;
@@ -48,7 +48,7 @@ public final class Hdf5Reader {
   private final Map<String, String> softLinkTargetsByPath = new LinkedHashMap<>();
   private final Map<Long, Dataset> scalesByAddress = new HashMap<>();
   private final Map<Long, Dataset> scalesByDimensionId = new HashMap<>();
-  private final List<Skipped> unreadable = new ArrayList<>();
+  private final List<Unreadable> unreadable = new ArrayList<>();
   private final List<Supplier<Attributes>> groupAttributes = new ArrayList<>();
 
   private Hdf5Reader(Hdf5File file) {
@@ -83,7 +83,8 @@ public final class Hdf5Reader {
         String name = link.name().replace(NON_COORDINATE_PREFIX, "");
         String path = group.path + name;
         switch (link) {
-          case Link.External _ -> unreadable.add(new Skipped(path, "it is a link to another file"));
+          case Link.External _ ->
+              unreadable.add(new Unreadable(path, "it is a link to another file"));
           case Link.Soft(var _, String target) ->
               softLinkTargetsByPath.put(
                   path, target.startsWith("/") ? target : group.path + target);
@@ -121,7 +122,7 @@ public final class Hdf5Reader {
           Dataset target = datasetsByPath.get(targetPath);
           if (target == null) {
             unreadable.add(
-                new Skipped(path, "it is a link to " + targetPath + ", which is not a dataset"));
+                new Unreadable(path, "it is a link to " + targetPath + ", which is not a dataset"));
           } else {
             datasetsByPath.put(path, target);
           }
@@ -133,7 +134,9 @@ public final class Hdf5Reader {
           Datatype datatype = Datatype.parse(dataset.header.getMessage(ObjectHeader.DATATYPE));
           PackedType type = datatype.numericType();
           if (type == null) {
-            unreadable.add(new Skipped(path, "its values are not integers, float32 or float64"));
+            unreadable.add(
+                new Unreadable(
+                    path, "its values are not integers, float32 or float64", dataset.attributes));
           } else {
             DatasetStorage storage =
                 new DatasetStorage(file, dataset.header, dataset.space, type, datatype.order());

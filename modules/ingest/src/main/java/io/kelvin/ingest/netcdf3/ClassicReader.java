@@ -1,9 +1,9 @@
 package io.kelvin.ingest.netcdf3;
 
 import io.kelvin.format.PackedType;
-import io.kelvin.ingest.FileDescription.Skipped;
 import io.kelvin.ingest.source.Attributes;
 import io.kelvin.ingest.source.Container;
+import io.kelvin.ingest.source.Container.Unreadable;
 import io.kelvin.ingest.source.ContiguousStorage;
 import io.kelvin.ingest.source.Dimension;
 import io.kelvin.ingest.source.Failures;
@@ -77,7 +77,7 @@ public final class ClassicReader {
 
     long recordStride = computeRecordStride(entries);
     List<SourceVariable> variables = new ArrayList<>();
-    List<Skipped> unreadable = new ArrayList<>();
+    List<Unreadable> unreadable = new ArrayList<>();
     for (Entry entry : entries) {
       long lastRecord = entry.hasRecords ? recordCount - 1 : 0;
       if (lastRecord >= 0) {
@@ -86,7 +86,7 @@ public final class ClassicReader {
       }
       String path = "/" + entry.name;
       if (entry.type == null) {
-        unreadable.add(new Skipped(path, "its values are text"));
+        unreadable.add(new Unreadable(path, "its values are text", entry.attributes));
       } else {
         ContiguousStorage storage =
             new ContiguousStorage(

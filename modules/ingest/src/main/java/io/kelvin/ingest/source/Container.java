@@ -1,7 +1,7 @@
 package io.kelvin.ingest.source;
 
-import io.kelvin.ingest.FileDescription.Skipped;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 
 /**
@@ -13,7 +13,7 @@ import java.util.function.Supplier;
 public record Container(
     String format,
     List<SourceVariable> variables,
-    List<Skipped> unreadable,
+    List<Unreadable> unreadable,
     List<Supplier<Attributes>> groupAttributes) {
 
   /** The largest number of groups, variables and links in a file. */
@@ -21,4 +21,11 @@ public record Container(
 
   /** The largest number of dimensions of a variable. */
   public static final int MAX_RANK = 32;
+
+  /** An object without numeric values. A grid mapping of type char is one, with attributes. */
+  public record Unreadable(String path, String reason, Attributes attributes) {
+    public Unreadable(String path, String reason) {
+      this(path, reason, new Attributes(Map.of()));
+    }
+  }
 }

@@ -1,0 +1,2 @@
+/** Converts projected positions to latitudes and longitudes. */
+package io.kelvin.ingest.projection;

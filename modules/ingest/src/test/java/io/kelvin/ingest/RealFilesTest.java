@@ -1,0 +1,126 @@
+package io.kelvin.ingest;
+
+import static io.kelvin.ingest.Readings.decode;
+import static io.kelvin.ingest.Readings.parseOptions;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.kelvin.core.Json;
+import io.kelvin.format.TileData;
+import io.kelvin.format.TileEncoder;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.DoubleSummaryStatistics;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.TestFactory;
+
+/** Compares published satellite files, kept beside the repository, with their manifest. */
+class RealFilesTest {
+  private static final Path DIRECTORY = Path.of("../../../shared/real-files");
+
+  @TestFactory
+  Stream<DynamicTest> matchesManifest() throws IOException {
+    assumeTrue(Files.isDirectory(DIRECTORY), DIRECTORY + " is absent");
+    Map<?, ?> manifest =
+        (Map<?, ?>) Json.parse(Files.readAllBytes(DIRECTORY.resolve("manifest.json")));
+    return ((List<?>) manifest.get("files"))
+        .stream()
+            .map(entry -> (Map<?, ?>) entry)
+            .map(
+                entry ->
+                    DynamicTest.dynamicTest((String) entry.get("file"), () -> checkFile(entry)));
+  }
+
+  private static void checkFile(Map<?, ?> entry) {
+    Path path = DIRECTORY.resolve((String) entry.get("file"));
+    boolean hasNoTime = ((Map<?, ?>) entry.get("time")).get("rule").equals("not available");
+    IngestOptions options =
+        hasNoTime ? parseOptions("--time", "2026-01-01") : IngestOptions.DEFAULTS;
+    FileDescription description = TileReader.inspect(path, options);
+    TileData tile = TileReader.read(path, options);
+    assertEquals(
+        description.variables().stream().map(FileDescription.Variable::name).toList(),
+        Readings.getVariableNames(tile));
+    assertEquals(description.readingCount(), TileEncoder.encode(tile).readingCount());
+
+    double[] lats = decode(tile, "lat");
+    double[] lons = decode(tile, "lon");
+    double[] times = decode(tile, "time");
+    int[] located =
+        IntStream.range(0, lats.length)
+            .filter(
+                index ->
+                    Math.abs(lats[index]) <= 90
+                        && lons[index] >= -180
+                        && lons[index] <= 360
+                        && !Double.isNaN(times[index]))
+            .toArray();
+    List<?> measurements = (List<?>) entry.get("measurements");
+    for (Object item : measurements) {
+      Map<?, ?> measurement = (Map<?, ?>) item;
+      String source = ((String) measurement.get("path")).replace("band ", "band_");
+      List<double[]> components =
+          description.variables().stream()
+              .filter(variable -> variable.path().equals(source))
+              .map(variable -> decode(tile, variable.name()))
+              .toList();
+      assertFalse(components.isEmpty(), source);
+      checkStatistics(measurement, components, located);
+      if (measurement.equals(measurements.getFirst())
+          && entry.get("extent_of_valid_readings") instanceof Map<?, ?> extent) {
+        int[] valid =
+            Arrays.stream(located)
+                .filter(index -> !Double.isNaN(components.getFirst()[index]))
+                .toArray();
+        checkExtent(extent.get("lat"), lats, valid, 2e-5);
+        checkExtent(extent.get("lon_as_stored"), lons, valid, 2e-5);
+        if (extent.get("time_utc") instanceof List<?> range) {
+          checkExtent(
+              range.stream().map(text -> Instant.parse((String) text).toEpochMilli()).toList(),
+              times,
+              valid,
+              0);
+        }
+      }
+    }
+  }
+
+  private static void checkStatistics(
+      Map<?, ?> expected, List<double[]> components, int[] indices) {
+    DoubleSummaryStatistics actual =
+        components.stream()
+            .flatMapToDouble(values -> Arrays.stream(indices).mapToDouble(index -> values[index]))
+            .filter(value -> !Double.isNaN(value))
+            .summaryStatistics();
+    String path = (String) expected.get("path");
+    assertEquals(getNumber(expected.get("valid_readings")), (double) actual.getCount(), path);
+    assertEquals(
+        getNumber(expected.get("sum")), actual.getSum(), 1e-6 * Math.abs(actual.getSum()), path);
+    if (actual.getCount() > 0) {
+      // The manifest unpacks in float64, so a value near 0 differs relative to the whole range.
+      double tolerance = 1e-6 * Math.max(Math.abs(actual.getMin()), Math.abs(actual.getMax()));
+      assertEquals(getNumber(expected.get("min")), actual.getMin(), tolerance, path);
+      assertEquals(getNumber(expected.get("max")), actual.getMax(), tolerance, path);
+    }
+  }
+
+  private static void checkExtent(
+      Object expected, double[] values, int[] indices, double tolerance) {
+    DoubleSummaryStatistics actual =
+        Arrays.stream(indices).mapToDouble(index -> values[index]).summaryStatistics();
+    assertEquals(getNumber(((List<?>) expected).getFirst()), actual.getMin(), tolerance);
+    assertEquals(getNumber(((List<?>) expected).getLast()), actual.getMax(), tolerance);
+  }
+
+  private static double getNumber(Object value) {
+    return ((Number) value).doubleValue();
+  }
+}

@@ -1,0 +1,133 @@
+package io.kelvin.ingest.cf;
+
+import static io.kelvin.format.PackedType.FLOAT32;
+import static io.kelvin.format.PackedType.FLOAT64;
+import static io.kelvin.format.PackedType.INT16;
+import static io.kelvin.format.PackedType.INT32;
+import static io.kelvin.format.PackedType.INT64;
+import static io.kelvin.format.PackedType.INT8;
+import static io.kelvin.format.PackedType.UINT8;
+import static io.kelvin.ingest.Readings.assertRefused;
+import static io.kelvin.ingest.Readings.decode;
+import static java.lang.Double.NaN;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.kelvin.format.PackedType;
+import io.kelvin.format.TileData;
+import io.kelvin.format.TileEncoder;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class PackingTest {
+  private static MemoryFile createFile(PackedType type, double... values) {
+    return MemoryFile.createPoints(values.length).add("/v", "n=" + values.length, type, values);
+  }
+
+  private static void assertDecodes(MemoryFile file, double... expected) {
+    assertArrayEquals(expected, decode(file.read(), "v"));
+  }
+
+  @Test
+  void appliesUnsignedToValuesAndAttributes() {
+    assertDecodes(
+        createFile(INT8, -56, -1, 10).set("_FillValue", INT8, -1).set("_Unsigned", "true"),
+        200,
+        NaN,
+        10);
+    assertDecodes(
+        createFile(INT8, -56, -1, 10).set("_FillValue", INT8, -1).set("_Unsigned", "false"),
+        -56,
+        NaN,
+        10);
+    assertDecodes(
+        createFile(INT16, -7, -5).set("_Unsigned", "TRUE").set("valid_range", INT16, 0, -6),
+        65529,
+        NaN);
+    assertDecodes(
+        createFile(INT64, 8)
+            .set("_Unsigned", "true")
+            .set("valid_max", INT64, -1)
+            .set("valid_range", INT64, 0, 7),
+        NaN);
+  }
+
+  @Test
+  void usesDefaultFillExceptForBytesAndUnsigned() {
+    assertDecodes(createFile(INT16, -32767, 1), NaN, 1);
+    assertDecodes(createFile(FLOAT32, 9.969209968386869e36, 1), NaN, 1);
+    assertDecodes(createFile(INT16, -32767, 1).set("_FillValue", INT16, 1), -32767, NaN);
+    assertDecodes(createFile(INT16, -32767).set("_Unsigned", "false"), -32767);
+    assertDecodes(createFile(UINT8, 255), 255);
+    assertDecodes(createFile(UINT8, 1, 2, 3, 255).set("_FillValue", UINT8, 255), 1, 2, 3, NaN);
+  }
+
+  @Test
+  void reportsValuesOutsideValidRange() {
+    MemoryFile file =
+        createFile(INT16, 5000, 12000)
+            .set("scale_factor", FLOAT64, 0.01)
+            .set("valid_range", INT16, 0, 10000);
+    assertDecodes(file, 50, NaN);
+    assertEquals(Map.of("v", 1L), TileEncoder.encode(file.read()).removedByRangeCounts());
+  }
+
+  @Test
+  void comparesFloatingPointRangeWithUnpackedValues() {
+    assertDecodes(
+        createFile(INT16, 5000, 12000)
+            .set("scale_factor", FLOAT64, 0.0001)
+            .set("valid_range", FLOAT32, -0.2, 1),
+        0.5,
+        NaN);
+  }
+
+  @Test
+  void usesFloat32ArithmeticOnlyForNarrowTypesAndFloat32Attributes() {
+    assertDecodes(createFile(INT16, 123).set("scale_factor", FLOAT32, 0.01), 123 * 0.01f);
+    assertDecodes(createFile(INT32, 123).set("scale_factor", FLOAT32, 0.01), 123 * (double) 0.01f);
+    assertDecodes(
+        createFile(INT16, 123).set("scale_factor", FLOAT32, 0.01).set("add_offset", FLOAT64, 1),
+        123 * (double) 0.01f + 1);
+  }
+
+  @Test
+  void readsNumbersWrittenAsTextAndHdfEosNames() {
+    assertDecodes(
+        createFile(INT16, -999, 4, 101)
+            .set("missing_value", "-999")
+            .set("scale_factor", "0.5")
+            .set("valid_range", "-999, 100"),
+        NaN,
+        2,
+        NaN);
+    assertDecodes(
+        createFile(INT16, -9, 4)
+            .set("MissingValue", INT16, -9)
+            .set("ScaleFactor", FLOAT64, 2)
+            .set("Offset", FLOAT64, 1),
+        NaN,
+        9);
+    assertRefused(
+        () -> createFile(INT16, 1).set("scale_factor", "none").read(), "/v", "scale_factor");
+  }
+
+  @Test
+  void appliesOverridesToVariablesButNotCoordinates() {
+    MemoryFile file = createFile(INT16, 0, 1, 9).set("valid_max", INT16, 5);
+    TileData tile = file.read("--fill", "0", "--valid-range", "v=none");
+    assertArrayEquals(new double[] {NaN, 1, 9}, decode(tile, "v"));
+    assertArrayEquals(new double[] {0, 1, 2}, decode(tile, "lat"));
+    assertArrayEquals(new double[] {NaN, 1, 2}, decode(file.read("--fill", "lat=0"), "lat"));
+    assertRefused(() -> file.read("--fill", "w=0"), "--fill w", "/v");
+  }
+
+  @Test
+  void countsReadingsWithFillInCoordinates() {
+    MemoryFile file =
+        MemoryFile.createWithStartTime()
+            .add("/lat", "n=3", NaN, 10.5, 10.5)
+            .add("/lon", "n=3", NaN, -999, 20.5);
+    assertEquals(2, TileEncoder.encode(file.read()).invalidCoordinateCount());
+  }
+}

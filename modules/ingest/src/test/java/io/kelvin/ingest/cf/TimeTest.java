@@ -1,0 +1,156 @@
+package io.kelvin.ingest.cf;
+
+import static io.kelvin.format.PackedType.INT16;
+import static io.kelvin.format.PackedType.INT32;
+import static io.kelvin.ingest.Readings.assertRefused;
+import static io.kelvin.ingest.Readings.formatTimes;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class TimeTest {
+  private static MemoryFile addSwath(MemoryFile file) {
+    return file.add("/lat", "y=2 x=1").add("/lon", "y=2 x=1");
+  }
+
+  private static MemoryFile createSwath() {
+    return addSwath(new MemoryFile());
+  }
+
+  private static void assertTimes(MemoryFile file, String... expected) {
+    assertEquals(List.of(expected), formatTimes(file.read()));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "seconds since 2026-01-01, 0.0005, 2026-01-01T00:00:00Z",
+    "ms since 2026-01-01, 1.5, 2026-01-01T00:00:00.002Z",
+    "ms since 2026-01-01, 2.5, 2026-01-01T00:00:00.002Z",
+    "Days Since 2026-1-1 0:0:0, -0.5, 2025-12-31T12:00:00Z",
+    "hours since 2026-01-01T03:00:00-05:30, 1, 2026-01-01T09:30:00Z",
+    "min since 2026-01-01 00:00:00 +2, 1, 2025-12-31T22:01:00Z",
+    "s since 2026-01-01 12:00:00.25 UTC, 1, 2026-01-01T12:00:01.250Z",
+    "seconds since 20260101T000000Z, 1, 2026-01-01T00:00:01Z",
+    "nanoseconds since 2026-01-01, 3e6, 2026-01-01T00:00:00.003Z",
+    "hours since 1-1-1 00:00:0.0, 17067072, 1948-01-01T00:00:00Z",
+    "Seconds since 1993-1-1 00:00:00.0 0, 687789205.563, 2014-10-18T12:33:25.563Z",
+    "seconds since 1993-01-01 00:00:00 TAI, 687789205.563, 2014-10-18T12:33:17.563Z",
+    "TAI93, 687789205.563, 2014-10-18T12:33:17.563Z",
+    "seconds since 2026-01-01, 1e30, missing"
+  })
+  void convertsUnits(String units, double value, String expected) {
+    assertTimes(createSwath().add("/time", "", value).set("units", units), expected, expected);
+  }
+
+  @Test
+  void honorsOrRefusesCalendar() {
+    MemoryFile file =
+        createSwath().add("/time", "y=2", 711126, 711127).set("units", "days since 0001-01-01");
+    assertTimes(
+        file.set("calendar", "proleptic_gregorian"),
+        "1948-01-01T00:00:00Z",
+        "1948-01-02T00:00:00Z");
+    assertRefused(() -> file.set("calendar", "360_day").read(), "/time", "360_day");
+  }
+
+  @Test
+  void doesNotReplaceUnusableTimeVariableWithAttribute() {
+    MemoryFile file = MemoryFile.createPoints(2).add("/time", "n=2");
+    assertRefused(
+        () -> file.set("units", "months since 2026-01-01").read(), "months since", "--time");
+    assertRefused(() -> file.set("units", "s").read(), "/time", "--time");
+    assertEquals(
+        "2030-01-01T00:00:00Z",
+        formatTimes(file.read("--time", "2030-01-01T01:00:00+01:00")).getFirst());
+    assertRefused(() -> file.read("--time", "2030-02-30"), "2030-02-30", "ISO 8601");
+  }
+
+  @Test
+  void addsGhrsstOffsetWithoutOverflow() {
+    MemoryFile file =
+        createSwath()
+            .add("/time", "time=1", INT32, 1217832901)
+            .set("units", "seconds since 1981-01-01 00:00:00")
+            .add("/sst_dtime", "time=1 y=2 x=1", INT16, 35, -32768)
+            .set("units", "second")
+            .set("_FillValue", INT16, -32768);
+    assertTimes(file, "2019-08-05T06:55:36Z", "missing");
+    assertEquals("2019-08-05T06:55:01Z", formatTimes(file.read("--time", "time")).getLast());
+    assertEquals("2019-08-05T06:55:36Z", formatTimes(file.read("--time", "sst_dtime")).getFirst());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"milliseconds", "milliseconds since 2010-01-02 00:00:00"})
+  void addsTropomiOffset(String units) {
+    MemoryFile file =
+        createSwath().add("/time", "time=1", 86400).set("units", "seconds since 2010-01-01");
+    assertTimes(
+        file.add("/delta_time", "time=1 y=2", 5, 6).set("units", units),
+        "2010-01-02T00:00:00.005Z",
+        "2010-01-02T00:00:00.006Z");
+  }
+
+  @Test
+  void combinesCalendarFields() {
+    MemoryFile oceanColour =
+        createSwath()
+            .add("/scan/year", "y=2", 2024, 2024)
+            .add("/scan/day", "y=2", 366, 400)
+            .add("/scan/msec", "y=2", 1500, 0);
+    assertTimes(oceanColour, "2024-12-31T00:00:01.500Z", "missing");
+    MemoryFile gpm =
+        createSwath()
+            .add("/ScanTime/Year", "2", 2024, -9999)
+            .add("/ScanTime/Month", "2", 2, -99)
+            .add("/ScanTime/DayOfMonth", "2", 29, -99)
+            .add("/ScanTime/Hour", "2", 1, -99)
+            .add("/ScanTime/Minute", "2", 2, -99)
+            .add("/ScanTime/Second", "2", 3, -99)
+            .add("/ScanTime/MilliSecond", "2", 4, -9999);
+    assertTimes(gpm, "2024-02-29T01:02:03.004Z", "missing");
+  }
+
+  @Test
+  void readsHdfEosTimeAsTai93() {
+    MemoryFile file =
+        createSwath()
+            .add("/HDFEOS/SWATHS/A/Geolocation Fields/Time", "y=2", 687789205.563, 0)
+            .set("Units", "s");
+    assertTimes(file, "2014-10-18T12:33:17.563Z", "1993-01-01T00:00:00Z");
+  }
+
+  @Test
+  void continuesSecondsOfDayPastMidnight() {
+    MemoryFile file = addSwath(new MemoryFile().set("REV_START_TIME", "2015-090T23:31:44.000"));
+    assertTimes(
+        file.add("/row_time", "y=2", 86399, 1).set("units", "UTC seconds of day"),
+        "2015-03-31T23:59:59Z",
+        "2015-04-01T00:00:01Z");
+  }
+
+  @Test
+  void fallsBackToAttributes() {
+    MemoryFile file =
+        addSwath(new MemoryFile().set("start_date", "2015-07-02").set("start_time", "08:42:00"));
+    assertTimes(file, "2015-07-02T08:42:00Z", "2015-07-02T08:42:00Z");
+    assertRefused(
+        () -> addSwath(new MemoryFile().set("date_created", "2015-07-02")).read(),
+        "no time",
+        "--time");
+  }
+
+  @Test
+  void listsAmbiguousCandidates() {
+    MemoryFile file =
+        createSwath()
+            .add("/start", "y=2")
+            .set("units", "s since 2026-01-01")
+            .add("/end", "y=2")
+            .set("units", "s since 2027-01-01");
+    assertRefused(file::read, "ambiguous", "--time", "/start", "/end");
+    assertEquals("2027-01-01T00:00:01Z", formatTimes(file.read("--time", "/end")).getLast());
+  }
+}
