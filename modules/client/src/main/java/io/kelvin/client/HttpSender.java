@@ -54,10 +54,7 @@ final class HttpSender {
   /** Sends the request and returns the body of a 2xx reply; any other is thrown as its error. */
   static InputStream send(HttpURLConnection request, byte @Nullable [] body) throws IOException {
     if (body != null) {
-      request.setDoOutput(true);
-      try (OutputStream output = request.getOutputStream()) {
-        output.write(body);
-      }
+      writeBody(request, body);
     }
     int status = request.getResponseCode();
     if (status / 100 == 2) {
@@ -66,6 +63,13 @@ final class HttpSender {
     try (InputStream input = request.getErrorStream()) {
       throw parseError(
           request, status, input == null ? new byte[0] : input.readNBytes(MAX_ERROR_BYTES));
+    }
+  }
+
+  static void writeBody(HttpURLConnection request, byte[] body) throws IOException {
+    request.setDoOutput(true);
+    try (OutputStream output = request.getOutputStream()) {
+      output.write(body);
     }
   }
 

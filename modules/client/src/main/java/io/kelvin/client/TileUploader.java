@@ -20,9 +20,9 @@ public final class TileUploader {
   private static final long MAX_SESSION_AGE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   /** An attempt covers a transfer, two fsyncs and a commit, so it outlasts a plain request. */
-  private static final int TIMEOUT_FACTOR = 4;
+  private static final int TIMEOUT_FACTOR = 3;
 
-  private static final int MIN_BYTES_PER_MILLI = 2000;
+  private static final int MIN_BYTES_PER_MILLI = 5000;
 
   /** The upload URLs, and the catalog version at which they were issued. */
   private record Session(long baseVersion, List<String> urls, long creationNanos) {}
@@ -91,15 +91,16 @@ public final class TileUploader {
             request.disconnect();
           }
         });
-    try (InputStream input = HttpSender.send(request, tile)) {
-      return HttpSender.readJson(request, input);
-    } catch (IOException | RuntimeException failure) {
-      if (watchdog.isCompletedExceptionally()) {
-        throw new SocketTimeoutException("no acknowledgement within " + timeoutMillis + " ms");
-      }
-      throw failure;
+    try {
+      HttpSender.writeBody(request, tile);
     } finally {
       watchdog.complete(true);
+    }
+    if (watchdog.isCompletedExceptionally()) {
+      throw new SocketTimeoutException("the tile was not sent within " + timeoutMillis + " ms");
+    }
+    try (InputStream input = HttpSender.send(request, null)) {
+      return HttpSender.readJson(request, input);
     }
   }
 

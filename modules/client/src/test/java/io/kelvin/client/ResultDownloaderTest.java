@@ -1,0 +1,142 @@
+package io.kelvin.client;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.kelvin.client.FakeServer.Reply;
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
+import io.kelvin.result.SlicePackWriter;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ResultDownloaderTest {
+  private static final String SLICES = "/v1/queries/q/slices";
+  private static final String METADATA = "/v1/queries/q/metadata";
+
+  @AutoClose private final FakeServer server = new FakeServer();
+  @TempDir private Path directory;
+
+  @Test
+  void downloadsSlicesOfEveryPageOnce() throws IOException {
+    server.addReplies(
+        SLICES,
+        Reply.ofJson("state", "queued", "slices", List.of()),
+        createPage("running", "a", 0, createSlice(0, "/zero")),
+        createPage("succeeded", "a", 2, createSlice(0, "/zero"), createSlice(1, "/one")));
+    server.addReplies(METADATA, createPack("zarr.json", "a"));
+    server.addReplies("/zero", createPack("x/c/0/0", "zero"));
+    server.addReplies("/one", createPack("x/c/0/1", "one"));
+    assertEquals(Map.of("zarr.json", "a", "x/c/0/0", "zero", "x/c/0/1", "one"), downloadFiles());
+    assertEquals(
+        1, server.requests.stream().filter(r -> r.uri().getPath().equals("/zero")).count());
+  }
+
+  @Test
+  void discardsSlicesOfEarlierPlan() throws IOException {
+    server.addReplies(
+        SLICES,
+        createPage("running", "a", 0, createSlice(0, "/old")),
+        createPage("succeeded", "b", 1, createSlice(0, "/new")));
+    server.addReplies(METADATA, createPack("zarr.json", "b"));
+    server.addReplies("/old", createPack("x/c/9/9", "old"));
+    server.addReplies("/new", createPack("x/c/0/0", "new"));
+    assertEquals(Map.of("zarr.json", "b", "x/c/0/0", "new"), downloadFiles());
+  }
+
+  @Test
+  void recoversFromCorruptTruncatedAndExpiredDownloads() throws IOException {
+    Reply pack = createPack("x/c/0/0", "value");
+    byte[] corrupt = pack.body().clone();
+    corrupt[corrupt.length - 1] ^= 1;
+    server.addReplies(
+        SLICES,
+        createPage("succeeded", "a", 1, createSlice(0, "/corrupt", "/truncated", "/expired")),
+        createPage("succeeded", "a", 1, createSlice(0, "/fresh")));
+    server.addReplies(METADATA, createPack("zarr.json", "a"));
+    server.addReplies("/corrupt", Reply.ofBytes(corrupt, ""));
+    server.addReplies(
+        "/truncated",
+        new Reply(200, Arrays.copyOf(corrupt, corrupt.length - 2), corrupt.length, ""));
+    server.addReplies("/expired", Reply.ofError(ErrorCode.UNAUTHENTICATED));
+    server.addReplies("/fresh", pack);
+    assertEquals(Map.of("zarr.json", "a", "x/c/0/0", "value"), downloadFiles());
+  }
+
+  @Test
+  void neverReturnsResultThatLacksSlice() {
+    server.addReplies(SLICES, createPage("succeeded", "a", 2, createSlice(0, "/zero")));
+    server.addReplies(METADATA, createPack("zarr.json", "a"));
+    server.addReplies("/zero", createPack("x/c/0/0", "zero"));
+    KelvinException failure = assertThrows(KelvinException.class, this::downloadFiles);
+    assertTrue(failure.getMessage().contains("expected 2 slices"), failure.getMessage());
+  }
+
+  @Test
+  void throwsErrorOfFailedQuery() {
+    server.addReplies(
+        SLICES,
+        Reply.ofJson(
+            "state", "failed", "error", Map.of("code", "data_unavailable", "message", "t1")));
+    KelvinException failure = assertThrows(KelvinException.class, this::downloadFiles);
+    assertEquals(ErrorCode.DATA_UNAVAILABLE, failure.getCode());
+    assertEquals("t1", failure.getMessage());
+  }
+
+  private Map<String, String> downloadFiles() throws IOException {
+    var client =
+        new KelvinClient(new ConnectionOptions(List.of(server.getUrl()), "t", null, false, 500));
+    Path root =
+        new ResultDownloader(client.getQuery("q"), directory, 2, (status, done, total) -> {})
+            .download()
+            .zarrDirectory();
+    Map<String, String> contents = new HashMap<>();
+    try (var paths = Files.walk(root)) {
+      for (Path file : paths.filter(Files::isRegularFile).toList()) {
+        contents.put(root.relativize(file).toString(), Files.readString(file));
+      }
+    }
+    return contents;
+  }
+
+  private static Reply createPage(String state, String planHash, int sliceCount, Object... slices) {
+    return Reply.ofJson(
+        "state",
+        state,
+        "plan_hash",
+        planHash,
+        "cursor",
+        "c",
+        "slice_count",
+        sliceCount,
+        "slices",
+        List.of(slices));
+  }
+
+  private Object createSlice(int index, String... paths) {
+    return Map.of(
+        "slice",
+        index,
+        "length",
+        1,
+        "urls",
+        Arrays.stream(paths).map(server.getUrl()::concat).toList());
+  }
+
+  /** The value doubles as the plan hash of a metadata reply. */
+  private static Reply createPack(String key, String value) {
+    SlicePackWriter pack = new SlicePackWriter();
+    pack.add(key, value.getBytes(StandardCharsets.UTF_8));
+    return Reply.ofBytes(pack.toByteArray(), value);
+  }
+}
