@@ -139,6 +139,8 @@ public record ClusterLayout(
   Map<String, Object> toJson() {
     return Json.createObject(
         "kelvin_cluster_version", FORMAT_VERSION,
+        "endpoints", getEndpoints(), // these two are derived, for clients in other languages
+        "ca_file", getCaFileName(),
         "compute_memory_bytes", computeMemoryBytes,
         "coordinator_memory_bytes", coordinatorMemoryBytes,
         "settings", settings,
