@@ -3,12 +3,12 @@ package io.kelvin.format;
 import static io.kelvin.format.BitPacker.GROUP_LENGTH;
 import static io.kelvin.format.BitPacker.WIDTH_CODE_COUNT;
 import static io.kelvin.format.BitPacker.WORD_ROW_BYTES;
-import static io.kelvin.format.Simd.BYTES;
+import static io.kelvin.format.Simd.INTS;
 import static io.kelvin.format.Simd.INT_LANES;
 import static jdk.incubator.vector.VectorOperators.LSHL;
 import static jdk.incubator.vector.VectorOperators.LSHR;
 
-import jdk.incubator.vector.ByteVector;
+import java.util.stream.IntStream;
 import jdk.incubator.vector.IntVector;
 
 /** Reads what {@link BitPacker} writes, a page at a time. */
@@ -16,11 +16,21 @@ final class BitUnpacker {
   private static final int MAX_GROUP_COUNT = TileIndex.MAX_CHUNK_READINGS / GROUP_LENGTH;
   private static final int PAGE_GROUP_COUNT = ColumnDecoder.MAX_PAGE_LENGTH / GROUP_LENGTH;
 
+  /** By width. */
+  private static final int[] MASKS =
+      IntStream.rangeClosed(0, Integer.SIZE).map(width -> (int) ((1L << width) - 1)).toArray();
+
+  private static final int[] SIGNED_BIASES =
+      IntStream.rangeClosed(0, Integer.SIZE).map(width -> BitPacker.getBias(width, true)).toArray();
+  private static final int[] UNSIGNED_BIASES = new int[Integer.SIZE + 1];
+
   /** The bit position of each group in the streams, and of their end. */
   private final char[] bitPositions = new char[MAX_GROUP_COUNT + 2];
 
   /** One page's word rows. The copy gives the kernel one source type, whatever the buffer's. */
-  private final byte[] wordRows = new byte[(PAGE_GROUP_COUNT + 2) * WORD_ROW_BYTES];
+  private final int[] words = new int[(PAGE_GROUP_COUNT + 2) * GROUP_LENGTH];
+
+  private final byte[] header = new byte[WIDTH_CODE_COUNT + MAX_GROUP_COUNT / 2];
 
   private final int[] residuals = new int[ColumnDecoder.OUTPUT_LENGTH];
   private int wordsStart;
@@ -32,7 +42,7 @@ final class BitUnpacker {
   /** Reads the widths of {@code count} residuals, and advances {@code input} past their words. */
   void open(ByteReader input, int count, boolean isSigned) {
     int codeByteCount = Math.ceilDiv(count, 2 * GROUP_LENGTH);
-    byte[] header = wordRows;
+
     input.readBytes(header, WIDTH_CODE_COUNT + codeByteCount);
     for (int code = 0; code < WIDTH_CODE_COUNT; code++) {
       Corruption.checkRange("a bit width", header[code], 0, Integer.SIZE);
@@ -60,8 +70,8 @@ final class BitUnpacker {
     int groupCount = (count - leftoverCount + GROUP_LENGTH - 1) / GROUP_LENGTH;
     int firstRow = bitPositions[nextGroup] / Integer.SIZE;
     int endRow = Math.ceilDiv(bitPositions[nextGroup + groupCount], Integer.SIZE);
-    input.copyBytes(
-        wordsStart + firstRow * WORD_ROW_BYTES, wordRows, (endRow - firstRow) * WORD_ROW_BYTES);
+    input.copyInts(
+        wordsStart + firstRow * WORD_ROW_BYTES, words, (endRow - firstRow) * GROUP_LENGTH);
     unpackGroups(groupCount, firstRow * Integer.SIZE, leftoverCount);
     nextGroup += groupCount;
     unpackedCount = leftoverCount + groupCount * GROUP_LENGTH;
@@ -70,27 +80,25 @@ final class BitUnpacker {
   }
 
   private void unpackGroups(int groupCount, int firstBitPosition, int outputOffset) {
+    int[] biases = isSigned ? SIGNED_BIASES : UNSIGNED_BIASES;
     for (int group = 0; group < groupCount; group++) {
       int start = bitPositions[nextGroup + group];
       int width = bitPositions[nextGroup + group + 1] - start;
+      int mask = MASKS[width];
+      int bias = biases[width];
+      // A row has as many words as a word has bits, so the rounded bit position is a word index.
+      // At a word boundary both rows are the same, and both shifts are 0 modulo 32.
       int bitPosition = start - firstBitPosition;
-      int mask = (int) ((1L << width) - 1);
-      int bias = BitPacker.getBias(width, isSigned);
-      // Shift counts are taken modulo 32. At a word boundary both are 0 and both rows are the same.
-      int lowRow = (bitPosition >>> 5) * WORD_ROW_BYTES;
-      int highRow = ((bitPosition + 31) >>> 5) * WORD_ROW_BYTES;
+      int lowRow = bitPosition & -GROUP_LENGTH;
+      int highRow = (bitPosition + GROUP_LENGTH - 1) & -GROUP_LENGTH;
       for (int lane = 0; lane < GROUP_LENGTH; lane += INT_LANES) {
-        loadWords(lowRow + lane * Integer.BYTES)
+        IntVector.fromArray(INTS, words, lowRow + lane)
             .lanewise(LSHR, bitPosition)
-            .or(loadWords(highRow + lane * Integer.BYTES).lanewise(LSHL, -bitPosition))
+            .or(IntVector.fromArray(INTS, words, highRow + lane).lanewise(LSHL, -bitPosition))
             .and(mask)
             .sub(bias)
             .intoArray(residuals, outputOffset + group * GROUP_LENGTH + lane);
       }
     }
-  }
-
-  private IntVector loadWords(int byteOffset) {
-    return ByteVector.fromArray(BYTES, wordRows, byteOffset).reinterpretAsInts();
   }
 }

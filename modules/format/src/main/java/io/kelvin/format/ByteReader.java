@@ -1,25 +1,28 @@
 package io.kelvin.format;
 
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 
 /** A little-endian cursor over a buffer's remaining bytes that reports overruns as corruption. */
 final class ByteReader {
+  private static final ValueLayout INT =
+      ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+
   private final ByteBuffer buffer;
-  private final boolean isBigEndian;
+  private final MemorySegment segment;
   private int position;
 
-  ByteReader(ByteBuffer buffer) {
-    this.buffer = buffer;
-    this.isBigEndian = buffer.order() == ByteOrder.BIG_ENDIAN;
-    this.position = buffer.position();
+  ByteReader(ByteBuffer bytes) {
+    buffer = bytes.slice().order(ByteOrder.LITTLE_ENDIAN);
+    segment = MemorySegment.ofBuffer(buffer);
   }
 
-  /** Advances by {@code length} bytes and returns the buffer index of the first. */
+  /** Advances by {@code length} bytes and returns the offset of the first. */
   int skipBytes(int length) {
-    Corruption.checkRange("the length of a field", length, 0, getRemainingLength());
-    position += length;
+    position += Corruption.checkRange("the length of a field", length, 0, getRemainingLength());
     return position - length;
   }
 
@@ -32,27 +35,23 @@ final class ByteReader {
   }
 
   int readUnsignedShort() {
-    short value = buffer.getShort(skipBytes(Short.BYTES));
-    return Short.toUnsignedInt(isBigEndian ? Short.reverseBytes(value) : value);
+    return buffer.getChar(skipBytes(Short.BYTES));
   }
 
   int readInt() {
-    return getInt(skipBytes(Integer.BYTES));
+    return buffer.getInt(skipBytes(Integer.BYTES));
   }
 
   double readDouble() {
-    return Double.longBitsToDouble(Integer.toUnsignedLong(readInt()) | (long) readInt() << 32);
+    return buffer.getDouble(skipBytes(Double.BYTES));
   }
 
   void readInts(int[] target, int count) {
-    int start = skipBytes(count * Integer.BYTES);
-    for (int i = 0; i < count; i++) {
-      target[i] = getInt(start + i * Integer.BYTES);
-    }
+    copyInts(skipBytes(count * Integer.BYTES), target, count);
   }
 
   void readBytes(byte[] target, int length) {
-    copyBytes(skipBytes(length), target, length);
+    buffer.get(skipBytes(length), target, 0, length);
   }
 
   String readString() {
@@ -61,13 +60,8 @@ final class ByteReader {
     return new String(bytes, StandardCharsets.UTF_8);
   }
 
-  /** Copies bytes from a range that {@link #skipBytes} has checked. */
-  void copyBytes(int bufferIndex, byte[] target, int length) {
-    buffer.get(bufferIndex, target, 0, length);
-  }
-
-  private int getInt(int bufferIndex) {
-    int value = buffer.getInt(bufferIndex);
-    return isBigEndian ? Integer.reverseBytes(value) : value;
+  /** Copies from a range that {@link #skipBytes} has checked. */
+  void copyInts(int offset, int[] target, int count) {
+    MemorySegment.copy(segment, INT, offset, target, 0, count);
   }
 }

@@ -22,7 +22,7 @@ public final class ColumnDecoder {
 
   private final ValidityReader validity = new ValidityReader();
   private final PlaneDecoder lowPlane = new PlaneDecoder();
-  private final float[] floats = new float[OUTPUT_LENGTH];
+
   private @Nullable PlaneDecoder highPlane;
   private ByteReader input = NO_INPUT;
   private ValueConverter converter = new ValueConverter(PackedType.INT8, 1, 0, false);
@@ -64,13 +64,13 @@ public final class ColumnDecoder {
           converter.type().getPlaneCount() == 2
               ? getHighPlane().readKeys(input, validity, length)
               : keys;
-      converter.convertToDoubles(keys, highKeys, length, floats, output);
+      converter.convertKeys(keys, highKeys, length, output);
       validity.markMissing(output);
     }
     return length;
   }
 
-  /** As {@link #read(double[])}, for a column for which {@link TileIndex#isFloat32} holds. */
+  /** As {@link #read(double[])} but faster, if {@link TileIndex#isFloat32} holds for the column. */
   public int read(float[] output) {
     if (!converter.isFloat32()) {
       throw new IllegalStateException("the column does not decode to float32: " + converter);
@@ -79,7 +79,11 @@ public final class ColumnDecoder {
     if (isAllMissing) {
       Arrays.fill(output, 0, length, Float.NaN);
     } else if (length > 0) {
-      converter.convertToFloats(lowPlane.readKeys(input, validity, length), length, output);
+      if (lowPlane.hasTrend() && converter.type() == PackedType.FLOAT32 && converter.isIdentity()) {
+        lowPlane.readFloats(input, validity, length, output);
+      } else {
+        converter.convertKeys(lowPlane.readKeys(input, validity, length), length, output);
+      }
       validity.markMissing(output);
     }
     return length;

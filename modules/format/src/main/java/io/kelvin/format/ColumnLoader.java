@@ -1,21 +1,31 @@
 package io.kelvin.format;
 
+import static io.kelvin.format.Simd.INTS;
+import static io.kelvin.format.Simd.INT_LANES;
+import static jdk.incubator.vector.VectorOperators.ASHR;
+import static jdk.incubator.vector.VectorOperators.MAX;
+import static jdk.incubator.vector.VectorOperators.MIN;
+import static jdk.incubator.vector.VectorOperators.XOR;
+
 import java.lang.reflect.Array;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import jdk.incubator.vector.IntVector;
 
 /** Copies one chunk of a source column into a {@link ColumnChunk}, and decodes it. */
 final class ColumnLoader {
   private final int[] elementIndices;
-  private final float[] floats;
+
   private final double[] packedValues;
+  private final int[] extremeKeys = new int[Simd.PADDING];
+  private final double[] extremeValues = new double[Simd.PADDING];
   private final Map<Class<?>, Object> scratchArrays = new HashMap<>();
 
   ColumnLoader(int maxReadingCount) {
     int capacity = ColumnChunk.getCapacity(maxReadingCount);
     elementIndices = new int[capacity];
-    floats = new float[capacity];
+
     packedValues = new double[capacity];
   }
 
@@ -24,7 +34,11 @@ final class ColumnLoader {
     int count = chunk.getShape().readingCount();
     splitKeys(column.type(), gatherElements(column, chunk), count, target);
     ValueConverter converter = ValueConverter.forColumn(column);
-    converter.convertToDoubles(target.keys, target.highKeys, count, floats, target.values);
+    converter.convertKeys(target.keys, target.highKeys, count, target.values);
+    if (column.type().getPlaneCount() == 1 && acceptsAllKeys(converter, filter, target, count)) {
+      target.validity.fill(count);
+      return 0;
+    }
     double[] packed = target.values;
     if (!converter.isIdentity()) {
       packed = packedValues;
@@ -33,6 +47,32 @@ final class ColumnLoader {
     int removedCount = filter.markMissing(target, packed, count);
     target.validity.assign(target.values, count);
     return removedCount;
+  }
+
+  /** Tests the least and greatest key only, which is enough because unpacking is monotonic. */
+  private boolean acceptsAllKeys(
+      ValueConverter converter, MissingValueFilter filter, ColumnChunk chunk, int count) {
+    // Inverting the magnitude of negative floats makes their bits sort as their values do.
+    int flip = converter.type().isFloatingPoint() ? Integer.MAX_VALUE : 0;
+    int[] keys = chunk.keys;
+    Arrays.fill(keys, count, count + INT_LANES, keys[0]);
+    IntVector min = IntVector.broadcast(INTS, Integer.MAX_VALUE);
+    IntVector max = IntVector.broadcast(INTS, Integer.MIN_VALUE);
+    for (int i = 0; i < count; i += INT_LANES) {
+      IntVector key = IntVector.fromArray(INTS, keys, i);
+      IntVector ordered = key.lanewise(XOR, key.lanewise(ASHR, 31).and(flip));
+      min = min.min(ordered);
+      max = max.max(ordered);
+    }
+    int least = min.reduceLanes(MIN);
+    int greatest = max.reduceLanes(MAX);
+    extremeKeys[0] = least ^ ((least >> 31) & flip);
+    extremeKeys[1] = greatest ^ ((greatest >> 31) & flip);
+    converter.convertToPacked(extremeKeys, extremeKeys, 2, packedValues);
+    converter.convertKeys(extremeKeys, extremeKeys, 2, extremeValues);
+    return filter.acceptsPackedRange(packedValues[0], packedValues[1])
+        && filter.acceptsValue(extremeValues[0])
+        && filter.acceptsValue(extremeValues[1]);
   }
 
   /** Returns an array of the source's class that starts with the chunk's elements. */

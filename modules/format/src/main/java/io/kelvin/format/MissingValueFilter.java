@@ -44,6 +44,17 @@ final class MissingValueFilter {
         column, TileIndex.getLeastValue(columnIndex), TileIndex.getGreatestValue(columnIndex));
   }
 
+  /** Returns whether no packed value in a closed range is missing or outside the packed range. */
+  boolean acceptsPackedRange(double min, double max) {
+    return min >= packedMin
+        && max <= packedMax
+        && Arrays.stream(missingValues).noneMatch(value -> value >= min && value <= max);
+  }
+
+  boolean acceptsValue(double value) {
+    return value >= unpackedMin && value <= unpackedMax;
+  }
+
   /**
    * Sets the missing elements of {@code chunk.values} to NaN.
    *

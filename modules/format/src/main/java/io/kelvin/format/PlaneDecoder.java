@@ -46,13 +46,26 @@ final class PlaneDecoder {
         Arrays.fill(keys, start, start + rowLength, scratch[nextRow++]);
       }
     } else if (kind.hasResiduals()) {
-      int[] residuals = unpacker.readResiduals(input, validity.getPagePresentCount());
-      if (validity.getPagePresentCount() < length) {
-        validity.expandResiduals(residuals, scratch);
-        residuals = scratch;
-      }
-      state.decodeRows(residuals, length, keys);
+      state.decodeRows(readResiduals(input, validity, length), length, keys);
     }
     return keys;
+  }
+
+  boolean hasTrend() {
+    return kind == PlaneKind.TREND;
+  }
+
+  /** Writes the next page's keys as float32 values; requires {@link #hasTrend}. */
+  void readFloats(ByteReader input, ValidityReader validity, int length, float[] output) {
+    state.decodeTrendRows(readResiduals(input, validity, length), length, keys, output);
+  }
+
+  private int[] readResiduals(ByteReader input, ValidityReader validity, int length) {
+    int[] residuals = unpacker.readResiduals(input, validity.getPagePresentCount());
+    if (validity.getPagePresentCount() == length) {
+      return residuals;
+    }
+    validity.expandResiduals(residuals, scratch);
+    return scratch;
   }
 }

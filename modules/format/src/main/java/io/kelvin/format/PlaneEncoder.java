@@ -2,6 +2,7 @@ package io.kelvin.format;
 
 import static io.kelvin.format.Simd.INTS;
 import static io.kelvin.format.Simd.INT_LANES;
+import static io.kelvin.format.Simd.INT_LANE_BITS;
 
 import java.util.Arrays;
 import java.util.List;
@@ -47,12 +48,18 @@ final class PlaneEncoder {
   /** The number of chunks after which a plane's search covers all candidates again. */
   private static final int FULL_SEARCH_INTERVAL = 16;
 
+  /** The number of chunks after which a stable choice is compared with its neighbours again. */
+  private static final int STABLE_SEARCH_INTERVAL = 4;
+
   private static final float MAX_JUMP_THRESHOLD = 1e30f;
 
   /** The outcome of the searches for one plane of one column, in earlier chunks of the tile. */
   static final class SearchHistory {
-    private int searchCount;
+    private int chunkCount;
     private int bestCandidate;
+
+    /** Whether the last search confirmed the candidate of the one before. */
+    private boolean isStable;
   }
 
   private final PredictorState state = new PredictorState();
@@ -129,10 +136,13 @@ final class PlaneEncoder {
     /** Descends from the previous chunk's choice, or periodically tries every candidate. */
     Predictor run(SearchHistory history) {
       int candidateCount = Double.isNaN(floatSpread) ? INTEGER_CANDIDATE_COUNT : CANDIDATES.size();
-      if (history.searchCount++ % FULL_SEARCH_INTERVAL == 0) {
+      int chunkNumber = history.chunkCount++;
+      if (chunkNumber % FULL_SEARCH_INTERVAL == 0) {
         for (int candidate = 0; candidate < candidateCount; candidate++) {
           tryCandidate(candidate);
         }
+      } else if (history.isStable && chunkNumber % STABLE_SEARCH_INTERVAL != 0) {
+        tryCandidate(history.bestCandidate);
       } else {
         int start = history.bestCandidate;
         tryCandidate(start);
@@ -143,6 +153,9 @@ final class PlaneEncoder {
           }
         }
       }
+      // The best memory of TREND changes with the curvature, from one chunk to the next.
+      history.isStable =
+          bestCandidate == history.bestCandidate && bestCandidate < INTEGER_CANDIDATE_COUNT;
       history.bestCandidate = bestCandidate;
       return createPredictor(CANDIDATES.get(bestCandidate));
     }
@@ -187,7 +200,7 @@ final class PlaneEncoder {
     IntVector bits = IntVector.zero(INTS);
     for (int i = 0; i < count; i += INT_LANES) {
       IntVector difference = IntVector.fromArray(INTS, keys, i).lanewise(VectorOperators.XOR, base);
-      bits = bits.or(difference.blend(0, Simd.toIntMask(~validity.getWord(i))));
+      bits = bits.or(difference.blend(0, INT_LANE_BITS.and(validity.getWord(i)).eq(0)));
     }
     return bits.reduceLanes(VectorOperators.OR);
   }
@@ -196,7 +209,7 @@ final class PlaneEncoder {
     IntVector min = IntVector.broadcast(INTS, Integer.MAX_VALUE);
     for (int i = 0; i < count; i += INT_LANES) {
       IntVector key = IntVector.fromArray(INTS, keys, i);
-      min = min.min(key.blend(Integer.MAX_VALUE, Simd.toIntMask(~validity.getWord(i))));
+      min = min.min(key.blend(Integer.MAX_VALUE, INT_LANE_BITS.and(validity.getWord(i)).eq(0)));
     }
     return min.reduceLanes(VectorOperators.MIN);
   }

@@ -12,6 +12,7 @@ package io.kelvin.format;
  *     slope unchanged, as at the antimeridian
  */
 record Predictor(PlaneKind kind, int memory, int shift, int base, float jumpThreshold) {
+  static final int MAX_MEMORY = 31;
 
   /** Returns the number of bits by which AVERAGE shifts a residual to update the level. */
   int getAverageShift(int row) {
@@ -21,18 +22,6 @@ record Predictor(PlaneKind kind, int memory, int shift, int base, float jumpThre
   /** Returns the slope's share of a LINEAR residual, as a bit mask. */
   static int getSlopeMask(int row) {
     return row == 0 ? 0 : -1;
-  }
-
-  /** Returns 1 - alpha, where the gains are those of a least-squares line through k rows. */
-  float getLevelDamping(int row) {
-    int k = Math.min(row + 1, memory);
-    return (float) ((k - 1) * (k - 2)) / (k * (k + 1));
-  }
-
-  /** Returns beta. */
-  float getSlopeGain(int row) {
-    int k = Math.min(row + 1, memory);
-    return row == 0 ? 0 : 6f / (k * (k + 1));
   }
 
   void writeTo(ByteWriter output) {
@@ -47,7 +36,7 @@ record Predictor(PlaneKind kind, int memory, int shift, int base, float jumpThre
     return new Predictor(
         kind,
         Corruption.checkRange(
-            "a predictor's memory", input.readUnsignedByte(), isTrend ? 2 : 0, 64),
+            "a predictor's memory", input.readUnsignedByte(), isTrend ? 2 : 0, MAX_MEMORY),
         Corruption.checkRange("a predictor's shift", input.readUnsignedByte(), 0, isTrend ? 0 : 31),
         input.readInt(),
         isTrend ? Float.intBitsToFloat(input.readInt()) : 0);

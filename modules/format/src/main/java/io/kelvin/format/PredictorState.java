@@ -1,7 +1,9 @@
 package io.kelvin.format;
 
+import static io.kelvin.format.Simd.FLOATS;
 import static io.kelvin.format.Simd.INTS;
 import static io.kelvin.format.Simd.INT_LANES;
+import static io.kelvin.format.Simd.INT_LANE_BITS;
 import static jdk.incubator.vector.VectorOperators.ASHR;
 import static jdk.incubator.vector.VectorOperators.LSHL;
 import static jdk.incubator.vector.VectorOperators.LSHR;
@@ -10,14 +12,30 @@ import static jdk.incubator.vector.VectorOperators.LT;
 import java.util.Arrays;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns keys into residuals and back, a row at a time.
  *
  * <p>A missing value has the residual 0. The last vector of a row runs past its end: those lanes
- * have state of their own, and the next row overwrites their output.
+ * have state of their own, and the next row overwrites their output. TREND treats an error of NaN
+ * as a jump, so that no prediction depends on a processor's NaN payloads.
  */
 final class PredictorState {
+  private static final int STRIP_LENGTH = 4 * INT_LANES;
+
+  /** By k, 1 - alpha and beta of the filter that fits a least-squares line through k rows. */
+  private static final float[] LEVEL_DAMPINGS = new float[Predictor.MAX_MEMORY + 1];
+
+  private static final float[] SLOPE_GAINS = new float[Predictor.MAX_MEMORY + 1];
+
+  static {
+    for (int k = 2; k <= Predictor.MAX_MEMORY; k++) {
+      LEVEL_DAMPINGS[k] = (float) ((k - 1) * (k - 2)) / (k * (k + 1));
+      SLOPE_GAINS[k] = 6f / (k * (k + 1));
+    }
+  }
+
   private final int[] levels = new int[ChunkShape.MAX_ROW_LENGTH];
   private final int[] slopes = new int[ChunkShape.MAX_ROW_LENGTH];
   private Predictor predictor = new Predictor(PlaneKind.OFFSET, 0, 0, 0, 0);
@@ -49,7 +67,7 @@ final class PredictorState {
     switch (predictor.kind()) {
       case AVERAGE -> decodeAverageRows(residuals, count, keys);
       case LINEAR -> decodeLinearRows(residuals, count, keys);
-      case TREND -> decodeTrendRows(residuals, count, keys);
+      case TREND -> decodeTrendRows(residuals, count, keys, null);
       default -> decodeOffsetRows(residuals, count, keys);
     }
   }
@@ -58,8 +76,8 @@ final class PredictorState {
     int base = predictor.base();
     int shift = predictor.shift();
     for (int i = start; i < start + rowLength; i += INT_LANES) {
-      IntVector residual = loadInts(keys, i).sub(base).lanewise(LSHR, shift);
-      clearMissing(residual, validity, i).intoArray(residuals, i);
+      IntVector residual = IntVector.fromArray(INTS, keys, i).sub(base).lanewise(LSHR, shift);
+      residual.blend(0, INT_LANE_BITS.and(validity.getWord(i)).eq(0)).intoArray(residuals, i);
     }
   }
 
@@ -67,7 +85,7 @@ final class PredictorState {
     int base = predictor.base();
     int shift = predictor.shift();
     for (int i = 0; i < count; i += INT_LANES) {
-      loadInts(residuals, i).lanewise(LSHL, shift).add(base).intoArray(keys, i);
+      IntVector.fromArray(INTS, residuals, i).lanewise(LSHL, shift).add(base).intoArray(keys, i);
     }
   }
 
@@ -75,12 +93,14 @@ final class PredictorState {
     int base = predictor.base();
     int shift = predictor.shift();
     int averageShift = predictor.getAverageShift(row);
+    int half = (1 << averageShift) >> 1;
     for (int i = 0; i < rowLength; i += INT_LANES) {
-      IntVector level = loadInts(levels, i);
-      IntVector value = loadInts(keys, start + i).sub(base).lanewise(ASHR, shift);
-      IntVector residual = clearMissing(value.sub(level), validity, start + i);
+      IntVector level = IntVector.fromArray(INTS, levels, i);
+      IntVector value = IntVector.fromArray(INTS, keys, start + i).sub(base).lanewise(ASHR, shift);
+      IntVector residual =
+          value.sub(level).blend(0, INT_LANE_BITS.and(validity.getWord(start + i)).eq(0));
       residual.intoArray(residuals, start + i);
-      updateAverage(i, level, residual, averageShift);
+      level.add(residual.add(half).lanewise(ASHR, averageShift)).intoArray(levels, i);
     }
   }
 
@@ -89,18 +109,14 @@ final class PredictorState {
     int shift = predictor.shift();
     for (int start = 0; start < count; start += rowLength, row++) {
       int averageShift = predictor.getAverageShift(row);
+      int half = (1 << averageShift) >> 1;
       for (int i = 0; i < rowLength; i += INT_LANES) {
-        IntVector level = loadInts(levels, i);
-        IntVector residual = loadInts(residuals, start + i);
+        IntVector level = IntVector.fromArray(INTS, levels, i);
+        IntVector residual = IntVector.fromArray(INTS, residuals, start + i);
         level.add(residual).lanewise(LSHL, shift).add(base).intoArray(keys, start + i);
-        updateAverage(i, level, residual, averageShift);
+        level.add(residual.add(half).lanewise(ASHR, averageShift)).intoArray(levels, i);
       }
     }
-  }
-
-  private void updateAverage(int i, IntVector level, IntVector residual, int averageShift) {
-    int half = (1 << averageShift) >> 1;
-    level.add(residual.add(half).lanewise(ASHR, averageShift)).intoArray(levels, i);
   }
 
   private void encodeLinearRow(int[] keys, ValidityBitmap validity, int start, int[] residuals) {
@@ -108,10 +124,11 @@ final class PredictorState {
     int shift = predictor.shift();
     int slopeMask = Predictor.getSlopeMask(row);
     for (int i = 0; i < rowLength; i += INT_LANES) {
-      IntVector slope = loadInts(slopes, i);
-      IntVector prediction = loadInts(levels, i).add(slope);
-      IntVector value = loadInts(keys, start + i).sub(base).lanewise(ASHR, shift);
-      IntVector residual = clearMissing(value.sub(prediction), validity, start + i);
+      IntVector slope = IntVector.fromArray(INTS, slopes, i);
+      IntVector prediction = IntVector.fromArray(INTS, levels, i).add(slope);
+      IntVector value = IntVector.fromArray(INTS, keys, start + i).sub(base).lanewise(ASHR, shift);
+      IntVector residual =
+          value.sub(prediction).blend(0, INT_LANE_BITS.and(validity.getWord(start + i)).eq(0));
       residual.intoArray(residuals, start + i);
       prediction.add(residual).intoArray(levels, i);
       slope.add(residual.and(slopeMask)).intoArray(slopes, i);
@@ -124,9 +141,9 @@ final class PredictorState {
     for (int start = 0; start < count; start += rowLength, row++) {
       int slopeMask = Predictor.getSlopeMask(row);
       for (int i = 0; i < rowLength; i += INT_LANES) {
-        IntVector slope = loadInts(slopes, i);
-        IntVector residual = loadInts(residuals, start + i);
-        IntVector value = loadInts(levels, i).add(slope).add(residual);
+        IntVector slope = IntVector.fromArray(INTS, slopes, i);
+        IntVector residual = IntVector.fromArray(INTS, residuals, start + i);
+        IntVector value = IntVector.fromArray(INTS, levels, i).add(slope).add(residual);
         value.lanewise(LSHL, shift).add(base).intoArray(keys, start + i);
         value.intoArray(levels, i);
         slope.add(residual.and(slopeMask)).intoArray(slopes, i);
@@ -136,50 +153,113 @@ final class PredictorState {
 
   private void encodeTrendRow(int[] keys, ValidityBitmap validity, int start, int[] residuals) {
     float threshold = predictor.jumpThreshold();
-    float damping = predictor.getLevelDamping(row);
-    float gain = predictor.getSlopeGain(row);
+    int k = Math.min(row + 1, predictor.memory());
+    float damping = LEVEL_DAMPINGS[k];
+    float gain = SLOPE_GAINS[k];
     for (int i = 0; i < rowLength; i += INT_LANES) {
-      FloatVector slope = loadInts(slopes, i).reinterpretAsFloats();
-      FloatVector prediction = loadInts(levels, i).reinterpretAsFloats().add(slope);
+      FloatVector slope = IntVector.fromArray(INTS, slopes, i).reinterpretAsFloats();
+      FloatVector prediction =
+          IntVector.fromArray(INTS, levels, i).reinterpretAsFloats().add(slope);
       IntVector predictedKey = prediction.reinterpretAsInts();
       IntVector residual =
-          clearMissing(loadInts(keys, start + i).sub(predictedKey), validity, start + i);
+          IntVector.fromArray(INTS, keys, start + i)
+              .sub(predictedKey)
+              .blend(0, INT_LANE_BITS.and(validity.getWord(start + i)).eq(0));
       residual.intoArray(residuals, start + i);
       FloatVector value = predictedKey.add(residual).reinterpretAsFloats();
-      FloatVector error = clearJumps(value.sub(prediction), threshold);
+      FloatVector error = value.sub(prediction);
+      error = FloatVector.zero(FLOATS).blend(error, error.abs().compare(LT, threshold));
       value.sub(error.mul(damping)).reinterpretAsInts().intoArray(levels, i);
       slope.add(error.mul(gain)).reinterpretAsInts().intoArray(slopes, i);
     }
   }
 
-  private void decodeTrendRows(int[] residuals, int count, int[] keys) {
-    float threshold = predictor.jumpThreshold();
-    for (int start = 0; start < count; start += rowLength, row++) {
-      float damping = predictor.getLevelDamping(row);
-      float gain = predictor.getSlopeGain(row);
-      for (int i = 0; i < rowLength; i += INT_LANES) {
-        FloatVector slope = loadInts(slopes, i).reinterpretAsFloats();
-        FloatVector prediction = loadInts(levels, i).reinterpretAsFloats().add(slope);
-        IntVector key = prediction.reinterpretAsInts().add(loadInts(residuals, start + i));
-        key.intoArray(keys, start + i);
-        FloatVector value = key.reinterpretAsFloats();
-        FloatVector error = clearJumps(value.sub(prediction), threshold);
-        value.sub(error.mul(damping)).reinterpretAsInts().intoArray(levels, i);
-        slope.add(error.mul(gain)).reinterpretAsInts().intoArray(slopes, i);
-      }
+  /** Writes to {@code floats} instead of {@code keys} if it is given, which saves a pass. */
+  void decodeTrendRows(int[] residuals, int count, int[] keys, float @Nullable [] floats) {
+    // From right to left, so that each strip overwrites what the last one wrote past its rows.
+    for (int column = (rowLength - 1) & -STRIP_LENGTH; column >= 0; column -= STRIP_LENGTH) {
+      decodeTrendStrip(residuals, count, column, keys, floats);
     }
+    row += Math.ceilDiv(count, rowLength);
   }
 
-  /** Also clears NaN, so that no prediction depends on a processor's NaN payloads. */
-  private static FloatVector clearJumps(FloatVector error, float threshold) {
-    return FloatVector.zero(Simd.FLOATS).blend(error, error.abs().compare(LT, threshold));
-  }
-
-  private static IntVector clearMissing(IntVector residual, ValidityBitmap validity, int index) {
-    return IntVector.zero(INTS).blend(residual, Simd.toIntMask(validity.getWord(index)));
-  }
-
-  private static IntVector loadInts(int[] array, int index) {
-    return IntVector.fromArray(INTS, array, index);
+  /**
+   * Goes down four adjacent vectors with their state in registers. Stores limit a row-wise loop,
+   * and the latency of the filter limits a narrower strip. The loop calls no method of this
+   * package, because the vector operations use up the JIT compiler's inlining budget.
+   */
+  private void decodeTrendStrip(
+      int[] residuals, int count, int column, int[] keys, float @Nullable [] floats) {
+    float threshold = predictor.jumpThreshold();
+    int memory = predictor.memory();
+    int k = row;
+    FloatVector zero = FloatVector.zero(FLOATS);
+    FloatVector level0 = IntVector.fromArray(INTS, levels, column).reinterpretAsFloats();
+    FloatVector level1 =
+        IntVector.fromArray(INTS, levels, column + INT_LANES).reinterpretAsFloats();
+    FloatVector level2 =
+        IntVector.fromArray(INTS, levels, column + 2 * INT_LANES).reinterpretAsFloats();
+    FloatVector level3 =
+        IntVector.fromArray(INTS, levels, column + 3 * INT_LANES).reinterpretAsFloats();
+    FloatVector slope0 = IntVector.fromArray(INTS, slopes, column).reinterpretAsFloats();
+    FloatVector slope1 =
+        IntVector.fromArray(INTS, slopes, column + INT_LANES).reinterpretAsFloats();
+    FloatVector slope2 =
+        IntVector.fromArray(INTS, slopes, column + 2 * INT_LANES).reinterpretAsFloats();
+    FloatVector slope3 =
+        IntVector.fromArray(INTS, slopes, column + 3 * INT_LANES).reinterpretAsFloats();
+    for (int i = column; i < count; i += rowLength) {
+      k = Math.min(k + 1, memory);
+      FloatVector prediction0 = level0.add(slope0);
+      FloatVector prediction1 = level1.add(slope1);
+      FloatVector prediction2 = level2.add(slope2);
+      FloatVector prediction3 = level3.add(slope3);
+      IntVector key0 = IntVector.fromArray(INTS, residuals, i).add(prediction0.reinterpretAsInts());
+      IntVector key1 =
+          IntVector.fromArray(INTS, residuals, i + INT_LANES).add(prediction1.reinterpretAsInts());
+      IntVector key2 =
+          IntVector.fromArray(INTS, residuals, i + 2 * INT_LANES)
+              .add(prediction2.reinterpretAsInts());
+      IntVector key3 =
+          IntVector.fromArray(INTS, residuals, i + 3 * INT_LANES)
+              .add(prediction3.reinterpretAsInts());
+      if (floats == null) {
+        key0.intoArray(keys, i);
+        key1.intoArray(keys, i + INT_LANES);
+        key2.intoArray(keys, i + 2 * INT_LANES);
+        key3.intoArray(keys, i + 3 * INT_LANES);
+      } else {
+        key0.reinterpretAsFloats().add(zero).intoArray(floats, i);
+        key1.reinterpretAsFloats().add(zero).intoArray(floats, i + INT_LANES);
+        key2.reinterpretAsFloats().add(zero).intoArray(floats, i + 2 * INT_LANES);
+        key3.reinterpretAsFloats().add(zero).intoArray(floats, i + 3 * INT_LANES);
+      }
+      FloatVector error0 = key0.reinterpretAsFloats().sub(prediction0);
+      FloatVector error1 = key1.reinterpretAsFloats().sub(prediction1);
+      FloatVector error2 = key2.reinterpretAsFloats().sub(prediction2);
+      FloatVector error3 = key3.reinterpretAsFloats().sub(prediction3);
+      error0 = zero.blend(error0, error0.abs().compare(LT, threshold));
+      error1 = zero.blend(error1, error1.abs().compare(LT, threshold));
+      error2 = zero.blend(error2, error2.abs().compare(LT, threshold));
+      error3 = zero.blend(error3, error3.abs().compare(LT, threshold));
+      float damping = LEVEL_DAMPINGS[k];
+      level0 = key0.reinterpretAsFloats().sub(error0.mul(damping));
+      level1 = key1.reinterpretAsFloats().sub(error1.mul(damping));
+      level2 = key2.reinterpretAsFloats().sub(error2.mul(damping));
+      level3 = key3.reinterpretAsFloats().sub(error3.mul(damping));
+      float gain = SLOPE_GAINS[k];
+      slope0 = slope0.add(error0.mul(gain));
+      slope1 = slope1.add(error1.mul(gain));
+      slope2 = slope2.add(error2.mul(gain));
+      slope3 = slope3.add(error3.mul(gain));
+    }
+    level0.reinterpretAsInts().intoArray(levels, column);
+    level1.reinterpretAsInts().intoArray(levels, column + INT_LANES);
+    level2.reinterpretAsInts().intoArray(levels, column + 2 * INT_LANES);
+    level3.reinterpretAsInts().intoArray(levels, column + 3 * INT_LANES);
+    slope0.reinterpretAsInts().intoArray(slopes, column);
+    slope1.reinterpretAsInts().intoArray(slopes, column + INT_LANES);
+    slope2.reinterpretAsInts().intoArray(slopes, column + 2 * INT_LANES);
+    slope3.reinterpretAsInts().intoArray(slopes, column + 3 * INT_LANES);
   }
 }

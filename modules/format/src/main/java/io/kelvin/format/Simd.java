@@ -1,24 +1,26 @@
 package io.kelvin.format;
 
 import java.util.stream.IntStream;
-import jdk.incubator.vector.ByteVector;
+import java.util.stream.LongStream;
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
-import jdk.incubator.vector.VectorMask;
-import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorShape;
 import jdk.incubator.vector.VectorSpecies;
 
-/** The vector species of the codec's kernels. No encoded byte depends on them. */
+/**
+ * The vector species of the codec's kernels. No encoded byte depends on them.
+ *
+ * <p>No method in this package takes or returns a vector. The JIT compiler inlines such a method in
+ * some runs only, and in the others allocates every vector that crosses the call.
+ */
 final class Simd {
   private static final int BIT_COUNT =
       Math.clamp(Integer.highestOneBit(VectorShape.preferredShape().vectorBitSize()), 128, 512);
   private static final VectorShape SHAPE = VectorShape.forBitSize(BIT_COUNT);
   private static final VectorShape HALF_SHAPE = VectorShape.forBitSize(BIT_COUNT / 2);
 
-  static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_128.withShape(SHAPE);
   static final VectorSpecies<Integer> INTS = IntVector.SPECIES_128.withShape(SHAPE);
   static final VectorSpecies<Long> LONGS = LongVector.SPECIES_128.withShape(SHAPE);
   static final VectorSpecies<Float> FLOATS = FloatVector.SPECIES_128.withShape(SHAPE);
@@ -38,20 +40,15 @@ final class Simd {
   /** The elements after the last value of an array that kernels may read and overwrite. */
   static final int PADDING = 64;
 
-  private static final int[] INT_LANE_BITS = IntStream.range(0, 16).map(i -> 1 << i).toArray();
-  private static final long[] LONG_LANE_BITS = IntStream.of(INT_LANE_BITS).asLongStream().toArray();
+  /**
+   * Lane i holds 2^i, so {@code and(bits).eq(0)} is the mask of the clear bits. Unlike {@code
+   * VectorMask.fromLong}, that compiles to instructions on every processor.
+   */
+  static final IntVector INT_LANE_BITS =
+      IntVector.fromArray(INTS, IntStream.range(0, INT_LANES).map(i -> 1 << i).toArray(), 0);
+
+  static final LongVector LONG_LANE_BITS =
+      LongVector.fromArray(LONGS, LongStream.range(0, DOUBLE_LANES).map(i -> 1L << i).toArray(), 0);
 
   private Simd() {}
-
-  /**
-   * Returns a mask of the lanes whose bit is set. Unlike {@link VectorMask#fromLong}, this compiles
-   * to instructions on every processor.
-   */
-  static VectorMask<Integer> toIntMask(int bits) {
-    return IntVector.fromArray(INTS, INT_LANE_BITS, 0).and(bits).compare(VectorOperators.NE, 0);
-  }
-
-  static VectorMask<Long> toLongMask(long bits) {
-    return LongVector.fromArray(LONGS, LONG_LANE_BITS, 0).and(bits).compare(VectorOperators.NE, 0);
-  }
 }

@@ -4,6 +4,7 @@ import static io.kelvin.format.Simd.DOUBLES;
 import static io.kelvin.format.Simd.DOUBLE_LANES;
 import static io.kelvin.format.Simd.INTS;
 import static io.kelvin.format.Simd.INT_LANES;
+import static io.kelvin.format.Simd.INT_LANE_BITS;
 
 import java.util.Arrays;
 import jdk.incubator.vector.DoubleVector;
@@ -50,6 +51,15 @@ final class ValidityBitmap {
     presentCount = total;
   }
 
+  /** Sets the first {@code count} bits, and no other. */
+  void fill(int count) {
+    this.count = count;
+    presentCount = count;
+    Arrays.fill(words, 0, count >>> 5, -1);
+    Arrays.fill(words, count >>> 5, words.length, 0);
+    words[count >>> 5] = (1 << (count & 31)) - 1;
+  }
+
   int getPresentCount() {
     return presentCount;
   }
@@ -80,7 +90,7 @@ final class ValidityBitmap {
       for (int i = 0; i < count; i += INT_LANES) {
         int bits = getWord(i) & ((1 << INT_LANES) - 1);
         IntVector.fromArray(INTS, elements, i)
-            .compress(Simd.toIntMask(bits))
+            .compress(INT_LANE_BITS.and(~bits).eq(0))
             .intoArray(elements, length);
         length += Integer.bitCount(bits);
       }

@@ -5,6 +5,8 @@ import static io.kelvin.format.Simd.DOUBLE_LANES;
 import static io.kelvin.format.Simd.FLOATS;
 import static io.kelvin.format.Simd.INTS;
 import static io.kelvin.format.Simd.INT_LANES;
+import static io.kelvin.format.Simd.INT_LANE_BITS;
+import static io.kelvin.format.Simd.LONG_LANE_BITS;
 
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.FloatVector;
@@ -23,6 +25,10 @@ final class ValidityReader {
   private int position;
   private int unreadPresentCount;
   private int pageLength;
+
+  /** Bit k is set if word k of the page has a missing reading. */
+  private int incompleteWords;
+
   private int pagePresentCount;
 
   void open(ByteReader input, int readingCount, int presentCount) {
@@ -35,6 +41,7 @@ final class ValidityReader {
             isUniform ? 0 : MAX_WORD_COUNT);
     input.readInts(encoded, encodedCount);
     position = 0;
+    incompleteWords = 0;
     unreadPresentCount = presentCount;
   }
 
@@ -47,16 +54,20 @@ final class ValidityReader {
   }
 
   private int readPageWords() {
-    int fullWords = encoded[position];
-    int mixedWords = encoded[position + 1];
-    int next = position + 2;
     int wordCount = Math.ceilDiv(pageLength, Integer.SIZE);
-    int presentCount = 0;
-    for (int k = 0; k < wordCount; k++) {
-      int isMixed = (mixedWords >>> k) & 1;
-      int word = (encoded[next] & -isMixed) | -((fullWords >>> k) & 1);
-      next += isMixed;
-      pageWords[k] = word;
+    int existingWords = -1 >>> -wordCount;
+    int fullWords = encoded[position] & existingWords;
+    incompleteWords = ~fullWords & existingWords;
+    for (int k = 0; k < PAGE_WORD_COUNT; k += INT_LANES) {
+      IntVector.broadcast(INTS, -1)
+          .blend(0, INT_LANE_BITS.and(fullWords >>> k).eq(0))
+          .intoArray(pageWords, k);
+    }
+    int next = position + 2;
+    int presentCount = Integer.SIZE * Integer.bitCount(fullWords);
+    for (int mixed = encoded[position + 1] & incompleteWords; mixed != 0; mixed &= mixed - 1) {
+      int word = encoded[next++];
+      pageWords[Integer.numberOfTrailingZeros(mixed)] = word;
       presentCount += Integer.bitCount(word);
     }
     position = Corruption.checkRange("a validity bitmap's length", next, 0, encodedCount);
@@ -74,12 +85,14 @@ final class ValidityReader {
   void expandResiduals(int[] compact, int[] expanded) {
     int next = 0;
     if (Simd.HAS_COMPRESS) {
-      for (int i = 0; i < pageLength; i += INT_LANES) {
-        int bits = (pageWords[i >>> 5] >>> i) & ((1 << INT_LANES) - 1);
-        IntVector.fromArray(INTS, compact, next)
-            .expand(Simd.toIntMask(bits))
-            .intoArray(expanded, i);
-        next += Integer.bitCount(bits);
+      for (int k = 0; k < Math.ceilDiv(pageLength, Integer.SIZE); k++) {
+        int word = pageWords[k];
+        for (int bit = 0; bit < Integer.SIZE; bit += INT_LANES) {
+          IntVector.fromArray(INTS, compact, next)
+              .expand(INT_LANE_BITS.and(~word >>> bit).eq(0))
+              .intoArray(expanded, k * Integer.SIZE + bit);
+          next += Integer.bitCount((word >>> bit) & ((1 << INT_LANES) - 1));
+        }
       }
     } else {
       for (int i = 0; i < pageLength; i++) {
@@ -92,24 +105,26 @@ final class ValidityReader {
 
   /** Sets the page's missing readings to NaN. The column must have a present value. */
   void markMissing(float[] values) {
-    if (pagePresentCount == pageLength) {
-      return;
-    }
-    for (int i = 0; i < pageLength; i += INT_LANES) {
-      FloatVector.fromArray(FLOATS, values, i)
-          .blend(Float.NaN, Simd.toIntMask(~pageWords[i >>> 5] >>> i).cast(FLOATS))
-          .intoArray(values, i);
+    for (int words = incompleteWords; words != 0; words &= words - 1) {
+      int k = Integer.numberOfTrailingZeros(words);
+      int word = pageWords[k];
+      for (int bit = 0; bit < Integer.SIZE; bit += INT_LANES) {
+        FloatVector.fromArray(FLOATS, values, k * Integer.SIZE + bit)
+            .blend(Float.NaN, INT_LANE_BITS.and(word >>> bit).eq(0).cast(FLOATS))
+            .intoArray(values, k * Integer.SIZE + bit);
+      }
     }
   }
 
   void markMissing(double[] values) {
-    if (pagePresentCount == pageLength) {
-      return;
-    }
-    for (int i = 0; i < pageLength; i += DOUBLE_LANES) {
-      DoubleVector.fromArray(DOUBLES, values, i)
-          .blend(Double.NaN, Simd.toLongMask(~pageWords[i >>> 5] >>> i).cast(DOUBLES))
-          .intoArray(values, i);
+    for (int words = incompleteWords; words != 0; words &= words - 1) {
+      int k = Integer.numberOfTrailingZeros(words);
+      long word = pageWords[k];
+      for (int bit = 0; bit < Integer.SIZE; bit += DOUBLE_LANES) {
+        DoubleVector.fromArray(DOUBLES, values, k * Integer.SIZE + bit)
+            .blend(Double.NaN, LONG_LANE_BITS.and(word >>> bit).eq(0).cast(DOUBLES))
+            .intoArray(values, k * Integer.SIZE + bit);
+      }
     }
   }
 }

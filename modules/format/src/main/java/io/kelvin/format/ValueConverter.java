@@ -2,7 +2,6 @@ package io.kelvin.format;
 
 import static io.kelvin.format.Simd.DOUBLES;
 import static io.kelvin.format.Simd.DOUBLE_LANES;
-import static io.kelvin.format.Simd.FLOATS;
 import static io.kelvin.format.Simd.HALF_FLOATS;
 import static io.kelvin.format.Simd.HALF_INTS;
 import static io.kelvin.format.Simd.INTS;
@@ -40,16 +39,25 @@ record ValueConverter(PackedType type, double scale, double offset, boolean isFl
     return scale == 1 && offset == 0;
   }
 
-  /** Returns whether {@link #convertToFloats} gives the exact values. */
+  /** Returns whether every decoded value is a float32. */
   boolean isFloat32() {
     return isFloat32Arithmetic || (isIdentity() && type.allowsFloat32Arithmetic());
   }
 
-  void convertToFloats(int[] keys, int count, float[] values) {
+  /** Converts keys to decoded values; requires {@link #isFloat32}. */
+  void convertKeys(int[] keys, int count, float[] values) {
+    float factor = (float) scale;
+    float addend = (float) offset;
     if (type == PackedType.FLOAT32) {
-      scaleFloats(keys, count, values);
+      for (int i = 0; i < count; i += INT_LANES) {
+        FloatVector packed = IntVector.fromArray(INTS, keys, i).reinterpretAsFloats();
+        packed.mul(factor).add(addend).intoArray(values, i);
+      }
     } else {
-      scaleIntegers(keys, count, values);
+      for (int i = 0; i < count; i += INT_LANES) {
+        FloatVector packed = (FloatVector) IntVector.fromArray(INTS, keys, i).convert(I2F, 0);
+        packed.mul(factor).add(addend).intoArray(values, i);
+      }
     }
   }
 
@@ -57,12 +65,12 @@ record ValueConverter(PackedType type, double scale, double offset, boolean isFl
    * Converts keys to decoded values.
    *
    * @param highKeys the upper halves, for a type of two planes; otherwise ignored
-   * @param scratch an array of the same length as {@code values}
    */
-  void convertToDoubles(int[] keys, int[] highKeys, int count, float[] scratch, double[] values) {
-    if (isFloat32Arithmetic) {
-      convertToFloats(keys, count, scratch);
-      widenFloats(scratch, count, values);
+  void convertKeys(int[] keys, int[] highKeys, int count, double[] values) {
+    if (type == PackedType.FLOAT32 && isFloat32()) {
+      scaleFloats(keys, count, values);
+    } else if (isFloat32Arithmetic) {
+      scaleIntegers(keys, count, values);
     } else {
       convertToPacked(keys, highKeys, count, values);
       if (!isIdentity() || type.isFloatingPoint()) {
@@ -82,35 +90,30 @@ record ValueConverter(PackedType type, double scale, double offset, boolean isFl
     }
   }
 
-  private void scaleFloats(int[] keys, int count, float[] values) {
+  private void scaleFloats(int[] keys, int count, double[] values) {
     float factor = (float) scale;
     float addend = (float) offset;
-    for (int i = 0; i < count; i += INT_LANES) {
-      FloatVector packed = IntVector.fromArray(INTS, keys, i).reinterpretAsFloats();
-      packed.mul(factor).add(addend).intoArray(values, i);
+    for (int i = 0; i < count; i += DOUBLE_LANES) {
+      FloatVector packed = IntVector.fromArray(HALF_INTS, keys, i).reinterpretAsFloats();
+      ((DoubleVector) packed.mul(factor).add(addend).convertShape(F2D, DOUBLES, 0))
+          .intoArray(values, i);
     }
   }
 
-  private void scaleIntegers(int[] keys, int count, float[] values) {
+  private void scaleIntegers(int[] keys, int count, double[] values) {
     float factor = (float) scale;
     float addend = (float) offset;
-    for (int i = 0; i < count; i += INT_LANES) {
+    for (int i = 0; i < count; i += DOUBLE_LANES) {
       FloatVector packed =
-          (FloatVector) IntVector.fromArray(INTS, keys, i).convertShape(I2F, FLOATS, 0);
-      packed.mul(factor).add(addend).intoArray(values, i);
+          (FloatVector) IntVector.fromArray(HALF_INTS, keys, i).convertShape(I2F, HALF_FLOATS, 0);
+      ((DoubleVector) packed.mul(factor).add(addend).convertShape(F2D, DOUBLES, 0))
+          .intoArray(values, i);
     }
   }
 
   private void scaleDoubles(double[] values, int count) {
     for (int i = 0; i < count; i += DOUBLE_LANES) {
       DoubleVector.fromArray(DOUBLES, values, i).mul(scale).add(offset).intoArray(values, i);
-    }
-  }
-
-  private static void widenFloats(float[] floats, int count, double[] values) {
-    for (int i = 0; i < count; i += DOUBLE_LANES) {
-      FloatVector value = FloatVector.fromArray(HALF_FLOATS, floats, i);
-      ((DoubleVector) value.convertShape(F2D, DOUBLES, 0)).intoArray(values, i);
     }
   }
 

@@ -2,15 +2,16 @@ package io.kelvin.format;
 
 import static io.kelvin.format.Simd.DOUBLES;
 import static io.kelvin.format.Simd.DOUBLE_LANES;
-import static jdk.incubator.vector.VectorOperators.EQ;
-import static jdk.incubator.vector.VectorOperators.GE;
+import static io.kelvin.format.Simd.LONGS;
 import static jdk.incubator.vector.VectorOperators.GT;
 import static jdk.incubator.vector.VectorOperators.MAX;
 import static jdk.incubator.vector.VectorOperators.MIN;
+import static jdk.incubator.vector.VectorOperators.OR;
 
 import java.util.Arrays;
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorMask;
 
 /**
  * Exact statistics of the decoded values of one column chunk.
@@ -24,6 +25,7 @@ record ValueStatistics(
     double min, double max, int missingCount, int lowestBitExponent, boolean isFloat32) {
 
   private static final long MANTISSA_MASK = (1L << 52) - 1;
+  private static final long FLOAT64_ONLY_MANTISSA_MASK = (1L << 29) - 1;
   private static final int MIN_FLOAT32_BIT_EXPONENT = -149;
 
   /** Measures the first {@code count} values, and overwrites the padding after them. */
@@ -44,21 +46,21 @@ record ValueStatistics(
 
   private static ValueStatistics addPrecision(
       double[] values, int count, double min, double max, int missingCount) {
-    DoubleVector leastBit = DoubleVector.broadcast(DOUBLES, 0x1p1023);
-    int wideCount = 0;
+    LongVector leastBit = LongVector.broadcast(LONGS, Double.doubleToRawLongBits(0x1p1023));
+    LongVector usedBits = LongVector.zero(LONGS);
     for (int i = 0; i < count; i += DOUBLE_LANES) {
-      // Zero has no lowest bit; as NaN it fails every comparison below.
       DoubleVector magnitude = DoubleVector.fromArray(DOUBLES, values, i).abs();
-      magnitude = magnitude.blend(Double.NaN, magnitude.eq(0));
       LongVector bits = magnitude.reinterpretAsLongs();
-      LongVector cleared = bits.and(bits.sub(1)).blend(0, bits.and(MANTISSA_MASK).compare(EQ, 0));
-      DoubleVector lowestBit = magnitude.sub(cleared.reinterpretAsDoubles());
-      leastBit = leastBit.blend(lowestBit, leastBit.compare(GT, lowestBit));
-      wideCount += magnitude.compare(GE, lowestBit.mul(0x1p24)).trueCount();
+      LongVector cleared = bits.and(bits.sub(1)).blend(0, bits.and(MANTISSA_MASK).eq(0));
+      // Positive values sort as their bits do; zero and NaN have no lowest bit.
+      LongVector lowestBit = magnitude.sub(cleared.reinterpretAsDoubles()).reinterpretAsLongs();
+      VectorMask<Long> isIgnored = magnitude.compare(GT, 0.0).not().cast(LONGS);
+      leastBit = leastBit.min(lowestBit.blend(Long.MAX_VALUE, isIgnored));
+      usedBits = usedBits.or(bits.blend(0, isIgnored));
     }
-    int exponent = getExactExponent(leastBit.reduceLanes(MIN));
+    int exponent = getExactExponent(Double.longBitsToDouble(leastBit.reduceLanes(MIN)));
     boolean isFloat32 =
-        wideCount == 0
+        (usedBits.reduceLanes(OR) & FLOAT64_ONLY_MANTISSA_MASK) == 0
             && exponent >= MIN_FLOAT32_BIT_EXPONENT
             && Math.max(-min, max) <= Float.MAX_VALUE;
     return new ValueStatistics(min, max, missingCount, exponent, isFloat32);
