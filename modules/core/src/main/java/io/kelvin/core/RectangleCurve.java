@@ -71,14 +71,13 @@ final class RectangleCurve {
     int farStart = near * half;
     int farEnd = farStart + length * (breadth - near);
     if (index < farStart) {
-      long point = computePoint(index, near, half);
-      return packPoint(getAcross(point), getAlong(point));
+      return transposePoint(computePoint(index, near, half));
     }
     if (index < farEnd) {
       return packPoint(0, near) + computePoint(index - farStart, length, breadth - near);
     }
-    long point = computePoint(index - farEnd, near, length - half);
-    return packPoint(length - 1 - getAcross(point), near - 1 - getAlong(point));
+    return packPoint(length - 1, near - 1)
+        - transposePoint(computePoint(index - farEnd, near, length - half));
   }
 
   private static boolean isLong(int length, int breadth) {
@@ -93,6 +92,10 @@ final class RectangleCurve {
 
   private static long packPoint(int along, int across) {
     return (long) along << 32 | across;
+  }
+
+  private static long transposePoint(long point) {
+    return Long.rotateLeft(point, 32);
   }
 
   private static int getAlong(long point) {
