@@ -223,11 +223,6 @@ final class LoopStateMachine<C extends MessageLite, R> extends BaseStateMachine 
   }
 
   @Override
-  public CompletableFuture<Message> query(Message request) {
-    return CompletableFuture.completedFuture(Message.EMPTY);
-  }
-
-  @Override
   public void notifyLeaderReady() {
     callbacks.onLeadershipChanged();
   }

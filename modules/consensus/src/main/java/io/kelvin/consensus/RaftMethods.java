@@ -2,6 +2,8 @@ package io.kelvin.consensus;
 
 import com.google.protobuf.BytesValue;
 import com.google.protobuf.Empty;
+import com.google.protobuf.Int64Value;
+import com.google.protobuf.StringValue;
 import io.kelvin.consensus.proto.MemberStatus;
 import io.kelvin.transport.Method;
 
@@ -13,6 +15,10 @@ final class RaftMethods {
       createMethod(902, "install_snapshot").asBulk();
   static final Method<Empty, MemberStatus> GET_STATUS =
       new Method<>(903, "get_raft_status", Empty.parser(), MemberStatus.parser());
+
+  /** Returns the receiver's id if it has never been in a term above the request's; else fails. */
+  static final Method<Int64Value, StringValue> CONFIRM_TERM =
+      new Method<>(904, "confirm_term", Int64Value.parser(), StringValue.parser());
 
   private RaftMethods() {}
 

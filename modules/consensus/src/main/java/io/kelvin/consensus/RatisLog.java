@@ -1,16 +1,18 @@
 package io.kelvin.consensus;
 
+import com.google.protobuf.Int64Value;
 import com.google.protobuf.MessageLite;
+import com.google.protobuf.StringValue;
 import io.kelvin.consensus.proto.MemberAddress;
 import io.kelvin.consensus.proto.MemberStatus;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
+import io.kelvin.transport.Envelope;
 import io.kelvin.transport.EventLoop;
 import io.kelvin.transport.HostPort;
 import io.kelvin.transport.Transport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -37,6 +39,7 @@ public final class RatisLog<C extends MessageLite, R>
   private final RestartRecovery recovery;
   private final TransportRpc rpc;
   private final CommandPipeline<C, R> pipeline;
+  private final ReadBarriers barriers;
   private final LoopStateMachine<C, R> stateMachine;
   private final Thread starter =
       Thread.ofPlatform().name("raft-start").daemon().unstarted(this::startServer);
@@ -46,8 +49,6 @@ public final class RatisLog<C extends MessageLite, R>
 
   // Confined to the event loop.
   private @Nullable Listener listener;
-  private List<CompletableFuture<Void>> waitingBarriers = new ArrayList<>();
-  private List<CompletableFuture<Void>> barriersInFlight = List.of();
 
   /** Registers Raft's methods with {@code transport}; {@link #start} opens the log. */
   public RatisLog(
@@ -65,6 +66,15 @@ public final class RatisLog<C extends MessageLite, R>
     rpc = new TransportRpc(options, transport, gate);
     pipeline = new CommandPipeline<>(state, loop, batch -> getServer().appendBatch(batch));
     stateMachine = new LoopStateMachine<>(state, pipeline, loop, options, new StateCallbacks());
+    barriers =
+        new ReadBarriers(
+            options,
+            loop,
+            transport,
+            rpc::getAddress,
+            () -> getServer().getQuorumSets(),
+            () -> getServer().getLeaderTerm());
+    transport.register(RaftMethods.CONFIRM_TERM, this::confirmTerm);
     transport.register(
         RaftMethods.GET_STATUS,
         loop,
@@ -73,6 +83,16 @@ public final class RatisLog<C extends MessageLite, R>
                 getStatus()
                     .orElseThrow(
                         () -> new KelvinException(ErrorCode.UNAVAILABLE, "the log is not open"))));
+  }
+
+  /** Runs on a network thread, so that a busy event loop does not delay the leader's reads. */
+  private CompletableFuture<Envelope<StringValue>> confirmTerm(Envelope<Int64Value> request) {
+    request.payload().close();
+    long term = request.message().getValue();
+    if (!gate.allowsLeader(term) || getServer().getInfo().getCurrentTerm() > term) {
+      throw CommandPipeline.createNotLeaderError();
+    }
+    return CompletableFuture.completedFuture(Envelope.of(StringValue.of(options.selfId())));
   }
 
   private final class StateCallbacks implements LoopStateMachine.Callbacks {
@@ -149,13 +169,10 @@ public final class RatisLog<C extends MessageLite, R>
     }
     if (pipeline.getTerm() != 0) {
       Runnable failCommands = pipeline.endTerm();
-      List<CompletableFuture<Void>> barriers = new ArrayList<>(barriersInFlight);
-      barriers.addAll(waitingBarriers);
-      barriersInFlight = List.of();
-      waitingBarriers = new ArrayList<>();
+      Runnable failBarriers = barriers.endTerm();
       listener.onLeadershipLost();
       failCommands.run();
-      completeBarriers(barriers, CommandPipeline.createNotLeaderError());
+      failBarriers.run();
     }
     if (term != 0) {
       pipeline.beginTerm(term);
@@ -173,44 +190,7 @@ public final class RatisLog<C extends MessageLite, R>
     if (pipeline.getTerm() == 0) {
       return CompletableFuture.failedFuture(CommandPipeline.createNotLeaderError());
     }
-    CompletableFuture<Void> barrier = new CompletableFuture<>();
-    waitingBarriers.add(barrier);
-    startBarrierRound();
-    return barrier;
-  }
-
-  /** Serves all waiting barriers with one round of heartbeats, once the last round has ended. */
-  private void startBarrierRound() {
-    if (!barriersInFlight.isEmpty() || waitingBarriers.isEmpty()) {
-      return;
-    }
-    List<CompletableFuture<Void>> barriers = waitingBarriers;
-    barriersInFlight = barriers;
-    waitingBarriers = new ArrayList<>();
-    long term = pipeline.getTerm();
-    getServer()
-        .awaitReadIndex()
-        .whenCompleteAsync(
-            (_, failure) -> {
-              refreshLeadership();
-              if (pipeline.getTerm() == term) {
-                barriersInFlight = List.of();
-                startBarrierRound();
-                completeBarriers(barriers, failure);
-              }
-            },
-            loop);
-  }
-
-  private static void completeBarriers(
-      List<CompletableFuture<Void>> barriers, @Nullable Throwable failure) {
-    for (CompletableFuture<Void> barrier : barriers) {
-      if (failure == null) {
-        barrier.complete(null);
-      } else {
-        barrier.completeExceptionally(KelvinException.from(failure));
-      }
-    }
+    return barriers.addBarrier(pipeline.getTerm());
   }
 
   @Override

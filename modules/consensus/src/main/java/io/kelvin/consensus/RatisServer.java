@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientReply;
@@ -71,6 +72,15 @@ final class RatisServer implements AutoCloseable {
     return division.getRaftConf();
   }
 
+  /** Returns the member ids of the configuration, or of both during a change. */
+  List<List<String>> getQuorumSets() {
+    RaftConfiguration configuration = getConfiguration();
+    return Stream.of(configuration.getCurrentPeers(), configuration.getPreviousPeers())
+        .filter(peers -> !peers.isEmpty())
+        .map(peers -> peers.stream().map(peer -> peer.getId().toString()).toList())
+        .toList();
+  }
+
   /** Returns the term in which this member leads and has applied all earlier terms, or 0. */
   long getLeaderTerm() {
     long term = getInfo().getCurrentTerm();
@@ -93,22 +103,13 @@ final class RatisServer implements AutoCloseable {
         Message.valueOf(
             org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations.unsafeWrap(
                 batch.toByteArray()));
-    return submitRequest(RaftClientRequest.writeRequestType(), message);
-  }
-
-  /** Completes when a quorum has confirmed the commit index, and it has been applied. */
-  CompletableFuture<Void> awaitReadIndex() {
-    return submitRequest(RaftClientRequest.readRequestType(), Message.EMPTY);
-  }
-
-  private CompletableFuture<Void> submitRequest(RaftClientRequest.Type type, Message message) {
     RaftClientRequest request =
         RaftClientRequest.newBuilder()
             .setClientId(clientId)
             .setServerId(server.getId())
             .setGroupId(RatisSettings.GROUP_ID)
             .setCallId(lastCallId.incrementAndGet())
-            .setType(type)
+            .setType(RaftClientRequest.writeRequestType())
             .setMessage(message)
             .build();
     return checkReply(() -> server.submitClientRequestAsync(request), ErrorCode.NOT_LEADER);

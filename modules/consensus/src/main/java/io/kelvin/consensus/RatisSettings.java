@@ -25,7 +25,6 @@ final class RatisSettings {
     RaftServerConfigKeys.setStorageDir(properties, List.of(options.directory().toFile()));
     configureElections(properties, options.electionTimeoutMillis());
 
-    RaftServerConfigKeys.Read.setOption(properties, RaftServerConfigKeys.Read.Option.LINEARIZABLE);
     // One thread keeps batches in the order of submission.
     RaftServerConfigKeys.ThreadPool.setClientCached(properties, false);
     RaftServerConfigKeys.ThreadPool.setClientSize(properties, 1);

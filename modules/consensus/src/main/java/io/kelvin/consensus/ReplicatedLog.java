@@ -33,7 +33,7 @@ public interface ReplicatedLog<C, R> {
 
   /**
    * Completes once a quorum has confirmed this member's leadership, and the state holds every
-   * command that committed before the call. Fails with NOT_LEADER otherwise.
+   * command whose result any member returned before the call. Fails with NOT_LEADER otherwise.
    */
   CompletableFuture<Void> awaitReadBarrier();
 

@@ -105,7 +105,7 @@ final class RestartGate {
             .anyMatch(status -> status.getIsLeader() && status.getTerm() == term);
   }
 
-  private static boolean isMajority(List<String> ids, Predicate<String> filter) {
+  static boolean isMajority(List<String> ids, Predicate<String> filter) {
     return ids.stream().filter(filter).count() * 2 > ids.size();
   }
 

@@ -74,9 +74,12 @@ class RatisLogTest {
   @Test
   void isolatedLeaderAnswersNothingAndIsReplaced() {
     try (TestGroup group = new TestGroup(directory, "a", "b", "c")) {
+      group.setElectionTimeoutMillis(1000);
       group.startAll();
       group.commit("before");
       Member oldLeader = group.waitForLeader();
+      // A confirmation at the same commit index must not serve a later barrier.
+      oldLeader.evaluate(oldLeader.log::awaitReadBarrier).join();
       group.setIsolated(oldLeader.id, true);
       CompletableFuture<Void> barrier = oldLeader.evaluate(oldLeader.log::awaitReadBarrier);
       CompletableFuture<Integer> lost = oldLeader.submit("lost");
