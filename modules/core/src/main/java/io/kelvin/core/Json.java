@@ -243,6 +243,7 @@ public final class Json {
   }
 
   // A pattern switch generates a class at first use, which would delay every command.
+  @SuppressWarnings("IfChainToSwitch")
   private static void writeValue(JsonGenerator generator, @Nullable Object value) {
     if (value == null) {
       generator.writeNull();

@@ -5,6 +5,7 @@ import static io.kelvin.core.QueryFields.createError;
 import java.time.DateTimeException;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
+import java.time.temporal.ChronoField;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.List;
@@ -124,7 +125,7 @@ final class TimeParser {
   /** Rounds as pandas does: to microseconds, to float64 seconds, then half-even to milliseconds. */
   private static long toMillis(LocalDateTime time) {
     long seconds = time.toEpochSecond(ZoneOffset.UTC);
-    int nanos = time.getNano();
+    int nanos = time.get(ChronoField.NANO_OF_SECOND);
     if (nanos % 1_000_000 == 0) {
       return seconds * 1000 + nanos / 1_000_000;
     }

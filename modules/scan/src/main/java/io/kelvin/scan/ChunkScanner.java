@@ -108,7 +108,7 @@ public final class ChunkScanner {
     }
     Program inputs = plan.inputProgram;
     long avoidableCost = (long) (count - selectedCount) * inputs.cost();
-    if (avoidableCost > count * COMPRESS_COST * (inputs.columns().length + 1L)) {
+    if (avoidableCost > (long) count * COMPRESS_COST * (inputs.columns().length + 1L)) {
       compressPage(count, selectedCount);
       count = selectedCount;
     }

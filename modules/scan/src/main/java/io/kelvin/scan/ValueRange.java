@@ -77,7 +77,7 @@ record ValueRange(double min, double max, boolean mayBeMissing) {
     boolean mayBeEqual = first.min <= second.max && second.min <= first.max;
     boolean mayDiffer = first.min < second.max || second.min < first.max;
     return switch (operator) {
-      case NOT -> ofBoolean(first.mayBeFalse(), first.mayBeTrue(), mayBeMissing);
+      case NOT -> applyToPresent(Operator.EQUAL, first, of(0), mayBeMissing);
       case EQUAL -> ofBoolean(mayBeEqual, mayDiffer, mayBeMissing);
       case NOT_EQUAL -> ofBoolean(mayDiffer, mayBeEqual, mayBeMissing);
       case LESS, LESS_EQUAL, GREATER, GREATER_EQUAL, ADD, SUBTRACT, MULTIPLY, MIN, MAX ->
