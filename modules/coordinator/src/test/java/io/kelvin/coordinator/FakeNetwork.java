@@ -18,7 +18,9 @@ final class FakeNetwork {
       new HashMap<>();
 
   /** The delay of each request; a negative one loses it. */
-  ToLongFunction<Method<?, ?>> delayMillis = method -> 1;
+  ToLongFunction<Method<?, ?>> delayMillis = _ -> 1;
+
+  ToLongFunction<Method<?, ?>> responseDelayMillis = _ -> 0;
 
   FakeNetwork(FakeLoop loop) {
     this.loop = loop;
@@ -79,12 +81,15 @@ final class FakeNetwork {
     CompletableFuture.completedFuture(request)
         .thenCompose(handler::handle)
         .whenComplete(
-            (result, failure) -> {
-              if (failure == null) {
-                response.complete(result);
-              } else {
-                response.completeExceptionally(KelvinException.from(failure));
-              }
-            });
+            (result, failure) ->
+                loop.schedule(
+                    responseDelayMillis.applyAsLong(method),
+                    () -> {
+                      if (failure == null) {
+                        response.complete(result);
+                      } else {
+                        response.completeExceptionally(KelvinException.from(failure));
+                      }
+                    }));
   }
 }

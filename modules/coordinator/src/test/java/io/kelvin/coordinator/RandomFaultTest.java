@@ -3,6 +3,7 @@ package io.kelvin.coordinator;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.kelvin.coordinator.membership.Node;
 import io.kelvin.protocol.BlobMethods;
 import io.kelvin.protocol.proto.TileRecord;
 import java.util.stream.IntStream;
@@ -30,15 +31,26 @@ class RandomFaultTest {
           boolean isRare = method.equals(BlobMethods.DELETE_BLOBS) ? draw < 50 : draw < 3;
           return draw == 0 ? -1 : cluster.random.nextLong(isRare ? 15_000 : 20);
         };
+    cluster.network.responseDelayMillis =
+        method -> cluster.random.nextLong(method.equals(BlobMethods.LIST_BLOBS) ? 3_000 : 20);
     for (int step = 0; step < 40; step++) {
       injectFault(cluster);
       IntStream.range(0, 3).forEach(index -> cluster.uploadNewTile());
       cluster.loop.runFor(cluster.random.nextLong(8_000));
       for (TileRecord tile : cluster.getLiveTiles()) {
         assertTrue(countCopies(cluster, tile.getBlobId()) > 0, tile.getTileId() + " is lost");
+        for (FakeNode replica : cluster.getReplicas(tile)) {
+          Node member = cluster.getMember(replica);
+          if (member.isLive() && member.getIncarnation() == replica.getInfo().getIncarnation()) {
+            assertTrue(
+                replica.tiles.contains(tile.getBlobId()),
+                replica.id + " is live and lacks " + tile.getTileId());
+          }
+        }
       }
     }
-    cluster.network.delayMillis = method -> 1;
+    cluster.network.delayMillis = _ -> 1;
+    cluster.network.responseDelayMillis = _ -> 0;
     for (FakeNode node : cluster.storageNodes) {
       node.heartbeatDelayMillis = 0;
       if (!node.isRunning()) {

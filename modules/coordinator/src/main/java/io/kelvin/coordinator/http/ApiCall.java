@@ -8,7 +8,7 @@ import io.kelvin.protocol.proto.UserRecord;
 import io.kelvin.transport.http.HttpRequest;
 import java.util.concurrent.CompletableFuture;
 
-/** An authorized request on the leader's event loop, after a read barrier. */
+/** An authorized request on the leader's event loop. */
 record ApiCall(HttpRequest request, UserRecord user, LeaderServices leader) {
   static final String IDEMPOTENCY_KEY_HEADER = "Idempotency-Key";
   static final int MAX_BODY_BYTES = QueryLimits.MAX_QUERY_BYTES;

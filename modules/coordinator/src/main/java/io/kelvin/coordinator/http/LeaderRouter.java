@@ -1,7 +1,8 @@
 package io.kelvin.coordinator.http;
 
 import io.kelvin.coordinator.leader.Coordinator;
-import io.kelvin.coordinator.leader.LeaderServices;
+import io.kelvin.coordinator.term.LeaderTerm;
+import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.proto.UserRole;
 import io.kelvin.transport.http.HttpRequest;
 import io.kelvin.transport.http.HttpResponse;
@@ -9,7 +10,7 @@ import io.kelvin.transport.http.HttpRouter;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
-/** The routes that the leader serves. Each runs on its event loop, after a read barrier. */
+/** The routes that the leader serves. Each runs on its event loop, and is linearizable. */
 final class LeaderRouter {
   private final Coordinator coordinator;
   private final Authenticator authenticator;
@@ -48,15 +49,19 @@ final class LeaderRouter {
 
   /** Serves a request whose body is in memory. Called on the event loop. */
   CompletableFuture<HttpResponse> serveRequest(HttpRequest request) {
-    LeaderServices leader = coordinator.getServices();
-    return leader
-        .term()
-        .awaitReadBarrier()
-        .thenCompose(
-            _ -> {
-              // Without a valid token, a client learns nothing of which paths exist.
-              authenticator.authorizeRequest(request, UserRole.USER_ROLE_QUERY);
-              return router.handle(request);
-            });
+    LeaderTerm term = coordinator.getServices().term();
+    if (request.getMethod().equals("POST") && request.getPath().equals(QueryRoutes.PATH)) {
+      // The commit of an acceptance confirms the leadership, so only a rejection needs a barrier.
+      return CompletableFuture.completedFuture(request)
+          .thenCompose(this::routeRequest)
+          .exceptionallyCompose(failure -> term.rejectIfLeader(KelvinException.from(failure)));
+    }
+    return term.awaitReadBarrier().thenCompose(_ -> routeRequest(request));
+  }
+
+  private CompletableFuture<HttpResponse> routeRequest(HttpRequest request) {
+    // Without a valid token, a client learns nothing of which paths exist.
+    authenticator.authorizeRequest(request, UserRole.USER_ROLE_QUERY);
+    return router.handle(request);
   }
 }

@@ -19,16 +19,17 @@ import java.util.concurrent.CompletableFuture;
 
 /** Submitting, explaining, watching and cancelling queries. */
 final class QueryRoutes {
+  static final String PATH = "/v1/queries";
   private static final int DEFAULT_LIMIT = 100;
   private static final int MAX_LIMIT = 2_000;
 
   private QueryRoutes() {}
 
   static void addTo(LeaderRouter router) {
-    router.addRoute("POST", "/v1/queries", USER_ROLE_QUERY, QueryRoutes::submitQuery);
-    router.addJsonRoute("/v1/queries", QueryRoutes::listQueries);
-    router.addRoute("GET", "/v1/queries/{id}", USER_ROLE_QUERY, QueryRoutes::getQuery);
-    router.addRoute("DELETE", "/v1/queries/{id}", USER_ROLE_QUERY, QueryRoutes::cancelQuery);
+    router.addRoute("POST", PATH, USER_ROLE_QUERY, QueryRoutes::submitQuery);
+    router.addJsonRoute(PATH, QueryRoutes::listQueries);
+    router.addRoute("GET", PATH + "/{id}", USER_ROLE_QUERY, QueryRoutes::getQuery);
+    router.addRoute("DELETE", PATH + "/{id}", USER_ROLE_QUERY, QueryRoutes::cancelQuery);
     router.addRoute("POST", "/v1/explain", USER_ROLE_QUERY, QueryRoutes::explainQuery);
   }
 
@@ -54,7 +55,7 @@ final class QueryRoutes {
                       record.getSpec().getSnapshotVersion(),
                       "state",
                       QueryStatus.State.QUEUED.getWireName());
-              return HttpResponse.json(202, body).withHeader("Location", "/v1/queries/" + queryId);
+              return HttpResponse.json(202, body).withHeader("Location", PATH + "/" + queryId);
             });
   }
 

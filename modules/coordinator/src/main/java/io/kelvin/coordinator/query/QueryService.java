@@ -85,8 +85,9 @@ public final class QueryService {
   }
 
   /**
-   * Accepts a query with one commit, which fixes its snapshot and its first driver. The caller has
-   * passed a read barrier. A known {@code idempotencyKey} of the user returns that query.
+   * Accepts a query with one commit, which fixes its snapshot and its first driver. The caller
+   * confirms the leadership before it passes on a rejection. A known {@code idempotencyKey} of the
+   * user returns that query.
    */
   public CompletableFuture<QueryRecord> submitQuery(
       Query query, String user, String idempotencyKey) {

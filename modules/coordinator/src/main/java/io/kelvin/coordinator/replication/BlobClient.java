@@ -3,12 +3,15 @@ package io.kelvin.coordinator.replication;
 import com.google.protobuf.ByteString;
 import io.kelvin.coordinator.membership.Node;
 import io.kelvin.coordinator.term.LeaderTerm;
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.BlobMethods;
 import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.BlobId;
 import io.kelvin.protocol.proto.BlobKind;
 import io.kelvin.protocol.proto.CopyBlobRequest;
 import io.kelvin.protocol.proto.DeleteBlobsRequest;
+import io.kelvin.protocol.proto.Empty;
 import io.kelvin.protocol.proto.ListBlobsRequest;
 import io.kelvin.protocol.proto.ListBlobsResponse;
 import io.kelvin.protocol.proto.NodeInfo;
@@ -16,11 +19,13 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** The leader's fenced calls to the blob stores of nodes. */
 final class BlobClient {
   private static final long TIMEOUT_MILLIS = 30_000;
   private static final long MIN_COPY_BYTES_PER_MILLI = 1_000;
+  private static final int MAX_DELETION_RETRY_COUNT = 8;
 
   private final LeaderTerm term;
 
@@ -45,10 +50,32 @@ final class BlobClient {
         TIMEOUT_MILLIS + length / MIN_COPY_BYTES_PER_MILLI);
   }
 
-  /** Sends one deletion. It is never retried: the next inventory finds whatever it missed. */
+  /** Deletes blobs that the catalog can never count again. */
   void deleteBlobs(NodeInfo node, BlobKind kind, Collection<Long> ids) {
+    deleteBlobs(node, kind, ids, _ -> true);
+  }
+
+  /**
+   * Deletes blobs. Whatever this misses, the next inventory finds.
+   *
+   * @param isStillDeletable selects the ids of a retry, after a copy or a listing has overtaken the
+   *     deletion and fenced it
+   */
+  void deleteBlobs(
+      NodeInfo node, BlobKind kind, Collection<Long> ids, Predicate<Long> isStillDeletable) {
+    term.logFailure(
+        sendDeletion(node, kind, ids, isStillDeletable, MAX_DELETION_RETRY_COUNT),
+        "deleting %d blobs on node %s".formatted(ids.size(), node.getNodeId()));
+  }
+
+  private CompletableFuture<Empty> sendDeletion(
+      NodeInfo node,
+      BlobKind kind,
+      Collection<Long> ids,
+      Predicate<Long> isStillDeletable,
+      int remainingRetryCount) {
     if (ids.isEmpty()) {
-      return;
+      return CompletableFuture.completedFuture(Empty.getDefaultInstance());
     }
     DeleteBlobsRequest request =
         DeleteBlobsRequest.newBuilder()
@@ -57,9 +84,17 @@ final class BlobClient {
             .setKind(kind)
             .addAllIds(ids)
             .build();
-    term.logFailure(
-        term.call(node.getAddress(), BlobMethods.DELETE_BLOBS, request, TIMEOUT_MILLIS),
-        "deleting %d blobs on node %s".formatted(ids.size(), node.getNodeId()));
+    return term.call(node.getAddress(), BlobMethods.DELETE_BLOBS, request, TIMEOUT_MILLIS)
+        .exceptionallyCompose(
+            failure -> {
+              KelvinException error = KelvinException.from(failure);
+              if (error.getCode() != ErrorCode.FENCED || remainingRetryCount == 0) {
+                throw error;
+              }
+              List<Long> retriedIds = ids.stream().filter(isStillDeletable).toList();
+              return sendDeletion(
+                  node, kind, retriedIds, isStillDeletable, remainingRetryCount - 1);
+            });
   }
 
   private CompletableFuture<Void> listPages(

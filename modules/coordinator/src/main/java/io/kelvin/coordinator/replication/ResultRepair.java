@@ -24,14 +24,15 @@ import java.util.function.Predicate;
 final class ResultRepair {
   private static final long CHECK_INTERVAL_MILLIS = 1_000;
   private static final long RETRY_DELAY_MILLIS = 30_000;
-  private static final int TRANSFER_COUNT = 8;
+  private static final int CONCURRENT_QUERY_COUNT = 8;
+  private static final int TRANSFERS_PER_QUERY = 4;
 
   private final LeaderTerm term;
   private final Membership membership;
   private final Placement placement;
   private final BlobClient blobs;
   private final Deque<Long> pendingQueryIds = new ArrayDeque<>();
-  private boolean isRunning;
+  private int workerCount;
   private long passMembersVersion;
   private long nextPassMillis;
 
@@ -54,7 +55,7 @@ final class ResultRepair {
 
   private void checkResults() {
     long nowMillis = term.getMillis();
-    if (isRunning
+    if (workerCount > 0
         || (passMembersVersion == membership.getVersion() && nowMillis < nextPassMillis)) {
       return;
     }
@@ -67,14 +68,16 @@ final class ResultRepair {
     term.getCatalog().getQueries().reversed().stream()
         .filter(ResultCollector::isRetained)
         .forEach(query -> pendingQueryIds.add(query.getSpec().getQueryId()));
-    isRunning = true;
-    repairNextQuery();
+    workerCount = CONCURRENT_QUERY_COUNT;
+    for (int index = 0; index < CONCURRENT_QUERY_COUNT; index++) {
+      repairNextQuery();
+    }
   }
 
   private void repairNextQuery() {
     Long queryId = pendingQueryIds.poll();
     if (queryId == null || term.hasEnded()) {
-      isRunning = false;
+      workerCount--;
       return;
     }
     CompletableFuture<Void> repair = term.yieldLoop().thenCompose(_ -> repairSlices(queryId, 0));
@@ -95,7 +98,7 @@ final class ResultRepair {
             .setShape(query.getShape());
     List<CompletableFuture<?>> transfers = new ArrayList<>();
     int index = firstIndex;
-    while (index < query.getSlicesCount() && transfers.size() < TRANSFER_COUNT) {
+    while (index < query.getSlicesCount() && transfers.size() < TRANSFERS_PER_QUERY) {
       SliceResult slice = query.getSlices(index++);
       if (slice.getLength() > 0 && getCopies(slice, this::isIntact).size() < MIN_REPLICA_COUNT) {
         startTransfer(query, slice, update, transfers);

@@ -98,11 +98,28 @@ final class Trimmer {
                         - pendingRemovals.getOrDefault(node, List.of()).size()));
   }
 
+  /** Returns whether the catalog neither counts the node's copy nor can be about to. */
+  private boolean isStillSurplus(Node node, long blobId) {
+    return node.isLive()
+        && !inventory.isReconciling(node)
+        && !copier.isLocked(blobId)
+        && term.getCatalog()
+            .findTile(blobId)
+            .filter(tile -> tile.getReplicaNodeNumbersList().contains(node.getNumber()))
+            .isEmpty();
+  }
+
   private CompletableFuture<?> removeReplicas(Node node, List<Long> blobIds) {
     NodeInfo info = node.getInfo();
     return replicaSets
         .removeReplicas(node.toCopy(), blobIds, term.getOptions().replicaCount())
-        .thenAccept(removedIds -> blobs.deleteBlobs(info, BlobKind.BLOB_KIND_TILE, removedIds))
+        .thenAccept(
+            removedIds ->
+                blobs.deleteBlobs(
+                    info,
+                    BlobKind.BLOB_KIND_TILE,
+                    removedIds,
+                    blobId -> isStillSurplus(node, blobId)))
         .whenComplete((_, failure) -> blobIds.forEach(copier::unlockTile));
   }
 }
