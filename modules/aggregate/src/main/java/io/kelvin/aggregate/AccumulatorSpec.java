@@ -30,7 +30,7 @@ sealed interface AccumulatorSpec {
 
     @Override
     public double getCostPerReading() {
-      return indexer instanceof HistogramIndexer ? 16 : 6;
+      return indexer instanceof HistogramIndexer ? 30 : 10;
     }
   }
 
@@ -47,7 +47,7 @@ sealed interface AccumulatorSpec {
 
     @Override
     public double getCostPerReading() {
-      return 10;
+      return 15;
     }
   }
 
@@ -64,7 +64,7 @@ sealed interface AccumulatorSpec {
 
     @Override
     public double getCostPerReading() {
-      return 35;
+      return 55;
     }
   }
 
@@ -81,7 +81,7 @@ sealed interface AccumulatorSpec {
 
     @Override
     public double getCostPerReading() {
-      return 10;
+      return 15;
     }
   }
 
@@ -98,7 +98,7 @@ sealed interface AccumulatorSpec {
 
     @Override
     public double getCostPerReading() {
-      return 5 + 10.0 * fields.size();
+      return 20.0 * fields.size();
     }
   }
 
@@ -115,7 +115,7 @@ sealed interface AccumulatorSpec {
 
     @Override
     public double getCostPerReading() {
-      return 200;
+      return 350;
     }
 
     @Override

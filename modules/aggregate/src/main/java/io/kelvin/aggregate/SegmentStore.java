@@ -54,13 +54,17 @@ final class SegmentStore implements VariableState {
   @Override
   public void importPiece(ByteBuffer segments) {
     int length = segments.remaining();
-    if (!hasFreeBytes(length) && !tryAddPage(length)) {
-      spillPages();
-    }
-    if (hasFreeBytes(length)) {
+    if (hasFreeBytes(length) || tryAddPage(length)) {
       pages.getLast().put(segments);
-    } else {
-      spillBuffers(List.of(Buffers.allocate(length).put(segments)));
+      return;
+    }
+    List<ByteBuffer> buffers = new ArrayList<>(pages);
+    buffers.add(Buffers.allocate(length).put(segments));
+    spillBuffers(buffers);
+    // The last page stays, as a write buffer.
+    if (!pages.isEmpty()) {
+      pages.subList(0, pages.size() - 1).clear();
+      releaseBytes(reservedBytes - pages.getLast().clear().capacity());
     }
   }
 
@@ -76,16 +80,6 @@ final class SegmentStore implements VariableState {
     reservedBytes += pageBytes;
     pages.add(Buffers.allocate(pageBytes));
     return true;
-  }
-
-  /** Moves all pages to the file, and keeps the last one as a write buffer. */
-  private void spillPages() {
-    if (pages.isEmpty()) {
-      return;
-    }
-    spillBuffers(pages);
-    pages.subList(0, pages.size() - 1).clear();
-    releaseBytes(reservedBytes - pages.getLast().clear().capacity());
   }
 
   private void releaseBytes(long bytes) {

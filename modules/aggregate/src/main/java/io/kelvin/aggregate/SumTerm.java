@@ -1,6 +1,11 @@
 package io.kelvin.aggregate;
 
+import static io.kelvin.aggregate.Species.DOUBLES;
+import static io.kelvin.aggregate.Species.DOUBLE_LANES;
+
 import io.kelvin.core.Batch;
+import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.VectorOperators;
 
 /**
  * The function of an input that a {@link DoubleDoubleSum} adds. For every value, {@link #SQUARE}
@@ -26,19 +31,40 @@ enum SumTerm {
       return values;
     }
     double[] terms = workspace.doubles;
-    for (int index = 0; index < batch.count; index++) {
-      double value = values[index];
-      double square = value * value;
-      terms[index] = this == SQUARE ? square : Math.fma(value, value, -square);
-      double magnitude = Math.abs(value);
-      if (magnitude > MAX_MAGNITUDE || (magnitude < MIN_MAGNITUDE && magnitude != 0)) {
-        terms[index] = 0;
-        if (this == SQUARE) {
-          addExactSquare(overflow, batch.cells[index], value);
+    if (computeSquares(values, batch.count, terms)) {
+      for (int index = 0; index < batch.count; index++) {
+        double magnitude = Math.abs(values[index]);
+        if (magnitude > MAX_MAGNITUDE || (magnitude < MIN_MAGNITUDE && magnitude != 0)) {
+          terms[index] = 0;
+          if (this == SQUARE) {
+            addExactSquare(overflow, batch.cells[index], values[index]);
+          }
         }
       }
     }
     return terms;
+  }
+
+  /** Returns true if a value, or the padding after the values, has an extreme magnitude. */
+  private boolean computeSquares(double[] values, int length, double[] terms) {
+    boolean hasExtreme = false;
+    for (int index = 0; index < length; index += DOUBLE_LANES) {
+      DoubleVector vector = DoubleVector.fromArray(DOUBLES, values, index);
+      DoubleVector square = vector.mul(vector);
+      if (this == SQUARE) {
+        square.intoArray(terms, index);
+      } else {
+        vector.fma(vector, square.neg()).intoArray(terms, index);
+      }
+      DoubleVector magnitude = vector.abs();
+      hasExtreme |=
+          magnitude
+              .lt(MIN_MAGNITUDE)
+              .andNot(magnitude.eq(0))
+              .or(magnitude.compare(VectorOperators.GT, MAX_MAGNITUDE))
+              .anyTrue();
+    }
+    return hasExtreme;
   }
 
   private static void addExactSquare(OverflowTable overflow, int cell, double value) {

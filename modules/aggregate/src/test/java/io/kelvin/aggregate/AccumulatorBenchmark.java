@@ -15,11 +15,12 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Times the accumulators on one thread; docs/results.md has the command. An argument restricts it
- * to the cases whose name matches that regular expression.
+ * Prints the median and the least time of the accumulators on one thread; docs/results.md has the
+ * command. An argument restricts it to the cases whose NAME@DEGREES matches that regular
+ * expression.
  */
 final class AccumulatorBenchmark {
-  private static final int ROUND_COUNT = Integer.getInteger("rounds", 25);
+  private static final int ROUND_COUNT = 25;
   private static final int CHUNK_COUNT = 225;
   private static final double REGION_DEGREES = 15;
   private static final int MAX_BLOCK_BYTES = 1 << 20;
@@ -112,7 +113,7 @@ final class AccumulatorBenchmark {
     System.out.printf("| %s | %s |", benchmark.name(), benchmark.resolution());
     for (double[] phaseTimes : times) {
       Arrays.sort(phaseTimes);
-      System.out.printf(" %.2f |", phaseTimes[ROUND_COUNT / 2]);
+      System.out.printf(" %.2f (%.2f) |", phaseTimes[ROUND_COUNT / 2], phaseTimes[0]);
     }
     System.out.println();
   }
