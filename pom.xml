@@ -146,17 +146,13 @@
       </plugins>
     </pluginManagement>
     <plugins>
-      <!-- Each jar names its dependencies, so that a node never opens the client's libraries. -->
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <version>3.4.2</version>
         <configuration>
           <archive>
             <manifest>
-              <addClasspath>true</addClasspath>
               <addDefaultImplementationEntries>true</addDefaultImplementationEntries>
-              <classpathLayoutType>custom</classpathLayoutType>
-              <customClasspathLayout>$${artifact.groupId}.$${artifact.artifactId}$${dashClassifier?}.jar</customClasspathLayout>
             </manifest>
           </archive>
         </configuration>

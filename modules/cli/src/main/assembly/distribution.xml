@@ -21,7 +21,7 @@
   <dependencySets>
     <dependencySet>
       <outputDirectory>lib</outputDirectory>
-      <!-- The same names as in the Class-Path of the manifests; see the root pom. -->
+      <!-- The same names as in the Class-Path of the server's manifest. -->
       <outputFileNameMapping>${artifact.groupId}.${artifact.artifactId}${dashClassifier?}.jar</outputFileNameMapping>
     </dependencySet>
   </dependencySets>

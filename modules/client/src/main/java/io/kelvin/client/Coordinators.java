@@ -9,6 +9,7 @@ import java.net.HttpURLConnection;
 import java.net.URLEncoder;
 import java.net.UnknownHostException;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -44,11 +45,11 @@ final class Coordinators {
    * Returns an id that is unique across clients. It need not be secret, so it avoids the start-up
    * cost of SecureRandom.
    */
-  static synchronized String createRequestId() {
+  static String createRequestId() {
     HexFormat hex = HexFormat.of();
-    return hex.toHexDigits(new SplittableRandom().nextLong())
-        + hex.toHexDigits(System.nanoTime())
-        + hex.toHexDigits((int) ProcessHandle.current().pid());
+    Instant now = Instant.now();
+    return hex.toHexDigits(now.getEpochSecond() << 30 | now.getNano())
+        + hex.toHexDigits(new SplittableRandom().nextLong());
   }
 
   HttpSender getSender() {

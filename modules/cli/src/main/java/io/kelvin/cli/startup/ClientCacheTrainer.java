@@ -32,7 +32,7 @@ public final class ClientCacheTrainer {
       """
       {"query_id": "1", "snapshot_version": 1, "state": "succeeded", "progress": 1.0,
        "reason": null, "is_released": false, "strategy": "replicated", "cursor": "1:1",
-       "stats": {"bytes_read": 123456789012, "seconds": 0.12345678901, "phases": {"read": 1.5e-3}},
+       "stats": {"bytes_read": 123456789012345, "seconds": 0.12345678901234567, "phases": {"read": 1.5e-3}},
        "plan_hash": "1", "slice_count": 1, "slices": [{"slice": 0, "length": 1, "urls": ["%s"]}]}
       """;
 
@@ -54,8 +54,7 @@ public final class ClientCacheTrainer {
           Files.createDirectory(directory.resolve("out.zarr")).resolve("zarr.json"), createGroup());
       List<String> command = new ArrayList<>(List.of(Installation.getJavaCommand()));
       command.addAll(List.of(arguments).subList(1, arguments.length));
-      command.addAll(
-          List.of("-XX:AOTCacheOutput=client.aot", "-cp", System.getProperty("java.class.path")));
+      command.add("-XX:AOTCacheOutput=client.aot");
       command.add(Main.class.getName());
       command.addAll(List.of("query --cluster . query.json --output out.zarr --json".split(" ")));
       var builder = new ProcessBuilder(command).directory(directory.toFile()).inheritIO();
@@ -84,6 +83,7 @@ public final class ClientCacheTrainer {
         body = STATUS.formatted(packUrl).getBytes(StandardCharsets.UTF_8);
       }
       exchange.getResponseHeaders().set("Kelvin-Plan-Hash", "1");
+      exchange.getResponseHeaders().set("Keep-Alive", "timeout=5");
       exchange.sendResponseHeaders(200, body.length);
       exchange.getResponseBody().write(body);
     }
