@@ -31,9 +31,11 @@ final class BlobFile {
   private static final short VERSION = 1;
   private static final int LENGTH_OFFSET = 20;
   private static final int CHECKSUM_OFFSET = 28;
+  private static final long SIZE_CHECK_INTERVAL_NANOS = 2_000_000_000;
 
   private final FileChannel channel;
   private final AtomicInteger referenceCount = new AtomicInteger(1);
+  private volatile long sizeCheckNanos = System.nanoTime();
 
   BlobFile(FileChannel channel) {
     this.channel = channel;
@@ -49,6 +51,22 @@ final class BlobFile {
         header.flip().equals(encodeHeader(key, info))
             && channel.size() == HEADER_LENGTH + info.length();
     return isValid ? info : null;
+  }
+
+  /**
+   * Returns whether the file has lost bytes since it was opened, which would break the connection
+   * that sends it. To spare a system call per read, it looks only every few seconds.
+   */
+  boolean isTruncated(long contentLength, long nowNanos) {
+    if (nowNanos - sizeCheckNanos < SIZE_CHECK_INTERVAL_NANOS) {
+      return false;
+    }
+    sizeCheckNanos = nowNanos;
+    try {
+      return channel.size() < HEADER_LENGTH + contentLength;
+    } catch (IOException _) {
+      return true;
+    }
   }
 
   void writeHeader(BlobKey key, BlobStore.Info info) throws IOException {

@@ -17,7 +17,6 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
 import java.util.stream.Stream;
@@ -35,9 +34,6 @@ public final class FileBlobStore implements BlobStore, AutoCloseable {
   private static final int PAGE_SIZE = 16_384;
   private static final int MAX_QUARANTINED_FILES = 100;
   private static final int VERIFY_BUFFER_LENGTH = 256 * 1024;
-
-  /** A cached descriptor hides the removal or truncation of its file for at most this long. */
-  private static final long RECHECK_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final Path directory;
   private final Path draftDirectory;
@@ -216,7 +212,7 @@ public final class FileBlobStore implements BlobStore, AutoCloseable {
   private OpenFileCache.@Nullable Entry acquire(BlobKey key, long nowNanos) {
     OpenFileCache.Entry entry = cache.acquire(key);
     if (entry != null) {
-      if (nowNanos - entry.checkNanos() < RECHECK_NANOS) {
+      if (!entry.file().isTruncated(entry.info().length(), nowNanos)) {
         return entry;
       }
       entry.file().release();
@@ -247,7 +243,7 @@ public final class FileBlobStore implements BlobStore, AutoCloseable {
     try {
       Info info = file.readHeader(key);
       if (info != null) {
-        return new OpenFileCache.Entry(file, info, System.nanoTime());
+        return new OpenFileCache.Entry(file, info);
       }
     } catch (IOException _) {
       // An unreadable header is an invalid one.

@@ -5,8 +5,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The most recently read blob files, kept open. Thread-safe. */
 final class OpenFileCache {
-  /** An open file and its header, which was last compared with the disk at {@code checkNanos}. */
-  record Entry(BlobFile file, BlobStore.Info info, long checkNanos) {}
+  /** An open file and its header. */
+  record Entry(BlobFile file, BlobStore.Info info) {}
 
   private final int capacity;
   private final LinkedHashMap<BlobKey, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);

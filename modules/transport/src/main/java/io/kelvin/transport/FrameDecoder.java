@@ -23,7 +23,7 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
   private static final int HEAD_READ_LENGTH = 4096;
   private static final int MAX_MESSAGE_READ_LENGTH = 64 * 1024;
   private static final int MIN_LOW_WATERMARK = 16 * 1024;
-  private static final int MAX_LOW_WATERMARK = Integer.getInteger("lowat", 512 * 1024);
+  private static final int MAX_LOW_WATERMARK = 1 << 20;
   private static final int READS_PER_EVENT = 16;
   private static final byte[] NO_BYTES = {};
 

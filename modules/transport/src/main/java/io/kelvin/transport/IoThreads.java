@@ -59,7 +59,11 @@ public final class IoThreads implements AutoCloseable {
     ChannelFuture binding =
         new ServerBootstrap()
             .group(controlGroup, getGroup(isBulk))
-            .channelFactory(isEpoll ? EpollServerSocketChannel::new : NioServerSocketChannel::new)
+            .channelFactory(
+                () ->
+                    prepare(
+                        isEpoll ? new EpollServerSocketChannel() : new NioServerSocketChannel(),
+                        address))
             .option(ChannelOption.SO_REUSEADDR, true)
             .childHandler(createInitializer(initializer))
             .bind(address.host(), address.port())
@@ -76,7 +80,8 @@ public final class IoThreads implements AutoCloseable {
   ChannelFuture connect(HostPort address, EventLoopGroup loop, Consumer<Channel> initializer) {
     return new Bootstrap()
         .group(loop)
-        .channelFactory(isEpoll ? EpollSocketChannel::new : NioSocketChannel::new)
+        .channelFactory(
+            () -> prepare(isEpoll ? new EpollSocketChannel() : new NioSocketChannel(), address))
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
         .handler(createInitializer(initializer))
         .connect(address.host(), address.port());
@@ -92,6 +97,11 @@ public final class IoThreads implements AutoCloseable {
     controlGroup.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     bulkGroup.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     pool.trim(0);
+  }
+
+  private static <C extends Channel> C prepare(C channel, HostPort address) {
+    Sockets.disableLoopbackPacing(channel, address);
+    return channel;
   }
 
   private ChannelInitializer<Channel> createInitializer(Consumer<Channel> initializer) {

@@ -1,5 +1,6 @@
 package io.kelvin.transport;
 
+import io.kelvin.core.KelvinException;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -13,13 +14,16 @@ import java.nio.ByteBuffer;
 public final class PayloadWriter {
   private static final int TLS_CHUNK_LENGTH = 64 * 1024;
 
+  /** Below this mean range length, reading into one buffer is cheaper; see journal/transport.md. */
+  private static final int MIN_SENDFILE_LENGTH = 8 * 1024;
+
   private PayloadWriter() {}
 
   /** Writes and flushes {@code payload}, and closes it when the write has ended. */
   public static ChannelFuture writeAndFlush(Channel channel, Payload payload, PayloadPool pool) {
     ChannelFuture completion =
         payload instanceof FilePayload files
-            ? writeFiles(channel, files)
+            ? writeFiles(channel, files, pool)
             : writeBuffer(channel, payload.getBuffer(), pool);
     channel.flush();
     return completion.addListener(_ -> payload.close());
@@ -35,7 +39,18 @@ public final class PayloadWriter {
         .addListener(_ -> copy.close());
   }
 
-  private static ChannelFuture writeFiles(Channel channel, FilePayload payload) {
+  private static ChannelFuture writeFiles(Channel channel, FilePayload payload, PayloadPool pool) {
+    int length = payload.getLength();
+    ByteBudget budget = pool.getGatherBudget();
+    if (length / MIN_SENDFILE_LENGTH < payload.getRanges().size() && budget.tryAcquire(length)) {
+      ChannelFuture completion;
+      try {
+        completion = writeBuffer(channel, payload.getBuffer(), pool);
+      } catch (KelvinException failure) {
+        completion = abort(channel, failure);
+      }
+      return completion.addListener(_ -> budget.release(length));
+    }
     boolean isEncrypted = channel.pipeline().get(SslHandler.class) != null;
     boolean isCorked = !isEncrypted && payload.getRanges().size() > 1;
     if (isCorked) {
@@ -50,11 +65,16 @@ public final class PayloadWriter {
         }
       }
     } catch (IOException failure) {
-      channel.close();
-      return channel.newFailedFuture(failure);
+      return abort(channel, failure);
     }
     ChannelFuture completion = channel.write(Unpooled.EMPTY_BUFFER);
     return isCorked ? completion.addListener(_ -> Sockets.setCork(channel, false)) : completion;
+  }
+
+  /** The header of the payload has been written, so the connection cannot go on without it. */
+  private static ChannelFuture abort(Channel channel, Exception failure) {
+    channel.close();
+    return channel.newFailedFuture(failure);
   }
 
   /** A range for {@code sendfile} that leaves its file open. */

@@ -30,6 +30,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** Closing with unread input resets the connection, and the client can lose the response. */
   private static final int MAX_DRAIN_SECONDS = 10;
 
+  private static final String MALFORMED_BODY = "the request body has malformed chunks";
+
   private final HttpHandler handler;
   private final PayloadPool pool;
   private final ArrayDeque<HttpObject> input = new ArrayDeque<>();
@@ -155,7 +157,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       input.remove();
       if (content.decoderResult().isFailure()) {
         markMalformed();
-        failRead(ErrorCode.INVALID_INPUT, "the request body is malformed");
+        failRead(ErrorCode.INVALID_INPUT, MALFORMED_BODY);
       }
       hasBodyEnded |= content instanceof LastHttpContent;
       if (!bytes.isReadable() || !completeRead(new BodyPayload(bytes))) {
@@ -202,7 +204,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     private void beginRead(CompletableFuture<Payload> read) {
       pendingRead = read;
-      if (isResponding || isMalformed || (!channel.isActive() && !hasBodyEnded)) {
+      if (isMalformed) {
+        failRead(ErrorCode.INVALID_INPUT, MALFORMED_BODY);
+      } else if (isResponding || (!channel.isActive() && !hasBodyEnded)) {
         failRead(ErrorCode.UNAVAILABLE, "the request body is no longer available");
       } else if (hasBodyEnded) {
         completeRead(Payload.EMPTY);
