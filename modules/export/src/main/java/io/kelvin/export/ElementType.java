@@ -1,0 +1,43 @@
+package io.kelvin.export;
+
+import io.kelvin.core.DataType;
+import java.nio.ByteBuffer;
+
+/** The element types of exported files. */
+enum ElementType {
+  UINT32(4),
+  FLOAT32(4),
+  FLOAT64(8);
+
+  private final int byteCount;
+
+  ElementType(int byteCount) {
+    this.byteCount = byteCount;
+  }
+
+  /** Few readers support 64-bit integers, and float64 holds any count or time exactly. */
+  static ElementType forDataType(DataType dataType) {
+    return switch (dataType) {
+      case UINT32 -> UINT32;
+      case FLOAT32 -> FLOAT32;
+      case UINT64, FLOAT64 -> FLOAT64;
+    };
+  }
+
+  int getByteCount() {
+    return byteCount;
+  }
+
+  /** Returns a type that holds the values of both exactly. */
+  ElementType widen(ElementType other) {
+    return this == other ? this : FLOAT64;
+  }
+
+  void putElement(ByteBuffer buffer, double value) {
+    switch (this) {
+      case UINT32 -> buffer.putInt((int) (long) value);
+      case FLOAT32 -> buffer.putFloat((float) value);
+      case FLOAT64 -> buffer.putDouble(value);
+    }
+  }
+}

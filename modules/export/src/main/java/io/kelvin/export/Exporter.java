@@ -1,0 +1,107 @@
+package io.kelvin.export;
+
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.Json;
+import io.kelvin.core.KelvinException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** Converts a Zarr result to the format that the output's extension names, in bounded memory. */
+public final class Exporter {
+  /** Every format records this near the start of the file, as the name of its producer. */
+  static final String PRODUCER = "Kelvin export";
+
+  private static final int PRODUCER_SEARCH_BYTES = 1 << 16;
+
+  private Exporter() {}
+
+  /**
+   * Writes {@code output}, which appears complete or not at all and replaces any file there.
+   *
+   * @param arrayName the array to write; null means all of them, or for a PNG the first
+   */
+  public static void export(Path zarr, Path output, @Nullable String arrayName) {
+    ExportFormat format = ExportFormat.requireFormat(output);
+    ResultView result = ResultView.open(zarr, arrayName);
+    if (Files.isDirectory(output)) {
+      throw new KelvinException(ErrorCode.INVALID_INPUT, "output " + output + " is a directory");
+    }
+    Path temporary =
+        output.toAbsolutePath().resolveSibling(".kelvin-" + UUID.randomUUID() + ".tmp");
+    temporary.toFile().deleteOnExit();
+    try {
+      try (FileChannel channel =
+          FileChannel.open(temporary, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+        format.writeResult(result, new FileOutput(channel));
+        channel.force(true);
+        Files.move(temporary, output, StandardCopyOption.ATOMIC_MOVE);
+      } finally {
+        Files.deleteIfExists(temporary);
+      }
+    } catch (IOException failure) {
+      throw describeFailure(output, failure);
+    }
+  }
+
+  /** Returns whether the extension of {@code output} names a format that can be written. */
+  public static boolean isSupported(Path output) {
+    return ExportFormat.findFormat(output).isPresent();
+  }
+
+  /** Throws INVALID_INPUT for an unknown format or array, so that a query need not run first. */
+  public static void checkRequest(
+      Path output, @Nullable String arrayName, List<String> arrayNames) {
+    ExportFormat.requireFormat(output);
+    checkArrayName(arrayName, arrayNames);
+  }
+
+  static void checkArrayName(@Nullable String arrayName, List<String> arrayNames) {
+    if (arrayName != null && !arrayNames.contains(arrayName)) {
+      throw new KelvinException(
+          ErrorCode.INVALID_INPUT,
+          "the result has no array %s; its arrays are %s"
+              .formatted(Json.describe(arrayName), String.join(", ", arrayNames)));
+    }
+  }
+
+  /** Returns whether {@code file} is readable and was written by {@link #export}. */
+  public static boolean isExport(Path file) {
+    if (!Files.isRegularFile(file)) {
+      return false;
+    }
+    try (InputStream input = Files.newInputStream(file)) {
+      String head =
+          new String(input.readNBytes(PRODUCER_SEARCH_BYTES), StandardCharsets.ISO_8859_1);
+      return head.contains(PRODUCER)
+          && ExportFormat.findFormat(file).filter(format -> format.hasMagic(head)).isPresent();
+    } catch (IOException unreadable) {
+      return false;
+    }
+  }
+
+  private static KelvinException describeFailure(Path output, IOException failure) {
+    Path directory = output.toAbsolutePath().getParent();
+    boolean isWritable =
+        directory != null && Files.isDirectory(directory) && Files.isWritable(directory);
+    if (!isWritable) {
+      return new KelvinException(
+          ErrorCode.INVALID_INPUT,
+          "cannot write " + output + ": " + directory + " is not a writable directory",
+          failure);
+    }
+    boolean isDiskFull = String.valueOf(failure.getMessage()).contains("No space left");
+    return new KelvinException(
+        isDiskFull ? ErrorCode.DISK_FULL : ErrorCode.INTERNAL,
+        "cannot write " + output + ": " + failure.getMessage(),
+        failure);
+  }
+}

@@ -1,0 +1,63 @@
+package io.kelvin.export;
+
+import io.kelvin.core.Grid;
+import io.kelvin.export.Window.Range;
+import java.io.IOException;
+
+/** Reduces one time step of an array to the pixels of a map. */
+final class PanelSampler {
+  private PanelSampler() {}
+
+  /**
+   * Returns the pixels' values from the north-west: the mean of the cells that a pixel covers, or
+   * NaN if all are missing. The value of a histogram's cell is the centre of its fullest bin.
+   */
+  static double[] sampleStep(GridArray array, Grid grid, int step, int width, int height)
+      throws IOException {
+    int binnedWidth = Math.min(width, grid.width());
+    int binnedHeight = Math.min(height, grid.height());
+    double[] means = new double[binnedWidth * binnedHeight];
+    int[] counts = new int[means.length];
+    double[] binCenters = array.hasBins() ? array.getBinCoordinate().readAll() : new double[0];
+    array.forEachWindow(
+        new Range(step, 1),
+        (window, elements) -> {
+          for (int row = 0; row < window.rows().length(); row++) {
+            int y = rescaleIndex(window.rows().start() + row, grid.height(), binnedHeight);
+            for (int column = 0; column < window.columns().length(); column++) {
+              int start = window.getElementIndex(0, row, column, 0);
+              double value =
+                  array.hasBins() ? findMode(elements, start, binCenters) : elements[start];
+              if (Double.isFinite(value)) {
+                int x = rescaleIndex(window.columns().start() + column, grid.width(), binnedWidth);
+                int i = y * binnedWidth + x;
+                counts[i]++;
+                means[i] += value / counts[i] - means[i] / counts[i];
+              }
+            }
+          }
+        });
+    double[] pixels = new double[width * height];
+    for (int y = 0; y < height; y++) {
+      int rowStart = rescaleIndex(height - 1 - y, height, binnedHeight) * binnedWidth;
+      for (int x = 0; x < width; x++) {
+        int i = rowStart + rescaleIndex(x, width, binnedWidth);
+        pixels[y * width + x] = counts[i] == 0 ? Double.NaN : means[i];
+      }
+    }
+    return pixels;
+  }
+
+  /** Returns which of {@code newLength} intervals holds the centre of one of {@code length}. */
+  private static int rescaleIndex(int index, int length, int newLength) {
+    return (int) ((2L * index + 1) * newLength / (2L * length));
+  }
+
+  private static double findMode(double[] counts, int start, double[] binCenters) {
+    int fullest = 0;
+    for (int bin = 1; bin < binCenters.length; bin++) {
+      fullest = counts[start + bin] > counts[start + fullest] ? bin : fullest;
+    }
+    return counts[start + fullest] > 0 ? binCenters[fullest] : Double.NaN;
+  }
+}

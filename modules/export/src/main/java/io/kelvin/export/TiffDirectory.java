@@ -1,0 +1,102 @@
+package io.kelvin.export;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The header and the one image file directory of a little-endian TIFF or BigTIFF. */
+final class TiffDirectory {
+  /** The bytes to reserve at the start of the file, for either variant. */
+  static final int HEADER_BYTES = 16;
+
+  private static final short ASCII = 2;
+  private static final short SHORT = 3;
+  private static final short LONG = 4;
+  private static final short DOUBLE = 12;
+  private static final short LONG8 = 16;
+
+  private record Field(short type, int count, byte[] bytes) {}
+
+  private final Map<Integer, Field> fields = new TreeMap<>();
+  private final boolean isBigTiff;
+  private final int offsetBytes;
+
+  TiffDirectory(boolean isBigTiff) {
+    this.isBigTiff = isBigTiff;
+    offsetBytes = isBigTiff ? Long.BYTES : Integer.BYTES;
+  }
+
+  static ByteBuffer allocateBuffer(int length) {
+    return ByteBuffer.allocate(length).order(ByteOrder.LITTLE_ENDIAN);
+  }
+
+  void addText(int tag, String text) {
+    byte[] bytes = (text + '\0').getBytes(StandardCharsets.UTF_8);
+    fields.put(tag, new Field(ASCII, bytes.length, bytes));
+  }
+
+  void addShorts(int tag, int... values) {
+    ByteBuffer bytes = allocateBuffer(values.length * Short.BYTES);
+    Arrays.stream(values).forEach(value -> bytes.putShort((short) value));
+    fields.put(tag, new Field(SHORT, values.length, bytes.array()));
+  }
+
+  void addInt(int tag, int value) {
+    fields.put(tag, new Field(LONG, 1, allocateBuffer(Integer.BYTES).putInt(value).array()));
+  }
+
+  void addDoubles(int tag, double... values) {
+    ByteBuffer bytes = allocateBuffer(values.length * Double.BYTES);
+    bytes.asDoubleBuffer().put(values);
+    fields.put(tag, new Field(DOUBLE, values.length, bytes.array()));
+  }
+
+  /** Adds values with the width of the file's offsets. */
+  void addOffsets(int tag, long[] values) {
+    ByteBuffer bytes = allocateBuffer(values.length * offsetBytes);
+    Arrays.stream(values).forEach(value -> putOffset(bytes, value));
+    fields.put(tag, new Field(isBigTiff ? LONG8 : LONG, values.length, bytes.array()));
+  }
+
+  /** Appends the fields and the directory, and then fills in the header. */
+  void writeTo(FileOutput output) throws IOException {
+    int countBytes = isBigTiff ? Long.BYTES : Short.BYTES;
+    ByteBuffer directory =
+        allocateBuffer(countBytes + fields.size() * (4 + 2 * offsetBytes) + offsetBytes);
+    directory.putShort((short) fields.size()).position(countBytes);
+    for (Map.Entry<Integer, Field> entry : fields.entrySet()) {
+      Field field = entry.getValue();
+      directory.putShort(entry.getKey().shortValue()).putShort(field.type());
+      putOffset(directory, field.count());
+      if (field.bytes().length <= offsetBytes) {
+        directory.put(Arrays.copyOf(field.bytes(), offsetBytes));
+      } else {
+        putOffset(directory, appendAligned(ByteBuffer.wrap(field.bytes()), output));
+      }
+    }
+    ByteBuffer header = allocateBuffer(HEADER_BYTES).put((byte) 'I').put((byte) 'I');
+    header.putShort((short) (isBigTiff ? 43 : 42));
+    if (isBigTiff) {
+      header.putInt(offsetBytes);
+    }
+    putOffset(header, appendAligned(directory.rewind(), output));
+    output.writeBytes(0, header.rewind());
+  }
+
+  private static long appendAligned(ByteBuffer bytes, FileOutput output) throws IOException {
+    output.appendBytes(ByteBuffer.allocate((int) (output.getLength() % 2)));
+    return output.appendBytes(bytes);
+  }
+
+  private void putOffset(ByteBuffer buffer, long value) {
+    if (isBigTiff) {
+      buffer.putLong(value);
+    } else {
+      buffer.putInt((int) value);
+    }
+  }
+}
