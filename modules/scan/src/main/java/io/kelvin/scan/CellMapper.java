@@ -116,7 +116,7 @@ final class CellMapper {
 
   /**
    * Maps in float32, and selects the {@link #uncertain} readings. It repeats the end of {@link
-   * #combineIndices}, because a separate pass takes as long as all of this one.
+   * #combineIndices}, because a separate pass is measurably slower (journal/cell-mapping.md).
    */
   private void approximateCells(
       float[] latitudes,

@@ -1,0 +1,26 @@
+# Polygon masks
+
+A mask may have 50,000 vertices, and must give the same answer for a reading whichever shortcut decides it.
+
+The definition is a ray test with half-open edges. Each edge is ordered from south to north first, so two polygons that share it
+compute the same crossing. Three levels keep most readings from that test:
+
+1. A 512 x 512 raster marks every cell within 1e-9° of an edge, and classifies each run of other cells by one point.
+2. A chunk whose box covers only inside or only outside cells is taken whole or skipped.
+3. A reading in a marked cell tests the edges of its band of latitude. Bands are sized for about 4 entries per edge.
+
+A jagged outline 80° across, on 0.25° cells; ns per reading of the chunks that are read, beyond decoding; best of 6 rounds:
+
+| Vertices | Scan | Building the index |
+|---|---|---|
+| No mask | 0.6 | |
+| 8 | 1.9 | 0.9 ms |
+| 1,000 | 4.2 | 1.6 ms |
+| 45,000 | 6.8 | 6.8 ms |
+
+The raster lookup is scalar. A vector gather was not tried, since only chunks on the outline pay for it.
+
+## The antimeridian
+
+GeoJSON defines an edge from 170 to -170 as 340° long, while many hand-written polygons mean 20°. Either reading silently gives some
+users the wrong area, so such an edge is an error that names the two unambiguous forms: longitudes past 180, or a split polygon.
