@@ -1,0 +1,50 @@
+# Exact percentiles in bounded memory
+
+## Problem
+
+An exact percentile needs every value, and one cell can have billions. A node may have 16 MiB.
+
+## Options
+
+| Design | Why not |
+|---|---|
+| A sketch such as t-digest | Inexact, and dependent on the merge order |
+| A hash table of (cell, value) counts | Compact for packed integers, but several times larger than plain rows for floats |
+| Sorted runs and an external merge | Sorts every value, although one rank per cell is needed |
+| Further passes over the tiles, to narrow the range | Multiplies the load on storage, which is the cluster's bottleneck |
+
+None of these was built. The chosen design keeps unsorted rows and selects at the end.
+
+## Design
+
+Each batch becomes a segment of (cell, key) rows: 4 to 8 bytes for a float32, with repeat counts if
+a third of the rows repeat their predecessor. The same bytes are the state in memory, the spill
+record and the exported piece, so a merge is a copy (0.4 to 1.4 ns per reading). A partial that has
+no memory at all writes each segment straight to its file.
+
+The finish keeps an interval of keys per cell, which starts at the cell's minimum and maximum.
+While the candidates exceed the work array, one pass counts them in as many buckets per cell as fit,
+up to 65,536, and each cell keeps one bucket. Then a quickselect runs on the gathered candidates. If
+all rows fit at once, several percentiles share one gather. The least work array is counted in the
+dense size, because the rows of other blocks may have taken the whole budget by then.
+
+The rank repeats NumPy's floating-point steps, not the exact fraction: the 7th percentile of 100
+values has index 7, because `100 * 0.07` is above 7.
+
+## Measurements
+
+One thread of a shared AMD EPYC under load; ns per reading, medians; spill files in the page cache.
+
+| Grid | Budget | Add | Finish |
+|---|---|---|---|
+| One cell | unlimited | 2.8 | 8.1 |
+| 1 degree | unlimited | 5.7 | 16 |
+| 0.05 degrees | unlimited | 6.1 | 20 |
+| One cell | 1 MiB | 6.9 | 12 |
+| 0.05 degrees | 1 MiB for all blocks | 23 | 22 |
+
+One cell with 503 million float32 values, a budget of 4 MiB and a heap of 24 MiB took 4.1 s to add
+and 6.3 s to finish, and gave the right median.
+
+The last row is slow because most blocks get no page, and open their file for each batch. Keeping
+the files open would need a descriptor for each of thousands of blocks.

@@ -1,0 +1,45 @@
+# The codec of result chunks
+
+## Problem
+
+The 12 benchmark queries give about 730 MB of dense output. An encoded byte then crosses two sockets
+and is written to three files, which was estimated at 2 ns. The codec should minimize the sum of that
+and the time to encode, and every Zarr reader must have it.
+
+## Measurements
+
+The samples are real results of workloads 02 to 08 over two regions, 12.8 and 25.6 degrees wide, in
+blocks of up to 1 MiB, scaled to each workload's full size. Times are the best of several runs on one
+thread of a shared AMD EPYC. The first eight rows use the C libraries of numcodecs.
+
+| Codec | MB | Encode, s | Total, s |
+|---|---|---|---|
+| None | 731 | 0 | 1.46 |
+| LZ4 | 285 | 0.94 | 1.51 |
+| zstd -3 | 300 | 0.90 | 1.50 |
+| zstd 1 | 223 | 1.40 | 1.85 |
+| Byte shuffle, zstd 1 | 206 | 1.05 | 1.46 |
+| Bit shuffle, zstd 1 | 214 | 1.16 | 1.59 |
+| Bit shuffle, LZ4 | 233 | 0.42 | 0.89 |
+| Byte shuffle, LZ4 | 234 | 0.31 | 0.78 |
+| Java: byte shuffle, lz4-java through JNI, first framing | 231 | 0.66 | 1.12 |
+| Java: byte shuffle, runs only, first framing | 249 | 0.50 | 1.00 |
+| Java: byte shuffle, runs only (chosen) | 249 | 0.29 | 0.78 |
+
+The first framing allocated a buffer of the dense size for each chunk; the last row allocates only
+what is compressed. It was also measured with a pre-touched heap, so not all of that step is the code's.
+
+## Decision
+
+Without a shuffle, no codec beats sending the bytes as they are. After it, nearly all of LZ4's gain
+comes from runs: the exponent bytes of floats, and the zeros of counts. So `RunCompressor` writes
+valid LZ4 that has only matches at distance 1, and tests 8 bytes per step. The output is 8% larger
+than full LZ4's. In exchange, a node loads no native library and extracts none to a temporary
+directory, and every node writes the same bytes. lz4-java remains as the decoder, in pure Java, which
+also checks the compressor in the tests.
+
+The guess that a bit shuffle would win on floats was wrong: it saves 3 to 10% on most of them, takes
+longer, and doubles the size of the 64-bin histogram.
+
+The shuffle works in 64-bit registers at 0.2 ns per byte, and is now half of the encoding time. A
+vector form could save at most 0.15 s of the benchmark's 32 core-seconds, and was not written.
