@@ -1,0 +1,47 @@
+package io.kelvin.cluster;
+
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.proto.NodeRole;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DataDirectoryTest {
+  @TempDir Path directory;
+
+  @Test
+  void servesOneProcessOfOneNode() {
+    try (DataDirectory _ = open("s1")) {
+      assertRefused("s1", "is in use");
+    }
+    assertRefused("s2", "belongs to the storage node s1");
+    open("s1").close();
+  }
+
+  @Test
+  void refusesAnotherVersionOrACorruptIdentity() throws IOException {
+    open("s1").close();
+    Path file = directory.resolve("identity");
+    String identity = Files.readString(file);
+    Files.writeString(file, identity.replace(" 1 ", " 2 "));
+    assertRefused("s1", "has format version 2");
+    Files.writeString(file, identity.replace("s1", "s2"));
+    assertRefused("s2", "corrupt");
+    Files.writeString(file, "");
+    assertRefused("s1", "corrupt");
+  }
+
+  private DataDirectory open(String nodeId) {
+    return new DataDirectory(directory, NodeRole.NODE_ROLE_STORAGE, nodeId);
+  }
+
+  private void assertRefused(String nodeId, String expectedText) {
+    String message = assertThrows(KelvinException.class, () -> open(nodeId)).getMessage();
+    assertTrue(message.contains(expectedText), message);
+  }
+}

@@ -1,0 +1,106 @@
+package io.kelvin.storage;
+
+import static io.kelvin.protocol.proto.BlobKind.BLOB_KIND_TILE;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.kelvin.storage.BlobStore.Condition;
+import io.kelvin.transport.Payload;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FileBlobStoreTest {
+  private static final byte[] BYTES = TestNode.createBytes(20, 1);
+
+  @TempDir Path directory;
+
+  @Test
+  void detectsEveryTruncationFlippedBitAndWrongName() throws IOException {
+    try (TestNode node = new TestNode(directory)) {
+      BlobKey key = add(node.store, 1);
+      Path file = node.listFiles("tiles").getFirst();
+      byte[] original = Files.readAllBytes(file);
+      for (int index = 0; index < original.length; index++) {
+        Files.write(file, Arrays.copyOf(original, index));
+        assertEquals(Condition.CORRUPT, node.store.verify(key));
+        byte[] damaged = original.clone();
+        damaged[index] ^= (byte) (1 << (index % 8));
+        Files.write(file, damaged);
+        assertEquals(Condition.CORRUPT, node.store.verify(key));
+      }
+      Files.write(file, original);
+      assertEquals(Condition.INTACT, node.store.verify(key));
+      Files.move(file, file.resolveSibling("0000000000000002"));
+      assertEquals(Condition.MISSING, node.store.verify(key));
+      assertEquals(Condition.CORRUPT, node.store.verify(new BlobKey(BLOB_KIND_TILE, 2, 0)));
+    }
+  }
+
+  @Test
+  void keepsBlobsButNotDraftsAcrossARestart() throws IOException {
+    BlobKey key;
+    try (TestNode node = new TestNode(directory)) {
+      key = add(node.store, 1);
+      node.store.createDraft(BYTES.length).write(0, ByteBuffer.wrap(BYTES));
+      Files.writeString(node.listFiles("tiles").getFirst().resolveSibling("notes.txt"), "text");
+    }
+    try (TestNode node = new TestNode(directory)) {
+      assertEquals(List.of(key), node.store.list(BLOB_KIND_TILE, 0).keys());
+      assertEquals(List.of(), node.listFiles("drafts"));
+      assertEquals(BlobFile.HEADER_LENGTH + BYTES.length, node.store.getStoredBytes());
+    }
+  }
+
+  @Test
+  void readsMoreFilesThanItCachesEvenAfterTheirDeletion() {
+    try (TestNode node = new TestNode(directory)) {
+      List<BlobStore.Range> ranges = new ArrayList<>();
+      for (int id = 0; id < 600; id++) {
+        ranges.add(new BlobStore.Range(add(node.store, id), id % BYTES.length, 1));
+      }
+      try (Payload payload = node.store.read(ranges, _ -> {})) {
+        ranges.forEach(range -> node.store.delete(BLOB_KIND_TILE, range.key().id()));
+        for (int index = 0; index < ranges.size(); index++) {
+          assertEquals(BYTES[index % BYTES.length], payload.getBuffer().get(index));
+        }
+      }
+      List<Integer> missingIndices = new ArrayList<>();
+      node.store.read(ranges, missingIndices::add).close();
+      assertEquals(ranges.size(), missingIndices.size());
+    }
+  }
+
+  @Test
+  void listsInPages() {
+    try (TestNode node = new TestNode(directory)) {
+      List<BlobKey> expected = new ArrayList<>();
+      for (int id = 0; id < 17_000; id++) {
+        expected.add(add(node.store, id));
+      }
+      BlobStore.Page first = node.store.list(BLOB_KIND_TILE, 0);
+      BlobStore.Page second = node.store.list(BLOB_KIND_TILE, first.nextPosition());
+      assertTrue(first.nextPosition() > 0 && second.nextPosition() == 0);
+      List<BlobKey> listed = new ArrayList<>(first.keys());
+      listed.addAll(second.keys());
+      assertEquals(expected.size(), listed.size());
+      assertEquals(Set.copyOf(expected), Set.copyOf(listed));
+    }
+  }
+
+  private static BlobKey add(BlobStore store, long id) {
+    BlobKey key = new BlobKey(BLOB_KIND_TILE, id, 0);
+    try (BlobStore.Draft draft = store.createDraft(BYTES.length)) {
+      draft.write(0, ByteBuffer.wrap(BYTES));
+      draft.publish(key, TestNode.computeChecksum(BYTES), false);
+    }
+    return key;
+  }
+}
