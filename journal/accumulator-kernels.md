@@ -73,8 +73,8 @@ The first version compacted the candidates without a branch (`list[n] = i; n += 
 degrees it took 15 to 22 ns, 16 of them in that loop. The likely cause is that the store's address
 depends on a load that misses the cache, so that the misses do not overlap. A separate pass of plain
 loads, followed by a vector comparison, took 5 to 10 ns. One array per word, in place of one record
-per cell, then halved the import of a piece (7.2 to 3.5 ns per cell); its gain in adding (to 4.3 to
-8.3) is within the noise.
+per cell, took 4.3 to 8.3 ns to add, and 3.5 to 4.7 ns per cell to import against 4.8 to 7.2. Those
+are separate runs, and the gain in adding is within their noise.
 
 ## Wrong guesses
 
