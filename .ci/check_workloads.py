@@ -1,0 +1,77 @@
+#!/usr/bin/env python3
+"""Compares a real cluster with a reference implementation, for every workload under every strategy.
+
+The data directory holds reference/generate_swaths.py, reference/reference.py and workloads/*.json.
+"""
+
+import argparse
+import json
+import subprocess
+import sys
+import tempfile
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
+from pathlib import Path
+
+KELVIN = Path(__file__).resolve().parent.parent / "kelvin"
+STRATEGIES = ("replicated", "partitioned", "hybrid", "auto")
+MAX_WORKER_COUNT = 4
+
+
+def run_kelvin(*arguments: str | Path) -> str:
+    process = subprocess.run([KELVIN, *arguments, "--json"], stdout=subprocess.PIPE, text=True, check=False)
+    if process.returncode != 0:
+        raise RuntimeError(f"kelvin {arguments[0]} ended with status {process.returncode}: {process.stdout[-2000:]}")
+    return process.stdout
+
+
+def check_workload(data_directory: Path, work_directory: Path, workload: Path) -> dict[str, list[str]]:
+    """Return the differences from the reference by strategy."""
+    sys.path.insert(0, str(data_directory / "reference"))
+    import reference
+
+    query = json.loads(workload.read_text())
+    expected = reference.evaluate_files(query, [work_directory / "tiles"])
+    output = work_directory / f"{workload.stem}.zarr"
+    differences = {}
+    for strategy in STRATEGIES:
+        flags = ("--cluster", work_directory / "cluster", "--strategy", strategy, "--output", output)
+        try:
+            actual_strategy = json.loads(run_kelvin("query", workload, *flags))["strategy"]
+        except RuntimeError as failure:
+            differences[strategy] = [str(failure)]
+            continue
+        differences[strategy] = reference.compare_result(query, expected, output)
+        if strategy not in ("auto", actual_strategy):
+            differences[strategy].append(f"the strategy that ran is {actual_strategy}")
+    return differences
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("data_directory", type=Path)
+    data_directory = parser.parse_args().data_directory.resolve()
+    workloads = sorted((data_directory / "workloads").glob("*.json"))
+    outcomes = []
+    with tempfile.TemporaryDirectory(prefix="kelvin-workloads-") as name:
+        work_directory = Path(name)
+        generator = data_directory / "reference" / "generate_swaths.py"
+        subprocess.run([sys.executable, generator, work_directory / "tiles", "--size", "32"], check=True)
+        cluster = ("--cluster", work_directory / "cluster")
+        try:
+            run_kelvin("cluster", "start", *cluster, "--storage", "3", "--compute", "4", "--compute-memory", "1GiB")
+            run_kelvin("ingest", *cluster, "swath", work_directory / "tiles")
+            with ProcessPoolExecutor(MAX_WORKER_COUNT) as workers:
+                results = workers.map(partial(check_workload, data_directory, work_directory), workloads)
+                for workload, differences in zip(workloads, results, strict=True):
+                    for strategy, messages in differences.items():
+                        print(f"{workload.stem} {strategy}: {'; '.join(messages) or 'exact'}", flush=True)
+                        outcomes.append(not messages)
+        finally:
+            run_kelvin("cluster", "stop", *cluster)
+    print(f"workloads: {outcomes.count(True)} passed, {outcomes.count(False)} failed")
+    return 0 if outcomes and all(outcomes) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

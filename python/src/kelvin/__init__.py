@@ -1,0 +1,34 @@
+"""A client of Kelvin: exact range-plus-aggregation queries over satellite tiles."""
+
+from kelvin.client import Client, connect
+from kelvin.errors import (
+    AuthenticationError,
+    ConflictError,
+    IngestError,
+    InvalidInputError,
+    InvalidQueryError,
+    KelvinError,
+    NotFoundError,
+    QueryCancelledError,
+    RefusedError,
+    UnavailableError,
+)
+from kelvin.ingest import Acknowledgement
+from kelvin.query import RemoteQuery
+
+__all__ = [
+    "Acknowledgement",
+    "AuthenticationError",
+    "Client",
+    "ConflictError",
+    "IngestError",
+    "InvalidInputError",
+    "InvalidQueryError",
+    "KelvinError",
+    "NotFoundError",
+    "QueryCancelledError",
+    "RefusedError",
+    "RemoteQuery",
+    "UnavailableError",
+    "connect",
+]

@@ -1,0 +1,171 @@
+"""The entry point: `connect`, and the requests of a `Client`."""
+
+import json
+import os
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from datetime import UTC, date, datetime
+from pathlib import Path
+from typing import Any
+from urllib.parse import quote
+
+import numpy as np
+import xarray as xr
+
+from kelvin.errors import create_error
+from kelvin.ingest import Acknowledgement, run_ingest
+from kelvin.query import RemoteQuery
+from kelvin.transport import JsonObject, Transport
+
+PathLike = str | os.PathLike[str]
+Query = Mapping[str, Any]
+
+
+class Client:
+    """A connection to a cluster; see `connect`. Thread-safe."""
+
+    def __init__(self, transport: Transport) -> None:
+        self._transport = transport
+
+    def __repr__(self) -> str:
+        return f"Client({self._transport.endpoints})"
+
+    def query(self, query: Query, lazy: bool | None = None, progress: bool | None = None) -> xr.Dataset:
+        """Run a query and return its result; see `RemoteQuery.get_result`. An interrupt cancels it."""
+        return self.submit(query).get_result(lazy, progress, release=True)
+
+    def submit(self, query: Query) -> RemoteQuery:
+        """Submit a query, and return once the cluster has accepted it."""
+        reply = self._transport.request_json("POST", "/v1/queries", _encode_query(query))
+        return self.get_query(reply["query_id"])
+
+    def get_query(self, query_id: str) -> RemoteQuery:
+        """Return a handle on a query that was submitted earlier."""
+        return RemoteQuery(self._transport, query_id)
+
+    def explain(self, query: Query) -> JsonObject:
+        """Return the chosen strategy, and the predicted cost of each candidate."""
+        return self._transport.request_json("POST", "/v1/explain", _encode_query(query))
+
+    def ingest(
+        self,
+        dataset: str,
+        paths: PathLike | Iterable[PathLike],
+        *,
+        replace: bool = False,
+        lat: str | None = None,
+        lon: str | None = None,
+        time: str | None = None,
+        variables: Sequence[str] = (),
+        fill_values: Mapping[str, float] | None = None,
+        valid_ranges: Mapping[str, tuple[float, float]] | None = None,
+        progress: bool | None = None,
+    ) -> list[Acknowledgement]:
+        """Ingest files and directories; the keywords are the flags of `kelvin ingest`.
+
+        Raises:
+            IngestError: after all other files are saved, if some file failed.
+        """
+        variable_list = variables if isinstance(variables, str) else ",".join(variables)
+        values = {"lat": lat, "lon": lon, "time": time, "variables": variable_list}
+        flags = [f"--{name}={value}" for name, value in values.items() if value]
+        flags += [f"--fill={name}={value}" for name, value in (fill_values or {}).items()]
+        flags += [f"--valid-range={name}={low}:{high}" for name, (low, high) in (valid_ranges or {}).items()]
+        if replace:
+            flags.append("--replace")
+        path_list = [paths] if isinstance(paths, str | os.PathLike) else paths
+        operands = [dataset, *(os.path.expanduser(path) for path in path_list)]
+        return run_ingest(self._transport, flags, operands, progress)
+
+    def list_datasets(self) -> list[JsonObject]:
+        return list(self._transport.request_json("GET", "/v1/datasets")["datasets"])
+
+    def describe_dataset(self, dataset: str) -> JsonObject:
+        """Return the variables with their units, the extent and the size."""
+        return self._transport.request_json("GET", _get_dataset_path(dataset))
+
+    def list_tiles(self, dataset: str) -> Iterator[JsonObject]:
+        after: int | None = 0
+        while after is not None:
+            page = self._transport.request_json("GET", f"{_get_dataset_path(dataset)}/tiles?after={after}")
+            yield from page["tiles"]
+            after = page.get("next_after")
+
+    def delete_tile(self, dataset: str, tile_id: str) -> None:
+        # The base version keeps a delayed retry from deleting a tile that was ingested afterwards.
+        base_version = self._transport.request_json("GET", "/v1/datasets")["version"]
+        path = f"{_get_dataset_path(dataset)}/tiles/{quote(tile_id, safe='')}?base_version={base_version}"
+        self._transport.request("DELETE", path)
+
+    def get_cluster_status(self) -> JsonObject:
+        return self._transport.request_json("GET", "/v1/cluster")
+
+
+def connect(
+    cluster: PathLike | Sequence[str] | None = None,
+    *,
+    token: str | None = None,
+    ca_file: PathLike | None = None,
+    allow_plaintext: bool = False,
+    retry_timeout_seconds: float = 60,
+) -> Client:
+    """Return a client. No request is made yet.
+
+    Args:
+        cluster: the directory of a local cluster, or the URLs of coordinators as a list or separated by
+            commas; by default KELVIN_ENDPOINT or KELVIN_CLUSTER.
+        token: by default KELVIN_TOKEN, or the token file of a local cluster.
+        ca_file: PEM certificates to trust for TLS; by default KELVIN_CA_FILE.
+        allow_plaintext: whether to send the token over HTTP to a host other than loopback.
+        retry_timeout_seconds: how long a request is retried while the cluster is unavailable.
+    """
+    cluster = cluster or os.environ.get("KELVIN_ENDPOINT") or os.environ.get("KELVIN_CLUSTER")
+    token = token or os.environ.get("KELVIN_TOKEN")
+    ca_file = ca_file or os.environ.get("KELVIN_CA_FILE")
+    if not cluster:
+        raise create_error("invalid_input", "no cluster is selected; pass its directory or its URLs")
+    if isinstance(cluster, str) and "://" in cluster:
+        endpoints = cluster.split(",")
+    elif isinstance(cluster, str | os.PathLike):
+        directory = Path(cluster).expanduser()
+        try:
+            layout = json.loads((directory / "cluster.json").read_bytes())
+            token = token or (directory / "token").read_text(encoding="utf-8-sig")
+        except (OSError, ValueError) as failure:
+            raise create_error("invalid_input", f"{directory} holds no readable cluster: {failure}") from failure
+        endpoints = layout["endpoints"]
+        if not ca_file and "ca_file" in layout:
+            ca_file = directory / layout["ca_file"]
+    else:
+        endpoints = list(cluster)
+    ca_path = Path(ca_file).absolute() if ca_file else None
+    return Client(Transport(endpoints, token or "", ca_path, allow_plaintext, retry_timeout_seconds))
+
+
+def _get_dataset_path(dataset: str) -> str:
+    return f"/v1/datasets/{quote(dataset, safe='')}"
+
+
+def _encode_query(query: Query) -> bytes:
+    try:
+        return json.dumps(query, default=_encode_value, allow_nan=False).encode()
+    except (TypeError, ValueError) as failure:
+        raise create_error("invalid_query", f"the query has no JSON form: {failure}") from failure
+
+
+def _encode_value(value: Any) -> Any:
+    """Convert times, NumPy values and shapes. A time without a zone is UTC."""
+    if isinstance(value, np.datetime64):
+        return f"{value.astype('datetime64[ms]')}Z"
+    if isinstance(value, datetime):
+        return (value.astimezone(UTC) if value.tzinfo else value).replace(tzinfo=None).isoformat() + "Z"
+    if isinstance(value, date):
+        return f"{value.isoformat()}T00:00:00Z"
+    if isinstance(value, np.ndarray) and value.ndim:
+        return list(value)
+    if isinstance(value, np.ndarray | np.generic):
+        return value.item()
+    if isinstance(value, Mapping):
+        return dict(value)
+    if hasattr(value, "__geo_interface__"):
+        return value.__geo_interface__
+    raise TypeError(f"{value!r} is of type {type(value).__name__}")

@@ -1,0 +1,34 @@
+"""A read-only Zarr store that fetches the chunks of a result when they are read."""
+
+import asyncio
+from collections.abc import Mapping
+
+from zarr.abc.store import ByteRequest
+from zarr.core.buffer import Buffer, BufferPrototype, default_buffer_prototype
+from zarr.storage import MemoryStore, WrapperStore
+
+from kelvin.errors import NotFoundError
+from kelvin.transport import Transport
+
+
+class ResultStore(WrapperStore[MemoryStore]):
+    """Holds the metadata and coordinates, and requests every other key from the cluster."""
+
+    def __init__(self, transport: Transport, query_path: str, metadata_objects: Mapping[str, bytes]) -> None:
+        super().__init__(_create_memory_store(metadata_objects))
+        self._transport = transport
+        self._result_path = f"{query_path}/result.zarr/"
+
+    async def get(self, key: str, prototype: BufferPrototype, byte_range: ByteRequest | None = None) -> Buffer | None:
+        if "/c." not in key or await self._store.exists(key):
+            return await self._store.get(key, prototype, byte_range)
+        try:
+            response = await asyncio.to_thread(self._transport.request, "GET", self._result_path + key)
+        except NotFoundError:
+            return None  # an empty chunk; a result that is lost or released gives another error
+        return await _create_memory_store({key: response.data}).get(key, prototype, byte_range)
+
+
+def _create_memory_store(objects: Mapping[str, bytes]) -> MemoryStore:
+    buffer_class = default_buffer_prototype().buffer
+    return MemoryStore({key: buffer_class.from_bytes(value) for key, value in objects.items()}, read_only=True)

@@ -1,0 +1,161 @@
+"""HTTP requests to the coordinators, with failover and retries."""
+
+import ipaddress
+import json
+import ssl
+import time
+import uuid
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any
+from urllib.parse import urlsplit
+
+import urllib3
+
+from kelvin.errors import KelvinError, create_error, parse_error
+
+JsonObject = dict[str, Any]
+
+_TRANSIENT_CODES = {"unavailable", "not_leader", "timeout"}
+_FIRST_CONNECT_TIMEOUT_SECONDS = 2.0
+_CONNECTIONS_PER_HOST = 16
+
+
+class Retry:
+    """The backoff, deadline and attempt timeout of one logical request."""
+
+    def __init__(self, timeout_seconds: float) -> None:
+        self._deadline = time.monotonic() + timeout_seconds
+        self._backoff_seconds = 0.01
+        # Short, since a paused node accepts connections; it doubles so that a slow request completes.
+        self.attempt_timeout_seconds = 1.5
+
+    def wait_for_next_attempt(self, error: KelvinError) -> None:
+        """Sleep until the next attempt, or raise `error` if the deadline has passed."""
+        if time.monotonic() >= self._deadline:
+            raise error
+        if error.code == "timeout":
+            self.attempt_timeout_seconds = min(2 * self.attempt_timeout_seconds, 30.0)
+        time.sleep(self._backoff_seconds)
+        self._backoff_seconds = min(2 * self._backoff_seconds, 0.4)
+
+
+class Transport:
+    """Sends each request to whichever coordinator answers. Thread-safe."""
+
+    def __init__(
+        self,
+        endpoints: Sequence[str],
+        token: str,
+        ca_file: Path | None,
+        allow_plaintext: bool,
+        retry_timeout_seconds: float,
+    ) -> None:
+        self.endpoints = [_check_endpoint(endpoint, allow_plaintext) for endpoint in endpoints]
+        self.token = token.strip()
+        if not self.endpoints:
+            raise create_error("invalid_input", "the list of endpoints is empty")
+        if not (self.token and self.token.isascii() and self.token.isprintable()):
+            raise create_error("unauthenticated", "the token is empty or not printable ASCII; see KELVIN_TOKEN")
+        self.ca_file = ca_file
+        self.allow_plaintext = allow_plaintext
+        self.retry_timeout_seconds = retry_timeout_seconds
+        self._pool = urllib3.PoolManager(
+            num_pools=256, maxsize=_CONNECTIONS_PER_HOST, ca_certs=str(ca_file) if ca_file else None
+        )
+        self._preferred_index = 0
+        self._has_connected = False
+
+    def create_retry(self) -> Retry:
+        return Retry(self.retry_timeout_seconds)
+
+    def request_json(self, method: str, path: str, body: bytes | None = None, wait_seconds: float = 0) -> JsonObject:
+        reply: JsonObject = self.request(method, path, body, wait_seconds).json()
+        return reply
+
+    def request(
+        self,
+        method: str,
+        path: str,
+        body: bytes | None = None,
+        wait_seconds: float = 0,
+        retry: Retry | None = None,
+    ) -> urllib3.BaseHTTPResponse:
+        """Send a request until it gets a definite reply. The server may hold it for `wait_seconds`."""
+        headers = {"Authorization": f"Bearer {self.token}"}
+        if method != "GET":
+            headers |= {"Idempotency-Key": uuid.uuid4().hex, "Content-Type": "application/json"}
+        retry = retry or self.create_retry()
+        connect_deadline = time.monotonic() + _FIRST_CONNECT_TIMEOUT_SECONDS
+        index = self._preferred_index
+        while True:
+            try:
+                timeout_seconds = wait_seconds + retry.attempt_timeout_seconds
+                response = self.send_once(method, self.endpoints[index] + path, timeout_seconds, headers, body)
+                if location := response.get_redirect_location():
+                    response = self.send_once("GET", location, timeout_seconds)
+                self._has_connected = True
+                return response
+            except KelvinError as error:
+                self._has_connected |= not isinstance(error.__cause__, urllib3.exceptions.NewConnectionError)
+                if error.code not in _TRANSIENT_CODES:
+                    raise
+                if not self._has_connected and time.monotonic() >= connect_deadline:
+                    message = f"no coordinator accepts connections at {self.endpoints}; is the cluster running?"
+                    raise create_error("unavailable", message) from error
+                index = self._preferred_index = (index + 1) % len(self.endpoints)
+                retry.wait_for_next_attempt(error)
+
+    def send_once(
+        self,
+        method: str,
+        url: str,
+        timeout_seconds: float,
+        headers: dict[str, str] | None = None,
+        body: bytes | None = None,
+    ) -> urllib3.BaseHTTPResponse:
+        """Make one attempt. Errors name only the host, since a URL can hold a ticket."""
+        host = urlsplit(url).netloc
+        try:
+            response = self._pool.request(
+                method,
+                url,
+                body=body,
+                headers=headers,
+                timeout=timeout_seconds,
+                retries=False,
+                redirect=False,
+            )
+        except urllib3.exceptions.NewConnectionError as failure:
+            raise create_error("unavailable", f"cannot connect to {host}") from failure
+        except urllib3.exceptions.TimeoutError as failure:
+            raise create_error("timeout", f"{host} did not reply within {timeout_seconds} s") from failure
+        except urllib3.exceptions.HTTPError as failure:
+            if failure.args and isinstance(failure.args[0], ssl.SSLCertVerificationError | FileNotFoundError):
+                message = f"untrusted TLS certificate at {host} (see ca_file): {failure}"
+                raise create_error("unauthenticated", message) from failure
+            raise create_error("unavailable", f"{host}: {failure}") from failure
+        if response.status < 400:
+            return response
+        try:
+            raise parse_error(json.loads(response.data)["error"])
+        except (ValueError, KeyError, TypeError):
+            code = "unavailable" if response.status in (502, 503, 504) else "internal"
+            raise create_error(code, f"{host} replied with HTTP status {response.status}") from None
+
+
+def _check_endpoint(endpoint: str, allow_plaintext: bool) -> str:
+    parts = urlsplit(endpoint.strip())
+    if parts.scheme not in ("http", "https") or not parts.hostname:
+        raise create_error("invalid_input", f"endpoint {endpoint!r} is not of the form https://HOST:PORT")
+    if parts.scheme == "http" and not allow_plaintext and not _is_loopback(parts.hostname):
+        message = f"endpoint {endpoint!r} would receive the token in clear text; use https, or allow_plaintext"
+        raise create_error("invalid_input", message)
+    return parts.geturl().rstrip("/")
+
+
+def _is_loopback(host: str) -> bool:
+    try:
+        return host == "localhost" or ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return False

@@ -1,0 +1,138 @@
+import json
+import os
+import socket
+import subprocess
+import sys
+from datetime import date, datetime, timedelta, timezone
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pytest
+import xarray as xr
+
+import kelvin
+from kelvin.packs import parse_pack
+
+QUERY: dict[str, Any] = {
+    "dataset": "points",
+    "bbox": [0, 0, 50, 30],
+    "time": [date(2026, 1, 1), np.datetime64("2026-01-03")],
+    "grid": {"resolution": 0.1, "time_step": "P1D"},
+    "aggregates": {
+        "count": {"op": "count"},
+        "total": {"op": "sum", "value": "value"},
+        "largest": {"op": "max", "value": "value"},
+        "spread": {"op": "histogram", "value": "value", "range": np.array([0, 100]), "bins": np.int64(2)},
+    },
+}
+
+
+def write_points(path: Path, values: list[float]) -> Path:
+    """Write two readings in the first cell on the first day, and one in the last cell on the second."""
+    xr.Dataset(
+        {"value": ("point", np.array(values, "float64"), {"units": "K"})},
+        coords={
+            "lat": ("point", [0.05, 0.05, 29.95], {"units": "degrees_north"}),
+            "lon": ("point", [0.05, 0.05, 49.95], {"units": "degrees_east"}),
+            "time": ("point", np.array(["2026-01-01", "2026-01-01", "2026-01-02"], "datetime64[ns]")),
+        },
+    ).to_netcdf(path)
+    return path
+
+
+@pytest.fixture(scope="module")
+def client(cluster_directory: Path, tmp_path_factory: pytest.TempPathFactory) -> kelvin.Client:
+    client = kelvin.connect(cluster_directory)
+    client.ingest("points", write_points(tmp_path_factory.mktemp("tiles") / "-é 1.nc", [1, 60, 4]))
+    return client
+
+
+def test_query_returns_exact_grid(client: kelvin.Client) -> None:
+    result = client.query(QUERY)
+    assert dict(result.sizes) == {"time": 2, "lat": 300, "lon": 500, "spread_bin": 2}
+    assert result.time[1] == np.datetime64("2026-01-02")
+    assert result["count"].sum() == 3
+    assert (result.total[0, 0, 0], result.total[1, -1, -1], result.total[1, 0, 0]) == (61, 4, 0)
+    assert result.largest.notnull().sum() == 2
+    assert result.largest.units == "K"
+    assert result.spread[0, 0, 0].values.tolist() == [1, 1]
+
+
+def test_lazy_result_equals_eager_result(client: kelvin.Client) -> None:
+    query = client.submit(QUERY)
+    assert query.wait()["state"] == "succeeded"
+    xr.testing.assert_identical(query.get_result(lazy=True).load(), query.get_result(lazy=False))
+
+
+def test_released_lazy_result_raises_instead_of_reading_as_empty(client: kelvin.Client) -> None:
+    query = client.submit(QUERY)
+    result = query.get_result(lazy=True)
+    query.cancel()
+    with pytest.raises(kelvin.ConflictError):
+        result.total.load()
+
+
+def test_times_with_zone_are_converted(client: kelvin.Client) -> None:
+    start = datetime(2026, 1, 2, 1, tzinfo=timezone(timedelta(hours=1)))
+    assert client.query(QUERY | {"time": [start, date(2026, 1, 3)]})["count"].sum() == 1
+
+
+def test_explain_names_strategy(client: kelvin.Client) -> None:
+    assert client.explain(QUERY | {"strategy": "partitioned"})["strategy"] == "partitioned"
+
+
+def test_errors_are_typed(client: kelvin.Client, cluster_directory: Path) -> None:
+    with pytest.raises(kelvin.InvalidQueryError, match="valeu"):
+        client.query(QUERY | {"where": "valeu > 1"})
+    with pytest.raises(kelvin.InvalidQueryError, match="no JSON form"):
+        client.query(QUERY | {"bbox": object()})
+    with pytest.raises(kelvin.RefusedError):
+        client.query(QUERY | {"grid": {"resolution": 0.0005}, "strategy": "replicated"})
+    with pytest.raises(kelvin.NotFoundError):
+        client.describe_dataset("absent")
+    with pytest.raises(kelvin.AuthenticationError):
+        kelvin.connect(cluster_directory, token="wrong").list_datasets()
+    with pytest.raises(kelvin.InvalidInputError, match="clear text"):
+        kelvin.connect("http://kelvin.invalid:80", token="token")
+
+
+def test_bad_file_does_not_stop_ingest(client: kelvin.Client, tmp_path: Path) -> None:
+    (tmp_path / "bad.nc").write_text("not NetCDF")
+    write_points(tmp_path / "good #1.nc", [1, 2, 3])
+    with pytest.raises(kelvin.IngestError, match=r"bad\.nc") as failure:
+        client.ingest("mixed", tmp_path)
+    assert [(tile.tile_id, tile.reading_count) for tile in failure.value.acknowledgements] == [("good #1.nc", 3)]
+    assert [tile["tile_id"] for tile in client.list_tiles("mixed")] == ["good #1.nc"]
+    client.delete_tile("mixed", "good #1.nc")
+    assert list(client.list_tiles("mixed")) == []
+
+
+def test_fails_over_from_silent_endpoint(client: kelvin.Client, cluster_directory: Path) -> None:
+    with socket.create_server(("127.0.0.1", 0)) as silent:
+        endpoints = [f"http://127.0.0.1:{silent.getsockname()[1]}", *client.get_cluster_status()["endpoints"]]
+        second_client = kelvin.connect(endpoints, token=(cluster_directory / "token").read_text())
+        assert second_client.describe_dataset("points")["reading_count"] == 3
+
+
+def test_damaged_pack_is_detected(client: kelvin.Client) -> None:
+    query = client.submit(QUERY)
+    query.wait()
+    pack = client._transport.request("GET", f"/v1/queries/{query.id}/metadata").data
+    assert json.loads(parse_pack(pack)["zarr.json"])["node_type"] == "group"
+    for offset in [*range(40), len(pack) - 1]:
+        for damaged in (pack[:offset], pack[:offset] + bytes([pack[offset] ^ 1]) + pack[offset + 1 :]):
+            with pytest.raises(kelvin.KelvinError, match="slice pack"):
+                parse_pack(damaged)
+
+
+def test_example_removes_clouds(cluster_directory: Path, tmp_path: Path) -> None:
+    project = Path(__file__).parent.parent
+    output = subprocess.check_output(
+        [sys.executable, project / "examples" / "greenest_pixel.py", cluster_directory, tmp_path / "a.png"],
+        env=os.environ | {"PYTHONPATH": str(project / "src")},
+        text=True,
+    )
+    cloudy_ndvi, composite_ndvi = (float(word) for word in output.split() if word.startswith("0."))
+    assert composite_ndvi > cloudy_ndvi + 0.1
+    assert (tmp_path / "a.png").read_bytes().startswith(b"\x89PNG")
