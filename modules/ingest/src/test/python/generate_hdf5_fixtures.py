@@ -79,7 +79,9 @@ def write_unwritten() -> None:
 
 def main() -> None:
     for version in ("earliest", "v110"):
-        with h5py.File(OUTPUT_DIRECTORY / f"layouts_{version}.h5", "w", libver=(version, "v110"), userblock_size=512) as target:
+        with h5py.File(
+            OUTPUT_DIRECTORY / f"layouts_{version}.h5", "w", libver=(version, "v110"), userblock_size=512
+        ) as target:
             add_layouts(target)
     write_unwritten()
 

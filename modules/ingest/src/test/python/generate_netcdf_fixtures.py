@@ -19,7 +19,11 @@ GRID_MAPPINGS: dict[str, tuple[dict[str, Any], str, float]] = {
         35786023,
     ),
     "polar_stereographic": (
-        {"straight_vertical_longitude_from_pole": -45.0, "latitude_of_projection_origin": 90.0, "standard_parallel": 70.0},
+        {
+            "straight_vertical_longitude_from_pole": -45.0,
+            "latitude_of_projection_origin": 90.0,
+            "standard_parallel": 70.0,
+        },
         "+proj=stere +lat_0=90 +lon_0=-45 +lat_ts=70 +ellps=WGS84",
         1000,
     ),
@@ -78,7 +82,9 @@ def write_projected(method: str) -> None:
             variable.units = "km" if unit_meters == 1000 else "rad"
             variable[:] = axis / unit_meters
         xs, ys = np.meshgrid(axis, axis)
-        for name, values in zip(("east", "north"), transform(definition, "EPSG:4326", xs.ravel(), ys.ravel()), strict=True):
+        for name, values in zip(
+            ("east", "north"), transform(definition, "EPSG:4326", xs.ravel(), ys.ravel()), strict=True
+        ):
             variable = target.createVariable(name, "f8", ("y", "x"))
             variable.grid_mapping = "crs"
             variable[:] = np.reshape(values, xs.shape)

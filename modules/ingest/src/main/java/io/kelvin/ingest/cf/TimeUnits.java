@@ -4,6 +4,7 @@ import io.kelvin.ingest.source.Failures;
 import io.kelvin.ingest.source.Instants;
 import io.kelvin.ingest.source.SourceVariable;
 import java.time.Instant;
+import java.time.temporal.ChronoField;
 import java.util.Locale;
 import java.util.OptionalDouble;
 import java.util.Set;
@@ -23,7 +24,9 @@ record TimeUnits(double millisPerUnit, Instant epoch, boolean isTai93) {
   private static final Pattern TAI =
       Pattern.compile("(?<![a-z])TAI(?![a-z])", Pattern.CASE_INSENSITIVE);
   private static final Pattern TAI93 =
-      Pattern.compile("(?<![a-z])TAI[ _-]?(19)?93", Pattern.CASE_INSENSITIVE);
+      Pattern.compile(
+          "(?<![a-z])TAI([ _-]?93|(?![a-z]).*1993)|1993.*(?<![a-z])TAI(?![a-z])",
+          Pattern.CASE_INSENSITIVE);
   private static final Set<String> MIXED_CALENDARS = Set.of("", "standard", "gregorian");
 
   /** Returns whether {@code variable} claims to count time from an epoch. */
@@ -82,7 +85,7 @@ record TimeUnits(double millisPerUnit, Instant epoch, boolean isTai93) {
 
   /** Converts {@code value} to Unix milliseconds, adding {@code offsetMillis} before rounding. */
   double toUnixMillis(double value, double offsetMillis) {
-    double epochFraction = epoch.getNano() % 1_000_000 / 1e6;
+    double epochFraction = epoch.get(ChronoField.NANO_OF_SECOND) % 1_000_000 / 1e6;
     double millis =
         Math.rint(value * millisPerUnit + offsetMillis + epochFraction) + epoch.toEpochMilli();
     return isTai93 ? Tai93.removeLeapSeconds(millis) : millis;
@@ -92,7 +95,7 @@ record TimeUnits(double millisPerUnit, Instant epoch, boolean isTai93) {
   private static boolean isImplicitTai93(SourceVariable variable) {
     String units = variable.getUnits();
     boolean isSeconds = units.isEmpty() || parseDuration(units).orElse(0) == 1000;
-    return (isSeconds && variable.path().endsWith("/Geolocation Fields/Time"))
+    return (isSeconds && variable.path().replace('_', ' ').endsWith("/Geolocation Fields/Time"))
         || ((isSeconds || TAI93.matcher(units).find()) && isDescribedAs(variable, TAI93));
   }
 

@@ -98,9 +98,7 @@ final class VariableCatalog {
         || name.endsWith("_bounds");
   }
 
-  /**
-   * Returns whether the {@code coordinates} attribute of {@code variable} lists {@code coordinate}.
-   */
+  /** Returns whether the CF coordinates attribute of {@code variable} lists {@code coordinate}. */
   static boolean listsCoordinate(SourceVariable variable, SourceVariable coordinate) {
     String text = variable.attributes().getText("coordinates");
     return text.contains(coordinate.getName())

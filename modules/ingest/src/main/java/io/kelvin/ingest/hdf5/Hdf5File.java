@@ -37,8 +37,8 @@ final class Hdf5File {
     }
     Cursor cursor =
         version < 2
-            ? read(24 + 4 * version, 6 * addressBytes)
-            : read(0, 16 + 4 * addressBytes).skip(12);
+            ? read(24 + 4L * version, 6L * addressBytes)
+            : read(0, 16 + 4L * addressBytes).skip(12);
     long storedBaseOffset = cursor.readAddress();
     long endAddress = cursor.skip(addressBytes).readAddress();
     rootAddress = cursor.skip(version < 2 ? 2 * addressBytes : 0).readAddress();

@@ -17,6 +17,9 @@ import org.locationtech.proj4j.proj.Projection;
  * error, so only the cases that agree with PROJ are accepted; see journal/map-projections.md.
  */
 public final class Proj4Projection implements MapProjection {
+  /** Beyond any map of the Earth in metres or feet; larger positions are fill values. */
+  private static final double MAX_POSITION = 1e10;
+
   private static final CRSFactory FACTORY = new CRSFactory();
   private static final CoordinateReferenceSystem WGS84 =
       FACTORY.createFromParameters("WGS 84", "+proj=longlat +datum=WGS84");
@@ -25,8 +28,24 @@ public final class Proj4Projection implements MapProjection {
   private static final Map<Integer, String> PARAMETERS_BY_CODE = new ConcurrentHashMap<>();
 
   private final String name;
-  private final CoordinateReferenceSystem system;
-  private final boolean isSinusoidal;
+
+  /**
+   * The projection with its central meridian at 0. Proj4J normalizes a shifted longitude in a loop,
+   * which does not end for the huge values that positions off the map give.
+   */
+  private final Projection centered;
+
+  private final double centralLongitude;
+
+  /** The x of the central meridian, and the width after which a cylindrical map repeats, or 0. */
+  private final double centralX;
+
+  private final double periodX;
+
+  /** Whether positions can lie beyond 180 degrees, which Proj4J clamps to that longitude. */
+  private final boolean hasOuterEdge;
+
+  private final CoordinateReferenceSystem geographicSystem;
 
   /** Creates the projection that the PROJ string {@code definition} describes. */
   public Proj4Projection(String name, String definition) {
@@ -64,8 +83,21 @@ public final class Proj4Projection implements MapProjection {
       parameters.remove("+lat_ts");
       parameters.put("+k", Double.toString(scale));
     }
-    system = createSystem(parameters);
-    isSinusoidal = method.equals("sinu");
+    CoordinateReferenceSystem system = createSystem(parameters);
+    geographicSystem = system.createGeographic();
+    centered = system.getProjection();
+    ProjCoordinate origin = new ProjCoordinate(centered.getProjectionLongitude(), 0);
+    centered.getPrimeMeridian().toGreenwich(origin);
+    centralLongitude = Math.toDegrees(origin.x);
+    centered.setProjectionLongitude(0);
+    boolean isCylindrical = method.equals("merc") || method.equals("cea");
+    centralX = isCylindrical ? projectEquator(0) : 0;
+    periodX = isCylindrical ? 4 * (projectEquator(90) - centralX) : 0;
+    hasOuterEdge = method.equals("sinu") || method.equals("lcc") || method.equals("aea");
+  }
+
+  private double projectEquator(double longitude) {
+    return centered.project(new ProjCoordinate(longitude, 0), new ProjCoordinate()).x;
   }
 
   /** Returns the PROJ string of an EPSG code. */
@@ -95,24 +127,35 @@ public final class Proj4Projection implements MapProjection {
 
   @Override
   public void invert(double[] xs, double[] ys, int start, int end) {
-    CoordinateTransform inverse = new BasicCoordinateTransform(system, WGS84);
-    ProjCoordinate projected = new ProjCoordinate();
-    ProjCoordinate geographic = new ProjCoordinate();
+    CoordinateTransform datumShift = new BasicCoordinateTransform(geographicSystem, WGS84);
+    ProjCoordinate position = new ProjCoordinate();
     for (int index = start; index < end; index++) {
-      projected.setValue(xs[index], ys[index]);
-      boolean isOnEarth;
-      try {
-        inverse.transform(projected, geographic);
-        // The corners of a sinusoidal tile may lie beyond the antimeridian; the inverse wraps them.
-        isOnEarth =
-            !isSinusoidal
-                || Math.abs(system.getProjection().project(geographic, projected).x - xs[index])
-                    < 1;
-      } catch (Proj4jException _) {
-        isOnEarth = false;
+      position.setValue(xs[index], ys[index]);
+      boolean isOnEarth = invertPosition(position, datumShift);
+      xs[index] = isOnEarth ? position.x : Double.NaN;
+      ys[index] = isOnEarth ? position.y : Double.NaN;
+    }
+  }
+
+  private boolean invertPosition(ProjCoordinate position, CoordinateTransform datumShift) {
+    if (!(Math.abs(position.x) + Math.abs(position.y) < MAX_POSITION)) {
+      return false;
+    }
+    try {
+      centered.getAxisOrder().toENU(position);
+      if (periodX != 0) {
+        position.x -= periodX * Math.rint((position.x - centralX) / periodX);
       }
-      xs[index] = isOnEarth ? geographic.x : Double.NaN;
-      ys[index] = isOnEarth ? geographic.y : Double.NaN;
+      centered.inverseProject(position, position);
+      if (!(Math.abs(position.y) <= 90) || (hasOuterEdge && Math.abs(position.x) >= 180)) {
+        return false;
+      }
+      double longitude = position.x + centralLongitude;
+      position.x = longitude - 360 * Math.rint(longitude / 360);
+      datumShift.transform(position, position);
+      return true;
+    } catch (Proj4jException _) {
+      return false;
     }
   }
 

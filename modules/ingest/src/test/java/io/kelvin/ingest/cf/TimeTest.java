@@ -123,6 +123,15 @@ class TimeTest {
   }
 
   @Test
+  void recognizesTai93ByDescription() {
+    MemoryFile file = createSwath().add("/scan", "y=2", 687789205.563, 0).set("units", "seconds");
+    assertTimes(
+        file.set("long_name", "TAI seconds since 1 January 1993"),
+        "2014-10-18T12:33:17.563Z",
+        "1993-01-01T00:00:00Z");
+  }
+
+  @Test
   void continuesSecondsOfDayPastMidnight() {
     MemoryFile file = addSwath(new MemoryFile().set("REV_START_TIME", "2015-090T23:31:44.000"));
     assertTimes(
