@@ -1,0 +1,45 @@
+# Admission
+
+## Problem
+
+Accumulator memory has to be reserved before it is allocated, without deadlock. Short queries should pass long ones, a
+user's burst should not hold up other users, and nothing may starve. A small query should not notice any of this.
+
+## Reservations
+
+A grant is all or nothing, and a waiting query holds nothing, so there is no deadlock. Reservations are soft state:
+committing them would add a commit to every query, and the nodes have the last word anyway. Heartbeats rebuild the table.
+Memory is free when `FinishQuery` arrives, before its commit. After a cancellation it is free with each node's next
+heartbeat, because that is when the node learns of it.
+
+## Order
+
+| Policy | Fault |
+|---|---|
+| First come, first served | A small query waits behind every large one (by argument; not built) |
+| Shortest first, or whatever fits | Starves: with earmarking removed, a stream of half-size queries kept a full-size one waiting until the test gave up |
+| **Deadlines, with earmarking and backfill** | In the same test more than 30 small queries pass, and the large one starts within 5 s of its 20 s deadline |
+
+A query's deadline is its arrival plus twice the predicted duration of itself and of its user's work ahead of it, and at
+most 10 minutes. One number thus gives shortest-first, fairness and ageing. Past its deadline a query earmarks its memory.
+A later query may still use that memory if it is predicted to end before those that were running at the deadline;
+otherwise one overdue query behind an hour-long one would block every small query for the hour. That horizon is fixed
+once, so wrong predictions cannot postpone it for ever.
+
+A query takes less memory or fewer nodes if the predicted slowdown is smaller than the wait, which is the time until a
+running query should end, or the wait so far if that is longer. The second term bounds the loss when predictions are
+wrong. The factor of two, and a pass's cost of 25%, are guesses that have not been tuned on a workload.
+
+## Latency
+
+The path has two commits, acceptance (which also names the driver) and the end, and no polling. For a 200 x 200 query of
+46,080 readings on 3 + 4 + 4 nodes, from POST until the long poll returned; 200 warm queries per row, on a shared machine:
+
+| Version | Load | Acceptance at the leader, median | Total at the leader, median and p95 | Total at a follower, two runs |
+|---|---|---|---|---|
+| Read barrier before every request | 25 | 8.1 ms | 37 and 47 ms | 39 and 33 ms |
+| No barrier before an acceptance | 19 | 6.9 ms | 28 and 33 ms | 30 and 26 ms |
+
+The commit proves leadership, so only a rejection needs the barrier. The load differed between the rows, so only the
+change in acceptance, about 1 ms, can be credited to it. Planning took about 3 ms, the grant and opening the executors
+3 ms, and execution 6 to 8 ms.
