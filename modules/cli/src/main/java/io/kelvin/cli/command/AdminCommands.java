@@ -22,6 +22,8 @@ import java.util.concurrent.locks.LockSupport;
 final class AdminCommands {
   static final Flag ROLE = new Flag("role", "ROLE", "query, ingest or admin (query)");
 
+  private static final long POLL_MILLIS = 250;
+
   private AdminCommands() {}
 
   static Map<String, Object> addUser(KelvinClient client, Arguments arguments) {
@@ -50,7 +52,6 @@ final class AdminCommands {
   }
 
   static final class Drain implements Command {
-    private static final long POLL_MILLIS = 250;
     private static final Flag NO_WAIT = new Flag("no-wait", "Return once draining has begun");
     private static final Flag UNDO = new Flag("undo", "Put the node back into service");
 
@@ -71,9 +72,9 @@ final class AdminCommands {
         long remainingCount = countRemaining(node);
         terminal.showProgress(
             1 - (double) remainingCount / initialCount, () -> remainingCount + " remaining");
-        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(POLL_MILLIS));
-        node = ClusterStatus.indexNodes(client.getClusterStatus()).get(nodeId);
-        if (node == null || Json.getString(node, "state").equals("live")) {
+        sleepUntilNextPoll();
+        node = fetchNode(client, nodeId);
+        if (Json.getString(node, "state").equals("live")) {
           throw new KelvinException(ErrorCode.CANCELLED, nodeId + " is no longer draining");
         }
       }
@@ -86,8 +87,9 @@ final class AdminCommands {
     }
   }
 
-  /** In a local cluster, also stops the node. */
+  /** The leader removes only a dead node, so a drained node of a local cluster is stopped first. */
   static final class RemoveNode implements Command {
+    private static final int MAX_POLL_COUNT = 240;
     private static final Flag FORCE = new Flag("force", "Remove it although tiles lose a replica");
 
     @Override
@@ -97,17 +99,44 @@ final class AdminCommands {
 
     @Override
     public int run(Arguments arguments, Terminal terminal) throws IOException {
+      KelvinClient client = ConnectionFlags.createClient(arguments);
       String nodeId = arguments.getOperand(0);
-      Map<String, Object> reply =
-          ConnectionFlags.createClient(arguments)
-              .getAdmin()
-              .removeNode(nodeId, arguments.has(FORCE));
-      if (!ConnectionFlags.isRemote(arguments)) {
-        new LocalCluster(ConnectionFlags.getClusterDirectory(arguments), terminal)
-            .removeNode(nodeId);
+      boolean force = arguments.has(FORCE);
+      LocalCluster cluster =
+          ConnectionFlags.isRemote(arguments)
+              ? null
+              : new LocalCluster(ConnectionFlags.getClusterDirectory(arguments), terminal);
+      Map<String, Object> node = fetchNode(client, nodeId);
+      if (Json.getString(node, "role").equals("coordinator")) {
+        throw Arguments.createError(nodeId + " is a coordinator; see 'cluster set-coordinators'");
+      }
+      if (cluster != null && (force || Json.getBoolean(node, "is_drained"))) {
+        cluster.stopNode(nodeId);
+        for (int count = 0;
+            count < MAX_POLL_COUNT
+                && !Json.getString(fetchNode(client, nodeId), "state").equals("dead");
+            count++) {
+          sleepUntilNextPoll();
+        }
+      }
+      Map<String, Object> reply = client.getAdmin().removeNode(nodeId, force);
+      if (cluster != null) {
+        cluster.removeNode(nodeId);
       }
       terminal.printResult(reply, () -> "Removed " + nodeId);
       return 0;
     }
+  }
+
+  private static Map<String, Object> fetchNode(KelvinClient client, String nodeId) {
+    Map<String, Object> node = ClusterStatus.indexNodes(client.getClusterStatus()).get(nodeId);
+    if (node == null) {
+      throw new KelvinException(ErrorCode.NOT_FOUND, "the cluster has no node '" + nodeId + "'");
+    }
+    return node;
+  }
+
+  private static void sleepUntilNextPoll() {
+    LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(POLL_MILLIS));
   }
 }

@@ -15,7 +15,8 @@ import java.util.Map;
 final class QueryCommand implements Command {
   private static final Flag OUTPUT =
       new Flag("output", "PATH", "The result: .zarr, .nc, .tif or .png (required)");
-  private static final Flag ARRAY = new Flag("array", "NAME", "The array of a .tif or .png");
+  private static final Flag ARRAY =
+      new Flag("array", "NAME", "The only array to write to a .nc, .tif or .png");
   private static final Flag KEEP_RESULT =
       new Flag("keep-result", "Leave the result on the cluster until it expires");
   private static final Flag CONNECTIONS =

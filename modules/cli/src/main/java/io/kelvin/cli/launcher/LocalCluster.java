@@ -91,12 +91,16 @@ public final class LocalCluster {
     return nodeId;
   }
 
+  public void stopNode(String nodeId) {
+    if (processes.findProcesses().get(nodeId) instanceof ProcessHandle process) {
+      NodeProcesses.stopProcesses(List.of(process));
+    }
+  }
+
   /** Stops a node and drops it from the layout. Its data directory stays. */
   public void removeNode(String nodeId) throws IOException {
     try (var _ = directory.acquireLock()) {
-      if (processes.findProcesses().get(nodeId) instanceof ProcessHandle process) {
-        NodeProcesses.stopProcesses(List.of(process));
-      }
+      stopNode(nodeId);
       ClusterLayout layout = directory.readLayout();
       directory.writeLayout(
           layout.withNodes(

@@ -2,28 +2,66 @@ package io.kelvin.cli.query;
 
 import io.kelvin.cli.console.Arguments;
 import io.kelvin.client.StagedOutput;
+import io.kelvin.core.QueryParser;
+import io.kelvin.export.Exporter;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An output path, whose extension selects the format.
+ * An output path, whose extension selects the format. A Zarr output never loads the exporter, whose
+ * jar the start script then leaves off the class path.
  *
- * @param arrayName the array of a picture or GeoTIFF
+ * @param arrayName the only array to export
  */
 public record OutputFormat(Path path, @Nullable String arrayName) {
+  private static final List<String> EXPORT_EXTENSIONS = List.of("nc", "tif", "tiff", "png");
+
   public OutputFormat {
-    String name = String.valueOf(path.getFileName());
-    if (name.contains(".") && !name.endsWith(".zarr")) {
-      throw Arguments.createError("output " + path + " must end in .zarr");
+    String extension = getExtension(path);
+    if (extension.equals("zarr") ? arrayName != null : !EXPORT_EXTENSIONS.contains(extension)) {
+      throw Arguments.createError(
+          "output "
+              + path
+              + " must end in "
+              + (arrayName == null ? ".zarr, " : "")
+              + ".nc, .tif or .png"
+              + (arrayName == null ? "" : " for --array to apply"));
+    }
+  }
+
+  /** Fails before the query runs if it will not have the array. */
+  public void checkQuery(String queryJson) {
+    if (arrayName != null) {
+      List<String> arrayNames =
+          QueryParser.parse(queryJson).aggregates().stream()
+              .flatMap(aggregate -> aggregate.getArrayNames().stream())
+              .toList();
+      Exporter.checkRequest(path, arrayName, arrayNames);
     }
   }
 
   public boolean isPreviousResult(Path existing) {
-    return StagedOutput.isZarrResult(existing);
+    return isZarr() ? StagedOutput.isZarrResult(existing) : Exporter.isExport(existing);
   }
 
-  /** Returns the result in this format, which is written to {@code directory} if it differs. */
+  /** Returns the result in this format, which is written to {@code directory} unless it is Zarr. */
   public Path convertResult(Path zarrDirectory, Path directory) {
-    return zarrDirectory;
+    if (isZarr()) {
+      return zarrDirectory;
+    }
+    Path file = directory.resolve("result." + getExtension(path));
+    Exporter.export(zarrDirectory, file, arrayName);
+    return file;
+  }
+
+  private boolean isZarr() {
+    return getExtension(path).equals("zarr");
+  }
+
+  private static String getExtension(Path path) {
+    String name = String.valueOf(path.getFileName()).toLowerCase(Locale.ROOT);
+    return name.contains(".") ? name.substring(name.lastIndexOf('.') + 1) : "zarr";
   }
 }

@@ -38,6 +38,7 @@ public final class QueryRunner {
 
   /** Returns the query's id, snapshot, strategy and statistics, and the timing of the client. */
   public Map<String, Object> runQuery(String queryJson, OutputFormat format) throws IOException {
+    format.checkQuery(queryJson);
     try (var output = new StagedOutput(format.path(), format::isPreviousResult);
         var _ = new ShutdownHook(() -> abortQuery(output), terminal)) {
       long startNanos = System.nanoTime();
