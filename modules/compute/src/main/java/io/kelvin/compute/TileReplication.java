@@ -80,14 +80,7 @@ final class TileReplication {
             request.toBuilder().addAllExcludedNodeIds(failuresByNodeId.keySet()).build(),
             EXCLUDING_PLACEMENT_TIMEOUT_MILLIS)
         .exceptionallyCompose(
-            _ -> {
-              if (isEveryFailureDiskFull()) {
-                throw createExhaustedError();
-              }
-              return context
-                  .leader()
-                  .call(LeaderMethods.PLACE_TILE, request, LEADER_TIMEOUT_MILLIS);
-            });
+            _ -> context.leader().call(LeaderMethods.PLACE_TILE, request, LEADER_TIMEOUT_MILLIS));
   }
 
   private CompletableFuture<List<BlobCopy>> writeCopies(PlaceTileResponse placement, int attempt) {

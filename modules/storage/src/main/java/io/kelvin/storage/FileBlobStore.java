@@ -334,13 +334,23 @@ public final class FileBlobStore implements BlobStore, AutoCloseable {
         shard.add(key, path);
         cache.remove(key);
         if (isDurable) {
-          if (!key.isTile()) {
-            DataDirectory.sync(shard.getPath(key).resolveSibling(""));
-          }
-          shard.sync();
+          syncEntry(shard, key);
         }
       } catch (IOException failure) {
         throw convert("store " + key, failure);
+      }
+    }
+
+    private void syncEntry(Shard shard, BlobKey key) throws IOException {
+      try {
+        if (!key.isTile()) {
+          DataDirectory.sync(shard.getPath(key).resolveSibling(""));
+        }
+        shard.sync();
+      } catch (IOException failure) {
+        // A retry that found the blob in place would acknowledge it as durable.
+        quarantine(key);
+        throw failure;
       }
     }
 

@@ -164,7 +164,7 @@ class NettyTransportTest {
   @Test
   void replacesASilentConnectionAndClosesUnsentPayloads() throws Exception {
     NettyTransport client = start(SECRET, null, 0);
-    try (ServerSocket silent = new ServerSocket(0, 10, InetAddress.getByName("127.0.0.1"))) {
+    try (ServerSocket silent = new ServerSocket(0, 10, InetAddress.ofLiteral("127.0.0.1"))) {
       String address = "127.0.0.1:" + silent.getLocalPort();
       for (int attempt = 0; attempt < 2; attempt++) {
         CompletableFuture<Void> release = new CompletableFuture<>();

@@ -19,6 +19,7 @@ import io.kelvin.transport.TestCertificate;
 import io.kelvin.transport.TlsFiles;
 import io.netty.handler.ssl.JdkSslContext;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
@@ -171,7 +172,8 @@ class HttpServerTest {
           return new CompletableFuture<>();
         });
     long declaredLength = 1L << 30;
-    try (SocketChannel socket = SocketChannel.open(new InetSocketAddress(HOST, url.getPort()))) {
+    try (SocketChannel socket =
+        SocketChannel.open(new InetSocketAddress(InetAddress.ofLiteral(HOST), url.getPort()))) {
       socket.write(
           wrap("PUT /slow HTTP/1.1\r\nContent-Length: " + declaredLength + "\r\n\r\n").getBuffer());
       arrival.join();
@@ -196,7 +198,7 @@ class HttpServerTest {
 
   /** Returns everything that the server sends until it closes the connection. */
   private String send(String requests) throws IOException {
-    try (Socket socket = new Socket(HOST, url.getPort())) {
+    try (Socket socket = new Socket(InetAddress.ofLiteral(HOST), url.getPort())) {
       socket.getOutputStream().write(requests.getBytes(UTF_8));
       return new String(socket.getInputStream().readAllBytes(), UTF_8);
     }

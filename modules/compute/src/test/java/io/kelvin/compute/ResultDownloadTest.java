@@ -1,0 +1,122 @@
+package io.kelvin.compute;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import io.kelvin.cluster.NodeRuntime;
+import io.kelvin.protocol.BlobMethods;
+import io.kelvin.protocol.BlobWriter;
+import io.kelvin.protocol.proto.BlobKind;
+import io.kelvin.result.SlicePackWriter;
+import io.kelvin.storage.BlobKey;
+import io.kelvin.transport.NettyTransport;
+import java.io.IOException;
+import java.net.http.HttpResponse;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ResultDownloadTest {
+  private static final BlobKey KEY = new BlobKey(BlobKind.BLOB_KIND_RESULT, -7, 3);
+  private static final int CHUNK_COUNT = 10;
+  private static final byte[] PACK = createPack();
+
+  private RelayCluster cluster;
+  private NodeRuntime storage;
+  private List<String> sourceAddresses;
+
+  @BeforeEach
+  void storePack(@TempDir Path directory) throws IOException {
+    cluster = new RelayCluster(directory);
+    storage = cluster.startStorageNode(Long.MAX_VALUE);
+    sourceAddresses =
+        List.of(cluster.compute.getInfo().getAddress(), storage.getInfo().getAddress());
+    for (String address : sourceAddresses) {
+      BlobWriter.write(cluster.leader, address, KEY.toMessage(), ByteBuffer.wrap(PACK), 60_000)
+          .join();
+    }
+  }
+
+  @AfterEach
+  void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void servesItsOwnCopyWithoutTheOther() throws Exception {
+    storage.close();
+    assertArrayEquals(PACK, download("").body());
+    assertArrayEquals(createChunk(4), download("&key=sst/c/4").body());
+    assertEquals(404, download("&key=sst/c/99").statusCode());
+  }
+
+  @Test
+  void replacesCorruptBytesWithTheOtherCopys() throws Exception {
+    flipBit(cluster.compute, PACK.length - 1);
+    assertArrayEquals(createChunk(CHUNK_COUNT - 1), download("&key=sst/c/9").body());
+    assertArrayEquals(PACK, download("").body());
+  }
+
+  @Test
+  void movesOnFromAStalledCopy() throws Exception {
+    flipBit(cluster.compute, 20);
+    NettyTransport stalled = cluster.createTransport();
+    stalled.register(BlobMethods.READ_BLOBS, _ -> new CompletableFuture<>());
+    sourceAddresses = List.of(stalled.getAddress(), storage.getInfo().getAddress());
+    assertArrayEquals(PACK, download("").body());
+  }
+
+  @Test
+  void neverCompletesACorruptPackOrCallsLostDataEmpty() throws Exception {
+    flipBit(cluster.compute, PACK.length - 1);
+    flipBit(storage, PACK.length - 1);
+    assertThrows(IOException.class, () -> download(""));
+    assertEquals(503, download("&key=sst/c/9").statusCode());
+    storage.close();
+    assertEquals(503, download("").statusCode());
+    assertEquals(503, download("&key=sst/c/99").statusCode());
+  }
+
+  private HttpResponse<byte[]> download(String parameters) throws Exception {
+    String url =
+        cluster.urls.createDownloadUrl(
+            cluster.compute.getInfo().getHttpUrl(),
+            KEY.id(),
+            KEY.part(),
+            PACK.length,
+            sourceAddresses,
+            System.currentTimeMillis());
+    return cluster.send("GET", url + parameters, new byte[0]);
+  }
+
+  private static void flipBit(NodeRuntime node, int packOffset) throws IOException {
+    Path file = RelayCluster.listFiles(node, "results").getFirst();
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[bytes.length - PACK.length + packOffset] ^= 1;
+    Files.write(file, bytes);
+  }
+
+  private static byte[] createPack() {
+    SlicePackWriter writer = new SlicePackWriter();
+    for (int index = 0; index < CHUNK_COUNT; index++) {
+      writer.add("sst/c/" + index, createChunk(index));
+    }
+    return writer.toByteArray();
+  }
+
+  private static byte[] createChunk(int index) {
+    byte[] bytes = new byte[400_000 + index];
+    new SplittableRandom(index).nextBytes(bytes);
+    return bytes;
+  }
+}

@@ -1,0 +1,176 @@
+package io.kelvin.compute;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.kelvin.cluster.NodeRuntime;
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.Json;
+import io.kelvin.core.KelvinException;
+import io.kelvin.format.TileEncoder;
+import io.kelvin.protocol.BlobMethods;
+import io.kelvin.protocol.LeaderMethods;
+import io.kelvin.protocol.proto.BlobCopy;
+import io.kelvin.protocol.proto.BlobKind;
+import io.kelvin.protocol.proto.CommitUploadRequest;
+import io.kelvin.protocol.proto.NodeInfo;
+import io.kelvin.protocol.proto.PlaceTileRequest;
+import io.kelvin.protocol.proto.PlaceTileResponse;
+import io.kelvin.protocol.proto.TileAcknowledgement;
+import io.kelvin.storage.BlobKey;
+import io.kelvin.storage.RemoteBlob;
+import io.kelvin.synthetic.SyntheticDataset;
+import io.kelvin.transport.EventLoop;
+import io.kelvin.transport.NettyTransport;
+import io.kelvin.transport.Payload;
+import java.io.IOException;
+import java.net.http.HttpResponse;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class TileUploadTest {
+  private static final int TILE_SIZE = 1024;
+  private static final byte[] TILE =
+      TileEncoder.encode(SyntheticDataset.ofSwaths(1, TILE_SIZE, 1).generateTile(0)).bytes();
+  private static final String PARAMETERS =
+      "&tile_id=a%20b.nc&base_version=4&request_id=r&content_hash=ab";
+
+  private final List<NodeInfo> candidates = new CopyOnWriteArrayList<>();
+  private final List<CommitUploadRequest> commits = new CopyOnWriteArrayList<>();
+  private volatile ErrorCode placementError;
+  private volatile int fencedCommitCount;
+  private long lastBlobId;
+  private RelayCluster cluster;
+
+  @BeforeEach
+  void startCluster(@TempDir Path directory) throws IOException {
+    cluster = new RelayCluster(directory);
+    EventLoop loop = cluster.compute.createEventLoop("leader");
+    cluster.leader.register(LeaderMethods.PLACE_TILE, loop, this::placeTile);
+    cluster.leader.register(LeaderMethods.COMMIT_UPLOAD, loop, this::commitUpload);
+  }
+
+  @AfterEach
+  void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void storesTwoCopiesAndStartsAgainAfterAFencedCommit() throws Exception {
+    List<NodeRuntime> nodes = List.of(addNode(Long.MAX_VALUE), addNode(Long.MAX_VALUE));
+    fencedCommitCount = 1;
+    Map<String, Object> reply = upload(TILE, 200);
+    assertEquals("a b.nc", reply.get("tile_id"));
+    assertEquals(2, commits.size());
+    assertEquals((long) TILE_SIZE * TILE_SIZE, commits.getLast().getReadingCount());
+    assertEquals("swath", commits.getLast().getUpload().getDataset());
+    assertCommittedOn(nodes);
+  }
+
+  @Test
+  void replacesTargetsThatAreFullOrStalled() throws Exception {
+    addNode(1000);
+    NettyTransport stalled = cluster.createTransport();
+    stalled.register(BlobMethods.PUT_BLOB, _ -> new CompletableFuture<>());
+    candidates.add(
+        NodeInfo.newBuilder().setNodeId("stalled").setAddress(stalled.getAddress()).build());
+    List<NodeRuntime> nodes = List.of(addNode(Long.MAX_VALUE), addNode(Long.MAX_VALUE));
+    upload(TILE, 200);
+    assertCommittedOn(nodes);
+  }
+
+  @Test
+  void neverCommitsOneCopy() throws Exception {
+    addNode(1000);
+    addNode(Long.MAX_VALUE);
+    assertTrue(upload(TILE, 507).toString().contains("is full"));
+    assertEquals(List.of(), commits);
+  }
+
+  @Test
+  void storesNothingOfAnInvalidTile() throws Exception {
+    NodeRuntime node = addNode(Long.MAX_VALUE);
+    addNode(Long.MAX_VALUE);
+    byte[] damaged = TILE.clone();
+    damaged[damaged.length - 1] ^= 1;
+    for (byte[] body :
+        List.of(damaged, Arrays.copyOf(TILE, TILE.length - 1), new byte[100_000], new byte[0])) {
+      assertTrue(upload(body, 400).toString().contains("invalid_input"));
+    }
+    assertEquals(List.of(), commits);
+    assertEquals(List.of(), RelayCluster.listFiles(node, "tiles"));
+    assertEquals(List.of(), RelayCluster.listFiles(cluster.compute, "drafts"));
+  }
+
+  @Test
+  void reportsAConflictAndAMissingTicket() throws Exception {
+    placementError = ErrorCode.CONFLICT;
+    upload(TILE, 409);
+    String url = cluster.compute.getInfo().getHttpUrl() + "/v1/datasets/swath/tiles?" + PARAMETERS;
+    assertEquals(401, cluster.send("PUT", url, TILE).statusCode());
+  }
+
+  private NodeRuntime addNode(long maxStoredBytes) {
+    NodeRuntime node = cluster.startStorageNode(maxStoredBytes);
+    candidates.add(node.getInfo());
+    return node;
+  }
+
+  private Map<String, Object> upload(byte[] body, int expectedStatus) throws Exception {
+    String url =
+        cluster.urls.createUploadUrl(
+            cluster.compute.getInfo().getHttpUrl(), "swath", "ann", System.currentTimeMillis());
+    HttpResponse<byte[]> response = cluster.send("PUT", url + PARAMETERS, body);
+    Map<String, Object> reply = Json.parseObject(response.body());
+    assertEquals(expectedStatus, response.statusCode(), reply.toString());
+    return reply;
+  }
+
+  private void assertCommittedOn(List<NodeRuntime> nodes) {
+    CommitUploadRequest commit = commits.getLast();
+    assertEquals(
+        nodes.stream().map(node -> node.getInfo().getIncarnation()).toList(),
+        commit.getCopiesList().stream().map(BlobCopy::getIncarnation).toList());
+    BlobKey key = new BlobKey(BlobKind.BLOB_KIND_TILE, commit.getBlobId(), 0);
+    for (NodeRuntime node : nodes) {
+      RemoteBlob copy = new RemoteBlob(cluster.leader, node.getInfo().getAddress(), key);
+      try (Payload bytes = copy.read(0, TILE.length, 60_000).join()) {
+        assertEquals(ByteBuffer.wrap(TILE), bytes.getBuffer());
+      }
+    }
+  }
+
+  private CompletableFuture<PlaceTileResponse> placeTile(PlaceTileRequest request) {
+    List<NodeInfo> targets =
+        candidates.stream()
+            .filter(node -> !request.getExcludedNodeIdsList().contains(node.getNodeId()))
+            .limit(2)
+            .toList();
+    if (targets.size() < 2) {
+      throw new KelvinException(
+          placementError == null ? ErrorCode.UNAVAILABLE : placementError, "cannot place the tile");
+    }
+    return CompletableFuture.completedFuture(
+        PlaceTileResponse.newBuilder().setBlobId(++lastBlobId).addAllTargets(targets).build());
+  }
+
+  private CompletableFuture<TileAcknowledgement> commitUpload(CommitUploadRequest request) {
+    commits.add(request);
+    if (commits.size() <= fencedCommitCount) {
+      throw new KelvinException(ErrorCode.FENCED, "a copy names an old incarnation");
+    }
+    return CompletableFuture.completedFuture(
+        TileAcknowledgement.newBuilder().setTileId(request.getUpload().getTileId()).build());
+  }
+}
