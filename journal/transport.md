@@ -1,0 +1,84 @@
+# Moving tile bytes between nodes
+
+## Problem
+
+The 12 public queries read about 19 GB in 650,000 ranges, about 29 KB each, nearly all from different files. At the 1 ns a byte of a
+first estimate, that is 19 of the 32 core-seconds that a 2-second run has on 16 cores. So the figure to minimize is CPU time per
+byte, for sender and receiver together.
+
+## Method
+
+`ReadBenchmark` (storage module, test classes) reads random ranges of 400 cached files of 2 MiB over loopback, 1 MiB a request and 8
+requests in flight, and divides the CPU time of both network threads by the bytes. The machine was a 32-core AMD EPYC virtual machine
+with Linux 7.3 and a load average of 13 to 50 from other work, so the same build varied from 0.61 to 0.79 ns a byte between
+sessions. Each table is one session, and gives the range of three rounds. The switches for these runs were not kept.
+
+## The first version was slower than the naive one
+
+Mean range 30,000 bytes, ns a byte:
+
+| Variant | System default (BBR) | Reno |
+|---|---|---|
+| `sendfile`, `TCP_CORK`, `SO_RCVLOWAT`, receive in place | 1.19 to 1.44 | **0.61 to 0.68** |
+| No cork | 0.78 to 0.86 | 0.75 to 0.83 |
+| No low watermark | 1.54 to 1.71 | 0.66 to 0.74 |
+| Low watermark capped at 128 KiB instead of 512 KiB | 1.29 to 1.55 | 0.66 to 0.70 |
+| Low watermark up to the whole payload | 1.34 to 1.45 | 0.63 to 0.67 |
+| `pread` into one buffer, one write | 1.04 to 1.18 | 0.74 to 0.79 |
+| Receive into Netty's buffers, then copy | 1.57 to 1.75 | 0.82 to 0.87 |
+| Socket buffers fixed at 4 MiB | 1.37 to 1.59 | 0.66 to 0.68 |
+| Socket buffers fixed at 256 KiB | 1.20 to 1.36 | 0.80 to 0.83 |
+
+Corking was expected to help, and made the first version 60% slower. `perf` put over half of the sender's time in an interrupt
+restore under `tcp_write_xmit` and in the timer interrupt after it. The machine's default congestion control is BBR, which paces
+full packets with a high-resolution timer, and programming a timer is costly in a virtual machine.
+
+Setting `TCP_CONGESTION` to Reno on the connected socket changed nothing (1.17 to 1.33), although `ss` then showed Reno: the
+pacing that BBR had turned on stayed on. Set before `connect` and `listen`, it halved the cost. Reno is chosen because any user may
+select it, and only for loopback addresses: on a real network the choice is the operator's, and has not been measured.
+
+With Reno, each measure gains by itself: receiving in place 0.21, corking 0.14, `sendfile` 0.12 and the low watermark about 0.05 ns a
+byte, which is near the noise. Fixed socket buffers gain nothing over the kernel's tuning.
+
+## Short ranges
+
+| Mean range | `sendfile` | `pread` into one buffer |
+|---|---|---|
+| 2,000 bytes | 6.7 to 9.2 | 2.7 to 3.0 |
+| 8,000 bytes | 1.5 to 1.7 | 1.3 to 1.8 |
+| 250,000 bytes | 0.45 to 0.52 | 0.69 to 0.75 |
+
+A response whose mean range is under 8 KiB, such as tile indexes, is therefore read into one buffer. At most 4 MiB is held that way,
+so that slow readers cannot fill a storage node; beyond it, `sendfile` is used.
+
+## The roofline
+
+The same transfers from a C program with blocking sockets, in a session in which the Java code took 0.75 to 0.79:
+
+| System calls | Sender | Receiver | Sum |
+|---|---|---|---|
+| `sendfile`, corked | 0.26 to 0.29 | 0.31 to 0.34 | 0.60 (and once 1.02) |
+| The same with `O_NOATIME` | 0.26 to 0.31 | 0.29 to 0.33 | 0.58 to 0.62 |
+| `splice` into a pipe, then to the socket | 0.24 to 0.29 | 0.27 to 0.31 | 0.55 to 0.56 |
+| `mmap` and one `writev` | 0.37 to 0.48 | 0.20 to 0.23 | 0.57 to 0.71 |
+| `pread` and one `write` | 0.47 to 0.54 | 0.20 to 0.22 | 0.67 to 0.75 |
+| `sendfile` to a Unix domain socket | 0.20 to 0.25 | 0.21 to 0.25 | 0.41 to 0.50 |
+
+The Java code is within about 30% of C over TCP. Its own profile is flat, and led by cache misses on per-file objects; C1 alone costs
+0.06 ns a byte more than C2. `splice` would need native calls for under 10%. A Unix domain socket gains about 25%, but only between
+nodes on one host, and would bypass the packet filters and rate limits that fault and bandwidth tests rely on; it was not built.
+What remains is to read fewer bytes, in longer ranges.
+
+Without epoll (NIO, so no cork, low watermark or Reno) the cost is 1.04 to 1.07. With TLS from the JDK it is 2.5 to 3.4, which is why
+`tls.between_nodes` is off by default.
+
+## Other decisions, not measured
+
+- **Two connections per peer.** A control call must not queue behind megabytes, nor behind a thread that `sendfile` has blocked on a
+  cold disk. Both connections use one port: the hello names the class, and the server moves a bulk connection to a bulk thread.
+- **A pool of whole buffers.** Netty's allocators do not pool buffers above their chunk size, and large chunks would be resident in each
+  of 1,000 processes. `PayloadPool` keeps a bounded list, most recently used first, and frees it after an idle minute or two.
+- **Silence retires a connection.** After a partition heals, TCP's backoff can keep the old connection mute for many seconds. A call that
+  times out with nothing received sends later calls to a new connection; pending long polls keep the old one.
+- **Finding the leader by duplication.** A short timeout would abandon calls that the leader holds on purpose. `LeaderClient` instead
+  keeps the call open, and every 400 ms also asks the other coordinators, which refuse at once unless one of them leads.
