@@ -6,6 +6,7 @@ import io.kelvin.core.KelvinException;
 import io.kelvin.export.Window.Range;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.stream.IntStream;
 import java.util.zip.Deflater;
@@ -151,7 +152,8 @@ final class GeoTiffWriter {
 
   private byte[] encodeTile(Window window, double[] elements, int step, int bin) {
     int rowBytes = tileWidth * type.getByteCount();
-    ByteBuffer pixels = TiffDirectory.allocateBuffer(tileHeight * rowBytes);
+    byte[] bytes = new byte[tileHeight * rowBytes];
+    ByteBuffer pixels = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
     int rowCount = window.rows().length();
     for (int row = 0; row < rowCount; row++) {
       pixels.position((rowCount - 1 - row) * rowBytes);
@@ -159,7 +161,7 @@ final class GeoTiffWriter {
         type.putElement(pixels, elements[window.getElementIndex(step, row, column, bin)]);
       }
     }
-    return Zlib.compressBytes(pixels.array(), Deflater.BEST_SPEED);
+    return Zlib.compressBytes(bytes, Deflater.BEST_SPEED);
   }
 
   private TiffDirectory createDirectory(boolean isBigTiff) {

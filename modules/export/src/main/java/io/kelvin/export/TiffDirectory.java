@@ -19,7 +19,7 @@ final class TiffDirectory {
   private static final short DOUBLE = 12;
   private static final short LONG8 = 16;
 
-  private record Field(short type, int count, byte[] bytes) {}
+  private record Field(short type, int count, ByteBuffer bytes) {}
 
   private final Map<Integer, Field> fields = new TreeMap<>();
   private final boolean isBigTiff;
@@ -30,36 +30,36 @@ final class TiffDirectory {
     offsetBytes = isBigTiff ? Long.BYTES : Integer.BYTES;
   }
 
-  static ByteBuffer allocateBuffer(int length) {
+  private static ByteBuffer allocateBuffer(int length) {
     return ByteBuffer.allocate(length).order(ByteOrder.LITTLE_ENDIAN);
   }
 
   void addText(int tag, String text) {
     byte[] bytes = (text + '\0').getBytes(StandardCharsets.UTF_8);
-    fields.put(tag, new Field(ASCII, bytes.length, bytes));
+    fields.put(tag, new Field(ASCII, bytes.length, ByteBuffer.wrap(bytes)));
   }
 
   void addShorts(int tag, int... values) {
     ByteBuffer bytes = allocateBuffer(values.length * Short.BYTES);
     Arrays.stream(values).forEach(value -> bytes.putShort((short) value));
-    fields.put(tag, new Field(SHORT, values.length, bytes.array()));
+    fields.put(tag, new Field(SHORT, values.length, bytes.rewind()));
   }
 
   void addInt(int tag, int value) {
-    fields.put(tag, new Field(LONG, 1, allocateBuffer(Integer.BYTES).putInt(value).array()));
+    fields.put(tag, new Field(LONG, 1, allocateBuffer(Integer.BYTES).putInt(0, value)));
   }
 
   void addDoubles(int tag, double... values) {
     ByteBuffer bytes = allocateBuffer(values.length * Double.BYTES);
     bytes.asDoubleBuffer().put(values);
-    fields.put(tag, new Field(DOUBLE, values.length, bytes.array()));
+    fields.put(tag, new Field(DOUBLE, values.length, bytes.rewind()));
   }
 
   /** Adds values with the width of the file's offsets. */
   void addOffsets(int tag, long[] values) {
     ByteBuffer bytes = allocateBuffer(values.length * offsetBytes);
     Arrays.stream(values).forEach(value -> putOffset(bytes, value));
-    fields.put(tag, new Field(isBigTiff ? LONG8 : LONG, values.length, bytes.array()));
+    fields.put(tag, new Field(isBigTiff ? LONG8 : LONG, values.length, bytes.rewind()));
   }
 
   /** Appends the fields and the directory, and then fills in the header. */
@@ -72,10 +72,10 @@ final class TiffDirectory {
       Field field = entry.getValue();
       directory.putShort(entry.getKey().shortValue()).putShort(field.type());
       putOffset(directory, field.count());
-      if (field.bytes().length <= offsetBytes) {
-        directory.put(Arrays.copyOf(field.bytes(), offsetBytes));
+      if (field.bytes().remaining() <= offsetBytes) {
+        directory.put(allocateBuffer(offsetBytes).put(field.bytes()).rewind());
       } else {
-        putOffset(directory, appendAligned(ByteBuffer.wrap(field.bytes()), output));
+        putOffset(directory, appendAligned(field.bytes(), output));
       }
     }
     ByteBuffer header = allocateBuffer(HEADER_BYTES).put((byte) 'I').put((byte) 'I');

@@ -28,7 +28,6 @@ import jdk.incubator.vector.IntVector;
 final class BitPacker {
   static final int GROUP_LENGTH = 32;
   static final int WIDTH_CODE_COUNT = 16;
-  static final int WORD_ROW_BYTES = GROUP_LENGTH * Integer.BYTES;
 
   private final byte[] widths;
   private final int[] words;

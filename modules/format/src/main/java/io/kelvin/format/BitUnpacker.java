@@ -2,7 +2,6 @@ package io.kelvin.format;
 
 import static io.kelvin.format.BitPacker.GROUP_LENGTH;
 import static io.kelvin.format.BitPacker.WIDTH_CODE_COUNT;
-import static io.kelvin.format.BitPacker.WORD_ROW_BYTES;
 import static io.kelvin.format.Simd.INTS;
 import static io.kelvin.format.Simd.INT_LANES;
 import static jdk.incubator.vector.VectorOperators.LSHL;
@@ -14,7 +13,6 @@ import jdk.incubator.vector.IntVector;
 /** Reads what {@link BitPacker} writes, a page at a time. */
 final class BitUnpacker {
   private static final int MAX_GROUP_COUNT = TileIndex.MAX_CHUNK_READINGS / GROUP_LENGTH;
-  private static final int PAGE_GROUP_COUNT = ColumnDecoder.MAX_PAGE_LENGTH / GROUP_LENGTH;
 
   /** By width. */
   private static final int[] MASKS =
@@ -27,19 +25,22 @@ final class BitUnpacker {
   /** The bit position of each group in the streams, and of their end. */
   private final char[] bitPositions = new char[MAX_GROUP_COUNT + 2];
 
-  /** One page's word rows. The copy gives the kernel one source type, whatever the buffer's. */
-  private final int[] words = new int[(PAGE_GROUP_COUNT + 2) * GROUP_LENGTH];
+  /**
+   * All word rows, and room for a group of width 0 to read one more. One long copy fetches uncached
+   * bytes faster than the kernel would, and gives it one source type whatever the buffer's.
+   */
+  private int[] words = new int[0];
 
   private final byte[] header = new byte[WIDTH_CODE_COUNT + MAX_GROUP_COUNT / 2];
 
   private final int[] residuals = new int[ColumnDecoder.OUTPUT_LENGTH];
-  private int wordsStart;
+
   private boolean isSigned;
   private int nextGroup;
   private int unpackedCount;
   private int consumedCount;
 
-  /** Reads the widths of {@code count} residuals, and advances {@code input} past their words. */
+  /** Reads the widths and words of {@code count} residuals. */
   void open(ByteReader input, int count, boolean isSigned) {
     int codeByteCount = Math.ceilDiv(count, 2 * GROUP_LENGTH);
 
@@ -56,7 +57,11 @@ final class BitUnpacker {
       bitPositions[2 * i + 2] = (char) bitPosition;
     }
     int bitCount = bitPositions[Math.ceilDiv(count, GROUP_LENGTH)];
-    wordsStart = input.skipBytes(Math.ceilDiv(bitCount, Integer.SIZE) * WORD_ROW_BYTES);
+    int wordCount = Math.ceilDiv(bitCount, Integer.SIZE) * GROUP_LENGTH;
+    if (words.length < wordCount + GROUP_LENGTH) {
+      words = new int[wordCount + wordCount / 4 + GROUP_LENGTH];
+    }
+    input.readInts(words, wordCount);
     this.isSigned = isSigned;
     nextGroup = 0;
     unpackedCount = 0;
@@ -64,31 +69,28 @@ final class BitUnpacker {
   }
 
   /** Returns an array that starts with the next {@code count} residuals, at most a page. */
-  int[] readResiduals(ByteReader input, int count) {
+  int[] readResiduals(int count) {
     int leftoverCount = unpackedCount - consumedCount;
     System.arraycopy(residuals, consumedCount, residuals, 0, leftoverCount);
     int groupCount = (count - leftoverCount + GROUP_LENGTH - 1) / GROUP_LENGTH;
-    int firstRow = bitPositions[nextGroup] / Integer.SIZE;
-    int endRow = Math.ceilDiv(bitPositions[nextGroup + groupCount], Integer.SIZE);
-    input.copyInts(
-        wordsStart + firstRow * WORD_ROW_BYTES, words, (endRow - firstRow) * GROUP_LENGTH);
-    unpackGroups(groupCount, firstRow * Integer.SIZE, leftoverCount);
+
+    unpackGroups(groupCount, leftoverCount);
     nextGroup += groupCount;
     unpackedCount = leftoverCount + groupCount * GROUP_LENGTH;
     consumedCount = count;
     return residuals;
   }
 
-  private void unpackGroups(int groupCount, int firstBitPosition, int outputOffset) {
+  private void unpackGroups(int groupCount, int outputOffset) {
     int[] biases = isSigned ? SIGNED_BIASES : UNSIGNED_BIASES;
     for (int group = 0; group < groupCount; group++) {
-      int start = bitPositions[nextGroup + group];
-      int width = bitPositions[nextGroup + group + 1] - start;
+      int bitPosition = bitPositions[nextGroup + group];
+      int width = bitPositions[nextGroup + group + 1] - bitPosition;
       int mask = MASKS[width];
       int bias = biases[width];
       // A row has as many words as a word has bits, so the rounded bit position is a word index.
       // At a word boundary both rows are the same, and both shifts are 0 modulo 32.
-      int bitPosition = start - firstBitPosition;
+
       int lowRow = bitPosition & -GROUP_LENGTH;
       int highRow = (bitPosition + GROUP_LENGTH - 1) & -GROUP_LENGTH;
       for (int lane = 0; lane < GROUP_LENGTH; lane += INT_LANES) {

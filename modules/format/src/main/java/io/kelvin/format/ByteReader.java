@@ -47,7 +47,7 @@ final class ByteReader {
   }
 
   void readInts(int[] target, int count) {
-    copyInts(skipBytes(count * Integer.BYTES), target, count);
+    MemorySegment.copy(segment, INT, skipBytes(count * Integer.BYTES), target, 0, count);
   }
 
   void readBytes(byte[] target, int length) {
@@ -58,10 +58,5 @@ final class ByteReader {
     byte[] bytes = new byte[readUnsignedShort()];
     readBytes(bytes, bytes.length);
     return new String(bytes, StandardCharsets.UTF_8);
-  }
-
-  /** Copies from a range that {@link #skipBytes} has checked. */
-  void copyInts(int offset, int[] target, int count) {
-    MemorySegment.copy(segment, INT, offset, target, 0, count);
   }
 }

@@ -18,13 +18,11 @@ public final class ColumnDecoder {
   /** The least length of an output array. Elements past the returned count are undefined. */
   public static final int OUTPUT_LENGTH = MAX_PAGE_LENGTH + Simd.PADDING;
 
-  private static final ByteReader NO_INPUT = new ByteReader(ByteBuffer.allocate(0));
-
   private final ValidityReader validity = new ValidityReader();
   private final PlaneDecoder lowPlane = new PlaneDecoder();
 
   private @Nullable PlaneDecoder highPlane;
-  private ByteReader input = NO_INPUT;
+
   private ValueConverter converter = new ValueConverter(PackedType.INT8, 1, 0, false);
   private boolean isAllMissing;
   private int pageLength;
@@ -32,13 +30,13 @@ public final class ColumnDecoder {
 
   /**
    * Starts on the remaining bytes of {@code bytes}, which the caller has checked with {@link
-   * TileIndex#verify} and may not change before the last read. The buffer's position is unchanged.
+   * TileIndex#verify}. The buffer's position is unchanged, and the buffer is not kept.
    */
   public void open(TileIndex index, int chunk, int column, ByteBuffer bytes) {
     ChunkShape shape = index.getChunkShape(chunk);
     int presentCount = shape.readingCount() - index.getMissingCount(chunk, column);
     unreadCount = 0;
-    input = new ByteReader(bytes);
+    ByteReader input = new ByteReader(bytes);
     converter = index.getConverter(column);
     isAllMissing = presentCount == 0;
     validity.open(input, shape.readingCount(), presentCount);
@@ -59,11 +57,9 @@ public final class ColumnDecoder {
     if (isAllMissing) {
       Arrays.fill(output, 0, length, Double.NaN);
     } else if (length > 0) {
-      int[] keys = lowPlane.readKeys(input, validity, length);
+      int[] keys = lowPlane.readKeys(validity, length);
       int[] highKeys =
-          converter.type().getPlaneCount() == 2
-              ? getHighPlane().readKeys(input, validity, length)
-              : keys;
+          converter.type().getPlaneCount() == 2 ? getHighPlane().readKeys(validity, length) : keys;
       converter.convertKeys(keys, highKeys, length, output);
       validity.markMissing(output);
     }
@@ -80,9 +76,9 @@ public final class ColumnDecoder {
       Arrays.fill(output, 0, length, Float.NaN);
     } else if (length > 0) {
       if (lowPlane.hasTrend() && converter.type() == PackedType.FLOAT32 && converter.isIdentity()) {
-        lowPlane.readFloats(input, validity, length, output);
+        lowPlane.readFloats(validity, length, output);
       } else {
-        converter.convertKeys(lowPlane.readKeys(input, validity, length), length, output);
+        converter.convertKeys(lowPlane.readKeys(validity, length), length, output);
       }
       validity.markMissing(output);
     }

@@ -1,6 +1,7 @@
 package io.kelvin.format;
 
 import java.util.Arrays;
+import jdk.incubator.vector.FloatVector;
 
 /** Reads what {@link PlaneEncoder} writes, a page at a time. */
 final class PlaneDecoder {
@@ -10,6 +11,8 @@ final class PlaneDecoder {
   private final PredictorState state = new PredictorState();
   private final int[] keys = new int[ColumnDecoder.OUTPUT_LENGTH];
 
+  private final float[] floats = new float[ColumnDecoder.OUTPUT_LENGTH];
+
   /** The expanded residuals of a page, or the stored keys of a plane without residuals. */
   private final int[] scratch = new int[ColumnDecoder.OUTPUT_LENGTH];
 
@@ -17,7 +20,7 @@ final class PlaneDecoder {
   private int rowLength;
   private int nextRow;
 
-  /** Reads the plane's header, and advances {@code input} to the end of the plane. */
+  /** Reads all bytes of the plane. */
   void open(ByteReader input, ChunkShape shape, int presentCount) {
     kind =
         KINDS[Corruption.checkRange("a plane kind", input.readUnsignedByte(), 0, KINDS.length - 1)];
@@ -40,13 +43,18 @@ final class PlaneDecoder {
   }
 
   /** Returns the next page's keys, which the caller may not change. */
-  int[] readKeys(ByteReader input, ValidityReader validity, int length) {
+  int[] readKeys(ValidityReader validity, int length) {
     if (kind == PlaneKind.PER_ROW) {
       for (int start = 0; start < length; start += rowLength) {
         Arrays.fill(keys, start, start + rowLength, scratch[nextRow++]);
       }
+    } else if (hasTrend()) {
+      readFloats(validity, length, floats);
+      for (int i = 0; i < length; i += Simd.INT_LANES) {
+        FloatVector.fromArray(Simd.FLOATS, floats, i).reinterpretAsInts().intoArray(keys, i);
+      }
     } else if (kind.hasResiduals()) {
-      state.decodeRows(readResiduals(input, validity, length), length, keys);
+      state.decodeRows(readResiduals(validity, length), length, keys);
     }
     return keys;
   }
@@ -56,12 +64,12 @@ final class PlaneDecoder {
   }
 
   /** Writes the next page's keys as float32 values; requires {@link #hasTrend}. */
-  void readFloats(ByteReader input, ValidityReader validity, int length, float[] output) {
-    state.decodeTrendRows(readResiduals(input, validity, length), length, keys, output);
+  void readFloats(ValidityReader validity, int length, float[] output) {
+    state.decodeTrendRows(readResiduals(validity, length), length, output);
   }
 
-  private int[] readResiduals(ByteReader input, ValidityReader validity, int length) {
-    int[] residuals = unpacker.readResiduals(input, validity.getPagePresentCount());
+  private int[] readResiduals(ValidityReader validity, int length) {
+    int[] residuals = unpacker.readResiduals(validity.getPagePresentCount());
     if (validity.getPagePresentCount() == length) {
       return residuals;
     }

@@ -26,7 +26,7 @@ final class PointChunker {
    */
   static int getChunkLength(int pointCount) {
     int pageCount = Math.ceilDiv(pointCount, TileSummary.MAX_SECTION_COUNT * PAGE_LENGTH);
-    return Math.clamp(pageCount * PAGE_LENGTH, PAGE_LENGTH, TileIndex.MAX_CHUNK_READINGS);
+    return Math.clamp((long) pageCount * PAGE_LENGTH, PAGE_LENGTH, TileIndex.MAX_CHUNK_READINGS);
   }
 
   static List<Chunk> createChunks(TileData data) {

@@ -12,7 +12,6 @@ import static jdk.incubator.vector.VectorOperators.LT;
 import java.util.Arrays;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Turns keys into residuals and back, a row at a time.
@@ -62,12 +61,12 @@ final class PredictorState {
     }
   }
 
-  /** Restores the keys of the next rows, which hold {@code count} readings. */
+  /** Restores the keys of the next {@code count} readings, for any predictor but TREND. */
   void decodeRows(int[] residuals, int count, int[] keys) {
     switch (predictor.kind()) {
       case AVERAGE -> decodeAverageRows(residuals, count, keys);
       case LINEAR -> decodeLinearRows(residuals, count, keys);
-      case TREND -> decodeTrendRows(residuals, count, keys, null);
+
       default -> decodeOffsetRows(residuals, count, keys);
     }
   }
@@ -174,11 +173,11 @@ final class PredictorState {
     }
   }
 
-  /** Writes to {@code floats} instead of {@code keys} if it is given, which saves a pass. */
-  void decodeTrendRows(int[] residuals, int count, int[] keys, float @Nullable [] floats) {
+  /** Restores the next rows of a TREND plane as float32 values, with 0.0 for -0.0. */
+  void decodeTrendRows(int[] residuals, int count, float[] floats) {
     // From right to left, so that each strip overwrites what the last one wrote past its rows.
     for (int column = (rowLength - 1) & -STRIP_LENGTH; column >= 0; column -= STRIP_LENGTH) {
-      decodeTrendStrip(residuals, count, column, keys, floats);
+      decodeTrendStrip(residuals, count, column, floats);
     }
     row += Math.ceilDiv(count, rowLength);
   }
@@ -188,8 +187,7 @@ final class PredictorState {
    * and the latency of the filter limits a narrower strip. The loop calls no method of this
    * package, because the vector operations use up the JIT compiler's inlining budget.
    */
-  private void decodeTrendStrip(
-      int[] residuals, int count, int column, int[] keys, float @Nullable [] floats) {
+  private void decodeTrendStrip(int[] residuals, int count, int column, float[] floats) {
     float threshold = predictor.jumpThreshold();
     int memory = predictor.memory();
     int k = row;
@@ -223,17 +221,10 @@ final class PredictorState {
       IntVector key3 =
           IntVector.fromArray(INTS, residuals, i + 3 * INT_LANES)
               .add(prediction3.reinterpretAsInts());
-      if (floats == null) {
-        key0.intoArray(keys, i);
-        key1.intoArray(keys, i + INT_LANES);
-        key2.intoArray(keys, i + 2 * INT_LANES);
-        key3.intoArray(keys, i + 3 * INT_LANES);
-      } else {
-        key0.reinterpretAsFloats().add(zero).intoArray(floats, i);
-        key1.reinterpretAsFloats().add(zero).intoArray(floats, i + INT_LANES);
-        key2.reinterpretAsFloats().add(zero).intoArray(floats, i + 2 * INT_LANES);
-        key3.reinterpretAsFloats().add(zero).intoArray(floats, i + 3 * INT_LANES);
-      }
+      key0.reinterpretAsFloats().add(zero).intoArray(floats, i);
+      key1.reinterpretAsFloats().add(zero).intoArray(floats, i + INT_LANES);
+      key2.reinterpretAsFloats().add(zero).intoArray(floats, i + 2 * INT_LANES);
+      key3.reinterpretAsFloats().add(zero).intoArray(floats, i + 3 * INT_LANES);
       FloatVector error0 = key0.reinterpretAsFloats().sub(prediction0);
       FloatVector error1 = key1.reinterpretAsFloats().sub(prediction1);
       FloatVector error2 = key2.reinterpretAsFloats().sub(prediction2);

@@ -177,7 +177,8 @@ final class RoundTrip {
   private static double getPackedValue(PackedColumn column, int element) {
     if (column.type().name().startsWith("UINT")) {
       long bits =
-          Array.getLong(column.values(), element) & (-1L >>> -8 * column.type().getByteCount());
+          Array.getLong(column.values(), element)
+              & (-1L >>> (64 - 8 * column.type().getByteCount()));
       return bits >= 0 ? (double) bits : Double.parseDouble(Long.toUnsignedString(bits));
     }
     return Array.getDouble(column.values(), element);

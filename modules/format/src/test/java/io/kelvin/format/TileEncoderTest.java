@@ -36,7 +36,7 @@ class TileEncoderTest {
 
   @Test
   void boundsIncludeTheInteriorOfATileAroundThePole() {
-    Bounds bounds = encode(Shape.ofRows(3, 3), i -> i == 4 ? 89.9 : 88, i -> 40 * i).getBounds(0);
+    Bounds bounds = encode(Shape.ofRows(3, 3), i -> i == 4 ? 89.9 : 88, i -> 40.0 * i).getBounds(0);
     assertEquals(89.9f, bounds.north());
     assertEquals(320, bounds.east() - bounds.west(), 1e-9);
   }
@@ -65,7 +65,7 @@ class TileEncoderTest {
     var counts =
         chunks.stream().mapToInt(chunk -> chunk.getShape().readingCount()).summaryStatistics();
     assertEquals(chunkCount, counts.getCount());
-    assertEquals(rowCount * columnCount, counts.getSum());
+    assertEquals((long) rowCount * columnCount, counts.getSum());
     assertTrue(counts.getMax() <= TileIndex.MAX_CHUNK_READINGS);
     assertTrue(counts.getMin() > 0.75 * counts.getMax(), counts.toString());
   }
@@ -131,7 +131,7 @@ class TileEncoderTest {
 
   @Test
   void summaryHasExactPrecision() {
-    TileSummary summary = encode(Shape.ofPoints(3), i -> 8 * i, i -> 0.375 * i).getSummary();
+    TileSummary summary = encode(Shape.ofPoints(3), i -> 8.0 * i, i -> 0.375 * i).getSummary();
     VariableStats lat = summary.variables().get(0);
     assertEquals(new VariableStats("lat", "degrees_north", 0, 16, 3, true, lat.storedBytes()), lat);
     assertEquals(-3, summary.variables().get(1).lowestBitExponent());

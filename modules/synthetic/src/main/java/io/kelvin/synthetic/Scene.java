@@ -94,17 +94,16 @@ final class Scene {
                 | (isGlitch ? GLITCH_FLAG : 0));
   }
 
-  /** Returns a zonal profile in kelvins, whose isotherms waves of three scales displace. */
+  /** Returns a zonal profile in kelvins, stirred by alternating shears. */
   private static float getSeaTemperature(int lat, int lon) {
-    float cosLat = cos(lat);
-    float basins = sin(2 * lon + lat) + 0.6f * sin(3 * lon - 4 * lat);
-    int bend = (int) (basins * (50 * PHASE_PER_DEGREE));
-    float meanders = sin(9 * lon + 7 * lat + 2 * bend);
-    int curl = (int) (meanders * (110 * PHASE_PER_DEGREE));
-    float eddies = sin(23 * lon - 11 * lat + curl) * sin(29 * lat + 7 * lon - 3 * bend);
-    float displacement = cosLat * (5 * basins + 2.8f * meanders + 2.2f * eddies);
-    float warmth = cos(lat + (int) (displacement * PHASE_PER_DEGREE));
-    return 271.6f + warmth * warmth * (29.5f + 0.9f * basins + 0.4f * eddies);
+    float amplitude = cos(lat) * PHASE_PER_DEGREE;
+    int x = lon + (int) (1.2f * amplitude * sin(31 * lat + 11 * lon));
+    int y = lat + (int) (2 * amplitude * sin(27 * x - 7 * lat));
+    x += (int) (5 * amplitude * sin(11 * y - 4 * x));
+    y += (int) (5.5f * amplitude * sin(9 * x + 3 * y));
+    float basins = sin(2 * x + y) + 0.6f * sin(3 * x - 4 * y);
+    float warmth = cos(y + (int) (5 * amplitude * basins));
+    return 271.6f + warmth * warmth * (29.5f + 1.1f * basins);
   }
 
   private static short packReflectance(float reflectance, float deviate) {
