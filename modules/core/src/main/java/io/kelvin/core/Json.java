@@ -215,7 +215,8 @@ public final class Json {
           parser.getNumberType() == JsonParser.NumberType.BIG_INTEGER
               ? parser.getBigIntegerValue()
               : Long.valueOf(parser.getLongValue());
-      case VALUE_NUMBER_FLOAT -> parser.getDoubleValue();
+      // Jackson's own conversion links method handles, which would delay every command.
+      case VALUE_NUMBER_FLOAT -> Double.parseDouble(parser.getString());
       case VALUE_TRUE, VALUE_FALSE -> parser.getBooleanValue();
       default -> null;
     };

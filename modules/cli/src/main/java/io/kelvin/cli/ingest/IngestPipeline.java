@@ -27,6 +27,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class IngestPipeline {
   private static final int THREAD_COUNT = 96;
+
+  /**
+   * Each encoded tile adds a core. Vector code is very slow until it is compiled, and running it on
+   * every core delays the compiler; see journal/command-line-start-up.md.
+   */
+  private static final int INITIAL_CORE_COUNT = 2;
+
   private static final long MAX_HEAP_BYTES_IN_FLIGHT = 2048 * ByteSize.MIB;
   private static final int KIB = 1024;
 
@@ -65,7 +72,8 @@ public final class IngestPipeline {
   private final boolean replace;
   private final Terminal terminal;
   private final int coreCount = Runtime.getRuntime().availableProcessors();
-  private final Semaphore cores = new Semaphore(coreCount, true);
+  private final Semaphore cores = new Semaphore(INITIAL_CORE_COUNT, true);
+  private final AtomicLong encodedCount = new AtomicLong();
   private final int heapBudgetKibibytes =
       (int) (Math.min(Runtime.getRuntime().maxMemory() / 2, MAX_HEAP_BYTES_IN_FLIGHT) / KIB);
   private final Semaphore heapKibibytes = new Semaphore(heapBudgetKibibytes, true);
@@ -116,7 +124,7 @@ public final class IngestPipeline {
                     reservation::reserve, warning -> report.addWarning(tileId, warning)));
         contentHash = computeContentHash(tile, input);
       } finally {
-        cores.release();
+        cores.release(INITIAL_CORE_COUNT + encodedCount.incrementAndGet() <= coreCount ? 2 : 1);
       }
       reservation.shrink(tile.bytes().length);
       report.addAcknowledgement(
