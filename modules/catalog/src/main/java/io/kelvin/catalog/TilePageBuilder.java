@@ -14,6 +14,7 @@ final class TilePageBuilder implements TileDetails.SectionVisitor {
 
   // The selected sections of the current tile, when they are merged.
   private @Nullable Bounds mergedBounds;
+  private boolean isWholeTile;
   private int mergedFirstChunk;
   private int mergedEndChunk;
   private long mergedReadingCount;
@@ -26,7 +27,11 @@ final class TilePageBuilder implements TileDetails.SectionVisitor {
   /** Adds {@code tile}, unless none of its sections intersects the grid. */
   void addTile(Tile tile, int[] replicaNodeNumbers) {
     int previousSectionCount = page.getBoxesCount();
-    mergedBounds = null;
+    mergedFirstChunk = -1;
+    mergedReadingCount = 0;
+    Bounds tileBounds = tile.getSegment().getBounds(tile.row());
+    isWholeTile = isMerged && tileBounds != null && isInsideGrid(tileBounds);
+    mergedBounds = isWholeTile ? tileBounds : null;
     int indexLength = tile.getSegment().visitSections(tile.row(), this);
     if (mergedBounds != null) {
       addSection(
@@ -51,23 +56,33 @@ final class TilePageBuilder implements TileDetails.SectionVisitor {
       long box,
       long minTimeMillis,
       long maxTimeMillis) {
-    Bounds bounds = PackedBox.unpack(box, minTimeMillis, maxTimeMillis);
-    if (!grid.intersects(bounds)) {
-      return;
+    if (!isWholeTile) {
+      Bounds bounds = PackedBox.unpack(box, minTimeMillis, maxTimeMillis);
+      if (!grid.intersects(bounds)) {
+        return;
+      }
+      if (!isMerged) {
+        addSection(firstChunk, chunkCount, readingCount, bounds);
+        return;
+      }
+      mergedBounds = mergedBounds == null ? bounds : mergedBounds.union(bounds);
     }
-    if (!isMerged) {
-      addSection(firstChunk, chunkCount, readingCount, bounds);
-      return;
-    }
-    if (mergedBounds == null) {
-      mergedBounds = bounds;
+    if (mergedFirstChunk < 0) {
       mergedFirstChunk = firstChunk;
-      mergedReadingCount = readingCount;
-    } else {
-      mergedBounds = mergedBounds.union(bounds);
-      mergedReadingCount += readingCount;
     }
     mergedEndChunk = firstChunk + chunkCount;
+    mergedReadingCount += readingCount;
+  }
+
+  /** Returns whether the sections within {@code bounds} need no test. An error is harmless. */
+  private boolean isInsideGrid(Bounds bounds) {
+    double offset = bounds.west() - grid.west();
+    double eastOffset = offset - 360 * Math.floor(offset / 360) + bounds.east() - bounds.west();
+    return (grid.span() == 360 || eastOffset < grid.span())
+        && bounds.south() >= grid.south()
+        && bounds.north() < grid.getLatitudeLimit()
+        && bounds.minTimeMillis() >= grid.startMillis()
+        && bounds.maxTimeMillis() < grid.endMillis();
   }
 
   private void addSection(int firstChunk, int chunkCount, long readingCount, Bounds bounds) {

@@ -154,6 +154,7 @@ public final class CatalogBenchmark {
   }
 
   private void measureRestart(Path directory) throws IOException {
+    catalog.state.captureSnapshot(); // Loads the classes.
     long start = System.nanoTime();
     ReplicatedState.Snapshot snapshot = catalog.state.captureSnapshot();
     double captureMillis = getMillisSince(start);

@@ -112,7 +112,6 @@ final class LoopStateMachine<C extends MessageLite, R> extends BaseStateMachine 
   }
 
   private void loadLatestSnapshot() throws IOException {
-    lifeCycleState = LifeCycle.State.RUNNING;
     SingleFileSnapshotInfo snapshot = store.getLatestSnapshot();
     if (snapshot != null) {
       try (InputStream input =
@@ -122,6 +121,7 @@ final class LoopStateMachine<C extends MessageLite, R> extends BaseStateMachine 
       setLastAppliedTermIndex(snapshot.getTermIndex());
       bytesSinceSnapshot = 0;
     }
+    lifeCycleState = LifeCycle.State.RUNNING;
   }
 
   @Override

@@ -38,8 +38,10 @@ import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.statemachine.StateMachine;
 import org.apache.ratis.thirdparty.com.google.protobuf.AbstractMessage;
 import org.apache.ratis.util.IOUtils;
+import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -129,7 +131,13 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
 
   private AbstractMessage handleInstallSnapshot(ByteBuffer bytes) throws IOException {
     InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(bytes);
-    return getServer(gate.allowsLeader(request.getLeaderTerm())).installSnapshot(request);
+    RaftServer current = getServer(gate.allowsLeader(request.getLeaderTerm()));
+    StateMachine stateMachine = current.getDivision(RatisSettings.GROUP_ID).getStateMachine();
+    if (stateMachine.getLifeCycleState() != LifeCycle.State.RUNNING) {
+      // Ratis would never load a snapshot that it installs while it loads the previous one.
+      throw new CallException("coordinator " + options.selfId() + " is loading a snapshot");
+    }
+    return current.installSnapshot(request);
   }
 
   private RaftServer getServer(boolean isAllowed) throws IOException {

@@ -21,7 +21,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -74,12 +73,18 @@ public final class RaftBenchmark {
       case "failover" -> measureFailover(measureFailover(leader, "KILL"), "STOP");
       case "starvation" -> {
         for (int index = 0; index < 64; index++) {
-          Thread.ofPlatform().daemon().start(() -> LongStream.generate(System::nanoTime).sum());
+          Thread.ofPlatform().daemon().start(RaftBenchmark::spinForever);
         }
         Thread.sleep(60_000);
         System.out.printf("elections in 60 s: %d%n", leaders.size());
       }
       default -> throw new IllegalArgumentException("unknown scenario " + scenario);
+    }
+  }
+
+  private static void spinForever() {
+    while (true) {
+      Thread.onSpinWait();
     }
   }
 
