@@ -169,7 +169,9 @@ public final class RaftBenchmark {
       member.loop.execute(() -> member.log.start(member));
       if (System.in.read() >= 0) {
         member.measureLatency("commit, cold", 100, () -> member.log.submit(COMMAND));
-        member.measureLatency("commit", 5000, () -> member.log.submit(COMMAND));
+        member.measureLatency("commit, after 100", 400, () -> member.log.submit(COMMAND));
+        member.measureLatency("commit, after 500", 500, () -> member.log.submit(COMMAND));
+        member.measureLatency("commit", 4000, () -> member.log.submit(COMMAND));
         member.measureLatency("read barrier", 5000, member.log::awaitReadBarrier);
         member.measureLatency("256 concurrent commits", 200, member::submitBurst);
       }
