@@ -6,6 +6,7 @@ import io.kelvin.protocol.PackedBox;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 final class SearchIndex {
   private static final int LEAF_SIZE = 16;
 
-  /** The time tree serves a query that covers less than this share of the segment's period. */
-  private static final double MAX_TIME_SELECTIVITY = 1.0 / 16;
+  /** A query that selects more than this share both ways reads the rows in sequence instead. */
+  private static final double MAX_INDEXED_SHARE = 0.25;
 
   private final int rowCount;
   private final Tree timeTree;
@@ -39,12 +40,23 @@ final class SearchIndex {
     if (timeTree.rows.length == 0) {
       return;
     }
-    double start = (double) timeTree.minTimes[1];
-    double end = (double) timeTree.maxTimes[1];
+    Bounds root = timeTree.getBounds(1);
+    if (!grid.intersects(root)) {
+      return;
+    }
+    double start = (double) root.minTimeMillis();
+    double end = (double) root.maxTimeMillis() + 1;
     double overlap =
         Math.min(end, (double) grid.endMillis()) - Math.max(start, (double) grid.startMillis());
-    Tree tree = overlap < (end - start) * MAX_TIME_SELECTIVITY ? timeTree : locationTree;
-    tree.visitNode(1, grid, visitor);
+    double timeShare = overlap / (end - start);
+    double areaShare =
+        Math.min(1, grid.span() / (root.east() - root.west()))
+            * Math.min(1, (grid.north() - grid.south()) / (root.north() - root.south()));
+    if (Math.min(timeShare, areaShare) > MAX_INDEXED_SHARE) {
+      IntStream.range(0, rowCount).forEach(visitor);
+    } else {
+      (timeShare < areaShare ? timeTree : locationTree).visitNode(1, grid, visitor);
+    }
   }
 
   private static long getMortonCode(Bounds bounds) {
@@ -106,8 +118,7 @@ final class SearchIndex {
     }
 
     void visitNode(int node, Grid grid, IntConsumer visitor) {
-      if (minTimes[node] > maxTimes[node]
-          || !grid.intersects(PackedBox.unpack(boxes[node], minTimes[node], maxTimes[node]))) {
+      if (minTimes[node] > maxTimes[node] || !grid.intersects(getBounds(node))) {
         return;
       }
       if (node < firstLeaf) {
@@ -118,6 +129,10 @@ final class SearchIndex {
           visitor.accept(rows[index]);
         }
       }
+    }
+
+    Bounds getBounds(int node) {
+      return PackedBox.unpack(boxes[node], minTimes[node], maxTimes[node]);
     }
 
     private int getLeafStart(int node) {

@@ -1,6 +1,5 @@
 package io.kelvin.catalog;
 
-import com.google.protobuf.CodedInputStream;
 import io.kelvin.core.Bounds;
 import io.kelvin.core.Grid;
 import io.kelvin.protocol.PackedBox;
@@ -27,7 +26,7 @@ final class Segment {
   private static final int PURGED = -1;
 
   private static final long[] NO_VALUES = {};
-  private static final int BYTES_PER_ROW = 5 * Long.BYTES + 3 * Integer.BYTES;
+  private static final int BYTES_PER_ROW = 5 * Long.BYTES + 2 * Integer.BYTES;
 
   private int rowCount;
   private int purgedCount;
@@ -40,8 +39,7 @@ final class Segment {
 
   private long[] maxTimes = NO_VALUES;
   private int[] tileIdHashes = {};
-  private int[] recordEnds = {};
-  private byte[] records = {};
+  private RecordColumn records = new RecordColumn();
 
   private int[] replicaSetIds = {};
 
@@ -73,12 +71,7 @@ final class Segment {
     maxTimes[row] = bounds == null ? Long.MIN_VALUE : bounds.maxTimeMillis();
     tileIdHashes[row] = tileIdHash;
     replicaSetIds[row] = replicaSetId;
-    int start = getRecordStart(row);
-    recordEnds[row] = start + record.length;
-    if (recordEnds[row] > records.length) {
-      records = Arrays.copyOf(records, recordEnds[row] * 2);
-    }
-    System.arraycopy(record, 0, records, start, record.length);
+    records.append(record);
     if (rowCount == CAPACITY) {
       seal();
     }
@@ -92,7 +85,6 @@ final class Segment {
     minTimes = Arrays.copyOf(minTimes, capacity);
     maxTimes = Arrays.copyOf(maxTimes, capacity);
     tileIdHashes = Arrays.copyOf(tileIdHashes, capacity);
-    recordEnds = Arrays.copyOf(recordEnds, capacity);
     replicaSetIds = Arrays.copyOf(replicaSetIds, capacity);
   }
 
@@ -100,9 +92,6 @@ final class Segment {
   private void seal() {
     if (versions.length > rowCount) {
       resizeColumns(rowCount);
-    }
-    if (records.length > getRecordStart(rowCount)) {
-      records = Arrays.copyOf(records, getRecordStart(rowCount));
     }
     searchIndex = new SearchIndex(this);
   }
@@ -141,21 +130,12 @@ final class Segment {
   }
 
   TileDetails getDetails(int row) {
-    return TileDetails.decode(openRecord(row));
+    return TileDetails.decode(records.openRecord(row));
   }
 
   /** Passes each section of the row to {@code visitor}, and returns the tile's index length. */
   int visitSections(int row, TileDetails.SectionVisitor visitor) {
-    return TileDetails.decodeSections(openRecord(row), minTimes[row], visitor);
-  }
-
-  private CodedInputStream openRecord(int row) {
-    int start = getRecordStart(row);
-    return CodedInputStream.newInstance(records, start, recordEnds[row] - start);
-  }
-
-  private int getRecordStart(int row) {
-    return row == 0 ? 0 : recordEnds[row - 1];
+    return TileDetails.decodeSections(records.openRecord(row), minTimes[row], visitor);
   }
 
   int getReplicaSetId(int row) {
@@ -236,7 +216,7 @@ final class Segment {
     Segment compacted = new Segment();
     for (int row = 0; row < rowCount; row++) {
       if (!isPurged(row)) {
-        byte[] record = Arrays.copyOfRange(records, getRecordStart(row), recordEnds[row]);
+        byte[] record = records.copyRecord(row);
         int newRow =
             compacted.append(
                 versions[row],
@@ -256,26 +236,30 @@ final class Segment {
 
   /**
    * Returns an encoder of the present rows, which any thread can run later. The encoding is the row
-   * count, the length of the end columns and that of the records, and then each column.
+   * count, the length of the end columns, and then each column, in little-endian order.
    */
   Supplier<byte[]> capture() {
     isShared = true;
     int count = rowCount;
-    int recordLength = getRecordStart(count);
-    byte[] recordBytes = records;
+    RecordColumn capturedRecords = records.capture();
     List<long[]> longColumns = List.of(versions, blobIds, boxes, minTimes, maxTimes);
-    List<int[]> intColumns = List.of(tileIdHashes, recordEnds, replicaSetIds);
+    List<int[]> intColumns = List.of(tileIdHashes, replicaSetIds);
     List<long[]> endColumns = List.of(endVersions, endRequestHashes);
     int endLength = endVersions.length;
     return () -> {
-      int length = 12 + count * BYTES_PER_ROW + endLength * 2 * Long.BYTES + recordLength;
+      int length =
+          8
+              + count * BYTES_PER_ROW
+              + endLength * 2 * Long.BYTES
+              + capturedRecords.getEncodedLength();
       ByteBuffer output = ByteBuffer.allocate(length).order(ByteOrder.LITTLE_ENDIAN);
-      output.putInt(count).putInt(endLength).putInt(recordLength);
+      output.putInt(count).putInt(endLength);
       longColumns.forEach(
           column -> advance(output, count * 8).asLongBuffer().put(column, 0, count));
       intColumns.forEach(column -> advance(output, count * 4).asIntBuffer().put(column, 0, count));
       endColumns.forEach(column -> advance(output, endLength * 8).asLongBuffer().put(column));
-      return output.put(recordBytes, 0, recordLength).array();
+      capturedRecords.encode(output);
+      return output.array();
     };
   }
 
@@ -288,19 +272,18 @@ final class Segment {
     segment.resizeColumns(count);
     segment.endVersions = new long[input.getInt()];
     segment.endRequestHashes = new long[segment.endVersions.length];
-    segment.records = new byte[input.getInt()];
     for (long[] column :
         List.of(
             segment.versions, segment.blobIds, segment.boxes, segment.minTimes, segment.maxTimes)) {
       advance(input, count * 8).asLongBuffer().get(column);
     }
-    for (int[] column : List.of(segment.tileIdHashes, segment.recordEnds, segment.replicaSetIds)) {
+    for (int[] column : List.of(segment.tileIdHashes, segment.replicaSetIds)) {
       advance(input, count * 4).asIntBuffer().get(column);
     }
     for (long[] column : List.of(segment.endVersions, segment.endRequestHashes)) {
       advance(input, column.length * 8).asLongBuffer().get(column);
     }
-    input.get(segment.records);
+    segment.records = RecordColumn.decode(input, count);
     segment.purgedCount = (int) IntStream.range(0, count).filter(segment::isPurged).count();
     segment.seal();
     return segment;

@@ -62,6 +62,20 @@ final class CommandPipeline<C extends MessageLite, R> {
     term = newTerm;
   }
 
+  /** Commits empty entries, one after another, until there are {@code count} or the term ends. */
+  void appendEmptyBatches(int count) {
+    if (count > 0 && term != 0) {
+      appender.apply(createBatch().build()).thenRunAsync(() -> appendEmptyBatches(count - 1), loop);
+    }
+  }
+
+  private CommandBatch.Builder createBatch() {
+    return CommandBatch.newBuilder()
+        .setFormatVersion(FORMAT_VERSION)
+        .setTerm(term)
+        .setSequence(++lastSequence);
+  }
+
   /** Ends the term, and returns the action that fails its outstanding commands. */
   Runnable endTerm() {
     term = 0;
@@ -108,12 +122,8 @@ final class CommandPipeline<C extends MessageLite, R> {
   private void flushQueue() {
     isFlushScheduled = false;
     while (!queue.isEmpty() && batchesInFlight.size() < MAX_IN_FLIGHT_BATCH_COUNT) {
-      long sequence = ++lastSequence;
-      CommandBatch.Builder batch =
-          CommandBatch.newBuilder()
-              .setFormatVersion(FORMAT_VERSION)
-              .setTerm(term)
-              .setSequence(sequence);
+      CommandBatch.Builder batch = createBatch();
+      long sequence = batch.getSequence();
       List<Submission<R>> submissions = new ArrayList<>();
       int batchBytes = 0;
       do {

@@ -15,6 +15,8 @@ import java.util.List;
  *     for one start, when the disks are known to be intact; see journal/raft-restart.md.
  * @param electionTimeoutMillis the shortest silence of a leader that starts an election
  * @param snapshotThresholdBytes the least growth of the log between two snapshots
+ * @param warmUpEntryCount the number of empty entries that a process commits when it first leads,
+ *     so that the JIT compiles the commit path on every member; see journal/raft-latency.md
  */
 public record RaftOptions(
     String selfId,
@@ -22,11 +24,12 @@ public record RaftOptions(
     Path directory,
     boolean allowMissingMembers,
     int electionTimeoutMillis,
-    long snapshotThresholdBytes) {
+    long snapshotThresholdBytes,
+    int warmUpEntryCount) {
 
-  /** Creates options with the default election timeout and snapshot threshold. */
+  /** Creates options with the default election timeout, snapshot threshold and warm-up. */
   public RaftOptions(
       String selfId, List<RaftMember> members, Path directory, boolean allowMissingMembers) {
-    this(selfId, members, directory, allowMissingMembers, 500, 32L << 20);
+    this(selfId, members, directory, allowMissingMembers, 500, 32L << 20, 1000);
   }
 }

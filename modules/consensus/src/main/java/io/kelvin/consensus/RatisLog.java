@@ -49,6 +49,7 @@ public final class RatisLog<C extends MessageLite, R>
 
   // Confined to the event loop.
   private @Nullable Listener listener;
+  private boolean hasLed;
 
   /** Registers Raft's methods with {@code transport}; {@link #start} opens the log. */
   public RatisLog(
@@ -177,6 +178,8 @@ public final class RatisLog<C extends MessageLite, R>
     if (term != 0) {
       pipeline.beginTerm(term);
       listener.onLeadershipAcquired(term);
+      pipeline.appendEmptyBatches(hasLed ? 0 : options.warmUpEntryCount());
+      hasLed = true;
     }
   }
 

@@ -66,6 +66,7 @@ public final class RaftBenchmark {
     System.out.printf("first commit after %d ms%n", (System.nanoTime() - start) / 1_000_000);
     switch (scenario) {
       case "latency" -> {
+        Thread.sleep(10_000);
         processes[leader].getOutputStream().write('\n');
         processes[leader].getOutputStream().flush();
         processes[leader].waitFor();
@@ -168,10 +169,8 @@ public final class RaftBenchmark {
       Member member = new Member(Path.of(arguments[0]), Integer.parseInt(arguments[1]), addresses);
       member.loop.execute(() -> member.log.start(member));
       if (System.in.read() >= 0) {
-        member.measureLatency("commit, cold", 100, () -> member.log.submit(COMMAND));
-        member.measureLatency("commit, after 100", 400, () -> member.log.submit(COMMAND));
-        member.measureLatency("commit, after 500", 500, () -> member.log.submit(COMMAND));
-        member.measureLatency("commit", 4000, () -> member.log.submit(COMMAND));
+        member.measureLatency("first commits", 100, () -> member.log.submit(COMMAND));
+        member.measureLatency("commit", 5000, () -> member.log.submit(COMMAND));
         member.measureLatency("read barrier", 5000, member.log::awaitReadBarrier);
         member.measureLatency("256 concurrent commits", 200, member::submitBurst);
       }

@@ -30,6 +30,7 @@ class RatisLogTest {
   void appliesCommandsInOrderAndKeepsThemAcrossRestart(String ids) {
     try (TestGroup group = new TestGroup(directory, ids.split(" ", -1))) {
       group.setElectionTimeoutMillis(1000);
+      group.setWarmUpEntryCount(100);
       Member leader = group.startAll();
       List<String> expected = IntStream.range(0, 2000).mapToObj(Integer::toString).toList();
       List<CompletableFuture<Integer>> results = expected.stream().map(leader::submit).toList();

@@ -50,6 +50,7 @@ final class TestGroup implements AutoCloseable {
   private final List<String> violations = new CopyOnWriteArrayList<>();
   private List<String> configuredIds;
   private long snapshotThresholdBytes = 32 << 20;
+  private int warmUpEntryCount;
   private int electionTimeoutMillis = ELECTION_TIMEOUT_MILLIS;
 
   /** A member's port, which outlives its restarts so that no other test can take it. */
@@ -148,6 +149,10 @@ final class TestGroup implements AutoCloseable {
     snapshotThresholdBytes = byteCount;
   }
 
+  void setWarmUpEntryCount(int count) {
+    warmUpEntryCount = count;
+  }
+
   void setElectionTimeoutMillis(int millis) {
     electionTimeoutMillis = millis;
   }
@@ -187,7 +192,8 @@ final class TestGroup implements AutoCloseable {
                 getDirectory(id),
                 allowMissingMembers,
                 electionTimeoutMillis,
-                snapshotThresholdBytes));
+                snapshotThresholdBytes,
+                warmUpEntryCount));
     running.put(id, member);
     return member;
   }
