@@ -1,6 +1,7 @@
 package io.kelvin.catalog;
 
 import io.kelvin.core.Bounds;
+import io.kelvin.core.CoarseCoordinates;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Expression;
 import io.kelvin.core.Json;
@@ -152,12 +153,15 @@ final class DatasetSummary {
             variables.values().stream()
                 .filter(candidate -> candidate.existsAt(version))
                 .map(candidate -> candidate.stats.name())
+                .filter(known -> !CoarseCoordinates.isColumnName(known))
                 .collect(Collectors.joining(", ")));
       }
     }
     Set<String> names = new TreeSet<>(variableNames);
     names.add(Expression.LATITUDE);
     names.add(Expression.LONGITUDE);
+    names.add(CoarseCoordinates.LAT_NAME);
+    names.add(CoarseCoordinates.LON_NAME);
     spec.setDatasetReadingCount(cumulativeReadingCount);
     for (String name : names) {
       Variable variable = variables.get(name);
@@ -171,6 +175,7 @@ final class DatasetSummary {
     DatasetRecord.Builder record = totals.clone();
     variables.values().stream()
         .filter(variable -> variable.liveTileCount > 0)
+        .filter(variable -> !CoarseCoordinates.isColumnName(variable.stats.name()))
         .forEach(variable -> record.addVariables(StatsMessages.toMessage(variable.stats)));
     return record.build();
   }

@@ -69,7 +69,7 @@ record ColumnDescriptor(
             type, input.readDouble(), input.readDouble(), (flags & FLOAT32_ARITHMETIC) != 0);
     if (!Double.isFinite(converter.scale())
         || !Double.isFinite(converter.offset())
-        || (converter.isFloat32Arithmetic() && !type.allowsFloat32Arithmetic())) {
+        || (converter.isFloat32Arithmetic() && type.getPlaneCount() != 1)) {
       throw Corruption.createError("a column has the invalid packing " + converter);
     }
     String name = input.readString();

@@ -35,6 +35,7 @@ final class PlaneEncoder {
           new Candidate(PlaneKind.AVERAGE, 2),
           new Candidate(PlaneKind.AVERAGE, 1),
           new Candidate(PlaneKind.AVERAGE, 0),
+          new Candidate(PlaneKind.RAMP, 8),
           new Candidate(PlaneKind.LINEAR, 0),
           new Candidate(PlaneKind.TREND, 2),
           new Candidate(PlaneKind.TREND, 3),
@@ -43,7 +44,7 @@ final class PlaneEncoder {
           new Candidate(PlaneKind.TREND, 14),
           new Candidate(PlaneKind.TREND, 28));
 
-  private static final int INTEGER_CANDIDATE_COUNT = 6;
+  private static final int INTEGER_CANDIDATE_COUNT = 7;
 
   /** The number of chunks after which a plane's search covers all candidates again. */
   private static final int FULL_SEARCH_INTERVAL = 16;
@@ -153,9 +154,12 @@ final class PlaneEncoder {
           }
         }
       }
-      // The best memory of TREND changes with the curvature, from one chunk to the next.
+      // The best memory of TREND changes with the curvature, from one chunk to the next, and RAMP
+      // does badly on a chunk with a jump.
       history.isStable =
-          bestCandidate == history.bestCandidate && bestCandidate < INTEGER_CANDIDATE_COUNT;
+          bestCandidate == history.bestCandidate
+              && bestCandidate < INTEGER_CANDIDATE_COUNT
+              && CANDIDATES.get(bestCandidate).kind() != PlaneKind.RAMP;
       history.bestCandidate = bestCandidate;
       return createPredictor(CANDIDATES.get(bestCandidate));
     }

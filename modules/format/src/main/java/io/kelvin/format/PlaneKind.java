@@ -15,7 +15,9 @@ enum PlaneKind {
   /** Residuals from the line through the two keys above, modulo 2^32. */
   LINEAR,
   /** Residuals, in units in the last place, from an alpha-beta filter on the float32s above. */
-  TREND;
+  TREND,
+  /** Residuals from a fixed-point alpha-beta filter on the keys above; 1 bit for a smooth ramp. */
+  RAMP;
 
   boolean hasResiduals() {
     return compareTo(OFFSET) >= 0;

@@ -4,8 +4,8 @@ package io.kelvin.format;
  * The parameters with which a plane's keys are predicted. Each position in a row has its own state,
  * a level and a slope, so that a whole row is predicted with vector operations.
  *
- * @param memory for AVERAGE, the base 2 logarithm of the number of rows averaged; for TREND, the
- *     number of rows fitted
+ * @param memory for AVERAGE, the base 2 logarithm of the number of rows averaged; for TREND and
+ *     RAMP, the number of rows fitted
  * @param shift the number of low bits that all keys share; 0 for TREND
  * @param base the prediction for the first row
  * @param jumpThreshold for TREND, the least prediction error that resets the level and leaves the
@@ -22,6 +22,18 @@ record Predictor(PlaneKind kind, int memory, int shift, int base, float jumpThre
   /** Returns the slope's share of a LINEAR residual, as a bit mask. */
   static int getSlopeMask(int row) {
     return row == 0 ? 0 : -1;
+  }
+
+  /** Returns 256 alpha of the filter that fits a least-squares line through the rows above. */
+  int getRampLevelGain(int row) {
+    int k = Math.clamp(row + 1, 1, Math.max(1, memory));
+    return 512 * (2 * k - 1) / (k * (k + 1));
+  }
+
+  /** Returns 256 beta of that filter. */
+  int getRampSlopeGain(int row) {
+    int k = Math.min(row + 1, memory);
+    return k < 2 ? 0 : 1536 / (k * (k + 1));
   }
 
   void writeTo(ByteWriter output) {

@@ -55,6 +55,7 @@ final class PredictorState {
       switch (predictor.kind()) {
         case AVERAGE -> encodeAverageRow(keys, validity, start, residuals);
         case LINEAR -> encodeLinearRow(keys, validity, start, residuals);
+        case RAMP -> encodeRampRow(keys, validity, start, residuals);
         case TREND -> encodeTrendRow(keys, validity, start, residuals);
         default -> encodeOffsetRow(keys, validity, start, residuals);
       }
@@ -66,6 +67,7 @@ final class PredictorState {
     switch (predictor.kind()) {
       case AVERAGE -> decodeAverageRows(residuals, count, keys);
       case LINEAR -> decodeLinearRows(residuals, count, keys);
+      case RAMP -> decodeRampRows(residuals, count, keys);
 
       default -> decodeOffsetRows(residuals, count, keys);
     }
@@ -146,6 +148,51 @@ final class PredictorState {
         value.lanewise(LSHL, shift).add(base).intoArray(keys, start + i);
         value.intoArray(levels, i);
         slope.add(residual.and(slopeMask)).intoArray(slopes, i);
+      }
+    }
+  }
+
+  /**
+   * The state has 8 fraction bits. A rounded ramp lies on either side of its prediction, so
+   * measuring from the integer above gives the residuals -1 and 0, which take one bit.
+   */
+  private void encodeRampRow(int[] keys, ValidityBitmap validity, int start, int[] residuals) {
+    int base = predictor.base();
+    int shift = predictor.shift();
+    int levelGain = predictor.getRampLevelGain(row);
+    int slopeGain = predictor.getRampSlopeGain(row);
+    for (int i = 0; i < rowLength; i += INT_LANES) {
+      IntVector slope = IntVector.fromArray(INTS, slopes, i);
+      IntVector prediction = IntVector.fromArray(INTS, levels, i).add(slope);
+      IntVector ceiling = prediction.lanewise(ASHR, 8).add(1);
+      IntVector value = IntVector.fromArray(INTS, keys, start + i).sub(base).lanewise(ASHR, shift);
+      IntVector residual =
+          value.sub(ceiling).blend(0, INT_LANE_BITS.and(validity.getWord(start + i)).eq(0));
+      residual.intoArray(residuals, start + i);
+      IntVector error = ceiling.add(residual).lanewise(LSHL, 8).sub(prediction);
+      prediction.add(error.mul(levelGain).add(128).lanewise(ASHR, 8)).intoArray(levels, i);
+      slope.add(error.mul(slopeGain).add(128).lanewise(ASHR, 8)).intoArray(slopes, i);
+    }
+  }
+
+  private void decodeRampRows(int[] residuals, int count, int[] keys) {
+    int base = predictor.base();
+    int shift = predictor.shift();
+    for (int start = 0; start < count; start += rowLength, row++) {
+      int levelGain = predictor.getRampLevelGain(row);
+      int slopeGain = predictor.getRampSlopeGain(row);
+      for (int i = 0; i < rowLength; i += INT_LANES) {
+        IntVector slope = IntVector.fromArray(INTS, slopes, i);
+        IntVector prediction = IntVector.fromArray(INTS, levels, i).add(slope);
+        IntVector value =
+            prediction
+                .lanewise(ASHR, 8)
+                .add(1)
+                .add(IntVector.fromArray(INTS, residuals, start + i));
+        value.lanewise(LSHL, shift).add(base).intoArray(keys, start + i);
+        IntVector error = value.lanewise(LSHL, 8).sub(prediction);
+        prediction.add(error.mul(levelGain).add(128).lanewise(ASHR, 8)).intoArray(levels, i);
+        slope.add(error.mul(slopeGain).add(128).lanewise(ASHR, 8)).intoArray(slopes, i);
       }
     }
   }

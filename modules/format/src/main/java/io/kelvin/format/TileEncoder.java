@@ -5,6 +5,7 @@ import static io.kelvin.format.TileIndex.LON_COLUMN;
 import static io.kelvin.format.TileIndex.TIME_COLUMN;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +13,10 @@ import java.util.TreeMap;
 
 /** Encodes tiles, in the layout that {@link TileWriter} documents. */
 public final class TileEncoder {
-  private static final int COORDINATE_COUNT = TileIndex.COORDINATE_NAMES.size();
+  private static final int COORDINATE_COUNT = TIME_COLUMN + 1;
+
+  /** A coarse column that saves less than this many bytes, or a third, is not stored. */
+  private static final int MIN_COARSE_SAVING_BYTES = 512;
 
   /** A source column, with the state that its encoding carries from chunk to chunk. */
   private record Source(
@@ -29,6 +33,13 @@ public final class TileEncoder {
 
   /** One buffer for each coordinate; variables reuse that of time. */
   private final ColumnChunk[] buffers = new ColumnChunk[COORDINATE_COUNT];
+
+  /** For lat and lon, the encoded length in the current chunk and the coarse column's history. */
+  private final int[] coordinateLengths = new int[2];
+
+  private final PlaneEncoder.SearchHistory[] coarseHistories = {
+    new PlaneEncoder.SearchHistory(), new PlaneEncoder.SearchHistory()
+  };
 
   /** The readings of the current chunk that have an invalid coordinate. */
   private final int[] invalidReadings;
@@ -52,6 +63,16 @@ public final class TileEncoder {
               isVariable ? column.name() : TileIndex.COORDINATE_NAMES.get(index),
               isVariable ? column.units() : TileIndex.COORDINATE_UNITS.get(index),
               ValueConverter.forColumn(column)));
+    }
+    for (int column = TileIndex.COARSE_LAT_COLUMN;
+        column <= TileIndex.COARSE_LON_COLUMN;
+        column++) {
+      descriptors.add(
+          column,
+          ColumnDescriptor.createEmpty(
+              TileIndex.COORDINATE_NAMES.get(column),
+              TileIndex.COORDINATE_UNITS.get(column),
+              CoordinateQuantizer.CONVERTER));
     }
     writer = new TileWriter(descriptors);
     loader = new ColumnLoader(maxReadingCount);
@@ -107,8 +128,44 @@ public final class TileEncoder {
               shape, LongitudeRange.enclose(buffer.values, shape.readingCount(), statistics));
         }
         writeColumnChunk(source, buffer, shape, statistics);
+        if (column < TIME_COLUMN) {
+          coordinateLengths[column] = columnBytes.getLength();
+        } else if (column == TIME_COLUMN) {
+          writeCoarseChunk(LAT_COLUMN, shape);
+          writeCoarseChunk(LON_COLUMN, shape);
+        }
       }
     }
+  }
+
+  /** Overwrites the coordinate's buffer, whose own column has been written. */
+  private void writeCoarseChunk(int coordinateColumn, ChunkShape shape) {
+    ColumnChunk buffer = buffers[coordinateColumn];
+    int count = shape.readingCount();
+    int exactLength = coordinateLengths[coordinateColumn];
+    int maxLength = Math.min(exactLength * 2 / 3, exactLength - MIN_COARSE_SAVING_BYTES);
+    double limit = TileIndex.getGreatestValue(coordinateColumn);
+    columnBytes.clear();
+    if (maxLength > 0 && CoordinateQuantizer.quantize(buffer.values, count, limit, buffer.keys)) {
+      buffer.validity.writeTo(columnBytes, shape.getPageLength());
+      planeEncoder.writePlane(
+          buffer.keys,
+          buffer.validity,
+          shape,
+          Double.NaN,
+          coarseHistories[coordinateColumn],
+          columnBytes);
+    }
+    if (columnBytes.getLength() > 0 && columnBytes.getLength() <= maxLength) {
+      CoordinateQuantizer.decodeKeys(buffer.keys, count, buffer.values);
+    } else {
+      Arrays.fill(buffer.values, 0, count, Double.NaN);
+      buffer.validity.assign(buffer.values, count);
+      columnBytes.clear();
+      buffer.validity.writeTo(columnBytes, shape.getPageLength());
+    }
+    writer.addColumnChunk(
+        columnBytes.getBytes(), ValueStatistics.measureValues(buffer.values, count));
   }
 
   private int findInvalidReadings(int count) {

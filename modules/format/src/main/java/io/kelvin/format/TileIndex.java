@@ -1,6 +1,7 @@
 package io.kelvin.format;
 
 import io.kelvin.core.Bounds;
+import io.kelvin.core.CoarseCoordinates;
 import io.kelvin.core.VariableStats;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -22,6 +23,15 @@ public final class TileIndex {
   /** The column that decodes to Unix milliseconds. */
   public static final int TIME_COLUMN = 2;
 
+  /**
+   * The quanta of lat, and in the next column those of lon ({@link CoarseCoordinates}). In a chunk
+   * that does not have them, every value is missing.
+   */
+  public static final int COARSE_LAT_COLUMN = 3;
+
+  public static final int COARSE_LON_COLUMN = 4;
+  public static final int FIRST_VARIABLE_COLUMN = 5;
+
   /** The number of bytes that {@link #getIndexLength(ByteBuffer)} needs. */
   public static final int PREFIX_LENGTH = 12;
 
@@ -32,8 +42,10 @@ public final class TileIndex {
   /** Exceeds the length of any column chunk: two incompressible planes and their headers. */
   public static final int MAX_COLUMN_CHUNK_BYTES = MAX_CHUNK_READINGS * Long.BYTES + 4096;
 
-  static final List<String> COORDINATE_NAMES = List.of("lat", "lon", "time");
-  static final List<String> COORDINATE_UNITS = List.of("degrees_north", "degrees_east", "ms");
+  static final List<String> COORDINATE_NAMES =
+      List.of("lat", "lon", "time", CoarseCoordinates.LAT_NAME, CoarseCoordinates.LON_NAME);
+  static final List<String> COORDINATE_UNITS =
+      List.of("degrees_north", "degrees_east", "ms", "", "");
 
   /** "KLVT" as a little-endian integer. */
   static final int MAGIC = 0x54564C4B;
@@ -74,7 +86,7 @@ public final class TileIndex {
       descriptors[column] = ColumnDescriptor.readFrom(input);
       String name = descriptors[column].name();
       if (columnIndices.put(name, column) != null
-          || (column <= TIME_COLUMN && !name.equals(COORDINATE_NAMES.get(column)))) {
+          || (column < FIRST_VARIABLE_COLUMN && !name.equals(COORDINATE_NAMES.get(column)))) {
         throw Corruption.createError("column " + column + " has a repeated or unexpected name");
       }
     }
@@ -170,6 +182,14 @@ public final class TileIndex {
     return bytes.getChar(getEntry(chunk, column) + 8);
   }
 
+  /** Returns the coarse column of lat or lon if the chunk has it, and otherwise that column. */
+  public int findCoarsestColumn(int chunk, int coordinateColumn) {
+    int coarseColumn = COARSE_LAT_COLUMN + coordinateColumn;
+    return getMissingCount(chunk, coarseColumn) < getReadingCount(chunk)
+        ? coarseColumn
+        : coordinateColumn;
+  }
+
   /** Returns the least decoded value, or positive infinity if all are missing. */
   public double getMin(int chunk, int column) {
     return bytes.getDouble(getEntry(chunk, column) + 10);
@@ -221,7 +241,11 @@ public final class TileIndex {
     for (int chunk = 0; chunk < chunkCount; chunk++) {
       min = Math.min(min, getMin(chunk, column));
       max = Math.max(max, getMax(chunk, column));
-      storedBytes += getLength(chunk, column);
+      // The size of a coarse column is what a query that can use it reads.
+      boolean isCoarse = column == COARSE_LAT_COLUMN || column == COARSE_LON_COLUMN;
+      storedBytes +=
+          getLength(
+              chunk, isCoarse ? findCoarsestColumn(chunk, column - COARSE_LAT_COLUMN) : column);
     }
     ColumnDescriptor descriptor = descriptors[column];
     return new VariableStats(
@@ -276,7 +300,11 @@ public final class TileIndex {
   /** Returns the position of a column chunk in file order. */
   static int getEntryIndex(int chunk, int column, int chunkCount) {
     Objects.checkIndex(chunk, chunkCount);
-    return column <= LON_COLUMN ? 2 * chunk + column : column * chunkCount + chunk;
+    return switch (column) {
+      case LAT_COLUMN, COARSE_LAT_COLUMN -> column * chunkCount + 2 * chunk;
+      case LON_COLUMN, COARSE_LON_COLUMN -> (column - 1) * chunkCount + 2 * chunk + 1;
+      default -> column * chunkCount + chunk;
+    };
   }
 
   static int computeChecksum(ByteBuffer buffer) {

@@ -13,6 +13,10 @@ final class TileIndexChecker {
     if (time.type() != PackedType.INT64 || !time.isIdentity()) {
       throw Corruption.createError("the time column has the packing " + time);
     }
+    if (!index.getConverter(TileIndex.COARSE_LAT_COLUMN).equals(CoordinateQuantizer.CONVERTER)
+        || !index.getConverter(TileIndex.COARSE_LON_COLUMN).equals(CoordinateQuantizer.CONVERTER)) {
+      throw Corruption.createError("a coarse coordinate column has an unexpected packing");
+    }
     int unclaimedCount = index.getSourceReadingCount();
     for (int chunk = 0; chunk < index.getChunkCount(); chunk++) {
       int maxReadingCount = Math.min(unclaimedCount, TileIndex.MAX_CHUNK_READINGS);

@@ -74,6 +74,10 @@ public final class TileValidator {
     /** The checksum of each chunk's lat bitmap, which lon and time must repeat. */
     private final int[] validityChecksums;
 
+    /** By chunk and axis, the hash of the quanta, or null if they cannot stand for the values. */
+    private final @Nullable Integer[] quantumHashes;
+
+    private final int[] quanta;
     private int chunk;
     private int column;
 
@@ -82,6 +86,8 @@ public final class TileValidator {
       int maxReadingCount = Math.min(index.getSourceReadingCount(), TileIndex.MAX_CHUNK_READINGS);
       values = new double[maxReadingCount + Simd.PADDING];
       validityChecksums = new int[index.getChunkCount()];
+      quantumHashes = new Integer[2 * index.getChunkCount()];
+      quanta = new int[maxReadingCount];
     }
 
     /** Returns 0 after the last column chunk. */
@@ -99,8 +105,12 @@ public final class TileValidator {
         count += length;
       }
       checkStatistics(count);
-      if (column <= TIME_COLUMN) {
+      if (column < TileIndex.FIRST_VARIABLE_COLUMN
+          && index.getMissingCount(chunk, column) < count) {
         checkCoordinateValidity(bytes);
+        if (column != TIME_COLUMN) {
+          checkQuanta(count);
+        }
       }
       advancePosition();
     }
@@ -131,14 +141,31 @@ public final class TileValidator {
       }
     }
 
+    private void checkQuanta(int count) {
+      int axis = column % TileIndex.COARSE_LAT_COLUMN;
+      if (index.findCoarsestColumn(chunk, axis) == axis) {
+        return;
+      }
+      Integer hash =
+          CoordinateQuantizer.quantize(values, count, TileIndex.getGreatestValue(axis), quanta)
+              ? CoordinateQuantizer.hashKeys(quanta, count)
+              : null;
+      if (column == axis) {
+        quantumHashes[2 * chunk + axis] = hash;
+      } else if (hash == null || !hash.equals(quantumHashes[2 * chunk + axis])) {
+        throw Corruption.createError(
+            index.describe(chunk, column) + " does not hold the quanta of its coordinate");
+      }
+    }
+
     private void advancePosition() {
-      if (column == LAT_COLUMN) {
-        column = LON_COLUMN;
+      if (column == LAT_COLUMN || column == TileIndex.COARSE_LAT_COLUMN) {
+        column++;
       } else if (++chunk == index.getChunkCount()) {
         chunk = 0;
         column++;
-      } else if (column == LON_COLUMN) {
-        column = LAT_COLUMN;
+      } else if (column == LON_COLUMN || column == TileIndex.COARSE_LON_COLUMN) {
+        column--;
       }
     }
   }

@@ -13,7 +13,7 @@ import java.util.List;
  * index:
  *   u8[4]  magic "KLVT"
  *   u16    version, 1
- *   u16    column count: lat, lon, time and the variables
+ *   u16    column count: lat, lon, time, coarse lat, coarse lon and the variables
  *   u32    index length, including the checksum
  *   u32    chunk count
  *   u32    reading count of the source
@@ -22,8 +22,8 @@ import java.util.List;
  *                                         f64 min, f64 max
  *   for each column:                      a {@link ColumnDescriptor}
  *   u32    CRC32C of the preceding bytes
- * column chunks, in file order: lat and lon of chunk 0, lat and lon of chunk 1, ...; then all chunks
- * of each further column. Each is
+ * column chunks, in file order: lat and lon of chunk 0, lat and lon of chunk 1, ...; time of all
+ * chunks; coarse lat and lon, alternating likewise; then all chunks of each variable. Each is
  *   a {@link ValidityBitmap}
  *   unless every value is missing, the low plane and, for a 64-bit type or UINT32, the high plane
  *   ({@link PlaneEncoder})

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 
 class CorruptionTest {
-  private static final int SST_COLUMN = 3;
+  private static final int SST_COLUMN = TileIndex.FIRST_VARIABLE_COLUMN;
   private static final int MISSING_COUNT_FIELD = 8;
   private static final int MAX_FIELD = 18;
 
@@ -93,6 +93,24 @@ class CorruptionTest {
     byte[] falseLatExponent = tile.clone();
     wrap(falseLatExponent).putShort(sstEntry + TileIndex.ENTRY_BYTES + 2, (short) 0);
     assertInvalid(repairChecksums(falseLatExponent, index), message);
+  }
+
+  @Test
+  void quantaOfOtherCoordinatesAreRejectedDespiteValidChecksums() {
+    Shape shape = Shape.ofRows(64, 64);
+    Random random = new Random(1);
+    double[] coordinates = random.doubles(shape.getReadingCount(), 10.001, 11).toArray();
+    PackedColumn column =
+        new PackedColumn(
+            "lat", "", PackedType.FLOAT64, coordinates, shape.getDenseStrides(), Packing.IDENTITY);
+    PackedColumn time = PackedColumn.ofTime(new long[] {1000}, Strides.PER_TILE);
+    byte[] bytes = TileEncoder.encode(new TileData(shape, column, column, time, List.of())).bytes();
+    TileIndex coarseIndex = TileValidator.validate(ByteBuffer.wrap(bytes));
+
+    // Exchanging two words of residuals permutes the quanta, and keeps their range.
+    int offset = coarseIndex.getOffset(0, TileIndex.COARSE_LON_COLUMN) - 2 * Integer.BYTES;
+    wrap(bytes).putLong(offset, Long.rotateLeft(wrap(bytes).getLong(offset), Integer.SIZE));
+    assertInvalid(repairChecksums(bytes, coarseIndex), "does not hold the quanta");
   }
 
   @Test

@@ -74,12 +74,19 @@ final class RoundTrip {
 
   private void checkChunk(int chunk, double[][] expected, Bounds sectionBounds, BitSet stored) {
     double[] readings = decodeEveryWay(chunk, index.getColumnIndex(RandomTiles.READING_INDEX));
-    for (int column = 0; column < expected.length; column++) {
-      double[] source = expected[column];
+    for (int position = 0; position < expected.length; position++) {
+      double[] source = expected[position];
+      int column = position <= TileIndex.TIME_COLUMN ? position : position + 2;
       double[] values =
           Arrays.stream(readings).map(i -> Double.isNaN(i) ? i : source[(int) i]).toArray();
       assertArrayEquals(values, decodeEveryWay(chunk, column), index.describe(chunk, column));
       checkStatistics(chunk, column, Arrays.stream(values).filter(Double::isFinite).toArray());
+      if (column < TileIndex.TIME_COLUMN && index.findCoarsestColumn(chunk, column) != column) {
+        double[] centers =
+            Arrays.stream(values).map(value -> (Math.floor(value * 600) + 0.5) / 600).toArray();
+        assertArrayEquals(
+            centers, decodeEveryWay(chunk, TileIndex.COARSE_LAT_COLUMN + column), 1e-4);
+      }
     }
     List<Bounds> allBounds = List.of(index.getBounds(chunk), sectionBounds);
     for (int i :

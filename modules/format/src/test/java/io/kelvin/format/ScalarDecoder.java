@@ -107,6 +107,13 @@ final class ScalarDecoder {
         } else if (kind == PlaneKind.LINEAR) {
           level += slope + residuals[i];
           slope += row == 0 ? 0 : residuals[i];
+        } else if (kind == PlaneKind.RAMP) {
+          int value = ((level + slope) >> 8) + 1 + residuals[i];
+          keys[i] = (value << shift) + base;
+          int error = value * 256 - level - slope;
+          int k = Math.min(row + 1, memory);
+          level += slope + ((error * (512 * (2 * k - 1) / (k * k + k)) + 128) >> 8);
+          slope += row == 0 ? 0 : (error * (1536 / (k * k + k)) + 128) >> 8;
         } else if (kind == PlaneKind.TREND) {
           float prediction = floatLevel + floatSlope;
           keys[i] = Float.floatToRawIntBits(prediction) + residuals[i];

@@ -1,6 +1,7 @@
 package io.kelvin.planner;
 
 import io.kelvin.aggregate.AccumulatorLayout;
+import io.kelvin.core.CoarseCoordinates;
 import io.kelvin.core.DatasetStats;
 import io.kelvin.core.Expression;
 import io.kelvin.core.ExpressionCost;
@@ -35,7 +36,8 @@ public record QueryModel(
     AccumulatorLayout accumulator = AccumulatorLayout.create(query, stats);
 
     Set<String> columns = new TreeSet<>(query.getVariableNames());
-    columns.addAll(Set.of("lat", "lon"));
+    columns.add(CoarseCoordinates.canMapRows(query.grid()) ? CoarseCoordinates.LAT_NAME : "lat");
+    columns.add(CoarseCoordinates.canMapColumns(query.grid()) ? CoarseCoordinates.LON_NAME : "lon");
     double storedBytes = 0;
     for (String column : columns) {
       VariableStats variable = stats.variables().get(column);

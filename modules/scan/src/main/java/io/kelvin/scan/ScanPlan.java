@@ -2,6 +2,7 @@ package io.kelvin.scan;
 
 import io.kelvin.core.Aggregate;
 import io.kelvin.core.BlockLayout;
+import io.kelvin.core.CoarseCoordinates;
 import io.kelvin.core.Expression;
 import io.kelvin.core.Query;
 import io.kelvin.format.TileIndex;
@@ -24,6 +25,9 @@ public final class ScanPlan {
    */
   final int[] primaryInputs;
 
+  /** By LAT_COLUMN and LON_COLUMN, whether quanta suffice for the mapping to cells. */
+  final boolean[] canUseCoarse = new boolean[2];
+
   public ScanPlan(Query query, BlockLayout layout) {
     this.layout = layout;
     List<Expression> inputs = query.getInputs();
@@ -33,6 +37,8 @@ public final class ScanPlan {
     inputProgram = ProgramCompiler.compileValues(graph, inputNodes);
     mask = query.mask() == null ? null : new MaskIndex(query.mask());
     primaryInputs = findPrimaryInputs(query.aggregates(), inputs);
+    canUseCoarse[TileIndex.LAT_COLUMN] = CoarseCoordinates.canMapRows(layout.grid());
+    canUseCoarse[TileIndex.LON_COLUMN] = CoarseCoordinates.canMapColumns(layout.grid());
   }
 
   /** Binds the plan to a tile's columns. */

@@ -67,7 +67,7 @@ public final class TileScan {
     if (!grid.intersects(bounds)) {
       return ChunkPlan.SKIPPED;
     }
-    ValueRange[] columnRanges = getColumnRanges(chunk);
+    ValueRange[] columnRanges = getColumnRanges(chunk, tileColumns);
     ValueRange[] ranges = plan.graph.computeRanges(columnRanges);
     ValueRange where = ranges[plan.whereNode.id()];
     boolean lacksAllInputs = plan.primaryInputs.length > 0;
@@ -87,17 +87,17 @@ public final class TileScan {
     }
     int firstStep = grid.findStep(bounds.minTimeMillis());
     return chooseColumns(
-        columnRanges,
+        chunk,
         firstStep == grid.findStep(bounds.maxTimeMillis()) ? firstStep : -1,
         coverage == MaskIndex.Coverage.PARTIAL,
         !where.isAlwaysTrue(),
         mayLackAllInputs);
   }
 
-  private ValueRange[] getColumnRanges(int chunk) {
-    ValueRange[] ranges = new ValueRange[tileColumns.length];
+  private ValueRange[] getColumnRanges(int chunk, int[] sourceColumns) {
+    ValueRange[] ranges = new ValueRange[sourceColumns.length];
     for (int column = 0; column < ranges.length; column++) {
-      int tileColumn = tileColumns[column];
+      int tileColumn = sourceColumns[column];
       ranges[column] =
           tileColumn < 0
               ? ValueRange.MISSING
@@ -110,12 +110,8 @@ public final class TileScan {
   }
 
   private ChunkPlan chooseColumns(
-      ValueRange[] ranges, int step, boolean needsMask, boolean needsWhere, boolean dropsMissing) {
-    ValueRange latitudes = ranges[LAT_COLUMN];
-    ValueRange longitudes = ranges[LON_COLUMN];
-    double shift = findInteriorShift(latitudes, longitudes);
-    boolean isInterior = !Double.isNaN(shift);
-    boolean[] isNeeded = new boolean[ranges.length];
+      int chunk, int step, boolean needsMask, boolean needsWhere, boolean dropsMissing) {
+    boolean[] isNeeded = new boolean[tileColumns.length];
     for (int column : plan.inputProgram.columns()) {
       isNeeded[column] = true;
     }
@@ -124,13 +120,24 @@ public final class TileScan {
         isNeeded[column] = true;
       }
     }
+    int[] sourceColumns = tileColumns.clone();
+    for (int column = LAT_COLUMN; column <= LON_COLUMN; column++) {
+      if (plan.canUseCoarse[column] && !isNeeded[column] && !needsMask) {
+        sourceColumns[column] = index.findCoarsestColumn(chunk, column);
+      }
+    }
+    ValueRange[] ranges = getColumnRanges(chunk, sourceColumns);
+    ValueRange latitudes = ranges[LAT_COLUMN];
+    ValueRange longitudes = ranges[LON_COLUMN];
+    double shift = findInteriorShift(latitudes, longitudes);
+    boolean isInterior = !Double.isNaN(shift);
     boolean needsFloat64 = needsMask || !isInterior;
     boolean spansRows = grid.findRow(latitudes.min()) != grid.findRow(latitudes.max());
     boolean spansColumns = grid.findColumn(longitudes.min()) != grid.findColumn(longitudes.max());
     ChunkPlan.Float32Axes axes =
         needsFloat64 || isNeeded[LAT_COLUMN] || isNeeded[LON_COLUMN] || !spansRows || !spansColumns
             ? null
-            : createFloat32Axes(latitudes, longitudes, shift);
+            : createFloat32Axes(sourceColumns, latitudes, longitudes, shift);
     isNeeded[LAT_COLUMN] |= needsFloat64 || spansRows;
     isNeeded[LON_COLUMN] |= needsFloat64 || spansColumns;
     isNeeded[TIME_COLUMN] |= step < 0;
@@ -142,7 +149,7 @@ public final class TileScan {
     int constantCount = 0;
     for (int column = 0; column < ranges.length; column++) {
       if (isNeeded[column] && !ranges[column].isConstant()) {
-        decodedTileColumns[decodedCount] = tileColumns[column];
+        decodedTileColumns[decodedCount] = sourceColumns[column];
         decodedColumns[decodedCount++] = column;
       } else if (isNeeded[column] || column <= LON_COLUMN) {
         // A coordinate that stays within one row or column maps as its least value does.
@@ -164,8 +171,9 @@ public final class TileScan {
   }
 
   private ChunkPlan.@Nullable Float32Axes createFloat32Axes(
-      ValueRange latitudes, ValueRange longitudes, double shift) {
-    if (!index.isFloat32(LAT_COLUMN) || !index.isFloat32(LON_COLUMN)) {
+      int[] sourceColumns, ValueRange latitudes, ValueRange longitudes, double shift) {
+    if (!index.isFloat32(sourceColumns[LAT_COLUMN])
+        || !index.isFloat32(sourceColumns[LON_COLUMN])) {
       return null;
     }
     double minRow = (latitudes.min() - grid.south()) * grid.getRowScale();

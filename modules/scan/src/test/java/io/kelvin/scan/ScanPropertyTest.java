@@ -43,13 +43,16 @@ class ScanPropertyTest {
     ScanPlan plan = new ScanPlan(query, layout);
     ChunkScanner scanner = plan.newScanner();
     for (int tileIndex = 0; tileIndex < 3; tileIndex++) {
-      TestTile tile = inputs.drawTile(maxSide);
-      List<double[]> expected = ScalarScan.computeRows(query, layout, tile);
-      List<double[]> actual = collectRows(plan, scanner, tile);
-      assertEquals(expected.size(), actual.size(), query.json());
-      for (int row = 0; row < expected.size(); row++) {
-        assertArrayEquals(expected.get(row), actual.get(row), query.json());
-      }
+      assertRowsMatch(query, plan, scanner, inputs.drawTile(maxSide));
+    }
+  }
+
+  static void assertRowsMatch(Query query, ScanPlan plan, ChunkScanner scanner, TestTile tile) {
+    List<double[]> expected = ScalarScan.computeRows(query, plan.layout, tile);
+    List<double[]> actual = collectRows(plan, scanner, tile);
+    assertEquals(expected.size(), actual.size(), query.json());
+    for (int row = 0; row < expected.size(); row++) {
+      assertArrayEquals(expected.get(row), actual.get(row), query.json());
     }
   }
 
