@@ -72,7 +72,7 @@ final class AdminCommands {
         long remainingCount = countRemaining(node);
         terminal.showProgress(
             1 - (double) remainingCount / initialCount, () -> remainingCount + " remaining");
-        sleepUntilNextPoll();
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(POLL_MILLIS));
         node = fetchNode(client, nodeId);
         if (Json.getString(node, "state").equals("live")) {
           throw new KelvinException(ErrorCode.CANCELLED, nodeId + " is no longer draining");
@@ -89,7 +89,6 @@ final class AdminCommands {
 
   /** The leader removes only a dead node, so a drained node of a local cluster is stopped first. */
   static final class RemoveNode implements Command {
-    private static final int MAX_POLL_COUNT = 240;
     private static final Flag FORCE = new Flag("force", "Remove it although tiles lose a replica");
 
     @Override
@@ -102,28 +101,21 @@ final class AdminCommands {
       KelvinClient client = ConnectionFlags.createClient(arguments);
       String nodeId = arguments.getOperand(0);
       boolean force = arguments.has(FORCE);
-      LocalCluster cluster =
-          ConnectionFlags.isRemote(arguments)
-              ? null
-              : new LocalCluster(ConnectionFlags.getClusterDirectory(arguments), terminal);
       Map<String, Object> node = fetchNode(client, nodeId);
       if (Json.getString(node, "role").equals("coordinator")) {
         throw Arguments.createError(nodeId + " is a coordinator; see 'cluster set-coordinators'");
       }
-      if (cluster != null && (force || Json.getBoolean(node, "is_drained"))) {
-        cluster.stopNode(nodeId);
-        for (int count = 0;
-            count < MAX_POLL_COUNT
-                && !Json.getString(fetchNode(client, nodeId), "state").equals("dead");
-            count++) {
-          sleepUntilNextPoll();
-        }
+      boolean canStop =
+          force
+              || Json.getBoolean(node, "is_drained")
+              || Json.getString(node, "state").equals("dead");
+      if (canStop && !ConnectionFlags.isRemote(arguments)) {
+        new LocalCluster(ConnectionFlags.getClusterDirectory(arguments), terminal)
+            .removeNode(client, nodeId, force);
+      } else {
+        client.getAdmin().removeNode(nodeId, force);
       }
-      Map<String, Object> reply = client.getAdmin().removeNode(nodeId, force);
-      if (cluster != null) {
-        cluster.removeNode(nodeId);
-      }
-      terminal.printResult(reply, () -> "Removed " + nodeId);
+      terminal.printResult(Map.of("id", nodeId), () -> "Removed " + nodeId);
       return 0;
     }
   }
@@ -134,9 +126,5 @@ final class AdminCommands {
       throw new KelvinException(ErrorCode.NOT_FOUND, "the cluster has no node '" + nodeId + "'");
     }
     return node;
-  }
-
-  private static void sleepUntilNextPoll() {
-    LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(POLL_MILLIS));
   }
 }

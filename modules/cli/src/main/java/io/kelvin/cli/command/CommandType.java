@@ -28,6 +28,8 @@ public enum CommandType {
   CLUSTER_SET_COORDINATORS(
       "cluster set-coordinators", "ID=HOST:PORT...", "Change the coordinators"),
   CLUSTER_BACKUP("cluster backup", "FILE", "Write a backup of the catalog"),
+  CLUSTER_RESTORE(
+      "cluster restore", "FILE DATA_DIR...", "Fill coordinators' empty directories from a backup"),
   CLUSTER_ENABLE_COLLECTION(
       "cluster enable-collection", "", "Resume deleting unused files after a restore"),
   USER_ADD("user add", "NAME", "Issue a token, which replaces the user's previous one"),
@@ -86,6 +88,7 @@ public enum CommandType {
       case CLUSTER_REMOVE_NODE -> new AdminCommands.RemoveNode();
       case CLUSTER_SET_COORDINATORS -> RequestCommand.of(AdminCommands::setCoordinators);
       case CLUSTER_BACKUP -> RequestCommand.of(AdminCommands::writeBackup);
+      case CLUSTER_RESTORE -> new RestoreCommand();
       case CLUSTER_ENABLE_COLLECTION ->
           RequestCommand.of((client, arguments) -> client.getAdmin().enableCollection());
       case USER_ADD -> RequestCommand.of(AdminCommands::addUser, AdminCommands.ROLE);

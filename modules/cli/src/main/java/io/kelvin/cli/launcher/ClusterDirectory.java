@@ -75,8 +75,13 @@ public final class ClusterDirectory {
     return name == null ? null : path.resolve(name);
   }
 
-  public KelvinClient createClient(
-      ClusterLayout layout, List<String> endpoints, long retryTimeoutMillis) throws IOException {
+  KelvinClient createClient(ClusterLayout layout) throws IOException {
+    return createClient(
+        layout, layout.getEndpoints(), ConnectionOptions.DEFAULT_RETRY_TIMEOUT_MILLIS);
+  }
+
+  KelvinClient createClient(ClusterLayout layout, List<String> endpoints, long retryTimeoutMillis)
+      throws IOException {
     return new KelvinClient(
         new ConnectionOptions(
             endpoints, readToken(), getCaFile(layout), false, retryTimeoutMillis));

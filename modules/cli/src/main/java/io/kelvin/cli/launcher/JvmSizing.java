@@ -20,8 +20,11 @@ public record JvmSizing(Role role, long memoryBytes, int coreCount) {
 
   private static final int MAX_COORDINATOR_CORE_COUNT = 4;
 
-  /** Heap beyond the budget: the young generation, plans, connections and Netty's pools. */
-  private static final long COMPUTE_BASE_HEAP_BYTES = 88 * MIB;
+  /**
+   * Heap beyond the budget, for garbage, plans, connections and the JDK. It is small because the
+   * collector fills the whole heap with garbage before its first full collection.
+   */
+  private static final long COMPUTE_BASE_HEAP_BYTES = 36 * MIB;
 
   /** Beyond this budget, a full collection on one thread would pause a node for too long. */
   private static final long MAX_SERIAL_GC_BYTES = 2048 * MIB;
@@ -43,6 +46,9 @@ public record JvmSizing(Role role, long memoryBytes, int coreCount) {
               List.of(
                   "--add-modules=jdk.incubator.vector",
                   "-XX:+UseG1GC",
+                  // Commits are too rare to reach the usual thresholds; see
+                  // journal/raft-latency.md.
+                  "-XX:CompileThresholdScaling=0.05",
                   "-Xms64m",
                   "-Xmx" + formatSize(memoryBytes));
           case STORAGE ->
@@ -62,8 +68,8 @@ public record JvmSizing(Role role, long memoryBytes, int coreCount) {
   long estimateResidentBytes() {
     return switch (role) {
       case COORDINATOR -> memoryBytes / 4 + 200 * MIB;
-      case STORAGE -> 80 * MIB;
-      case COMPUTE -> memoryBytes + Math.clamp(memoryBytes / 4 + 96 * MIB, 0, 200 * MIB);
+      case STORAGE -> 56 * MIB;
+      case COMPUTE -> memoryBytes + Math.min(memoryBytes / 4 + 112 * MIB, 200 * MIB);
     };
   }
 
@@ -82,18 +88,23 @@ public record JvmSizing(Role role, long memoryBytes, int coreCount) {
   private List<String> getComputeOptions() {
     MemoryBudget budget = new MemoryBudget(memoryBytes);
     long budgetHeapBytes = budget.getAccumulatorBytes() + budget.getBufferBytes() * 3 / 4;
-    long youngBytes = Math.clamp(memoryBytes / 4, 8 * MIB, 48 * MIB);
+    long youngBytes = Math.clamp(memoryBytes / 4, 8 * MIB, 32 * MIB);
+    String heapSize = formatSize(budgetHeapBytes + youngBytes / 4 + COMPUTE_BASE_HEAP_BYTES);
     List<String> options =
         new ArrayList<>(
             List.of(
                 "--add-modules=jdk.incubator.vector",
                 memoryBytes > MAX_SERIAL_GC_BYTES ? "-XX:+UseParallelGC" : "-XX:+UseSerialGC",
                 "-Xmn" + formatSize(youngBytes),
-                "-Xms" + formatSize(budgetHeapBytes + youngBytes + 8 * MIB),
-                "-Xmx" + formatSize(budgetHeapBytes + COMPUTE_BASE_HEAP_BYTES),
+                "-Xms" + heapSize,
+                "-Xmx" + heapSize,
                 "-XX:MaxDirectMemorySize=" + formatSize(budget.getBufferBytes() * 3 + 24 * MIB)));
-    if (memoryBytes >= 256 * MIB && System.getProperty("os.name").equals("Linux")) {
-      options.add("-XX:+UseTransparentHugePages");
+    if (System.getProperty("os.name").equals("Linux")) {
+      // The compiler frees tens of MiB, which glibc would otherwise keep.
+      options.add("-XX:TrimNativeHeapInterval=5000");
+      if (memoryBytes >= 256 * MIB) {
+        options.add("-XX:+UseTransparentHugePages");
+      }
     }
     return options;
   }

@@ -2,10 +2,13 @@ package io.kelvin.cli.launcher;
 
 import io.kelvin.cli.console.Terminal;
 import io.kelvin.cli.launcher.ClusterLayout.Node;
+import io.kelvin.client.KelvinClient;
 import io.kelvin.cluster.NodeConfig;
 import io.kelvin.core.ErrorCode;
+import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +21,7 @@ public final class LocalCluster {
   private static final int STARTING_NODES_PER_CORE = 2;
 
   private static final int MIN_STARTING_NODES = 12;
+  private static final Duration DETECTION_TIMEOUT = Duration.ofSeconds(60);
 
   private final ClusterDirectory directory;
   private final NodeProcesses processes;
@@ -60,6 +64,13 @@ public final class LocalCluster {
       saveLayout(layout);
       NodeCaches.prepareCaches(layout.nodes().size(), terminal);
       startAll(layout, running);
+      // Until the leader gives them up, it would plan queries for the nodes that were dropped.
+      KelvinClient client = directory.createClient(layout);
+      for (Node node : previous.nodes()) {
+        if (!layout.nodes().contains(node)) {
+          removeRegistration(client, node.id(), false);
+        }
+      }
     }
   }
 
@@ -91,16 +102,13 @@ public final class LocalCluster {
     return nodeId;
   }
 
-  public void stopNode(String nodeId) {
-    if (processes.findProcesses().get(nodeId) instanceof ProcessHandle process) {
-      NodeProcesses.stopProcesses(List.of(process));
-    }
-  }
-
-  /** Stops a node and drops it from the layout. Its data directory stays. */
-  public void removeNode(String nodeId) throws IOException {
+  /** Stops a node, and removes it from the leader's registry and the layout. Its data stays. */
+  public void removeNode(KelvinClient client, String nodeId, boolean force) throws IOException {
     try (var _ = directory.acquireLock()) {
-      stopNode(nodeId);
+      if (processes.findProcesses().get(nodeId) instanceof ProcessHandle process) {
+        NodeProcesses.stopProcesses(List.of(process));
+      }
+      removeRegistration(client, nodeId, force);
       ClusterLayout layout = directory.readLayout();
       directory.writeLayout(
           layout.withNodes(
@@ -123,6 +131,19 @@ public final class LocalCluster {
       stoppedCount += running.size();
     }
     return stoppedCount;
+  }
+
+  /** The leader removes a stopped node only after it has noticed that the node is dead. */
+  private static void removeRegistration(KelvinClient client, String nodeId, boolean force) {
+    long deadlineNanos = System.nanoTime() + DETECTION_TIMEOUT.toNanos();
+    while (ClusterStatus.indexNodes(client.getClusterStatus()).get(nodeId)
+        instanceof Map<String, Object> report) {
+      if (Json.getString(report, "state").equals("dead") || System.nanoTime() - deadlineNanos > 0) {
+        client.getAdmin().removeNode(nodeId, force);
+        return;
+      }
+      NodeProcesses.sleepBriefly();
+    }
   }
 
   private void saveLayout(ClusterLayout layout) throws IOException {

@@ -4,7 +4,6 @@ import io.kelvin.cli.console.ShutdownHook;
 import io.kelvin.cli.console.Terminal;
 import io.kelvin.cli.ingest.IngestPipeline;
 import io.kelvin.cli.ingest.SyntheticInput;
-import io.kelvin.client.ConnectionOptions;
 import io.kelvin.client.FileTrees;
 import io.kelvin.client.KelvinClient;
 import io.kelvin.core.ErrorCode;
@@ -71,9 +70,7 @@ public final class TemporaryCluster implements AutoCloseable {
   }
 
   private KelvinClient createClient() throws IOException {
-    ClusterLayout layout = directory.readLayout();
-    return directory.createClient(
-        layout, layout.getEndpoints(), ConnectionOptions.DEFAULT_RETRY_TIMEOUT_MILLIS);
+    return directory.createClient(directory.readLayout());
   }
 
   private synchronized void deleteCluster() throws IOException {
