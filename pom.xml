@@ -28,6 +28,7 @@
     <module>modules/executor</module>
     <module>modules/compute</module>
     <module>modules/consensus</module>
+    <module>modules/fakes</module>
     <module>modules/catalog</module>
     <module>modules/coordinator</module>
     <module>modules/server</module>

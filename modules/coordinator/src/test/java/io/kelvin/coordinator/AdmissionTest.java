@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.kelvin.coordinator.admission.Admission;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
+import io.kelvin.fakes.FakeLoop;
 import io.kelvin.protocol.MemoryBudget;
 import io.kelvin.protocol.proto.NodeInfo;
 import io.kelvin.protocol.proto.Reservation;

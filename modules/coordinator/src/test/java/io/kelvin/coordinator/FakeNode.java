@@ -93,7 +93,7 @@ final class FakeNode {
     fence = Fence.getDefaultInstance();
     isRunning = true;
     hasBeenLive = false;
-    Transport transport = cluster.network.connect(info.getAddress());
+    Transport transport = cluster.network.connect(info.getAddress(), cluster.loop);
     serve(transport, BlobMethods.LIST_BLOBS, this::listBlobs);
     serve(transport, BlobMethods.DELETE_BLOBS, this::deleteBlobs);
     serve(transport, BlobMethods.COPY_BLOB, this::copyBlob);

@@ -25,14 +25,14 @@ class RandomFaultTest {
     int replicaCount = 2 + (int) (seed % 2);
     TestCluster cluster = new TestCluster(5, 0, replicaCount, seed);
     cluster.ingestTiles(40);
-    cluster.network.delayMillis =
-        method -> {
+    cluster.network.requestDelayMillis =
+        call -> {
           int draw = cluster.random.nextInt(100);
-          boolean isRare = method.equals(BlobMethods.DELETE_BLOBS) ? draw < 50 : draw < 3;
+          boolean isRare = call.method().equals(BlobMethods.DELETE_BLOBS) ? draw < 50 : draw < 3;
           return draw == 0 ? -1 : cluster.random.nextLong(isRare ? 15_000 : 20);
         };
     cluster.network.responseDelayMillis =
-        method -> cluster.random.nextLong(method.equals(BlobMethods.LIST_BLOBS) ? 3_000 : 20);
+        call -> cluster.random.nextLong(call.method().equals(BlobMethods.LIST_BLOBS) ? 3_000 : 20);
     for (int step = 0; step < 40; step++) {
       injectFault(cluster);
       IntStream.range(0, 3).forEach(index -> cluster.uploadNewTile());
@@ -49,7 +49,7 @@ class RandomFaultTest {
         }
       }
     }
-    cluster.network.delayMillis = _ -> 1;
+    cluster.network.requestDelayMillis = _ -> 1;
     cluster.network.responseDelayMillis = _ -> 0;
     for (FakeNode node : cluster.storageNodes) {
       node.heartbeatDelayMillis = 0;

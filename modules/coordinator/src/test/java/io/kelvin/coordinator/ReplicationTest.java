@@ -60,7 +60,8 @@ class ReplicationTest {
   @Test
   void leaderChangeDuringAnInventoryRepeatsIt() {
     node.tiles.clear();
-    cluster.network.delayMillis = method -> method.equals(BlobMethods.LIST_BLOBS) ? 300 : 1;
+    cluster.network.requestDelayMillis =
+        call -> call.method().equals(BlobMethods.LIST_BLOBS) ? 300 : 1;
     node.start();
     cluster.loop.runUntil(() -> cluster.getState(node) == Node.State.STARTING, 1_000);
     cluster.electLeader(1);
@@ -104,7 +105,8 @@ class ReplicationTest {
   void delayedDeletionDoesNotRemoveARestoredCopy() {
     node.kill();
     cluster.loop.runFor(12_000);
-    cluster.network.delayMillis = method -> method.equals(BlobMethods.DELETE_BLOBS) ? 20_000 : 1;
+    cluster.network.requestDelayMillis =
+        call -> call.method().equals(BlobMethods.DELETE_BLOBS) ? 20_000 : 1;
     node.start();
     cluster.loop.runFor(2_000);
     cluster.storageNodes.get(1).kill();

@@ -15,6 +15,9 @@ import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.Bounds;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
+import io.kelvin.fakes.FakeLoop;
+import io.kelvin.fakes.FakeNetwork;
+import io.kelvin.fakes.FakeRaftGroup;
 import io.kelvin.protocol.LeaderMethods;
 import io.kelvin.protocol.PackedBox;
 import io.kelvin.protocol.proto.Command;
@@ -55,8 +58,8 @@ final class TestCluster {
   final FakeLoop loop = new FakeLoop();
   final FakeNetwork network = new FakeNetwork(loop);
   final SplittableRandom random;
-  final FakeRaftGroup raft;
-  final CatalogState catalog;
+  final FakeRaftGroup<Command, CommandResult> raft;
+  final CatalogState catalog = new CatalogState();
   final List<Coordinator> coordinators = new ArrayList<>();
   final List<FakeNode> storageNodes = new ArrayList<>();
   final List<FakeNode> computeNodes = new ArrayList<>();
@@ -65,7 +68,7 @@ final class TestCluster {
   final List<String> unsafeDeletions = new ArrayList<>();
 
   private final Map<String, FakeNode> nodesById = new TreeMap<>();
-  private final Transport transport = network.connect("test:1");
+  private final Transport transport = network.connect("test:1", loop);
   private int leaderIndex;
   private int tileCount;
 
@@ -77,8 +80,7 @@ final class TestCluster {
     random = new SplittableRandom(seed);
     List<RaftMember> members =
         IntStream.range(0, 3).mapToObj(i -> new RaftMember("c" + i, "c" + i + ":1")).toList();
-    raft = new FakeRaftGroup(loop, members);
-    catalog = raft.catalog;
+    raft = new FakeRaftGroup<>(loop, members, catalog);
     LeaderOptions options =
         new LeaderOptions(
             replicaCount,
@@ -89,11 +91,17 @@ final class TestCluster {
             UPLOAD_TIMEOUT_MILLIS,
             REPAIR_GRACE_MILLIS);
     for (RaftMember member : members) {
-      ReplicatedLog<Command, CommandResult> log = raft.createLog(member);
+      CatalogState state = new CatalogState();
+      ReplicatedLog<Command, CommandResult> log = raft.createLog(member, state, loop);
       Coordinator coordinator =
           new Coordinator(
               new LeaderTerm.Environment(
-                  loop, network.connect(member.address()), catalog, log, random.split(), options));
+                  loop,
+                  network.connect(member.address(), loop),
+                  state,
+                  log,
+                  random.split(),
+                  options));
       log.start(coordinator);
       coordinators.add(coordinator);
     }
