@@ -84,6 +84,7 @@ final class ClusterRoutes {
         "replica_count", leader.term().getOptions().replicaCount(),
         "under_replicated_tile_count", replicaSets.countUnderReplicatedTiles(),
         "unavailable_tile_count", replicaSets.countUnavailableTiles(),
+        "under_replicated_result_count", leader.replication().countUnderReplicatedResults(),
         "is_collection_enabled", catalog.isCollectionEnabled(),
         "nodes", nodes);
   }

@@ -66,6 +66,10 @@ public final class Replication {
     return replicaSets;
   }
 
+  public long countUnderReplicatedResults() {
+    return resultRepair.countUnderReplicatedResults();
+  }
+
   public ResultCollector getResultCollector() {
     return resultCollector;
   }

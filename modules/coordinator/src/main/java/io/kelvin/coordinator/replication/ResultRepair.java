@@ -53,6 +53,20 @@ final class ResultRepair {
         .anyMatch(copy -> copy.getNodeId().equals(node.getId()));
   }
 
+  /** Counts the retained results of which some slice is not known to be on two live nodes. */
+  long countUnderReplicatedResults() {
+    Predicate<BlobCopy> isServed =
+        copy -> isIntact(copy) && membership.getNode(copy.getNodeId()).isLive();
+    return term.getCatalog().getQueries().stream()
+        .filter(ResultCollector::isRetained)
+        .filter(
+            query ->
+                query.getSlicesList().stream()
+                    .filter(slice -> slice.getLength() > 0)
+                    .anyMatch(slice -> getCopies(slice, isServed).size() < MIN_REPLICA_COUNT))
+        .count();
+  }
+
   private void checkResults() {
     long nowMillis = term.getMillis();
     if (workerCount > 0
