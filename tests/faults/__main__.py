@@ -1,0 +1,130 @@
+"""The command line of the fault harness. The exit status is 1 if a history has a violation."""
+
+import argparse
+import json
+import os
+import subprocess
+import sys
+import time
+import uuid
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from random import Random
+
+from faults import load
+from faults.checker import Checker
+from faults.history import History, get_time, read_history, wait_until
+from faults.injector import Injector
+from faults.network import enter_namespaces
+from faults.scenarios import SCENARIOS
+from faults.session import Session, Target
+from faults.testbed import Testbed, select_distribution
+from faults.tiles import create_tiles
+
+_MAX_PRINTED_VIOLATIONS = 10
+_STOP_FILE_NAME = "stop"
+
+
+def create_parser() -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser("tests/faults/run", description=__doc__)
+    commands = parser.add_subparsers(dest="command", required=True)
+    random_parser = commands.add_parser("random", help="run the load and random faults on a private cluster")
+    scenario_parser = commands.add_parser("scenarios", help="run directed scenarios, each on a private cluster")
+    load_parser = commands.add_parser("load", help="run the load on any cluster; the token is KELVIN_TOKEN")
+    check_parser = commands.add_parser("check", help="check histories again")
+    for command in (random_parser, scenario_parser, load_parser):
+        command.add_argument("--output", type=Path, required=True, help="a new directory for histories and logs")
+    for command in (random_parser, load_parser):
+        command.add_argument("--seconds", type=float, default=60, help="the duration of the load")
+        command.add_argument("--seed", type=int, default=1)
+    scenario_parser.add_argument("names", nargs="*", help=f"by default all of {', '.join(SCENARIOS)}")
+    scenario_parser.add_argument("--jobs", type=int, default=1, help="scenarios at a time")
+    load_parser.add_argument("--endpoint", required=True, help="the coordinators' URLs, separated by commas")
+    load_parser.add_argument("--clients", type=int, default=load.QUERY_CLIENT_COUNT, help="concurrent queries")
+    load_parser.add_argument("--snapshot-retention", type=float, help="the cluster's, if it is shorter than the run")
+    check_parser.add_argument("histories", type=Path, nargs="+")
+    check_parser.add_argument(
+        "--outage", action="append", default=[], metavar="START:END", help="Unix seconds of faults beyond the tolerance"
+    )
+    return parser
+
+
+def check_histories(paths: list[Path], outages: list[str]) -> bool:
+    """Print the violations and the total counts, and return whether there is no violation."""
+    totals: dict[str, int | Counter[str]] = {}
+    for path in paths:
+        events = read_history(path)
+        for start, end in (map(float, outage.split(":")) for outage in outages):
+            events.append({"type": "fault", "kind": "outage", "start": start, "end": end, "is_tolerated": False})
+        checker = Checker(events)
+        violations = checker.find_violations()
+        for violation in violations[:_MAX_PRINTED_VIOLATIONS]:
+            print(f"{path}: VIOLATION of {violation.rule}: {violation.message}\n  {json.dumps(violation.event)[:1200]}")
+        counts = checker.count_events() | {"violations": Counter(violation.rule for violation in violations)}
+        totals = {name: totals[name] + count if totals else count for name, count in counts.items()}
+    print(json.dumps(totals), flush=True)
+    return not totals["violations"]
+
+
+def run_random_faults(directory: Path, seconds: float, seed: int) -> None:
+    testbed = Testbed(directory)
+    injector = Injector(testbed.cluster, testbed.history, seed)
+    with load.run_load(testbed.target, seed), injector.inject_faults():
+        wait_until(lambda: testbed.history.failure_count, seconds)
+    testbed.record_final_state(injector.find_corrupt_files)
+
+
+def run_remote_load(arguments: argparse.Namespace) -> None:
+    """Run the load until --seconds have passed, or the file `stop` appears in the output directory."""
+    directory: Path = arguments.output
+    target = Target(
+        arguments.endpoint.split(","),
+        os.environ["KELVIN_TOKEN"],
+        f"faults-{uuid.uuid4().hex[:8]}",
+        create_tiles(directory / "tiles"),
+        History(directory / "history.jsonl"),
+        directory,
+    )
+    session = Session(target, Random(arguments.seed))
+    load.ingest_base_tiles(session, arguments.snapshot_retention)
+    print(f"the load starts at {get_time():.0f}, on the dataset {target.dataset}", flush=True)
+    with load.run_load(target, arguments.seed, arguments.clients):
+        wait_until((directory / _STOP_FILE_NAME).exists, arguments.seconds)
+    load.record_final_state(session)
+
+
+def run_scenario_process(directory: Path, name: str) -> bool:
+    start = time.monotonic()
+    command = [sys.executable, "-m", "faults", "scenarios", name, "--output", str(directory / name)]
+    process = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+    verdict = "passed" if process.returncode == 0 else f"FAILED\n{process.stdout}"
+    print(f"{name} ({time.monotonic() - start:.0f} s): {verdict}", flush=True)
+    return process.returncode == 0
+
+
+def run_command(arguments: argparse.Namespace) -> bool:
+    if arguments.command == "check":
+        return check_histories(arguments.histories, arguments.outage)
+    select_distribution()
+    directory = arguments.output = arguments.output.absolute()
+    if arguments.command == "scenarios" and len(arguments.names) != 1:
+        with ThreadPoolExecutor(arguments.jobs) as executor:
+            names = arguments.names or list(SCENARIOS)
+            return all(list(executor.map(lambda name: run_scenario_process(directory, name), names)))
+    if arguments.command != "load":
+        enter_namespaces()
+    directory.mkdir(parents=True)
+    if arguments.command == "load":
+        run_remote_load(arguments)
+    elif arguments.command == "random":
+        run_random_faults(directory, arguments.seconds, arguments.seed)
+    else:
+        testbed = Testbed(directory)
+        SCENARIOS[arguments.names[0]](testbed)
+        testbed.record_final_state()
+    return check_histories([directory / "history.jsonl"], [])
+
+
+if __name__ == "__main__":
+    sys.exit(0 if run_command(create_parser().parse_args()) else 1)

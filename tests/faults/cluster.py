@@ -1,0 +1,157 @@
+"""A cluster of `kelvin node` processes, each with its own network namespace and tmpfs disk."""
+
+import os
+import secrets
+import shutil
+import signal
+import subprocess
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from faults.history import wait_until
+from faults.network import HTTP_PORT, NODE_PORT, Network, run_tool
+from kelvin.ingest import find_command
+from kelvin.transport import JsonObject, Transport
+
+RECOVERY_TIMEOUT_SECONDS = 90
+
+_DISK_BYTES = 8 << 30
+
+
+@dataclass
+class Node:
+    id: str
+    role: str
+    data_directory: Path
+    cores: Sequence[int] = field(default_factory=lambda: sorted(os.sched_getaffinity(0)))
+    process: subprocess.Popen[bytes] | None = None
+
+    def has_exited(self) -> bool:
+        """Return whether the process has ended although the harness did not kill it."""
+        process = self.process
+        return process is not None and process.poll() is not None and self.process is process
+
+    def send_signal(self, number: signal.Signals) -> None:
+        if self.process:
+            self.process.send_signal(number)
+
+    def kill_process(self) -> None:
+        process, self.process = self.process, None
+        if process:
+            process.kill()
+            process.wait()
+
+    def wipe_disk(self) -> None:
+        for path in self.data_directory.iterdir():
+            if path.is_dir():
+                shutil.rmtree(path)
+            else:
+                path.unlink()
+
+    def save_disk(self) -> None:
+        """Copy the disk as of one instant, like a volume snapshot."""
+        copy = self.data_directory.with_suffix(".saved")
+        shutil.rmtree(copy, ignore_errors=True)
+        self.send_signal(signal.SIGSTOP)
+        if self.process:
+            os.waitid(os.P_PID, self.process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+        shutil.copytree(self.data_directory, copy)
+        self.send_signal(signal.SIGCONT)
+
+    def restore_disk(self) -> None:
+        self.wipe_disk()
+        shutil.copytree(self.data_directory.with_suffix(".saved"), self.data_directory, dirs_exist_ok=True)
+
+    def set_disk_full(self, is_full: bool) -> None:
+        """Shrink the file system to its present contents, or restore its size."""
+        while True:
+            size = shutil.disk_usage(self.data_directory).used if is_full else _DISK_BYTES
+            command = ["mount", "--options-mode=ignore", "-o", f"remount,size={size}", str(self.data_directory)]
+            # It fails if the node has written more in the meantime.
+            if subprocess.run(command, capture_output=is_full, check=not is_full).returncode == 0:
+                return
+
+    def list_files(self, subdirectory: str) -> list[Path]:
+        tree = os.walk(self.data_directory / subdirectory)
+        return sorted(Path(directory, name) for directory, _, names in tree for name in names)
+
+
+class Cluster:
+    """Needs enter_namespaces. The nodes' logs stay in directory/logs."""
+
+    def __init__(self, directory: Path, storage_count: int, compute_count: int, settings: JsonObject) -> None:
+        self.directory = directory
+        self.disk_directory = directory / "disks"
+        self.nodes = {
+            f"{role}-{number}": Node(f"{role}-{number}", role, self.disk_directory / f"{role}-{number}")
+            for role, count in (("coordinator", 3), ("storage", storage_count), ("compute", compute_count))
+            for number in range(1, count + 1)
+        }
+        self.network = Network(self.nodes)
+        (directory / "logs").mkdir(parents=True)
+        for path in (self.disk_directory, *(node.data_directory for node in self.nodes.values())):
+            path.mkdir()
+            run_tool("mount", "-t", "tmpfs", "-o", f"size={_DISK_BYTES}", "disk", str(path))
+        self.token = secrets.token_hex(16)
+        self.endpoints = [self.get_endpoint(node) for node in self.get_nodes("coordinator")]
+        self.transport = Transport(self.endpoints, self.token, None, True, 0)
+        self._write_configuration(settings)
+
+    def get_nodes(self, role: str) -> list[Node]:
+        return [node for node in self.nodes.values() if node.role == role]
+
+    def get_endpoint(self, node: Node) -> str:
+        return f"http://{self.network.addresses[node.id]}:{HTTP_PORT}"
+
+    def start_node(self, node: Node, *overrides: str) -> None:
+        values = {
+            "id": node.id,
+            "role": node.role,
+            "data_directory": node.data_directory,
+            "host": self.network.addresses[node.id],
+            "port": NODE_PORT,
+            "http_port": HTTP_PORT,
+            "core_count": min(2, len(node.cores)),
+        }
+        command = [*self.network.get_command_prefix(node.id), "taskset", "-c", ",".join(map(str, node.cores))]
+        command += [find_command(), "node", str(self.disk_directory / "nodes.conf")]
+        command += [f"node.{name}={value}" for name, value in values.items()]
+        with (self.directory / "logs" / f"{node.id}.log").open("ab") as log:
+            node.process = subprocess.Popen([*command, *overrides], stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+
+    def start_stopped_nodes(self) -> None:
+        """Start every node that is not running, and wait until the whole cluster has recovered."""
+        for node in self.nodes.values():
+            if node.process is None:
+                self.start_node(node)
+        if not wait_until(lambda: self.has_recovered(list(self.nodes.values())), RECOVERY_TIMEOUT_SECONDS):
+            raise TimeoutError(f"the cluster has not recovered in {RECOVERY_TIMEOUT_SECONDS} s: {self.get_status()}")
+
+    def get_status(self) -> JsonObject:
+        return self.transport.request_json("GET", "/v1/cluster")
+
+    def get_leader(self) -> Node:
+        return self.nodes[self.get_status()["leader"]]
+
+    def has_recovered(self, nodes: Sequence[Node]) -> bool:
+        """Return whether the present processes of nodes serve, and storage nodes' tiles have all replicas."""
+        status = self.get_status()
+        entries = {entry["id"]: entry for entry in status["nodes"] if entry["state"] == "live"}
+        for node in nodes:
+            if node.process is None or node.id not in entries:
+                return False
+            if node.role == "coordinator":
+                self.transport.send_once("GET", f"{self.get_endpoint(node)}/health", 2)
+            elif entries[node.id]["pid"] != node.process.pid:
+                return False
+        return not (status["under_replicated_tile_count"] and any(node.role == "storage" for node in nodes))
+
+    def _write_configuration(self, settings: JsonObject) -> None:
+        (self.disk_directory / "token").write_text(self.token)
+        (self.disk_directory / "secret").write_text(secrets.token_hex(32))
+        values = {"admin_token_file": "token", "secret_file": "secret", "http.allow_insecure": "true"} | settings
+        for node in self.get_nodes("coordinator"):
+            values[f"coordinator.{node.id}.address"] = f"{self.network.addresses[node.id]}:{NODE_PORT}"
+            values[f"coordinator.{node.id}.http_port"] = str(HTTP_PORT)
+        (self.disk_directory / "nodes.conf").write_text("".join(f"{key}={value}\n" for key, value in values.items()))

@@ -1,0 +1,324 @@
+"""Directed scenarios: known traps, lasting partitions, and faults beyond the tolerance.
+
+Each asserts what is particular to it. The checker then tests its history like any other.
+"""
+
+import signal
+import time
+from collections.abc import Callable, Iterable
+from random import Random
+
+import pytest
+
+from faults import load, model
+from faults.cluster import RECOVERY_TIMEOUT_SECONDS, Node
+from faults.history import Event, wait_until
+from faults.injector import flip_bit
+from faults.network import Block
+from faults.testbed import SNAPSHOT_RETENTION_SECONDS, Testbed
+from kelvin.errors import KelvinError
+
+ERROR_TIMEOUT_SECONDS = 60
+"""The bound on the time until an explicit error."""
+
+SCENARIOS: dict[str, Callable[[Testbed], None]] = {}
+
+_NEW_CONTENT = model.BASE_CONTENT_COUNT
+
+
+def register_scenario(function: Callable[[Testbed], None]) -> Callable[[Testbed], None]:
+    SCENARIOS[function.__name__] = function
+    return function
+
+
+def assert_error(event: Event, codes: Iterable[str], text: str = "") -> None:
+    assert event.get("error", {}).get("code") in codes, f"expected one of {codes}: {event}"
+    assert text in event["error"]["message"], f"expected {text!r} in the message: {event}"
+    assert event["end"] - event["start"] < ERROR_TIMEOUT_SECONDS, f"the error came late: {event}"
+
+
+def assert_no_reply(testbed: Testbed, coordinators: list[Node], seconds: float) -> None:
+    """Assert that the coordinators answer no read during the given time."""
+    headers = {"Authorization": f"Bearer {testbed.cluster.token}"}
+    deadline = time.monotonic() + seconds
+    while time.monotonic() < deadline:
+        for node in coordinators:
+            url = f"{testbed.cluster.get_endpoint(node)}/v1/datasets"
+            with pytest.raises(KelvinError) as failure:
+                testbed.session.transport.send_once("GET", url, 20, headers)
+            assert failure.value.code in ("unavailable", "not_leader"), f"{node.id}: {failure.value}"
+        time.sleep(0.1)
+
+
+def get_replica_nodes(testbed: Testbed) -> list[Node]:
+    """Return the nodes that hold the tile base-0."""
+    tile = next(testbed.session.client.list_tiles(testbed.target.dataset))
+    return [testbed.cluster.nodes[node_id] for node_id in tile["replicas"]]
+
+
+def split_coordinators(testbed: Testbed) -> tuple[Node, list[Node]]:
+    leader = testbed.cluster.get_leader()
+    return leader, [node for node in testbed.cluster.get_nodes("coordinator") if node is not leader]
+
+
+def run_queries_during_partition(testbed: Testbed, blocks: list[Block]) -> None:
+    """Partition the network under load, and keep it so until every query and write has ended."""
+    with testbed.record_fault("lasting_partition", is_tolerated=True):
+        with load.run_load(testbed.target, seed=1):
+            time.sleep(5)
+            testbed.cluster.network.add_blocks(blocks)
+            time.sleep(20)
+        testbed.cluster.network.remove_blocks(blocks)
+
+
+@register_scenario
+def lose_both_replicas(testbed: Testbed) -> None:
+    """A wiped node is no replica of what it held, and the error names the tiles."""
+    dead_node, wiped_node = get_replica_nodes(testbed)
+    with testbed.record_fault("no_replica", is_tolerated=False):
+        dead_node.kill_process()
+        wiped_node.kill_process()
+        assert_error(testbed.session.run_query_command("medium", "auto"), ["data_unavailable"], "base-")
+        wiped_node.wipe_disk()
+        testbed.cluster.start_node(wiped_node)
+        assert_error(testbed.session.run_query("coarse", "partitioned"), ["data_unavailable"], "base-")
+        assert testbed.cluster.get_status()["unavailable_tile_count"] > 0
+
+
+@register_scenario
+def pause_both_replicas(testbed: Testbed) -> None:
+    nodes = get_replica_nodes(testbed)
+    with testbed.record_fault("no_replica", is_tolerated=False):
+        for node in nodes:
+            node.send_signal(signal.SIGSTOP)
+        assert_error(testbed.session.run_query_command("medium", "hybrid"), ["data_unavailable"], "base-")
+        for node in nodes:
+            node.send_signal(signal.SIGCONT)
+
+
+@register_scenario
+def corrupt_both_replicas(testbed: Testbed) -> None:
+    """The query fails, and ingesting the same file again restores the tile."""
+    tile_bytes = testbed.target.tiles[0].encoded_bytes
+    with testbed.record_fault("no_intact_replica", is_tolerated=False):
+        for node in get_replica_nodes(testbed):
+            path = next(path for path in node.list_files("tiles") if path.read_bytes().endswith(tile_bytes))
+            with path.open("r+b") as file:
+                file.seek(-len(tile_bytes) // 2, 2)
+                file.write(bytes(len(tile_bytes) // 4))
+        assert_error(
+            testbed.session.run_query_command("coarse", "auto"), ["data_unavailable", "corrupt_data"], "base-0"
+        )
+        testbed.session.delete_tile("base-0")
+        testbed.session.put_tile("base-0", 0)
+
+
+@register_scenario
+def corrupt_one_disk(testbed: Testbed) -> None:
+    """The scrub repairs tiles that no query reads."""
+    node, random = testbed.cluster.nodes["storage-1"], Random(1)
+    with testbed.record_fault("flip_bits", is_tolerated=True):
+        flips = [flip_bit(path, random) for path in node.list_files("tiles")]
+        assert wait_until(lambda: not any(flip and flip.is_present() for flip in flips), RECOVERY_TIMEOUT_SECONDS)
+
+
+@register_scenario
+def lose_all_compute_nodes(testbed: Testbed) -> None:
+    with testbed.record_fault("no_compute_node", is_tolerated=False):
+        submit = testbed.session.submit_query("passes", "auto")
+        for node in testbed.cluster.get_nodes("compute"):
+            node.kill_process()
+        assert_error(testbed.session.fetch_outcome(submit), ["insufficient_nodes"], "compute")
+        assert_error(testbed.session.run_query_command("coarse", "auto"), ["insufficient_nodes"], "compute")
+
+
+@register_scenario
+def keep_one_compute_node(testbed: Testbed) -> None:
+    """A forced strategy that no longer fits continues in passes."""
+    with testbed.record_fault("one_compute_node", is_tolerated=True):
+        submits = [testbed.session.submit_query(*query) for query in (("large", "partitioned"), ("passes", "auto"))]
+        assert wait_until(lambda: testbed.session.client.get_query(submits[0]["query_id"]).get_status()["progress"], 60)
+        for node in testbed.cluster.get_nodes("compute")[1:]:
+            node.kill_process()
+        for submit in submits:
+            testbed.session.fetch_outcome(submit)
+            testbed.session.release_query(submit["query_id"])
+
+
+@register_scenario
+def keep_one_storage_node(testbed: Testbed) -> None:
+    """Ingest continues on two storage nodes, and is refused on one."""
+    nodes = testbed.cluster.get_nodes("storage")
+    with testbed.record_fault("two_storage_nodes", is_tolerated=False):
+        nodes[0].kill_process()
+        nodes[1].kill_process()
+        assert "version" in testbed.session.run_ingest_command("on-two-nodes", _NEW_CONTENT, replace=False)
+        nodes[2].kill_process()
+        refusal = testbed.session.run_ingest_command("on-one-node", _NEW_CONTENT + 1, replace=False)
+        assert_error(refusal, ["insufficient_nodes"], "storage")
+
+
+@register_scenario
+def fill_storage_disks(testbed: Testbed) -> None:
+    nodes = testbed.cluster.get_nodes("storage")
+    with testbed.record_fault("full_disks", is_tolerated=False):
+        for node in nodes[1:]:
+            node.set_disk_full(True)
+        assert_error(testbed.session.run_ingest_command("new", _NEW_CONTENT, replace=False), ["disk_full"])
+        assert "digests" in testbed.session.run_query()
+        for node in testbed.cluster.get_nodes("compute") + nodes[:1]:
+            node.set_disk_full(True)
+        assert_error(testbed.session.run_query_command("coarse", "auto"), ["disk_full"])
+        for node in testbed.cluster.nodes.values():
+            node.set_disk_full(False)
+        assert wait_until(lambda: "version" in testbed.session.put_tile("new", _NEW_CONTENT), 10)
+
+
+@register_scenario
+def isolate_leader_with_clients(testbed: Testbed) -> None:
+    """A deposed leader, and then a lone survivor, answer nothing."""
+    leader, followers = split_coordinators(testbed)
+    blocks = testbed.cluster.network.create_partition([leader.id], [node.id for node in followers])
+    with testbed.record_fault("deposed_leader", is_tolerated=True):
+        testbed.cluster.network.add_blocks(blocks)
+        testbed.session.put_tile("new", _NEW_CONTENT)
+        assert_no_reply(testbed, [leader], 5)
+        testbed.session.run_query()
+        testbed.cluster.network.remove_blocks(blocks)
+    with testbed.record_fault("minority", is_tolerated=False):
+        leader, followers = split_coordinators(testbed)
+        for node in followers:
+            node.kill_process()
+        assert_no_reply(testbed, [leader], 5)
+
+
+def forget_committed_entry(testbed: Testbed, damage_disk: Callable[[Node], None]) -> None:
+    """An entry is on the leader and one follower, which forgets it. The followers must not elect a leader."""
+    leader, (forgetful_node, lagging_node) = split_coordinators(testbed)
+    with testbed.record_fault("forgotten_entry", is_tolerated=False):
+        forgetful_node.save_disk()
+        blocks = testbed.cluster.network.create_isolation(lagging_node.id)
+        testbed.cluster.network.add_blocks(blocks)
+        assert "version" in testbed.session.put_tile("new", _NEW_CONTENT)
+        forgetful_node.kill_process()
+        leader.kill_process()
+        damage_disk(forgetful_node)
+        testbed.cluster.start_node(forgetful_node)
+        testbed.cluster.network.remove_blocks(blocks)
+        assert_no_reply(testbed, [forgetful_node, lagging_node], 20)
+
+
+@register_scenario
+def roll_back_follower(testbed: Testbed) -> None:
+    forget_committed_entry(testbed, Node.restore_disk)
+
+
+@register_scenario
+def wipe_follower(testbed: Testbed) -> None:
+    forget_committed_entry(testbed, Node.wipe_disk)
+
+
+@register_scenario
+def restart_whole_cluster(testbed: Testbed) -> None:
+    """Accepted queries and held results survive, with no operator step."""
+    with load.run_load(testbed.target, seed=1):
+        for _ in range(2):
+            time.sleep(10)
+            with testbed.record_fault("restart_all", is_tolerated=True):
+                for node in testbed.cluster.nodes.values():
+                    node.kill_process()
+
+
+@register_scenario
+def restart_without_one_coordinator(testbed: Testbed) -> None:
+    """The other two wait for the operator's node.allow_missing_members."""
+    _, followers = split_coordinators(testbed)
+    cluster = testbed.cluster
+    with testbed.record_fault("missing_member", is_tolerated=False):
+        for node in cluster.get_nodes("coordinator"):
+            node.kill_process()
+        for node in followers:
+            cluster.start_node(node)
+        assert_no_reply(testbed, followers, 15)
+        for node in followers:
+            node.kill_process()
+            cluster.start_node(node, "node.allow_missing_members=true")
+        assert "digests" in testbed.session.run_query()
+
+
+@register_scenario
+def destroy_each_node(testbed: Testbed) -> None:
+    """A result is readable while any node is gone, and outlives the loss of every disk in turn."""
+    session, cluster = testbed.session, testbed.cluster
+    submit = session.submit_query("medium", "partitioned")
+    session.fetch_outcome(submit)
+    for node in cluster.nodes.values():
+        with testbed.record_fault("wipe", is_tolerated=True):
+            node.kill_process()
+            node.wipe_disk()
+            session.fetch_outcome(submit, is_lazy=node.id.endswith("1"))
+        assert wait_until(lambda: not cluster.get_status()["under_replicated_result_count"], RECOVERY_TIMEOUT_SECONDS)
+    session.fetch_outcome(submit)
+    session.release_query(submit["query_id"])
+
+
+@register_scenario
+def outlive_snapshot_retention(testbed: Testbed) -> None:
+    """An accepted query pins its tiles past the retention and an election. A new query on them is an error."""
+    session, cluster = testbed.session, testbed.cluster
+    blocks = cluster.network.create_partition(["compute-1"], [node.id for node in cluster.get_nodes("storage")])
+    with testbed.record_fault("delayed_query", is_tolerated=True):
+        cluster.network.add_blocks(blocks)
+        submit = session.submit_query("passes", "auto")
+        for node in cluster.get_nodes("compute"):
+            node.send_signal(signal.SIGSTOP)
+        for content in range(4):
+            session.delete_tile(f"base-{content}")
+        cluster.get_leader().kill_process()
+        time.sleep(SNAPSHOT_RETENTION_SECONDS + 2)
+        for node in cluster.get_nodes("compute"):
+            node.send_signal(signal.SIGCONT)
+        session.fetch_outcome(submit)
+        session.release_query(submit["query_id"])
+        cluster.network.remove_blocks(blocks)
+    assert wait_until(lambda: "error" in session.run_query(snapshot_version=submit["snapshot_version"]), 60)
+
+
+@register_scenario
+def separate_compute_from_storage(testbed: Testbed) -> None:
+    """The node sends heartbeats and makes no progress."""
+    storage_ids = [node.id for node in testbed.cluster.get_nodes("storage")]
+    run_queries_during_partition(testbed, testbed.cluster.network.create_partition(["compute-1"], storage_ids))
+
+
+@register_scenario
+def separate_storage_from_compute(testbed: Testbed) -> None:
+    """The storage node stays live for the leader, and serves nobody."""
+    compute_ids = [node.id for node in testbed.cluster.get_nodes("compute")]
+    run_queries_during_partition(testbed, testbed.cluster.network.create_partition(["storage-1"], compute_ids))
+
+
+@register_scenario
+def separate_pairs(testbed: Testbed) -> None:
+    leader, followers = split_coordinators(testbed)
+    pairs = [
+        ("compute-1", "compute-2"),
+        ("compute-3", "storage-1"),
+        ("compute-4", leader.id),
+        (leader.id, followers[0].id),
+    ]
+    network = testbed.cluster.network
+    run_queries_during_partition(testbed, [block for a, b in pairs for block in network.create_partition([a], [b])])
+
+
+@register_scenario
+def block_incoming_connections(testbed: Testbed) -> None:
+    """One node of each role can open connections, and so send heartbeats, but accepts none."""
+    network = testbed.cluster.network
+    blocks = [
+        Block(block.source, block.destination, is_connections_only=True)
+        for node_id in ("compute-1", "storage-1", testbed.cluster.get_leader().id)
+        for block in network.create_isolation(node_id)
+        if block.destination == network.addresses[node_id]
+    ]
+    run_queries_during_partition(testbed, blocks)

@@ -1,0 +1,73 @@
+"""A private cluster that holds the base tiles, with the history of its clients."""
+
+import contextlib
+import os
+import subprocess
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from random import Random
+
+from faults import load
+from faults.cluster import Cluster
+from faults.history import History, get_time
+from faults.session import Session, Target
+from faults.tiles import create_tiles
+
+SNAPSHOT_RETENTION_SECONDS = 10
+
+# The two periods are short so that collection runs during the faults. All else has its default.
+_SETTINGS = {
+    "node.memory": 16 << 20,
+    "snapshot_retention_seconds": SNAPSHOT_RETENTION_SECONDS,
+    "upload_timeout_seconds": 15,
+}
+
+
+def select_distribution() -> None:
+    """Unless KELVIN_COMMAND is set, set it to this checkout's build, so that later edits do not affect a run."""
+    if "KELVIN_COMMAND" not in os.environ:
+        repository = Path(__file__).resolve().parents[2]
+        subprocess.run([repository / "kelvin", "build"], check=True)
+        os.environ["KELVIN_COMMAND"] = str((repository / "build/current/bin/kelvin").resolve())
+
+
+class Testbed:
+    """Three coordinators, four storage nodes and four compute nodes."""
+
+    __test__ = False
+
+    def __init__(self, directory: Path) -> None:
+        self.history = History(directory / "history.jsonl")
+        self.cluster = cluster = Cluster(directory, 4, 4, _SETTINGS)
+        tiles = create_tiles(cluster.disk_directory / "tiles")
+        cluster.start_stopped_nodes()
+        self.target = Target(cluster.endpoints, cluster.token, "faults", tiles, self.history, cluster.disk_directory)
+        self.session = Session(self.target, Random(0))
+        load.ingest_base_tiles(self.session, SNAPSHOT_RETENTION_SECONDS)
+
+    @contextlib.contextmanager
+    def record_fault(self, kind: str, is_tolerated: bool) -> Iterator[None]:
+        """Record the with block as a fault. At its end, start the stopped nodes and wait for recovery."""
+        start = get_time()
+        yield
+        self.cluster.start_stopped_nodes()
+        self.history.record_event("fault", start, kind=kind, is_tolerated=is_tolerated)
+
+    def record_final_state(self, find_corrupt_files: Callable[[], list[str]] = list) -> None:
+        for node in self.cluster.nodes.values():
+            if node.has_exited():
+                self.history.record_failure("availability", f"{node.id} has exited by itself")
+        load.record_final_state(self.session, lambda: self._find_surplus_files() + find_corrupt_files())
+
+    def _find_surplus_files(self) -> list[str]:
+        """Compare the disks with the catalog: two files per live tile, and nothing else."""
+        surplus_files = []
+        tiles = list(self.session.client.list_tiles(self.target.dataset))
+        for node in self.cluster.get_nodes("storage") + self.cluster.get_nodes("compute"):
+            tile_files = node.list_files("tiles")
+            replica_count = sum(node.id in tile["replicas"] for tile in tiles)
+            if len(tile_files) != replica_count:
+                surplus_files.append(f"{node.id} has {len(tile_files)} tile files for {replica_count} replicas")
+            if result_files := node.list_files("results"):
+                surplus_files.append(f"{node.id} has {len(result_files)} result files, such as {result_files[0]}")
+        return surplus_files

@@ -1,0 +1,71 @@
+"""The workload's contents as NetCDF files, and as the bytes that `kelvin ingest` uploads for them."""
+
+import json
+import os
+import subprocess
+import threading
+from dataclasses import dataclass
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+from typing import Any
+from urllib.parse import parse_qsl, urlsplit
+
+import numpy as np
+import xarray as xr
+
+from faults import model
+from kelvin.ingest import find_command
+
+
+@dataclass(frozen=True)
+class Tile:
+    path: Path
+    content_hash: str
+    encoded_bytes: bytes
+
+
+def create_tiles(directory: Path) -> list[Tile]:
+    """Return a tile per content. Encoding them once lets the workload upload without starting a JVM each time."""
+    directory.mkdir(parents=True, exist_ok=True)
+    paths = [directory / f"content-{content}.nc" for content in range(model.CONTENT_COUNT)]
+    for content, path in enumerate(paths):
+        _write_file(model.create_readings(content), path)
+    tiles: dict[str, Tile] = {}
+
+    class UploadRecorder(BaseHTTPRequestHandler):
+        """Mocks the two routes of an upload."""
+
+        def do_POST(self) -> None:
+            self.send_json({"base_version": 0, "urls": [f"{endpoint}/upload?ticket=none"]})
+
+        def do_PUT(self) -> None:
+            parameters = dict(parse_qsl(urlsplit(self.path).query))
+            name, body = parameters["tile_id"], self.rfile.read(int(self.headers["Content-Length"]))
+            tiles[name] = Tile(directory / name, parameters["content_hash"], body)
+            self.send_json({"tile_id": name, "version": 1, "reading_count": 0, "replicas": []})
+
+        def send_json(self, reply: dict[str, Any]) -> None:
+            self.send_response(200)
+            self.end_headers()
+            self.wfile.write(json.dumps(reply).encode())
+
+        def log_message(self, *_: Any) -> None:
+            pass
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), UploadRecorder) as server:
+        endpoint = f"http://127.0.0.1:{server.server_port}"
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        command = [find_command(), "ingest", "--json", "--endpoint", endpoint, "mock", str(directory)]
+        subprocess.run(command, env=os.environ | {"KELVIN_TOKEN": "mock"}, stdout=subprocess.DEVNULL, check=True)
+        server.shutdown()
+    return [tiles[path.name] for path in paths]
+
+
+def _write_file(readings: model.Readings, path: Path) -> None:
+    dimensions = ("y", "x")
+    coordinates = {
+        "lat": (dimensions, readings.lat.astype(np.float32), {"units": "degrees_north"}),
+        "lon": (dimensions, readings.lon.astype(np.float32), {"units": "degrees_east"}),
+        "time": ((), 0.0, {"units": "seconds since 2026-01-01", "standard_name": "time"}),
+    }
+    xr.Dataset({"value": (dimensions, readings.value.astype(np.int16))}, coordinates).to_netcdf(path)
