@@ -100,7 +100,7 @@ final class ClusterCommands {
   }
 
   /** A command whose only flag is the cluster's directory. */
-  private interface LocalCommand extends Command {
+  interface LocalCommand extends Command {
     @Override
     default List<Flag> getFlags() {
       return List.of(ConnectionFlags.CLUSTER);

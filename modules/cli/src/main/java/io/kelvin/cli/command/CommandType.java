@@ -1,6 +1,7 @@
 package io.kelvin.cli.command;
 
 import io.kelvin.cli.console.Arguments;
+import io.kelvin.client.KelvinClient;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -67,7 +68,11 @@ public enum CommandType {
       case INGEST -> new IngestCommand();
       case INSPECT -> new InspectCommand();
       case GENERATE -> new GenerateCommand();
-      case DATASET_LIST -> RequestCommand.of((client, arguments) -> client.listDatasets());
+      case DATASET_LIST ->
+          new ListCommand(
+              KelvinClient::listDatasets,
+              "datasets",
+              List.of("name", "tile_count", "reading_count", "stored_bytes"));
       case DATASET_DESCRIBE ->
           RequestCommand.of((client, arguments) -> client.describeDataset(arguments.getOperand(0)));
       case DATASET_TILES -> new DatasetTilesCommand();
@@ -75,7 +80,12 @@ public enum CommandType {
           RequestCommand.of(
               (client, arguments) ->
                   client.deleteTile(arguments.getOperand(0), arguments.getOperand(1)));
-      case QUERIES_LIST -> new QueriesListCommand();
+      case QUERIES_LIST ->
+          new ListCommand(
+              KelvinClient::listQueries,
+              "queries",
+              List.of(
+                  "query_id", "user", "accepted_at", "state", "progress", "strategy", "reason"));
       case QUERIES_CANCEL ->
           RequestCommand.of(
               (client, arguments) -> client.getQuery(arguments.getOperand(0)).cancel());
@@ -92,7 +102,9 @@ public enum CommandType {
       case CLUSTER_ENABLE_COLLECTION ->
           RequestCommand.of((client, arguments) -> client.getAdmin().enableCollection());
       case USER_ADD -> RequestCommand.of(AdminCommands::addUser, AdminCommands.ROLE);
-      case USER_LIST -> RequestCommand.of((client, arguments) -> client.getAdmin().listUsers());
+      case USER_LIST ->
+          new ListCommand(
+              client -> client.getAdmin().listUsers(), "users", List.of("name", "role"));
       case USER_REVOKE ->
           RequestCommand.of(
               (client, arguments) -> client.getAdmin().revokeUser(arguments.getOperand(0)));

@@ -3,6 +3,7 @@ package io.kelvin.cli.console;
 import io.kelvin.core.KelvinException;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.concurrent.Semaphore;
 
 /** An action that runs if the process is interrupted or terminated before {@link #close}. */
 public final class ShutdownHook implements AutoCloseable {
@@ -27,7 +28,8 @@ public final class ShutdownHook implements AutoCloseable {
     try {
       Runtime.getRuntime().removeShutdownHook(thread);
     } catch (IllegalStateException alreadyShuttingDown) {
-      // The action is running, and the JVM exits when it ends.
+      // The JVM exits when the action ends. Returning would report the errors that it causes.
+      new Semaphore(0).acquireUninterruptibly();
     }
   }
 }

@@ -108,9 +108,12 @@ public final class IngestPipeline {
 
   private void ingestTile(TileInput input, IngestReport report) {
     String tileId = input.getTileId();
-    if (fatalFailure instanceof KelvinException failure) {
+    KelvinException earlierFailure = fatalFailure;
+    if (earlierFailure != null) {
       report.addFailure(
-          tileId, new KelvinException(failure.getCode(), "not attempted: " + failure.getMessage()));
+          tileId,
+          new KelvinException(
+              earlierFailure.getCode(), "not attempted: " + earlierFailure.getMessage()));
       return;
     }
     try (var reservation = new HeapReservation()) {

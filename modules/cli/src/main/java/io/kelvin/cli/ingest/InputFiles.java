@@ -84,12 +84,15 @@ public final class InputFiles {
     List<TileInput> inputs = new ArrayList<>();
     for (Path file : files) {
       String tileId = explicitTileId == null ? getDefaultTileId(file) : explicitTileId;
+      Path firstFile = firstFiles.get(tileId);
       KelvinException failure = null;
       if (!Files.exists(file)) {
         failure = Arguments.createError(file + ": no such file");
       } else if (!Files.isRegularFile(file) || !Files.isReadable(file)) {
         failure = Arguments.createError(file + ": not a readable file");
-      } else if (firstFiles.putIfAbsent(tileId, file) instanceof Path firstFile) {
+      } else if (firstFile == null) {
+        firstFiles.put(tileId, file);
+      } else {
         if (Files.mismatch(firstFile, file) < 0) {
           continue;
         }

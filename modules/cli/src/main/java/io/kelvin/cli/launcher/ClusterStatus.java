@@ -26,8 +26,8 @@ public final class ClusterStatus {
     Map<String, ProcessHandle> processes = new NodeProcesses(directory).findProcesses();
     List<String> activeEndpoints = new ArrayList<>();
     for (Node node : layout.getNodes(Role.COORDINATOR)) {
-      if (processes.get(node.id()) instanceof ProcessHandle process
-          && !NodeProcesses.isPaused(process)) {
+      ProcessHandle process = processes.get(node.id());
+      if (process != null && !NodeProcesses.isPaused(process)) {
         activeEndpoints.add(layout.getEndpoint(node));
       }
     }

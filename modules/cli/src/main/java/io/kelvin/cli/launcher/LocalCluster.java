@@ -105,7 +105,8 @@ public final class LocalCluster {
   /** Stops a node, and removes it from the leader's registry and the layout. Its data stays. */
   public void removeNode(KelvinClient client, String nodeId, boolean force) throws IOException {
     try (var _ = directory.acquireLock()) {
-      if (processes.findProcesses().get(nodeId) instanceof ProcessHandle process) {
+      ProcessHandle process = processes.findProcesses().get(nodeId);
+      if (process != null) {
         NodeProcesses.stopProcesses(List.of(process));
       }
       removeRegistration(client, nodeId, force);
@@ -136,8 +137,11 @@ public final class LocalCluster {
   /** The leader removes a stopped node only after it has noticed that the node is dead. */
   private static void removeRegistration(KelvinClient client, String nodeId, boolean force) {
     long deadlineNanos = System.nanoTime() + DETECTION_TIMEOUT.toNanos();
-    while (ClusterStatus.indexNodes(client.getClusterStatus()).get(nodeId)
-        instanceof Map<String, Object> report) {
+    while (true) {
+      Map<String, Object> report = ClusterStatus.indexNodes(client.getClusterStatus()).get(nodeId);
+      if (report == null) {
+        return;
+      }
       if (Json.getString(report, "state").equals("dead") || System.nanoTime() - deadlineNanos > 0) {
         client.getAdmin().removeNode(nodeId, force);
         return;

@@ -26,7 +26,7 @@ final class NodeCaches {
   private static final String TRAINING_QUERY =
       """
       {
-        "dataset": "training", "bbox": [-180, -90, 180, 90], "strategy": "%s",
+        "dataset": "training", "bbox": [-180, -90, 180, 90], "strategy": "STRATEGY",
         "time": ["2026-01-01T00:00:00Z", "2026-01-03T00:00:00Z"],
         "grid": {"resolution": 1, "time_step": "P1D"}, "where": "quality >= 1 and flags & 4 == 0",
         "aggregates": {
@@ -80,7 +80,8 @@ final class NodeCaches {
       cluster.ingestTiles("training", SyntheticDataset.ofSwaths(64, 256, 1));
       var output = new OutputFormat(cluster.getPath().resolve("result.zarr"), null);
       for (String strategy : List.of("replicated", "partitioned", "auto", "auto")) {
-        new QueryRunner(client, terminal).runQuery(TRAINING_QUERY.formatted(strategy), output);
+        new QueryRunner(client, terminal)
+            .runQuery(TRAINING_QUERY.replace("STRATEGY", strategy), output);
       }
       cluster.stopCluster(DUMP_TIMEOUT_MILLIS);
       for (Role role : ROLES) {

@@ -33,7 +33,7 @@ public final class ClientCacheTrainer {
       {"query_id": "1", "snapshot_version": 1, "state": "succeeded", "progress": 1.0,
        "reason": null, "is_released": false, "strategy": "replicated", "cursor": "1:1",
        "stats": {"bytes_read": 123456789012345, "seconds": 0.12345678901234567, "phases": {"read": 1.5e-3}},
-       "plan_hash": "1", "slice_count": 1, "slices": [{"slice": 0, "length": 1, "urls": ["%s"]}]}
+       "plan_hash": "1", "slice_count": 1, "slices": [{"slice": 0, "length": 1, "urls": ["PACK_URL"]}]}
       """;
 
   private ClientCacheTrainer() {}
@@ -80,7 +80,7 @@ public final class ClientCacheTrainer {
         body = pack.toByteArray();
       } else {
         String packUrl = "http://127.0.0.1:" + exchange.getLocalAddress().getPort() + "/pack?a=%2F";
-        body = STATUS.formatted(packUrl).getBytes(StandardCharsets.UTF_8);
+        body = STATUS.replace("PACK_URL", packUrl).getBytes(StandardCharsets.UTF_8);
       }
       exchange.getResponseHeaders().set("Kelvin-Plan-Hash", "1");
       exchange.getResponseHeaders().set("Keep-Alive", "timeout=5");

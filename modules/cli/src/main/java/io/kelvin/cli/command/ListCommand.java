@@ -4,16 +4,17 @@ import io.kelvin.cli.console.Arguments;
 import io.kelvin.cli.console.Flag;
 import io.kelvin.cli.console.Terminal;
 import io.kelvin.cli.console.TextFormat;
+import io.kelvin.client.KelvinClient;
 import io.kelvin.core.Json;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 
-/** Lists the queries that the cluster remembers. */
-final class QueriesListCommand implements Command {
-  private static final List<String> COLUMNS =
-      List.of("query_id", "user", "accepted_at", "state", "progress", "strategy", "reason");
-
+/** Prints a reply, or as text the chosen columns of its array {@code key}. */
+record ListCommand(
+    Function<KelvinClient, Map<String, Object>> request, String key, List<String> columns)
+    implements Command {
   @Override
   public List<Flag> getFlags() {
     return ConnectionFlags.appendTo(List.of());
@@ -21,9 +22,8 @@ final class QueriesListCommand implements Command {
 
   @Override
   public int run(Arguments arguments, Terminal terminal) throws IOException {
-    Map<String, Object> reply = ConnectionFlags.createClient(arguments).listQueries();
-    terminal.printResult(
-        reply, () -> TextFormat.formatTable(Json.getList(reply, "queries"), COLUMNS));
+    Map<String, Object> reply = request.apply(ConnectionFlags.createClient(arguments));
+    terminal.printResult(reply, () -> TextFormat.formatTable(Json.getList(reply, key), columns));
     return 0;
   }
 }

@@ -1,0 +1,57 @@
+# Sizing the nodes' JVMs
+
+## Problem
+
+A storage node must stay within 128 MiB of resident memory, and a compute node within its budget plus 200 MiB. 1,000 nodes
+must fit in 128 GiB. `JvmSizing` holds the options, for local clusters and for `kelvin node`.
+
+Figures are from JDK 25 on 16 cores of a shared machine, after the 12 public queries ran at once two to six times on 37
+million synthetic readings. Peak is `VmHWM`; private is `RssAnon`. Each is from one run.
+
+## The heap's maximum is what becomes resident
+
+The first guess was a small `-Xms` and a generous `-Xmx`, on the belief that Serial GC collects before it grows. It does
+not: it promotes into the old generation until that reaches its maximum. A 16 MiB node had 85 MiB of old generation in use,
+of which a full collection left 9 MiB. So every MiB of slack costs a MiB, and `-Xms` now equals `-Xmx`.
+
+| Budget | Heap | Peak, MiB | Private, MiB | Limit, MiB |
+|---|---|---|---|---|
+| 16 MiB | up to 103 MiB | 231 | 184 | 216 |
+| 16 MiB | 51 MiB | 178 | 131 | 216 |
+| 1 GiB, 4 cores | 1,052 MiB | 1,254 | 1,206 | 1,224 |
+| 1 GiB, 6 cores | 1,052 MiB | 1,283 | 1,256 | 1,224 |
+| Storage | up to 40 MiB | 76 to 90 | 41 to 67 | 128 |
+
+Native memory tracking of the last compute node: direct buffers 87 MiB, code 30, metaspace 26, the shared archive 14, and
+compiler arenas 41 at their peak. Trimming glibc's heap returned 37 MiB, so compute nodes now trim every 5 s.
+
+**The 1 GiB node missed its limit** in these runs. The JVM needs about 140 MiB, and the buffers are provided for one and a
+half times, since three quarters of them can be on the heap and three quarters direct. The heap's slack was cut by 16 MiB
+afterwards. Cutting more would let a node whose budget is fully reserved run out of heap, which is worse than the miss; the
+rest has to come from the accumulators' share of the budget.
+
+## AOT caches
+
+A cache per role is recorded from a small cluster that ingests and runs queries. With `-XX:ArchiveRelocationMode=0` all
+nodes share its pages. Means over 17 or 18 compute nodes of 16 MiB and 4 storage nodes, just after start:
+
+| Role | Private, MiB: without, with | CPU to start, s: without, with |
+|---|---|---|
+| Compute | 58, 43 | 2.1, 1.3 |
+| Storage | 49, 37 | 1.4, 0.9 |
+
+Training takes about 19 s, so it happens only on the first start of 25 or more nodes. The cache did not shorten warm-up: the
+first 12 queries took 23 s without it and 27 s with it. A compute node spends 15 s or more in C2 before its vector kernels
+are all compiled, which a large cluster on one machine pays once per node.
+
+## Finding the processes
+
+Pid files can name a reused pid, and miss a node if the launcher dies between starting it and writing the file. The
+launcher therefore scans the process list for command lines that name the cluster's configuration file. The class path
+goes in the environment, because the JDK reads only the first 4 KiB of a command line.
+
+After a quick restart the leader may still count a node's predecessor as live, so a node reports its pid, and `start-node`
+waits for that pid.
+
+Restarting a cluster with fewer and larger compute nodes first got queries refused for the old budget: a new leader presumes
+every registered node live for a few seconds. `cluster start` now removes the dropped nodes before it returns.
