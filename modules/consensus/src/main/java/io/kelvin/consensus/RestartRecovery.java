@@ -92,7 +92,7 @@ final class RestartRecovery {
       lastWarningMillis = loop.getMillis();
       LOGGER.warn(
           "coordinator {} does not vote until it has compared logs with {}. If they are lost for"
-              + " good and the other disks are intact, restart it with --allow-missing-members.",
+              + " good and the other disks are intact, restart it with node.allow_missing_members=true.",
           options.selfId(),
           missingIds);
     }
