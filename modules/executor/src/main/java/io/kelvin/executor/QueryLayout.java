@@ -10,13 +10,17 @@ import io.kelvin.protocol.BlockLayouts;
 import io.kelvin.protocol.StatsMessages;
 import io.kelvin.protocol.proto.OpenQueryRequest;
 import io.kelvin.result.ResultSchema;
+import io.kelvin.scan.ChunkScanner;
 import io.kelvin.scan.ScanPlan;
 import java.util.Arrays;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
- * The immutable definitions of a query that every one of its executors shares.
+ * The definitions of a query that every one of its executors shares.
  *
  * @param sliceStarts the first block of each slice, then the block count
+ * @param idleScanners kept between tasks, because a scanner has about 200 KB of buffers
  */
 record QueryLayout(
     long queryId,
@@ -25,6 +29,7 @@ record QueryLayout(
     BlockLayout blocks,
     int[] sliceStarts,
     ScanPlan scanPlan,
+    Queue<ChunkScanner> idleScanners,
     AccumulatorLayout accumulator,
     ResultSchema schema) {
 
@@ -40,6 +45,7 @@ record QueryLayout(
         blocks,
         request.getSliceStartsList().stream().mapToInt(Integer::intValue).toArray(),
         new ScanPlan(query, blocks),
+        new ConcurrentLinkedQueue<>(),
         accumulator,
         new ResultSchema(
             query, blocks, accumulator.getResultArrays(), request.getSpec().getSnapshotVersion()));

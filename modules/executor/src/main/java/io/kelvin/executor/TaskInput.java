@@ -119,7 +119,8 @@ final class TaskInput {
   }
 
   void scanChunks(BatchSink sink) {
-    ChunkScanner scanner = layout.scanPlan().newScanner();
+    ChunkScanner scanner =
+        Objects.requireNonNullElseGet(layout.idleScanners().poll(), layout.scanPlan()::newScanner);
     for (Chunk chunk : chunks) {
       ByteBuffer[] columns = new ByteBuffer[chunk.parts().length];
       for (int index = 0; index < columns.length; index++) {
@@ -127,6 +128,7 @@ final class TaskInput {
       }
       scanner.scanChunk(chunk.scan(), chunk.chunk(), columns, sink);
     }
+    layout.idleScanners().add(scanner);
   }
 
   private boolean reachesBoundSlice(TileIndex index, int chunk) {
