@@ -20,7 +20,7 @@ final class Hashes {
 
   /** Spreads consecutive blob ids evenly, by Fibonacci hashing. */
   static int hashBlobId(long blobId) {
-    return (int) (blobId * 0x9e3779b97f4a7c15L >>> 32);
+    return (int) ((blobId * 0x9e3779b97f4a7c15L) >>> 32);
   }
 
   static byte[] computeSha256(String text) {
