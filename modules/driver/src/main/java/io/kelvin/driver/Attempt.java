@@ -6,5 +6,10 @@ import java.util.List;
 sealed interface Attempt {
   record OfTask(int task, List<Partial> bindings, long startMillis) implements Attempt {}
 
-  record OfSlice(SliceState slice, long id) implements Attempt {}
+  record OfSlice(SliceState slice, long id) implements Attempt {
+    /** Returns whether the slice's partials are still those that this attempt merges. */
+    boolean isCurrent() {
+      return equals(slice.finishAttempt);
+    }
+  }
 }

@@ -142,13 +142,15 @@ final class CoverageLedger {
     for (PartialInfo info : response.getPartialsList()) {
       SliceState slice = slices.get(info.getSlice());
       RoaringBitmap coverage = TaskSets.decode(info.getCoverage());
+      RoaringBitmap boundTasks =
+          RoaringBitmap.or(coverage, TaskSets.decode(info.getWritingTasks()));
       if (slice.result != null
           || slice.partials.stream()
-              .anyMatch(other -> RoaringBitmap.intersects(other.boundTasks, coverage))) {
+              .anyMatch(other -> RoaringBitmap.intersects(other.boundTasks, boundTasks))) {
         sendRelease(new Partial(slice, info.getPartialId(), participant));
       } else {
         Partial partial = addPartial(slice, info.getPartialId(), participant);
-        partial.boundTasks.or(coverage);
+        partial.boundTasks.or(boundTasks);
         coverage.forEach((int task) -> recordApplied(task, partial));
       }
     }

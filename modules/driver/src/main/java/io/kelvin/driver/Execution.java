@@ -1,24 +1,13 @@
 package io.kelvin.driver;
 
-import io.kelvin.core.ErrorCode;
-import io.kelvin.core.KelvinException;
 import io.kelvin.planner.Decomposition;
 import io.kelvin.planner.Planner;
-import io.kelvin.planner.QueryModel;
-import io.kelvin.protocol.TaskSets;
 import io.kelvin.protocol.proto.AttemptReport;
-import io.kelvin.protocol.proto.ExecutorCommand;
-import io.kelvin.protocol.proto.FinishSlice;
 import io.kelvin.protocol.proto.OpenQueryResponse;
 import io.kelvin.protocol.proto.SliceResult;
 import io.kelvin.protocol.proto.SyncResponse;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.TreeSet;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -28,12 +17,6 @@ import org.roaringbitmap.RoaringBitmap;
 final class Execution implements Roster.Listener {
   private static final long TICK_MILLIS = 100;
   private static final int TICKS_PER_MEMBER_REFRESH = 5;
-  private static final long RETRY_DELAY_MILLIS = 250;
-
-  /** How long one task or slice may keep failing before the query does. */
-  private static final long FAILURE_TIMEOUT_MILLIS = 30_000;
-
-  private static final int MIN_FAILURE_COUNT = 5;
 
   /** The events of an execution. */
   interface Listener {
@@ -43,23 +26,17 @@ final class Execution implements Roster.Listener {
     void onQueryFinished();
   }
 
-  private record FailureStreak(long startMillis, long endMillis, int count) {}
-
   private final QueryScope scope;
   private final Members members;
-  private final QueryModel model;
   private final QueryStats stats;
   private final Listener listener;
   private final Roster roster;
   private final CoverageLedger ledger;
-  private final TileLocations locations;
   private final TaskDispatcher dispatcher;
-  private final ResultCopies copies;
-  private final LinkFaults linkFaults = new LinkFaults();
-  private final Map<String, FailureStreak> failureStreaks = new HashMap<>();
-  private final TreeSet<String> nodesLostWithoutProgress = new TreeSet<>();
-  private final int maxEvictionsWithoutProgress;
-  private int evictionsWithoutProgress;
+  private final FailureLimits limits;
+  private final TaskOutcomes taskOutcomes;
+  private final SliceCompletion completion;
+  private final LinkFaults linkFaults;
   private long tickCount;
   private long lastTickMillis;
   private long awakeSinceMillis;
@@ -71,40 +48,24 @@ final class Execution implements Roster.Listener {
     this.members = members;
     this.stats = stats;
     this.listener = listener;
-    model = planner.getModel();
     Decomposition decomposition = planner.getDecomposition();
     roster = new Roster(scope, members, planner, this);
     ledger = new CoverageLedger(scope, planner.getPlan(), decomposition);
-    locations = new TileLocations(scope, members, decomposition.sections());
+    TileLocations locations = new TileLocations(scope, members, decomposition.sections());
     dispatcher =
         new TaskDispatcher(
             scope, decomposition.tasks(), ledger, locations, roster.getParticipants(), stats);
-    copies =
-        new ResultCopies(
-            scope,
-            members,
-            roster,
-            decomposition.shape().getPlanHash(),
-            this::publishResult,
-            this::recomputeSlice);
-    maxEvictionsWithoutProgress = 4 + 3 * planner.getPlan().nodeCount();
+    limits = new FailureLimits(scope, members, planner.getPlan().nodeCount());
+    taskOutcomes = new TaskOutcomes(scope, roster, ledger, locations, dispatcher, limits);
+    completion =
+        new SliceCompletion(
+            scope, members, planner, roster, ledger, limits, stats, listener::onSliceFinished);
+    linkFaults = new LinkFaults(members);
   }
 
   /** Starts from the slices that earlier drivers finished. */
   void start(List<SliceResult> earlierResults) {
-    earlierResults.forEach(
-        result -> recordResult(ledger.getSlices().get(result.getSlice()), result));
-    for (SliceState slice : ledger.getSlices()) {
-      if (slice.possibleTasks.isEmpty()) {
-        recordResult(
-            slice,
-            SliceResult.newBuilder()
-                .setSlice(slice.index)
-                .setFirstBlock(slice.definition.firstBlock())
-                .setBlockCount(slice.definition.blockCount())
-                .build());
-      }
-    }
+    completion.recordInitialResults(earlierResults);
     lastTickMillis = scope.getMillis();
     tick();
   }
@@ -140,7 +101,7 @@ final class Execution implements Roster.Listener {
       stats.addWork(runner.node.getNodeId(), report.getStats());
       switch (Objects.requireNonNull(runner.attempts.remove(report.getAttemptId()))) {
         case Attempt.OfTask attempt -> acceptTaskReport(runner, attempt, report);
-        case Attempt.OfSlice attempt -> acceptSliceReport(attempt, report);
+        case Attempt.OfSlice attempt -> completion.acceptReport(attempt, report);
       }
     }
     if (reports.isEmpty()) {
@@ -148,7 +109,9 @@ final class Execution implements Roster.Listener {
     }
     dispatcher.fillWindow(runner, true);
     openPassIfDue();
-    reports.forEach(report -> report.getFailedAddressesList().forEach(to -> blameLink(runner, to)));
+    reports.stream()
+        .filter(report -> !report.hasResult() && report.getErrorCode().isEmpty())
+        .forEach(report -> report.getFailedAddressesList().forEach(to -> blameLink(runner, to)));
     finishIfDone();
   }
 
@@ -157,18 +120,12 @@ final class Execution implements Roster.Listener {
     String nodeId = participant.node.getNodeId();
     scope.logInfo("evicting " + nodeId + ": " + reason);
     stats.lostNodeCount++;
-    nodesLostWithoutProgress.add(nodeId);
-    if (++evictionsWithoutProgress > maxEvictionsWithoutProgress) {
-      throw new KelvinException(
-          ErrorCode.INSUFFICIENT_NODES,
-          "no work completes on compute nodes %s; %s failed last: %s"
-              .formatted(nodesLostWithoutProgress, nodeId, reason));
-    }
+    limits.recordEviction(nodeId, reason);
     linkFaults.removeLinks(participant);
     List<Integer> reclaimedTasks = dispatcher.reclaimTasks(participant);
     List<Partial> dropped = ledger.dropPartials(participant);
     dropped.forEach(partial -> stats.redoneReadingCount += partial.readingCount);
-    ledger.getSlices().forEach(copies::checkSlice);
+    completion.removeOwner(participant);
     roster.fillVacancies();
     if (roster.hasSettled()) {
       ledger.openSlices(roster.getParticipants());
@@ -189,11 +146,8 @@ final class Execution implements Roster.Listener {
     if (++tickCount % TICKS_PER_MEMBER_REFRESH == 0) {
       members.refresh();
     }
-    if (members.getVersion() != checkedMembersVersion || !copies.isSafe()) {
-      checkedMembersVersion = members.getVersion();
-      ledger.getSlices().forEach(copies::checkSlice);
-    }
-    copies.restoreCopies();
+    completion.restoreCopies(members.getVersion() != checkedMembersVersion);
+    checkedMembersVersion = members.getVersion();
     if (!ledger.isFinished()) {
       roster.fillVacancies();
     }
@@ -229,122 +183,17 @@ final class Execution implements Roster.Listener {
   private void resumeSlices(List<SliceState> slices) {
     RoaringBitmap.or(slices.stream().map(slice -> slice.missingTasks).iterator())
         .forEach((int task) -> dispatcher.enqueueTask(task));
-    slices.forEach(this::finishSliceIfComplete);
+    slices.forEach(completion::finishIfComplete);
     dispatcher.fillWindows();
   }
 
   private void acceptTaskReport(Participant runner, Attempt.OfTask attempt, AttemptReport report) {
-    throwReportedError(report);
-    int task = attempt.task();
-    dispatcher.endAttempt(runner, attempt);
-    for (Partial binding : attempt.bindings()) {
-      if (report.getUntouchedSlicesList().contains(binding.slice.index)) {
-        ledger.recordUntouched(task, binding.slice);
-      } else if (report.getAppliedSlicesList().contains(binding.slice.index)) {
-        ledger.recordApplied(task, binding);
-      }
-      finishSliceIfComplete(binding.slice);
-    }
-    List<Long> blobIds = report.getUnreadableBlobIdsList();
-    if (blobIds.isEmpty() && report.getFailedAddressesCount() == 0) {
-      recordProgress("task " + task);
-      dispatcher.retryTask(task, null);
-      return;
-    }
-    if (ledger.findSlicesNeeding(task).isEmpty()) {
-      return;
-    }
-    if (recordFailure("task " + task)) {
-      throw blobIds.isEmpty()
-          ? createUnreachableError(report)
-          : locations.createUnavailableError(blobIds);
-    }
-    dispatcher.holdTask(task);
-    Runnable retry =
-        () ->
-            scope.schedule(
-                RETRY_DELAY_MILLIS,
-                () -> {
-                  dispatcher.releaseTask(task);
-                  dispatcher.retryTask(task, blobIds.isEmpty() ? null : runner);
-                });
-    if (blobIds.isEmpty()) {
-      retry.run();
-    } else {
-      locations.relocateTiles(blobIds, retry);
-    }
-  }
-
-  private void finishSliceIfComplete(SliceState slice) {
-    if (!slice.isOpen() || !slice.missingTasks.isEmpty() || slice.finishAttempt != null) {
-      return;
-    }
-    Participant owner =
-        Collections.max(slice.partials, Comparator.comparingDouble(partial -> partial.readingCount))
-            .holder;
-    FinishSlice.Builder command =
-        FinishSlice.newBuilder()
-            .setAttemptId(scope.createId())
-            .setSlice(slice.index)
-            .setPossibleTasks(TaskSets.encode(slice.possibleTasks))
-            .setUntouchedTasks(TaskSets.encode(slice.untouchedTasks))
-            .addAllTargetAddresses(copies.chooseTargets(owner))
-            .setBufferBytes(
-                slice.definition.denseBytes()
-                    / model.accumulator().getBytesPerCell()
-                    * model.getBufferBytesPerCell());
-    slice.partials.stream()
-        .filter(partial -> !slice.untouchedTasks.contains(partial.boundTasks))
-        .forEach(partial -> command.addSources(partial.createRef(owner)));
-    slice.finishAttempt = new Attempt.OfSlice(slice, command.getAttemptId());
-    owner.attempts.put(command.getAttemptId(), slice.finishAttempt);
-    owner.channel.send(ExecutorCommand.newBuilder().setFinishSlice(command).build());
-  }
-
-  private void acceptSliceReport(Attempt.OfSlice attempt, AttemptReport report) {
-    SliceState slice = attempt.slice();
-    if (report.hasResult()) {
-      // The owner has checked the coverage, so even a superseded attempt's result is right.
-      recordProgress("slice " + slice.index);
-      recordResult(slice, report.getResult());
-    } else if (attempt.equals(slice.finishAttempt)) {
-      throwReportedError(report);
-      if (recordFailure("slice " + slice.index)) {
-        throw createUnreachableError(report);
-      }
-      scope.schedule(
-          RETRY_DELAY_MILLIS,
-          () -> {
-            if (attempt.equals(slice.finishAttempt)) {
-              slice.finishAttempt = null;
-              finishSliceIfComplete(slice);
-            }
-          });
-    }
-  }
-
-  private void recordResult(SliceState slice, SliceResult result) {
-    if (slice.result == null) {
-      ledger.finishSlice(slice, result);
-      stats.resultBytes += result.getLength();
-      copies.checkSlice(slice);
-      listener.onSliceFinished(result);
-    }
-  }
-
-  private void publishResult(SliceResult result) {
-    listener.onSliceFinished(result);
-    finishIfDone();
-  }
-
-  private void recomputeSlice(SliceState slice) {
-    stats.resultBytes -= Objects.requireNonNull(slice.result).getLength();
-    stats.redoneReadingCount += slice.definition.readingCount();
-    ledger.resetSlice(slice);
+    taskOutcomes.acceptReport(runner, attempt, report);
+    attempt.bindings().forEach(binding -> completion.finishIfComplete(binding.slice));
   }
 
   private void finishIfDone() {
-    if (ledger.isFinished() && copies.isSafe()) {
+    if (completion.isDone()) {
       listener.onQueryFinished();
     }
   }
@@ -356,38 +205,6 @@ final class Execution implements Roster.Listener {
       if (culprit != null) {
         roster.evict(culprit, from.node.getNodeId() + " cannot reach " + to.node.getNodeId());
       }
-    }
-  }
-
-  private void recordProgress(String subject) {
-    failureStreaks.remove(subject);
-    evictionsWithoutProgress = 0;
-    nodesLostWithoutProgress.clear();
-  }
-
-  /** Returns whether the subject has now failed for too long. */
-  private boolean recordFailure(String subject) {
-    long nowMillis = scope.getMillis();
-    FailureStreak streak =
-        failureStreaks.merge(
-            subject,
-            new FailureStreak(nowMillis, nowMillis, 1),
-            (old, added) -> new FailureStreak(old.startMillis(), nowMillis, old.count() + 1));
-    return streak.count() >= MIN_FAILURE_COUNT
-        && streak.endMillis() - streak.startMillis() > FAILURE_TIMEOUT_MILLIS;
-  }
-
-  private static KelvinException createUnreachableError(AttemptReport report) {
-    return new KelvinException(
-        ErrorCode.INSUFFICIENT_NODES,
-        "nodes at %s have been unreachable for over %d ms"
-            .formatted(report.getFailedAddressesList(), FAILURE_TIMEOUT_MILLIS));
-  }
-
-  private static void throwReportedError(AttemptReport report) {
-    if (!report.getErrorCode().isEmpty()) {
-      throw new KelvinException(
-          ErrorCode.fromWireName(report.getErrorCode()), report.getErrorMessage());
     }
   }
 }

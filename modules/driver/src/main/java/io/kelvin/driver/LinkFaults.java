@@ -1,5 +1,6 @@
 package io.kelvin.driver;
 
+import io.kelvin.protocol.proto.Member;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,11 @@ final class LinkFaults {
   private record Link(Participant from, Participant to) {}
 
   private final Map<Link, Long> firstFailureMillis = new HashMap<>();
+  private final Members members;
+
+  LinkFaults(Members members) {
+    this.members = members;
+  }
 
   /** Records a failed call, and returns the end to evict if the link has failed before. */
   @Nullable Participant recordFailure(Participant from, Participant to, long nowMillis) {
@@ -21,7 +27,9 @@ final class LinkFaults {
     if (earlierMillis == null || to.channel.getLastResponseMillis() <= earlierMillis + 100) {
       return null;
     }
-    return countLinks(from) > countLinks(to) ? from : to;
+    Member sender = members.findById(from.node.getNodeId());
+    boolean isSenderCutOff = sender != null && !sender.getIsLive();
+    return isSenderCutOff || countLinks(from) > countLinks(to) ? from : to;
   }
 
   void removeLinks(Participant participant) {

@@ -91,11 +91,17 @@ final class QueryDriver implements Execution.Listener {
             .planQuery(request.hasShape() ? request.getShape() : null),
         this::startExecution,
         failure -> {
-          if (!isTransient(failure)
-              || running.getMillis() - startMillis > PLANNING_TIMEOUT_MILLIS) {
+          if (!isTransient(failure)) {
             throw failure;
           }
-          running.schedule(RETRY_DELAY_MILLIS, this::planQuery);
+          if (failure.getCode() == ErrorCode.TIMEOUT
+              || running.getMillis() - startMillis > PLANNING_TIMEOUT_MILLIS) {
+            // The fault may be this node's, so the leader is to try another.
+            running.logInfo("giving up planning: " + failure.getMessage());
+            stop();
+          } else {
+            running.schedule(RETRY_DELAY_MILLIS, this::planQuery);
+          }
         });
   }
 

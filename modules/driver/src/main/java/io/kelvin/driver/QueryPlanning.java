@@ -12,6 +12,7 @@ import io.kelvin.protocol.proto.NodeRole;
 import io.kelvin.protocol.proto.PlanShape;
 import io.kelvin.protocol.proto.QuerySpec;
 import io.kelvin.protocol.proto.TilePage;
+import io.kelvin.transport.EventLoop;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -21,6 +22,11 @@ import org.jspecify.annotations.Nullable;
 /** Lists a query's tiles and plans it. */
 final class QueryPlanning {
   private static final long PAGE_TIMEOUT_MILLIS = 10_000;
+
+  /** The planner takes far less, unless its threads are stalled. */
+  private static final long PLANNER_TIMEOUT_MILLIS = 15_000;
+
+  private static final long SECTIONS_PER_TIMEOUT_MILLI = 20;
   private static final int PARALLEL_PAGE_COUNT = 4;
 
   private final DriverContext context;
@@ -38,13 +44,35 @@ final class QueryPlanning {
     return members
         .refresh()
         .thenApply(refreshed -> describeCluster())
-        .thenCombineAsync(
+        .thenCombine(
             fetchPage(0).thenCompose(this::fetchOtherPages),
-            (cluster, pages) ->
+            (cluster, pages) -> runPlanner(cluster, pages, earlierShape))
+        .thenCompose(planning -> planning)
+        .whenCompleteAsync((planner, failure) -> {}, context.loop());
+  }
+
+  /** Fails with TIMEOUT if the planning threads are stalled. */
+  private CompletableFuture<Planner> runPlanner(
+      ClusterProfile cluster, List<TilePage> pages, @Nullable PlanShape earlierShape) {
+    CompletableFuture<Planner> planning =
+        CompletableFuture.supplyAsync(
+            () ->
                 new Planner(
                     QueryModel.create(spec), new SectionTable(pages), cluster, earlierShape),
-            context.planningThreads())
-        .whenCompleteAsync((planner, failure) -> {}, context.loop());
+            context.planningThreads());
+    long sectionCount = pages.stream().mapToLong(TilePage::getBoxesCount).sum();
+    long timeoutMillis = PLANNER_TIMEOUT_MILLIS + sectionCount / SECTIONS_PER_TIMEOUT_MILLI;
+    String message =
+        "the planner on " + context.node().getNodeId() + " took over " + timeoutMillis + " ms";
+    EventLoop.Timer timer =
+        context
+            .loop()
+            .schedule(
+                timeoutMillis,
+                () ->
+                    planning.completeExceptionally(
+                        new KelvinException(ErrorCode.TIMEOUT, message)));
+    return planning.whenCompleteAsync((planner, failure) -> timer.cancel(), context.loop());
   }
 
   private ClusterProfile describeCluster() {

@@ -36,6 +36,7 @@ final class Roster {
   private static final int MAX_REFUSAL_RETRIES = 4;
   private static final long EXCLUSION_MILLIS = 2_000;
   private static final long STALL_MILLIS = 3_000;
+  private static final long MAX_STALL_MILLIS = 120_000;
   private static final int MAX_DOUBLINGS = 5;
 
   /** The events of a roster. */
@@ -127,6 +128,11 @@ final class Roster {
           .toList()
           .forEach(member -> openSession(member.getInfo(), findSmallestGroup()));
     }
+  }
+
+  /** Adds a node to a query that has only one, in case that one is the cause of its failures. */
+  void requireSecondNode() {
+    targetCount = Math.max(targetCount, 2);
   }
 
   void evict(Participant participant, String reason) {
@@ -297,6 +303,6 @@ final class Roster {
     return new ExecutorChannel.Timeouts(
         300 + 2 * memberCount,
         silenceMillis << Math.min(doublings, 2),
-        (STALL_MILLIS + silenceMillis) << (2 * doublings));
+        Math.min(MAX_STALL_MILLIS, (STALL_MILLIS + silenceMillis) << (2 * doublings)));
   }
 }

@@ -30,6 +30,7 @@ final class SliceState {
   /** The attempt to finish it whose sources are the present partials. */
   @Nullable Attempt finishAttempt;
 
+  int finishFailureCount;
   @Nullable SliceResult result;
 
   SliceState(int index, Slice definition) {

@@ -67,8 +67,9 @@ final class TaskDispatcher {
     if (runner == null) {
       return;
     }
-    if (runner == failedRunner) {
-      runner = participants.get(scope.context.random().nextInt(participants.size()));
+    if (runner == failedRunner && participants.size() > 1) {
+      int offset = scope.context.random().nextInt(1, participants.size());
+      runner = participants.get((participants.indexOf(runner) + offset) % participants.size());
     }
     markQueued(task);
     runner.queuedTasks.addFirst(task);

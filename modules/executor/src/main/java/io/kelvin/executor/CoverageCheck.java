@@ -7,6 +7,15 @@ import org.roaringbitmap.RoaringBitmap;
  * on this check alone, and not on the driver's view of which nodes are alive.
  */
 final class CoverageCheck {
+  /** The partials contain a task twice, or not at all. */
+  static final class InvalidCoverageException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    private InvalidCoverageException(String message) {
+      super(message);
+    }
+  }
+
   private final int slice;
   private final RoaringBitmap possibleTasks;
   private final RoaringBitmap untouchedTasks;
@@ -33,7 +42,7 @@ final class CoverageCheck {
 
   private void checkEmpty(RoaringBitmap tasks, String problem) {
     if (!tasks.isEmpty()) {
-      throw new IllegalStateException(
+      throw new InvalidCoverageException(
           "coverage of slice %d is invalid: tasks %s %s".formatted(slice, tasks.limit(8), problem));
     }
   }

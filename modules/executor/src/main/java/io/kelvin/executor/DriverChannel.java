@@ -25,7 +25,7 @@ final class DriverChannel {
   private record Poll(CompletableFuture<SyncResponse> response, EventLoop.Timer timer) {}
 
   final QuerySession session;
-  final CompletableFuture<OpenQueryResponse> openResponse;
+  final OpenQueryResponse openResponse;
 
   private final Contributions contributions;
   private final EventLoop loop;
@@ -100,7 +100,11 @@ final class DriverChannel {
         (value, failure) -> {
           if (failure != null && !Peers.isPeerFailure(failure)) {
             KelvinException error = KelvinException.from(failure);
-            LOG.warn("query {}: attempt failed", Long.toHexString(session.layout.queryId()), error);
+            // Only the driver knows whether invalid coverage is a bug or a superseded attempt.
+            if (!(error.getCause() instanceof CoverageCheck.InvalidCoverageException)) {
+              LOG.warn(
+                  "query {}: attempt failed", Long.toHexString(session.layout.queryId()), error);
+            }
             report.setErrorCode(error.getCode().getWireName()).setErrorMessage(error.getMessage());
           }
           reports.add(report.build());

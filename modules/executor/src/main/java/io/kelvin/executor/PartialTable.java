@@ -47,11 +47,9 @@ final class PartialTable {
   }
 
   /** Refuses to create partials that earlier sessions named, and describes the existing ones. */
-  CompletableFuture<OpenQueryResponse> beginSession(long sessionId) {
+  OpenQueryResponse beginSession(long sessionId) {
     minNewPartialId = sessionId;
-    return runWhen(
-        () -> partials.values().stream().allMatch(partial -> partial.writingTasks.isEmpty()),
-        this::describePartials);
+    return describePartials();
   }
 
   /** Returns the partial, which is created if its id is new, or null if it has been released. */
@@ -176,7 +174,8 @@ final class PartialTable {
           PartialInfo.newBuilder()
               .setSlice(partial.slice)
               .setPartialId(partial.id)
-              .setCoverage(TaskSets.encode(partial.coverage)));
+              .setCoverage(TaskSets.encode(partial.coverage))
+              .setWritingTasks(TaskSets.encode(partial.writingTasks)));
     }
     untouchedTasks.forEach(
         (slice, tasks) ->

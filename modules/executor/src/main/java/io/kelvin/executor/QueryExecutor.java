@@ -104,7 +104,7 @@ public final class QueryExecutor {
     long queryId = request.getSpec().getQueryId();
     DriverChannel earlier = channels.get(queryId);
     if (earlier != null && earlier.session.getId() == request.getSessionId()) {
-      return earlier.openResponse;
+      return CompletableFuture.completedFuture(earlier.openResponse);
     }
     if (request.getIncarnation() != context.node().getIncarnation()
         || (earlier != null && earlier.session.getId() > request.getSessionId())) {
@@ -128,7 +128,7 @@ public final class QueryExecutor {
         new DriverChannel(new QuerySession(resources, request, partials), contributions);
     channels.put(queryId, channel);
     scheduleLeaseCheck(queryId, request.getSessionId());
-    return channel.openResponse;
+    return CompletableFuture.completedFuture(channel.openResponse);
   }
 
   private void scheduleLeaseCheck(long queryId, long sessionId) {

@@ -1,0 +1,108 @@
+package io.kelvin.driver;
+
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.proto.AttemptReport;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Ends a query whose failures go on for too long, with an error that names the nodes. */
+final class FailureLimits {
+  /** How long one task or slice may keep failing before the query does. */
+  private static final long FAILURE_TIMEOUT_MILLIS = 30_000;
+
+  private static final int MIN_FAILURE_COUNT = 3;
+  private static final int MAX_FULL_DISK_COUNT = 5;
+  private static final int MAX_NAMED_NODE_COUNT = 20;
+
+  private record Streak(long startMillis, int count) {}
+
+  private final QueryScope scope;
+  private final Members members;
+  private final int maxEvictionsWithoutProgress;
+  private final Map<String, Streak> streaks = new HashMap<>();
+  private final Map<String, Integer> fullDiskCounts = new HashMap<>();
+  private final TreeSet<String> nodesLostWithoutProgress = new TreeSet<>();
+  private int evictionsWithoutProgress;
+
+  FailureLimits(QueryScope scope, Members members, int nodeCount) {
+    this.scope = scope;
+    this.members = members;
+    maxEvictionsWithoutProgress = 4 + 3 * nodeCount;
+  }
+
+  /** Returns the error in the report, or null if it has none. */
+  static @Nullable KelvinException findError(AttemptReport report) {
+    return report.getErrorCode().isEmpty()
+        ? null
+        : new KelvinException(
+            ErrorCode.fromWireName(report.getErrorCode()), report.getErrorMessage());
+  }
+
+  /** Records that {@code subject}, a task or a slice, has succeeded. */
+  void recordProgress(String subject) {
+    forgetFailures(subject);
+    evictionsWithoutProgress = 0;
+    nodesLostWithoutProgress.clear();
+  }
+
+  void forgetFailures(String subject) {
+    streaks.remove(subject);
+  }
+
+  /** Returns how often the subject has failed in a row; throws {@code error} after too long. */
+  int recordFailure(String subject, Supplier<KelvinException> error) {
+    long nowMillis = scope.getMillis();
+    Streak streak =
+        streaks.merge(
+            subject,
+            new Streak(nowMillis, 1),
+            (old, added) -> new Streak(old.startMillis(), old.count() + 1));
+    if (streak.count() >= MIN_FAILURE_COUNT
+        && nowMillis - streak.startMillis() > FAILURE_TIMEOUT_MILLIS) {
+      throw error.get();
+    }
+    return streak.count();
+  }
+
+  /** Throws if node after node has been evicted while no work has completed. */
+  void recordEviction(String nodeId, String reason) {
+    nodesLostWithoutProgress.add(nodeId);
+    if (++evictionsWithoutProgress > maxEvictionsWithoutProgress) {
+      throw new KelvinException(
+          ErrorCode.INSUFFICIENT_NODES,
+          "no work completes on compute nodes %s; %s failed last: %s"
+              .formatted(nodesLostWithoutProgress, nodeId, reason));
+    }
+  }
+
+  /** Throws if the node's disk has been full too often, whatever the other nodes complete. */
+  void recordFullDisk(String nodeId, KelvinException error) {
+    if (fullDiskCounts.merge(nodeId, 1, Integer::sum) > MAX_FULL_DISK_COUNT) {
+      throw new KelvinException(ErrorCode.DISK_FULL, nodeId + ": " + error.getMessage());
+    }
+  }
+
+  /** Names the nodes that the report blames or, if there are none, those that are not live. */
+  KelvinException createUnreachableError(AttemptReport report) {
+    List<String> addresses = report.getFailedAddressesList();
+    List<String> nodeIds =
+        members.getAll().stream()
+            .filter(
+                member ->
+                    addresses.isEmpty()
+                        ? !member.getIsLive()
+                        : addresses.contains(member.getInfo().getAddress()))
+            .map(member -> member.getInfo().getNodeId())
+            .limit(MAX_NAMED_NODE_COUNT)
+            .toList();
+    return new KelvinException(
+        ErrorCode.INSUFFICIENT_NODES,
+        "nodes %s have been unreachable for over %d ms, and no others can take their part"
+            .formatted(nodeIds, FAILURE_TIMEOUT_MILLIS));
+  }
+}

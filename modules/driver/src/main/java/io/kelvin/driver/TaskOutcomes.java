@@ -1,0 +1,96 @@
+package io.kelvin.driver;
+
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.proto.AttemptReport;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Records the reports of task attempts in the ledger, and retries what they left missing. */
+record TaskOutcomes(
+    QueryScope scope,
+    Roster roster,
+    CoverageLedger ledger,
+    TileLocations locations,
+    TaskDispatcher dispatcher,
+    FailureLimits limits) {
+  private static final long RETRY_DELAY_MILLIS = 250;
+
+  void acceptReport(Participant runner, Attempt.OfTask attempt, AttemptReport report) {
+    int task = attempt.task();
+    dispatcher.endAttempt(runner, attempt);
+    KelvinException error = FailureLimits.findError(report);
+    if (error != null) {
+      evictFailedHolder(runner, report, error);
+      retryLater(task, runner);
+      return;
+    }
+    for (Partial binding : attempt.bindings()) {
+      if (report.getUntouchedSlicesList().contains(binding.slice.index)) {
+        ledger.recordUntouched(task, binding.slice);
+      } else if (report.getAppliedSlicesList().contains(binding.slice.index)) {
+        ledger.recordApplied(task, binding);
+      }
+    }
+    if (report.getUnreadableBlobIdsCount() == 0 && report.getFailedAddressesCount() == 0) {
+      limits.recordProgress("task " + task);
+      dispatcher.retryTask(task, null);
+    } else if (ledger.findSlicesNeeding(task).isEmpty()) {
+      limits.forgetFailures("task " + task);
+    } else if (report.getUnreadableBlobIdsCount() == 0) {
+      limits.recordFailure("task " + task, () -> limits.createUnreachableError(report));
+      retryLater(task, null);
+    } else {
+      retryReading(task, runner, report.getUnreadableBlobIdsList());
+    }
+  }
+
+  /** A node that cannot spill has broken partials, but another node may have room for them. */
+  private void evictFailedHolder(Participant runner, AttemptReport report, KelvinException error) {
+    if (error.getCode() != ErrorCode.DISK_FULL) {
+      throw error;
+    }
+    List<Participant> holders =
+        report.getFailedAddressesCount() == 0
+            ? List.of(runner)
+            : report.getFailedAddressesList().stream()
+                .map(roster::findByAddress)
+                .filter(Objects::nonNull)
+                .toList();
+    for (Participant holder : holders) {
+      String nodeId = holder.node.getNodeId();
+      scope.execute(
+          () -> {
+            if (roster.getParticipants().contains(holder)) {
+              limits.recordFullDisk(nodeId, error);
+              roster.evict(holder, error.getMessage());
+            }
+          });
+    }
+  }
+
+  /** The tiles may have moved, or the runner alone may be unable to reach them. */
+  private void retryReading(int task, Participant runner, List<Long> blobIds) {
+    if (limits.recordFailure("task " + task, () -> locations.createUnavailableError(blobIds)) > 1) {
+      roster.requireSecondNode();
+    }
+    dispatcher.holdTask(task);
+    locations.relocateTiles(
+        blobIds,
+        () -> {
+          dispatcher.releaseTask(task);
+          retryLater(task, runner);
+        });
+  }
+
+  private void retryLater(int task, @Nullable Participant failedRunner) {
+    dispatcher.holdTask(task);
+    scope.schedule(
+        RETRY_DELAY_MILLIS,
+        () -> {
+          dispatcher.releaseTask(task);
+          dispatcher.retryTask(task, failedRunner);
+        });
+  }
+}
