@@ -46,17 +46,13 @@ class Cluster:
         """Return the command's standard output, or raise RuntimeError with it."""
         process = subprocess.run(self.create_command(*arguments), stdout=subprocess.PIPE, text=True)
         if process.returncode != 0:
-            raise RuntimeError(
-                f"kelvin {arguments} exited with {process.returncode}: {process.stdout[-2000:]}"
-            )
+            raise RuntimeError(f"kelvin {arguments} exited with {process.returncode}: {process.stdout[-2000:]}")
         return process.stdout
 
     def list_nodes(self) -> list[JsonObject]:
         return list(json.loads(self.run_command("cluster", "status"))["nodes"])
 
-    def run_queries(
-        self, queries: dict[str, JsonObject], output_directory: Path
-    ) -> tuple[float, list[QueryRun]]:
+    def run_queries(self, queries: dict[str, JsonObject], output_directory: Path) -> tuple[float, list[QueryRun]]:
         """Run all queries at once, one process each; return the seconds until the last has exited."""
         shutil.rmtree(output_directory, ignore_errors=True)
         output_directory.mkdir(parents=True)

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Time a set of queries on the set-up that other tools are compared on. Prints one JSON object per measurement.
 
-The set-up is 3 coordinators, 4 storage nodes and 8 compute nodes of 1 GiB, which share --core-count cores with the clients.
+The set-up is 3 coordinators, 4 storage nodes and 8 compute nodes of 1 GiB, on --core-count cores with the clients.
 Every timed result must have the same values as the query's first one, and as the reference's if --reference is given.
 """
 
@@ -46,14 +46,11 @@ class PeerBenchmark:
         seconds = time.perf_counter() - start
         stored_bytes = json.loads(self.cluster.run_command("dataset", "describe", "swath"))["stored_bytes"]
         source_bytes = sum(path.stat().st_size for path in self.options.granules.iterdir())
-        print_measurement(
-            "ingest", seconds=round(seconds, 1), size_ratio=round(stored_bytes / source_bytes, 3)
-        )
+        print_measurement("ingest", seconds=round(seconds, 1), size_ratio=round(stored_bytes / source_bytes, 3))
 
     def warm_up(self) -> None:
         runs = [
-            self.cluster.run_queries(self.queries, self.output_directory)[0]
-            for _ in range(self.options.warmup_count)
+            self.cluster.run_queries(self.queries, self.output_directory)[0] for _ in range(self.options.warmup_count)
         ]
         print_measurement("warmup", seconds=[round(seconds, 2) for seconds in runs])
 
@@ -75,9 +72,7 @@ class PeerBenchmark:
     def measure_queries(self, name: str, queries: dict[str, JsonObject]) -> None:
         runs = [self.time_queries(queries) for _ in range(self.options.repeat_count)]
         median_run = sorted(runs, key=lambda run: run["seconds"])[len(runs) // 2]
-        print_measurement(
-            name, **median_run | {"seconds": summarize_seconds([run["seconds"] for run in runs])}
-        )
+        print_measurement(name, **median_run | {"seconds": summarize_seconds([run["seconds"] for run in runs])})
 
     def measure_python(self) -> None:
         sys.path.insert(0, str(REPOSITORY / "python" / "src"))
@@ -97,9 +92,7 @@ class PeerBenchmark:
 
         def compare_query(path: Path) -> None:
             output = self.output_directory / f"{path.stem}.zarr"
-            subprocess.run(
-                [sys.executable, self.options.reference, path, output, self.options.granules], check=True
-            )
+            subprocess.run([sys.executable, self.options.reference, path, output, self.options.granules], check=True)
 
         with ThreadPoolExecutor(self.options.core_count) as pool:
             list(pool.map(compare_query, self.options.queries))
