@@ -101,27 +101,33 @@ final class ScalarDecoder {
       float floatSlope = 0;
       for (int row = 0, i = column; i < count; row++, i += rowLength) {
         keys[i] = ((level + slope + residuals[i]) << shift) + base;
-        if (kind == PlaneKind.AVERAGE) {
-          int bitCount = Math.min(memory, Math.getExponent(row + 1.0));
-          level += (residuals[i] + (1 << bitCount) / 2) >> bitCount;
-        } else if (kind == PlaneKind.LINEAR) {
-          level += slope + residuals[i];
-          slope += row == 0 ? 0 : residuals[i];
-        } else if (kind == PlaneKind.RAMP) {
-          int value = ((level + slope) >> 8) + 1 + residuals[i];
-          keys[i] = (value << shift) + base;
-          int error = value * 256 - level - slope;
-          int k = Math.min(row + 1, memory);
-          level += slope + ((error * (512 * (2 * k - 1) / (k * k + k)) + 128) >> 8);
-          slope += row == 0 ? 0 : (error * (1536 / (k * k + k)) + 128) >> 8;
-        } else if (kind == PlaneKind.TREND) {
-          float prediction = floatLevel + floatSlope;
-          keys[i] = Float.floatToRawIntBits(prediction) + residuals[i];
-          float value = Float.intBitsToFloat(keys[i]);
-          float error = Math.abs(value - prediction) < threshold ? value - prediction : 0;
-          int k = Math.min(row + 1, memory);
-          floatLevel = value - error * ((k - 1f) * (k - 2) / (k * (k + 1)));
-          floatSlope += error * (row == 0 ? 0 : 6f / (k * (k + 1)));
+        switch (kind) {
+          case AVERAGE -> {
+            int bitCount = Math.min(memory, Math.getExponent(row + 1.0));
+            level += (residuals[i] + (1 << bitCount) / 2) >> bitCount;
+          }
+          case LINEAR -> {
+            level += slope + residuals[i];
+            slope += row == 0 ? 0 : residuals[i];
+          }
+          case RAMP -> {
+            int value = ((level + slope) >> 8) + 1 + residuals[i];
+            keys[i] = (value << shift) + base;
+            int error = value * 256 - level - slope;
+            int k = Math.min(row + 1, memory);
+            level += slope + ((error * (512 * (2 * k - 1) / (k * k + k)) + 128) >> 8);
+            slope += row == 0 ? 0 : (error * (1536 / (k * k + k)) + 128) >> 8;
+          }
+          case TREND -> {
+            float prediction = floatLevel + floatSlope;
+            keys[i] = Float.floatToRawIntBits(prediction) + residuals[i];
+            float value = Float.intBitsToFloat(keys[i]);
+            float error = Math.abs(value - prediction) < threshold ? value - prediction : 0;
+            int k = Math.min(row + 1, memory);
+            floatLevel = value - error * ((k - 1f) * (k - 2) / (k * (k + 1)));
+            floatSlope += error * (row == 0 ? 0 : 6f / (k * (k + 1)));
+          }
+          default -> {}
         }
       }
     }
