@@ -23,6 +23,9 @@ public interface BlockPartial extends AutoCloseable {
   /** Encodes one piece, of at most about max(dense size, 1 MiB), in a heap buffer. Read-only. */
   ByteBuffer exportPiece(int pieceIndex);
 
+  /** Like {@link #exportPiece}, but includes the empty cells. Read-only. */
+  ByteBuffer exportDensePiece(int pieceIndex);
+
   /** Merges the remaining bytes of {@code piece}, whose position does not change. */
   void importPiece(ByteBuffer piece);
 

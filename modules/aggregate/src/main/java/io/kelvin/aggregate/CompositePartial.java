@@ -68,7 +68,7 @@ final class CompositePartial implements BlockPartial {
   @Override
   public ByteBuffer exportPiece(int pieceIndex) {
     if (pieceIndex == 0) {
-      return exportElements();
+      return exportElements(false);
     }
     int remaining = pieceIndex - 1;
     for (int index = 0; index < accumulators.length && remaining >= 0; index++) {
@@ -81,7 +81,12 @@ final class CompositePartial implements BlockPartial {
     throw new IndexOutOfBoundsException("piece " + pieceIndex + " of " + getPieceCount());
   }
 
-  private ByteBuffer exportElements() {
+  @Override
+  public ByteBuffer exportDensePiece(int pieceIndex) {
+    return pieceIndex == 0 ? exportElements(true) : exportPiece(pieceIndex);
+  }
+
+  private ByteBuffer exportElements(boolean isDense) {
     long[][] masks = new long[accumulators.length][];
     int[] groupCounts = new int[accumulators.length];
     long byteCount = Integer.BYTES * (1L + accumulators.length);
@@ -90,7 +95,7 @@ final class CompositePartial implements BlockPartial {
       masks[index] = new long[accumulator.getElementCount() / Accumulator.GROUP_SIZE];
       long elementCount = 0;
       for (int group = 0; group < masks[index].length; group++) {
-        long mask = accumulator.getOccupancy(group * Accumulator.GROUP_SIZE);
+        long mask = isDense ? -1 : accumulator.getOccupancy(group * Accumulator.GROUP_SIZE);
         masks[index][group] = mask;
         elementCount += Long.bitCount(mask);
         groupCounts[index] += mask == 0 ? 0 : 1;

@@ -158,10 +158,7 @@ public final class Grid {
 
   /** Returns false only if no reading within the bounds is selected. */
   public boolean intersects(Bounds bounds) {
-    if (bounds.north() < south
-        || bounds.south() >= getLatitudeLimit()
-        || bounds.maxTimeMillis() < startMillis()
-        || bounds.minTimeMillis() >= endMillis()) {
+    if (!intersectsRowsAndSteps(bounds)) {
       return false;
     }
     for (int shift = MIN_LONGITUDE_SHIFT; shift <= MAX_LONGITUDE_SHIFT; shift += 360) {
@@ -170,6 +167,30 @@ public final class Grid {
       }
     }
     return false;
+  }
+
+  /** Receives a range of degrees east of the grid's west edge, which may run past the grid. */
+  public interface LongitudeRangeVisitor {
+    void visit(double minOffset, double maxOffset);
+  }
+
+  /** Visits the parts of the bounds that can be in the grid, from west to east. */
+  public void forEachLongitudeRange(Bounds bounds, LongitudeRangeVisitor visitor) {
+    if (!intersectsRowsAndSteps(bounds)) {
+      return;
+    }
+    for (int shift = MIN_LONGITUDE_SHIFT; shift <= MAX_LONGITUDE_SHIFT; shift += 360) {
+      if (intersectsShifted(bounds, shift)) {
+        visitor.visit(getMinOffset(bounds, shift), getMaxOffset(bounds, shift));
+      }
+    }
+  }
+
+  private boolean intersectsRowsAndSteps(Bounds bounds) {
+    return bounds.north() >= south
+        && bounds.south() < getLatitudeLimit()
+        && bounds.maxTimeMillis() >= startMillis()
+        && bounds.minTimeMillis() < endMillis();
   }
 
   /** Returns whether the longitudes of the bounds, plus {@code shift}, may be in the grid. */

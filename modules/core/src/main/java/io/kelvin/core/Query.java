@@ -21,6 +21,7 @@ public record Query(
     List<Aggregate> aggregates,
     Strategy strategy,
     int groupCount,
+    Set<Optimization> disabledOptimizations,
     OptionalLong snapshotVersion,
     boolean cache,
     @Nullable Mask mask,
@@ -28,6 +29,10 @@ public record Query(
 
   private static final Set<String> COORDINATE_NAMES =
       Set.of(Expression.LATITUDE, Expression.LONGITUDE, Expression.TIME);
+
+  public boolean isEnabled(Optimization optimization) {
+    return !disabledOptimizations.contains(optimization);
+  }
 
   /** Returns the distinct inputs of all aggregates, in the order of {@link Batch#inputs}. */
   public List<Expression> getInputs() {

@@ -3,6 +3,8 @@ package io.kelvin.core;
 import static io.kelvin.core.QueryFields.createError;
 
 import java.nio.charset.StandardCharsets;
+import java.util.Collections;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +30,7 @@ public final class QueryParser {
           "aggregates",
           "strategy",
           "group_count",
+          "disabled_optimizations",
           "snapshot_version",
           "cache");
 
@@ -71,6 +74,7 @@ public final class QueryParser {
             AggregateParser.parseAll(Json.getObject(object, "aggregates")),
             strategy,
             readGroupCount(object, strategy),
+            readDisabledOptimizations(object, strategy),
             version == null
                 ? OptionalLong.empty()
                 : OptionalLong.of(
@@ -110,6 +114,20 @@ public final class QueryParser {
           Json.describe(value), strategy.getWireName());
     }
     return (int) QueryFields.readInteger(value, "group_count", 1, Integer.MAX_VALUE);
+  }
+
+  private static Set<Optimization> readDisabledOptimizations(
+      Map<String, Object> object, Strategy strategy) {
+    String key = "disabled_optimizations";
+    Set<Optimization> disabled = EnumSet.noneOf(Optimization.class);
+    if (object.get(key) != null) {
+      Json.getList(object, key)
+          .forEach(name -> disabled.add(Optimization.fromWireName(Json.asString(name, key))));
+    }
+    if (!disabled.isEmpty() && strategy == Strategy.AUTO) {
+      throw createError("%s requires a forced strategy, got auto", key);
+    }
+    return Collections.unmodifiableSet(disabled);
   }
 
   private static void checkSize(int byteCount) {

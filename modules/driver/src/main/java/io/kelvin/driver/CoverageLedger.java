@@ -1,5 +1,7 @@
 package io.kelvin.driver;
 
+import io.kelvin.core.Optimization;
+import io.kelvin.core.Query;
 import io.kelvin.planner.Decomposition;
 import io.kelvin.planner.HomeAssigner;
 import io.kelvin.planner.Plan;
@@ -23,6 +25,7 @@ import org.roaringbitmap.RoaringBitmap;
  */
 final class CoverageLedger {
   private final QueryScope scope;
+  private final Query query;
   private final Plan plan;
   private final List<Task> tasks;
   private final List<SliceState> slices = new ArrayList<>();
@@ -32,7 +35,8 @@ final class CoverageLedger {
   private long finishedPairCount;
   private long pairCount;
 
-  CoverageLedger(QueryScope scope, Plan plan, Decomposition decomposition) {
+  CoverageLedger(QueryScope scope, Query query, Plan plan, Decomposition decomposition) {
+    this.query = query;
     this.scope = scope;
     this.plan = plan;
     tasks = decomposition.tasks();
@@ -90,13 +94,27 @@ final class CoverageLedger {
   List<SliceState> openSlices(List<Participant> participants) {
     List<SliceState> pending = pendingSlices.stream().map(slices::get).toList();
     int[] homes =
-        HomeAssigner.assignHomes(
-            pending.stream().map(slice -> slice.definition).toList(),
-            participants.stream().mapToLong(participant -> participant.freeBytes).toArray());
+        new HomeAssigner(query, pending.stream().map(slice -> slice.definition).toList())
+            .assignHomes(
+                0, participants.stream().mapToLong(participant -> participant.freeBytes).toArray());
     for (int index = 0; index < homes.length; index++) {
       addPartial(pending.get(index), scope.createId(), participants.get(homes[index]));
     }
-    return pending.subList(0, homes.length);
+    List<SliceState> opened = pending.subList(0, homes.length);
+    if (!query.isEnabled(Optimization.SPARSE_REPLICAS)) {
+      opened.forEach(slice -> addGroupReplicas(slice, participants));
+    }
+    return opened;
+  }
+
+  private void addGroupReplicas(SliceState slice, List<Participant> participants) {
+    for (Participant holder : participants) {
+      if (holder != slice.getHome()
+          && holder.group == slice.getHome().group
+          && holder.freeBytes >= slice.definition.denseBytes()) {
+        addPartial(slice, scope.createId(), holder);
+      }
+    }
   }
 
   /** Returns the partial that gets the task's readings for the slice if {@code runner} runs it. */

@@ -1,5 +1,6 @@
 package io.kelvin.driver;
 
+import io.kelvin.core.Query;
 import io.kelvin.planner.Decomposition;
 import io.kelvin.planner.Planner;
 import io.kelvin.protocol.proto.AttemptReport;
@@ -50,11 +51,18 @@ final class Execution implements Roster.Listener {
     this.listener = listener;
     Decomposition decomposition = planner.getDecomposition();
     roster = new Roster(scope, members, planner, this);
-    ledger = new CoverageLedger(scope, planner.getPlan(), decomposition);
+    Query query = planner.getModel().query();
+    ledger = new CoverageLedger(scope, query, planner.getPlan(), decomposition);
     TileLocations locations = new TileLocations(scope, members, decomposition.sections());
     dispatcher =
         new TaskDispatcher(
-            scope, decomposition.tasks(), ledger, locations, roster.getParticipants(), stats);
+            scope,
+            query,
+            decomposition.tasks(),
+            ledger,
+            locations,
+            roster.getParticipants(),
+            stats);
     limits = new FailureLimits(scope, members, planner.getPlan().nodeCount());
     taskOutcomes = new TaskOutcomes(scope, roster, ledger, locations, dispatcher, limits);
     completion =
@@ -96,7 +104,7 @@ final class Execution implements Roster.Listener {
 
   @Override
   public void onReports(Participant runner, List<AttemptReport> reports, SyncResponse response) {
-    stats.peakMemoryBytes = Math.max(stats.peakMemoryBytes, response.getPeakAccumulatorBytes());
+    stats.updateTotals(runner.node.getNodeId(), response);
     for (AttemptReport report : reports) {
       stats.addWork(runner.node.getNodeId(), report.getStats());
       switch (Objects.requireNonNull(runner.attempts.remove(report.getAttemptId()))) {

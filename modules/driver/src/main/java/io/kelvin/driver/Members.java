@@ -2,6 +2,7 @@ package io.kelvin.driver;
 
 import io.kelvin.planner.ClusterProfile;
 import io.kelvin.protocol.LeaderMethods;
+import io.kelvin.protocol.proto.ClusterState;
 import io.kelvin.protocol.proto.GetMembersRequest;
 import io.kelvin.protocol.proto.GetMembersResponse;
 import io.kelvin.protocol.proto.Member;
@@ -24,6 +25,7 @@ final class Members {
   private final Map<String, Member> byId = new HashMap<>();
   private List<Member> members = List.of();
   private List<Member> availableStorage = List.of();
+  private ClusterState state = ClusterState.getDefaultInstance();
   private long version;
   private long fullResponseMillis;
   private @Nullable CompletableFuture<Void> refresh;
@@ -52,6 +54,10 @@ final class Members {
     return version;
   }
 
+  ClusterState getState() {
+    return state;
+  }
+
   List<Member> getAll() {
     return members;
   }
@@ -73,6 +79,7 @@ final class Members {
   }
 
   private void acceptResponse(GetMembersResponse response) {
+    state = response.getState();
     if (response.getMembersCount() == 0) {
       return;
     }

@@ -195,6 +195,9 @@ final class QueryDriver implements Execution.Listener {
           .setShape(planner.getDecomposition().shape())
           .addAllSlices(error == null ? execution.getResults() : List.of());
     }
+    if (planner != null && error == null && stats.lostNodeCount == 0 && !request.hasShape()) {
+      finish.setObservation(planner.createObservation(stats.getActualSeconds()));
+    }
     if (error != null) {
       finish.setErrorCode(error.getCode().getWireName()).setErrorMessage(error.getMessage());
     }

@@ -79,7 +79,7 @@ final class QueryPlanning {
     if (members.getAvailable(NodeRole.NODE_ROLE_COMPUTE).isEmpty()) {
       throw new KelvinException(ErrorCode.UNAVAILABLE, "no compute node is live");
     }
-    return ClusterProfile.create(members.getAll());
+    return new ClusterProfile(members.getAll(), members.getState());
   }
 
   private CompletableFuture<List<TilePage>> fetchOtherPages(TilePage firstPage) {

@@ -2,6 +2,7 @@ package io.kelvin.driver;
 
 import io.kelvin.core.Json;
 import io.kelvin.planner.Planner;
+import io.kelvin.protocol.proto.SyncResponse;
 import io.kelvin.protocol.proto.WorkStats;
 import io.kelvin.transport.EventLoop;
 import java.util.Map;
@@ -13,6 +14,8 @@ final class QueryStats {
   private static final class NodeLoad {
     long readingCount;
     long busyNanos;
+    long receivedBytes;
+    long applyNanos;
   }
 
   long taskAttemptCount;
@@ -20,7 +23,7 @@ final class QueryStats {
   long stolenTaskCount;
   long lostNodeCount;
   long passCount;
-  long peakMemoryBytes;
+  private long peakMemoryBytes;
   long resultBytes;
 
   /** An estimate of the readings whose contributions were lost with their holders. */
@@ -67,44 +70,77 @@ final class QueryStats {
     load.busyNanos += added.getScanNanos() + added.getEncodeNanos();
   }
 
+  void updateTotals(String nodeId, SyncResponse totals) {
+    peakMemoryBytes = Math.max(peakMemoryBytes, totals.getPeakAccumulatorBytes());
+    if (totals.getReceivedBytes() > 0) {
+      NodeLoad load = nodeLoads.computeIfAbsent(nodeId, key -> new NodeLoad());
+      load.receivedBytes = totals.getReceivedBytes();
+      load.applyNanos = totals.getApplyNanos();
+    }
+  }
+
+  /** Returns the time so far without the wait for memory, which is what the planner predicts. */
+  double getActualSeconds() {
+    long nowNanos = loop.getNanos();
+    long queueNanos = Math.min(admittedNanos, nowNanos) - Math.min(plannedNanos, nowNanos);
+    return toSeconds(nowNanos - startNanos - queueNanos);
+  }
+
   /** Returns the statistics as a JSON object. */
   Map<String, Object> describe() {
     long nowNanos = loop.getNanos();
     long planned = Math.min(plannedNanos, nowNanos);
     long admitted = Math.min(admittedNanos, nowNanos);
     return Json.createObject(
-        "bytes_read", work.getBytesRead(),
-        "bytes_shuffled", work.getBytesShuffled(),
-        "bytes_merged", work.getBytesMerged(),
-        "result_bytes", resultBytes,
-        "peak_memory_bytes", peakMemoryBytes,
-        "reading_count", sumLoads(load -> load.readingCount),
-        "redone_reading_count", (long) redoneReadingCount,
-        "task_count", taskCount,
-        "task_attempt_count", taskAttemptCount,
-        "duplicate_attempt_count", duplicateAttemptCount,
-        "stolen_task_count", stolenTaskCount,
-        "lost_node_count", lostNodeCount,
-        "pass_count", passCount,
-        "driver_epoch", epoch,
-        "predicted_seconds", predictedSeconds,
+        "bytes_read",
+        work.getBytesRead(),
+        "bytes_shuffled",
+        work.getBytesShuffled(),
+        "bytes_merged",
+        work.getBytesMerged(),
+        "result_bytes",
+        resultBytes,
+        "peak_memory_bytes",
+        peakMemoryBytes,
+        "reading_count",
+        sumLoads(load -> load.readingCount),
+        "redone_reading_count",
+        (long) redoneReadingCount,
+        "task_count",
+        taskCount,
+        "task_attempt_count",
+        taskAttemptCount,
+        "duplicate_attempt_count",
+        duplicateAttemptCount,
+        "stolen_task_count",
+        stolenTaskCount,
+        "lost_node_count",
+        lostNodeCount,
+        "pass_count",
+        passCount,
+        "driver_epoch",
+        epoch,
+        "predicted_seconds",
+        predictedSeconds,
+        "actual_seconds",
+        getActualSeconds(),
         "phase_seconds",
-            Json.createObject(
-                "plan", toSeconds(planned - startNanos),
-                "queue", toSeconds(admitted - planned),
-                "execute", toSeconds(nowNanos - admitted)),
+        Json.createObject(
+            "plan", toSeconds(planned - startNanos),
+            "queue", toSeconds(admitted - planned),
+            "execute", toSeconds(nowNanos - admitted)),
         "work_seconds",
-            Json.createObject(
-                "read", toSeconds(work.getReadNanos()),
-                "scan", toSeconds(work.getScanNanos()),
-                "shuffle", toSeconds(work.getShuffleNanos()),
-                "merge", toSeconds(work.getMergeNanos()),
-                "encode", toSeconds(work.getEncodeNanos()),
-                "store", toSeconds(work.getStoreNanos())),
+        Json.createObject(
+            "read", toSeconds(work.getReadNanos()),
+            "scan", toSeconds(work.getScanNanos()),
+            "shuffle", toSeconds(work.getShuffleNanos()),
+            "merge", toSeconds(work.getMergeNanos()),
+            "encode", toSeconds(work.getEncodeNanos()),
+            "store", toSeconds(work.getStoreNanos())),
         "nodes",
-            nodeLoads.entrySet().stream()
-                .map(entry -> describeLoad(entry.getKey(), entry.getValue()))
-                .toList());
+        nodeLoads.entrySet().stream()
+            .map(entry -> describeLoad(entry.getKey(), entry.getValue()))
+            .toList());
   }
 
   private long sumLoads(ToLongFunction<NodeLoad> field) {
@@ -117,8 +153,10 @@ final class QueryStats {
         nodeId,
         "reading_count",
         load.readingCount,
+        "received_bytes",
+        load.receivedBytes,
         "busy_seconds",
-        toSeconds(load.busyNanos));
+        toSeconds(load.busyNanos + load.applyNanos));
   }
 
   private static double toSeconds(long nanos) {

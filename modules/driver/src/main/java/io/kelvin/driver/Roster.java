@@ -181,10 +181,12 @@ final class Roster {
     targetCount = Math.max(plan.nodeCount(), grant.getNodesCount());
     int groupCount =
         plan.strategy() == Strategy.PARTITIONED ? grant.getNodesCount() : plan.groupCount();
-    for (int index = 0; index < grant.getNodesCount(); index++) {
-      if (isEligible(grant.getNodes(index))) {
-        openSession(
-            grant.getNodes(index), HomeAssigner.getGroup(index, grant.getNodesCount(), groupCount));
+    // Nodes with adjacent ids form a group, so that ids can keep a group within a rack or a site.
+    List<NodeInfo> nodes =
+        grant.getNodesList().stream().sorted(Comparator.comparing(NodeInfo::getNodeId)).toList();
+    for (int index = 0; index < nodes.size(); index++) {
+      if (isEligible(nodes.get(index))) {
+        openSession(nodes.get(index), HomeAssigner.getGroup(index, nodes.size(), groupCount));
       }
     }
     if (openingCount == 0) {

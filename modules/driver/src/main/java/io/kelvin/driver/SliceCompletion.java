@@ -2,6 +2,7 @@ package io.kelvin.driver;
 
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
+import io.kelvin.core.Optimization;
 import io.kelvin.planner.Planner;
 import io.kelvin.planner.QueryModel;
 import io.kelvin.protocol.TaskSets;
@@ -109,7 +110,10 @@ final class SliceCompletion {
                     / model.accumulator().getBytesPerCell()
                     * model.getBufferBytesPerCell());
     slice.partials.stream()
-        .filter(partial -> !slice.untouchedTasks.contains(partial.boundTasks))
+        .filter(
+            partial ->
+                !slice.untouchedTasks.contains(partial.boundTasks)
+                    || !model.query().isEnabled(Optimization.SPARSE_REPLICAS))
         .forEach(partial -> command.addSources(partial.createRef(owner)));
     slice.finishAttempt = new Attempt.OfSlice(slice, command.getAttemptId());
     owner.attempts.put(command.getAttemptId(), slice.finishAttempt);

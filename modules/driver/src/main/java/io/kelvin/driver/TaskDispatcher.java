@@ -1,5 +1,7 @@
 package io.kelvin.driver;
 
+import io.kelvin.core.Optimization;
+import io.kelvin.core.Query;
 import io.kelvin.planner.Task;
 import io.kelvin.protocol.proto.ExecutorCommand;
 import io.kelvin.protocol.proto.RunTask;
@@ -21,6 +23,7 @@ final class TaskDispatcher {
   private static final double STRAGGLER_LATENCY_RATIO = 4;
 
   private final QueryScope scope;
+  private final Query query;
   private final List<Task> tasks;
   private final CoverageLedger ledger;
   private final TileLocations locations;
@@ -33,12 +36,14 @@ final class TaskDispatcher {
 
   TaskDispatcher(
       QueryScope scope,
+      Query query,
       List<Task> tasks,
       CoverageLedger ledger,
       TileLocations locations,
       List<Participant> participants,
       QueryStats stats) {
     this.scope = scope;
+    this.query = query;
     this.tasks = tasks;
     this.ledger = ledger;
     this.locations = locations;
@@ -124,7 +129,9 @@ final class TaskDispatcher {
 
   /** Runs a second copy of each overdue task on an idle node. Both send to the same holders. */
   void duplicateStragglers() {
-    if (queuedCount > 0 || Double.isNaN(meanLatencyMillis)) {
+    if (queuedCount > 0
+        || Double.isNaN(meanLatencyMillis)
+        || !query.isEnabled(Optimization.WORK_STEALING)) {
       return;
     }
     double overdueMillis =
@@ -152,16 +159,24 @@ final class TaskDispatcher {
     int centerSlice = tasks.get(task).centerSlice();
     return ledger.findSlicesNeeding(task).stream()
         .min(Comparator.comparingInt(slice -> Math.abs(slice.index - centerSlice)))
-        .map(SliceState::getHome)
+        .map(
+            slice ->
+                query.isEnabled(Optimization.TASK_LOCALITY)
+                    ? slice.getHome()
+                    : participants.get(task % participants.size()))
         .orElse(null);
   }
 
   private boolean stealTasks(Participant thief) {
-    if (queuedCount == 0) {
+    if (queuedCount == 0 || !query.isEnabled(Optimization.WORK_STEALING)) {
       return false;
     }
+    // Within its group, the thief can hold the slices of the tasks that it takes.
     Participant victim =
-        Collections.max(participants, Comparator.comparingInt(node -> node.queuedTasks.size()));
+        Collections.max(
+            participants,
+            Comparator.comparingInt(
+                node -> node.queuedTasks.size() * (node.group == thief.group ? 2 : 1)));
     // A stolen task costs a replica or a shuffle, so a busy node leaves the last few alone.
     int coreCount = thief.node.getCoreCount();
     if (thief.runningTaskCount > coreCount && victim.queuedTasks.size() <= coreCount) {

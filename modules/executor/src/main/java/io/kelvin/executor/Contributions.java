@@ -123,14 +123,20 @@ final class Contributions {
             writable ->
                 resources
                     .workers()
-                    .submitUrgent(() -> applySlices(request, payload.getBuffer(), writable))
+                    .submitUrgent(
+                        () -> applySlices(session, request, payload.getBuffer(), writable))
                     .whenComplete(
                         (value, failure) ->
                             session.partials.endWrite(request.getTask(), writable, true, failure)));
   }
 
   private static boolean applySlices(
-      ContributeRequest request, ByteBuffer payload, List<SlicePartial> writable) {
+      QuerySession session,
+      ContributeRequest request,
+      ByteBuffer payload,
+      List<SlicePartial> writable) {
+    long startNanos = session.resources.getNanos();
+    session.receivedBytes.add(payload.remaining());
     int nextTarget = 0;
     for (SliceContribution slice : request.getSlicesList()) {
       if (nextTarget == writable.size()
@@ -145,6 +151,7 @@ final class Contributions {
             .update(partial -> Fragments.applyFragment(fragment, payload, partial));
       }
     }
+    session.applyNanos.add(session.resources.getNanos() - startNanos);
     return true;
   }
 }

@@ -127,6 +127,8 @@ final class DriverChannel {
         .setFirstReportIndex(firstReportIndex)
         .addAllReports(reports)
         .setStalledMillis(session.resources.workers().getStalledMillis())
+        .setReceivedBytes(session.receivedBytes.sum())
+        .setApplyNanos(session.applyNanos.sum())
         .setPeakAccumulatorBytes(session.partials.getAccount().getPeakBytes())
         .build();
   }

@@ -4,6 +4,7 @@ import io.kelvin.aggregate.BlockPartial;
 import io.kelvin.aggregate.PartialContext;
 import io.kelvin.aggregate.RowBuffer;
 import io.kelvin.core.Batch;
+import io.kelvin.core.Optimization;
 import io.kelvin.protocol.proto.SliceContribution;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +28,8 @@ final class OutgoingBlock implements AutoCloseable {
 
   /** Returns whether combining bounds the size of a block's contribution. */
   static boolean isCombinable(QueryLayout layout) {
-    return layout.accumulator().getVariableBytesPerReading() == 0;
+    return layout.accumulator().getVariableBytesPerReading() == 0
+        && layout.query().isEnabled(Optimization.COMBINING);
   }
 
   void add(Batch batch) {

@@ -2,6 +2,7 @@ package io.kelvin.executor;
 
 import com.google.protobuf.ByteString;
 import io.kelvin.aggregate.BlockPartial;
+import io.kelvin.core.Optimization;
 import io.kelvin.protocol.TaskSets;
 import io.kelvin.protocol.proto.FetchPartialRequest;
 import io.kelvin.protocol.proto.FetchPartialResponse;
@@ -25,13 +26,17 @@ final class PartialExporter {
     return session.partials.read(
         partial,
         () -> {
+          boolean isSparse = session.layout.query().isEnabled(Optimization.SPARSE_REPLICAS);
           ByteString coverage = TaskSets.encode(partial.coverage);
-          return session.resources.workers().submitUrgent(() -> encode(partial, coverage, request));
+          return session
+              .resources
+              .workers()
+              .submitUrgent(() -> encode(partial, coverage, request, isSparse));
         });
   }
 
   private static Envelope<FetchPartialResponse> encode(
-      SlicePartial partial, ByteString coverage, FetchPartialRequest request) {
+      SlicePartial partial, ByteString coverage, FetchPartialRequest request, boolean isSparse) {
     FetchPartialResponse.Builder response = FetchPartialResponse.newBuilder().setCoverage(coverage);
     Fragments fragments = new Fragments();
     int index = 0;
@@ -45,7 +50,10 @@ final class PartialExporter {
             response.setNextFragment(index);
           } else {
             response.addFragments(
-                fragments.addFragment(block.getKey(), stripe.exportPiece(piece), false));
+                fragments.addFragment(
+                    block.getKey(),
+                    isSparse ? stripe.exportPiece(piece) : stripe.exportDensePiece(piece),
+                    false));
           }
         }
       }

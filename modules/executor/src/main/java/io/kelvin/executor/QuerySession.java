@@ -9,6 +9,7 @@ import io.kelvin.protocol.proto.PartialRef;
 import io.kelvin.transport.Envelope;
 import io.kelvin.transport.Method;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
 
 /** One driver's use of this node for one query. Confined to the event loop. */
 final class QuerySession {
@@ -20,6 +21,10 @@ final class QuerySession {
 
   /** Hides cached indexes from before the session, if the query asks for that. */
   final long minCacheSequence;
+
+  // The cost of the contributions from other nodes. Workers add to these.
+  final LongAdder receivedBytes = new LongAdder();
+  final LongAdder applyNanos = new LongAdder();
 
   private boolean isClosed;
 

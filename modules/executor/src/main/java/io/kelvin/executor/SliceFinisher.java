@@ -82,6 +82,11 @@ final class SliceFinisher {
                   .thenCompose(fetched -> encodeSlice())
                   .whenComplete(
                       (pack, failure) -> mergedBlocks.values().forEach(BlockPartial::close))
+                  .whenComplete(
+                      (pack, failure) ->
+                          resources
+                              .speedMeter()
+                              .recordSlice(layout.queryId(), command.getBufferBytes(), stats))
                   .thenCompose(pack -> new PackStore(session, command, report).store(pack));
             });
   }

@@ -1,10 +1,12 @@
 package io.kelvin.executor;
 
 import io.kelvin.core.KelvinException;
+import io.kelvin.core.Optimization;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -32,6 +34,10 @@ final class SlicePartial {
     this.id = id;
     this.layout = layout;
     this.account = account;
+    if (!layout.query().isEnabled(Optimization.SPARSE_REPLICAS)) {
+      IntStream.range(layout.sliceStarts()[slice], layout.sliceStarts()[slice + 1])
+          .forEach(this::getOrCreateBlock);
+    }
   }
 
   SharedBlock getOrCreateBlock(int block) {

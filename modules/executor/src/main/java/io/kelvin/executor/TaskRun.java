@@ -134,9 +134,10 @@ final class TaskRun {
                 return readAndScan(input);
               }
               stats.setScanNanos(scan.nanos()).setReadingsScanned(input.getReadingCount());
-              double cost = (double) input.getReadingCount() * session.request.getCostPerReading();
-              resources.speedMeter().recordScan(cost, scan.nanos());
               endReading();
+              resources
+                  .speedMeter()
+                  .recordTask(session.layout.queryId(), session.request.getCostPerReading(), stats);
               return CompletableFuture.completedFuture(scan);
             });
   }

@@ -1,53 +1,60 @@
 package io.kelvin.planner;
 
 import io.kelvin.protocol.MemoryBudget;
+import io.kelvin.protocol.proto.ClusterState;
 import io.kelvin.protocol.proto.Member;
 import io.kelvin.protocol.proto.NodeRole;
 import io.kelvin.protocol.proto.NodeSpeed;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
 
-/**
- * What the planner knows of the cluster: its size, and the speeds that its nodes have measured.
- *
- * @param budget that of the smallest compute node
- * @param storageBytesPerSecond the egress of one storage node
- * @param peerBytesPerSecond the ingress of one compute node
- */
-public record ClusterProfile(
-    int computeNodeCount,
-    int storageNodeCount,
-    double coresPerNode,
-    MemoryBudget budget,
-    double nanosPerCostUnit,
-    double storageBytesPerSecond,
-    double peerBytesPerSecond) {
+/** What the planner knows of the cluster: its size, its load, and the speeds measured on it. */
+public final class ClusterProfile {
+  // These hold only until some node has measured itself.
+  private static final double DEFAULT_NANOS_PER_COST_UNIT = 0.05;
+  private static final double DEFAULT_COST_UNITS_PER_ENCODED_BYTE = 30;
+  private static final double DEFAULT_LINK_BYTES_PER_SECOND = 1.25e9;
 
-  // Priors, which hold only until some node has measured itself.
-  private static final double PRIOR_NANOS_PER_COST_UNIT = 0.06;
-  private static final double PRIOR_LINK_BYTES_PER_SECOND = 1.25e9;
+  final int computeNodeCount;
+  final int storageNodeCount;
+  final double coresPerNode;
+
+  /** That of the smallest compute node. */
+  final MemoryBudget budget;
+
+  /** The mean number of running queries per compute node. */
+  final double load;
+
+  /** Whether any node has measured its speed. */
+  final boolean isMeasured;
+
+  /** By {@link CostTerm}: what follows from the nodes' speeds alone. */
+  final double[] initialRates;
+
+  /** By {@link CostTerm}: fitted to finished queries, if there are any. */
+  final double[] rates;
 
   /** Describes the live members, of which at least one must be a compute node. */
-  public static ClusterProfile create(List<Member> members) {
-    List<Member> compute =
-        members.stream().filter(member -> isAvailable(member, NodeRole.NODE_ROLE_COMPUTE)).toList();
-    long storageNodeCount =
-        members.stream().filter(member -> isAvailable(member, NodeRole.NODE_ROLE_STORAGE)).count();
-    return new ClusterProfile(
-        compute.size(),
-        (int) Math.max(1, storageNodeCount),
-        compute.stream()
-            .mapToInt(member -> member.getInfo().getCoreCount())
-            .average()
-            .orElseThrow(),
-        new MemoryBudget(
-            compute.stream()
-                .mapToLong(member -> member.getInfo().getMemoryBudgetBytes())
-                .min()
-                .orElseThrow()),
-        getMedian(compute, NodeSpeed::getNanosPerCostUnit, PRIOR_NANOS_PER_COST_UNIT),
-        getMedian(compute, NodeSpeed::getStorageBytesPerSecond, PRIOR_LINK_BYTES_PER_SECOND),
-        getMedian(compute, NodeSpeed::getPeerBytesPerSecond, PRIOR_LINK_BYTES_PER_SECOND));
+  public ClusterProfile(List<Member> members, ClusterState state) {
+    List<Member> compute = filterAvailable(members, NodeRole.NODE_ROLE_COMPUTE);
+    computeNodeCount = compute.size();
+    storageNodeCount = Math.max(1, filterAvailable(members, NodeRole.NODE_ROLE_STORAGE).size());
+    long coreCount = 0;
+    long budgetBytes = Long.MAX_VALUE;
+    for (Member member : compute) {
+      coreCount += member.getInfo().getCoreCount();
+      budgetBytes = Math.min(budgetBytes, member.getInfo().getMemoryBudgetBytes());
+    }
+    coresPerNode = Math.max(1, (double) coreCount / computeNodeCount);
+    budget = new MemoryBudget(budgetBytes);
+    load = state.getQueriesPerNode();
+    isMeasured = getMedian(compute, NodeSpeed::getNanosPerCostUnit, 0) > 0;
+    initialRates = computeInitialRates(compute);
+    rates =
+        state.getFittedRatesCount() == CostTerm.COUNT
+            ? Calibrator.toArray(state.getFittedRatesList())
+            : initialRates;
   }
 
   /** Returns whether the member has the role and accepts new work. */
@@ -55,15 +62,49 @@ public record ClusterProfile(
     return member.getInfo().getRole() == role && member.getIsLive() && !member.getIsDraining();
   }
 
+  double getCoreCount() {
+    return computeNodeCount * coresPerNode;
+  }
+
+  private double[] computeInitialRates(List<Member> compute) {
+    double scanNanos =
+        getMedian(compute, NodeSpeed::getNanosPerCostUnit, DEFAULT_NANOS_PER_COST_UNIT);
+    double encodingNanos =
+        getMedian(
+            compute,
+            NodeSpeed::getNanosPerEncodedByte,
+            DEFAULT_COST_UNITS_PER_ENCODED_BYTE * scanNanos);
+    double storageSpeed =
+        getMedian(compute, NodeSpeed::getStorageBytesPerSecond, DEFAULT_LINK_BYTES_PER_SECOND);
+    double peerSpeed = getMedian(compute, NodeSpeed::getPeerBytesPerSecond, storageSpeed);
+    return Arrays.stream(CostTerm.values())
+        .mapToDouble(
+            term ->
+                term.weight
+                    * switch (term.basis) {
+                      case SCAN -> 1e-9 * scanNanos;
+                      case ENCODING -> 1e-9 * encodingNanos;
+                      case STORAGE_LINK -> 1 / storageSpeed;
+                      case PEER_LINK -> 1 / peerSpeed;
+                      case INVERSE_CORE_COUNT -> 1 / getCoreCount();
+                      case NONE -> 1;
+                    })
+        .toArray();
+  }
+
+  private static List<Member> filterAvailable(List<Member> members, NodeRole role) {
+    return members.stream().filter(member -> isAvailable(member, role)).toList();
+  }
+
   private static double getMedian(
-      List<Member> members, ToDoubleFunction<NodeSpeed> field, double prior) {
+      List<Member> members, ToDoubleFunction<NodeSpeed> field, double defaultValue) {
     double[] measured =
         members.stream()
             .map(Member::getSpeed)
             .mapToDouble(field)
-            .filter(value -> value > 0)
+            .filter(value -> value > 0 && Double.isFinite(value))
             .sorted()
             .toArray();
-    return measured.length == 0 ? prior : measured[measured.length / 2];
+    return measured.length == 0 ? defaultValue : measured[measured.length / 2];
   }
 }

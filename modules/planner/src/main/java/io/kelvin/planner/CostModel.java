@@ -1,182 +1,170 @@
 package io.kelvin.planner;
 
 import io.kelvin.core.Strategy;
+import io.kelvin.planner.TrafficEstimator.Distribution;
 import java.util.Arrays;
-import java.util.List;
 
-/** Predicts a plan's memory, traffic and time by placing its tasks as the driver would. */
+/** Predicts the memory, traffic and time of the ways to run one query. */
 final class CostModel {
-  // Costs in the units of QueryModel.costPerReading, which each node calibrates.
-  private static final double TRANSFER_COST_PER_BYTE = 6;
-  private static final double ROW_COST = 30;
-  private static final double REPLICA_COST_PER_BYTE = 10;
-  private static final double RESULT_COST_PER_BYTE = 30;
-  private static final double NODE_COST = 2e6;
-  private static final double QUERY_COST = 2e8;
-
   /** Stolen tasks add replicas beyond those of the first placement. */
-  private static final double REPLICA_SLACK = 1.5;
+  private static final double REPLICA_SLACK = 1.4;
+
+  /** The share of a task's duration for which the mean core is idle at the end of a pass. */
+  private static final double TAIL_SHARE = 0.7;
+
+  private static final int PARALLEL_FETCH_COUNT = 4;
+
+  /** Sums and counters that overflow their cells take memory beyond the dense size. */
+  private static final long MIN_GROWTH_BYTES = 256 << 10;
+
+  /** A plan, and the work that its prediction rests on. */
+  record Candidate(Plan plan, Workload workload) {}
 
   private final QueryModel model;
   private final Decomposition decomposition;
   private final ClusterProfile cluster;
-  private final List<Slice> slices;
+  private final long capacityBytes;
+  private final long denseBytes;
+  private final long largestSliceBytes;
+  private final double selectedReadingCount;
+  private final double busiestStorageShare;
 
   CostModel(QueryModel model, Decomposition decomposition, ClusterProfile cluster) {
     this.model = model;
     this.decomposition = decomposition;
     this.cluster = cluster;
-    slices = decomposition.slices();
+    capacityBytes = cluster.budget.getAccumulatorBytes();
+    denseBytes = decomposition.getDenseBytes();
+    largestSliceBytes = decomposition.getLargestSliceBytes();
+    selectedReadingCount = decomposition.slices().stream().mapToDouble(Slice::readingCount).sum();
+    busiestStorageShare = decomposition.sections().computeBusiestNodeShare();
   }
 
-  Plan evaluate(Strategy strategy, int nodeCount, int groupCount) {
-    boolean isForced = model.query().strategy() != Strategy.AUTO;
-    long capacity = cluster.budget().getAccumulatorBytes();
-    double readingCount = (double) decomposition.sections().getReadingCount();
-    double hotReadingCount = isForced ? Double.POSITIVE_INFINITY : readingCount / (2.0 * nodeCount);
-    long largestSliceBytes = decomposition.getLargestSliceBytes();
-    long evenBytes = decomposition.getDenseBytes() / nodeCount + largestSliceBytes;
-    // A query that needs several passes anyway leaves room for others.
-    long limit = isForced || evenBytes <= capacity * 3 / 4 ? capacity : capacity / 2;
-    Traffic traffic = placeTasks(nodeCount, groupCount, hotReadingCount, limit);
-
-    long denseBytes;
-    if (isForced) {
-      long groupBytes = decomposition.getDenseBytes() / groupCount + largestSliceBytes;
-      denseBytes = Math.max(groupBytes, traffic.peakNodeBytes);
-    } else {
-      denseBytes = (long) (REPLICA_SLACK * (double) traffic.peakNodeBytes);
-    }
-    denseBytes = Math.min(Math.min(denseBytes, decomposition.getDenseBytes()), limit);
-    double growth = readingCount / nodeCount * model.accumulator().getVariableBytesPerReading();
-    long growthBytes = Math.min((long) growth, (capacity - denseBytes) / 2);
-    long minBytes =
-        isForced
-            ? denseBytes
-            : Math.min(denseBytes, Math.max(2 * largestSliceBytes, denseBytes / 4));
-    return new Plan(
-        strategy,
-        nodeCount,
-        groupCount,
-        hotReadingCount,
-        denseBytes,
-        growthBytes,
-        minBytes,
-        predict(traffic, nodeCount));
+  /** Returns the memory per node in which the slices fit at once, without any replica. */
+  long getSinglePassBytes(int nodeCount) {
+    return Math.min(denseBytes, denseBytes / nodeCount + largestSliceBytes);
   }
 
-  private Plan.Prediction predict(Traffic traffic, int nodeCount) {
-    double bytesRead = traffic.scannedReadingCount * model.storedBytesPerReading();
+  /** Evaluates a forced strategy: all nodes, and a group's whole share reserved on each. */
+  Candidate evaluateForced(Strategy strategy, int groupCount) {
+    Distribution distribution =
+        new Distribution(
+            cluster.computeNodeCount, groupCount, Double.POSITIVE_INFINITY, capacityBytes);
+    TrafficEstimator traffic = new TrafficEstimator(model, decomposition, distribution);
+    long nodeBytes =
+        Math.min(capacityBytes, Math.max(getSinglePassBytes(groupCount), traffic.peakNodeBytes));
+    return createCandidate(strategy, distribution, traffic, nodeBytes, nodeBytes);
+  }
+
+  /** Evaluates a plan that reserves what it should touch, and at most {@code maxNodeBytes}. */
+  Candidate evaluateAuto(int nodeCount, int groupCount, long maxNodeBytes) {
+    long limit = Math.min(capacityBytes, Math.max(maxNodeBytes, largestSliceBytes));
+    // A holder of more than half a node's share of the readings would limit the query.
+    double hotReadingCount = selectedReadingCount / (2.0 * nodeCount);
+    Distribution distribution = new Distribution(nodeCount, groupCount, hotReadingCount, limit);
+    TrafficEstimator traffic = new TrafficEstimator(model, decomposition, distribution);
+    long nodeBytes =
+        Math.min(
+            Math.min(denseBytes, limit), (long) (REPLICA_SLACK * (double) traffic.peakNodeBytes));
+    long minBytes = Math.min(nodeBytes, Math.max(2 * largestSliceBytes, nodeBytes / 4));
+    Strategy strategy =
+        groupCount == 1
+            ? Strategy.REPLICATED
+            : groupCount == nodeCount ? Strategy.PARTITIONED : Strategy.HYBRID;
+    return createCandidate(strategy, distribution, traffic, nodeBytes, minBytes);
+  }
+
+  private Candidate createCandidate(
+      Strategy strategy,
+      Distribution distribution,
+      TrafficEstimator traffic,
+      long nodeBytes,
+      long minBytes) {
+    int nodeCount = distribution.nodeCount();
+    double variableBytes =
+        selectedReadingCount / nodeCount * model.accumulator().getVariableBytesPerReading();
+    long overflowBytes = Math.min(capacityBytes / 64, MIN_GROWTH_BYTES + nodeBytes / 16);
+    long growthBytes =
+        Math.min((long) variableBytes + overflowBytes, (capacityBytes - nodeBytes) / 2);
+    Workload workload = measureWorkload(traffic, nodeCount);
+    Plan.Prediction prediction =
+        new Plan.Prediction(
+            traffic.passCount,
+            traffic.peakHolderCount,
+            workload.predictSeconds(cluster.rates),
+            workload.predictCoreSeconds(cluster.rates),
+            getBytesRead(traffic),
+            traffic.shuffledBytes,
+            traffic.mergedBytes);
+    return new Candidate(
+        new Plan(
+            strategy,
+            nodeCount,
+            distribution.groupCount(),
+            distribution.hotSliceReadingCount(),
+            nodeBytes,
+            growthBytes,
+            minBytes,
+            prediction),
+        workload);
+  }
+
+  private Workload measureWorkload(TrafficEstimator traffic, int nodeCount) {
+    double[] amounts =
+        Arrays.stream(CostTerm.values())
+            .mapToDouble(term -> getAmount(term, traffic, nodeCount))
+            .toArray();
+    double coreCount = nodeCount * cluster.coresPerNode;
+    return new Workload(
+        amounts,
+        getBusyCoreCount(traffic.taskCount, coreCount),
+        getBusyCoreCount(decomposition.slices().size(), coreCount));
+  }
+
+  private double getAmount(CostTerm term, TrafficEstimator traffic, int nodeCount) {
     double resultBytes =
-        (double) decomposition.getDenseBytes()
-            * model.accumulator().getResultBytesPerCell()
-            / model.accumulator().getBytesPerCell();
-    double cost =
-        traffic.scannedReadingCount * model.costPerReading()
-            + (bytesRead + traffic.shuffledBytes + traffic.mergedBytes) * TRANSFER_COST_PER_BYTE
-            + traffic.shuffledBytes / model.accumulator().getRowBytes() * ROW_COST
-            + traffic.mergedBytes * REPLICA_COST_PER_BYTE
-            + resultBytes * RESULT_COST_PER_BYTE;
-    double secondsPerUnit = cluster.nanosPerCostUnit() * 1e-9;
-    double coreCount =
-        Math.clamp(decomposition.tasks().size(), 1, nodeCount * cluster.coresPerNode());
-    double storageSeconds =
-        bytesRead / (cluster.storageNodeCount() * cluster.storageBytesPerSecond());
-    double networkSeconds =
-        (bytesRead + traffic.shuffledBytes + traffic.mergedBytes)
-            / (nodeCount * cluster.peerBytesPerSecond());
-    double seconds =
-        Math.max(cost * secondsPerUnit / coreCount, Math.max(storageSeconds, networkSeconds))
-            + (QUERY_COST + NODE_COST * nodeCount) * secondsPerUnit;
-    return new Plan.Prediction(
-        traffic.passCount,
-        seconds,
-        cost * secondsPerUnit,
-        bytesRead,
-        traffic.shuffledBytes,
-        traffic.mergedBytes);
+        (double) denseBytes
+            * (double) model.accumulator().getResultBytesPerCell()
+            / (double) Math.max(1, model.accumulator().getBytesPerCell());
+    return switch (term) {
+      case QUERY -> 1;
+      case SECTION -> decomposition.sections().getSectionCount();
+      case NODE -> nodeCount;
+      case ROUND_TRIP ->
+          traffic.passCount
+              * (1 + Math.ceil((traffic.peakHolderCount - 1.0) / PARALLEL_FETCH_COUNT));
+      case DECODING_UNIT -> traffic.scannedReadingCount * model.decodingCost();
+      case EXPRESSION_UNIT -> traffic.scannedReadingCount * model.expressionCost();
+      case ACCUMULATION_UNIT -> selectedReadingCount * model.accumulator().getCostPerReading();
+      case READ_BYTE -> getBytesRead(traffic);
+      case TASK -> traffic.taskCount;
+      case CHUNK_RANGE -> traffic.rangeCount;
+      case TOUCHED_BYTE -> traffic.touchedBytes;
+      case ALLOCATED_BYTE -> (double) denseBytes + traffic.replicaBytes;
+      case SHUFFLED_BYTE -> traffic.shuffledBytes;
+      case MESSAGE -> traffic.messageCount;
+      case DRIVER_BINDING -> traffic.bindingCount + 10 * traffic.taskCount;
+      case BUSIEST_HOLDER_BYTE ->
+          (traffic.peakShuffledBytes + traffic.peakMergedBytes) / cluster.coresPerNode;
+      case BUSIEST_STORAGE_BYTE -> getBytesRead(traffic) * busiestStorageShare;
+      case NODE_READ_BYTE -> getBytesRead(traffic) / Math.clamp(traffic.taskCount, 1, nodeCount);
+      case NODE_SHUFFLED_BYTE -> traffic.peakShuffledBytes;
+      case MERGED_BYTE -> traffic.mergedBytes;
+      case RESULT_BYTE -> resultBytes;
+      case SLICE -> decomposition.slices().size();
+      case NODE_MERGED_BYTE -> traffic.peakMergedBytes;
+      case STORED_RESULT_BYTE -> resultBytes / Math.min(nodeCount, cluster.storageNodeCount);
+      case LOAD -> cluster.load;
+      case SHARED_CORE, SCALE -> 0;
+    };
   }
 
-  private static final class Traffic {
-    int passCount;
-    long peakNodeBytes;
-    double scannedReadingCount;
-    double shuffledBytes;
-    double mergedBytes;
+  private double getBytesRead(TrafficEstimator traffic) {
+    return traffic.scannedReadingCount * model.storedBytesPerReading();
   }
 
-  private Traffic placeTasks(int nodeCount, int groupCount, double hotReadingCount, long limit) {
-    Traffic traffic = new Traffic();
-    long[] freeBytes = new long[nodeCount];
-    Arrays.fill(freeBytes, Math.max(limit, decomposition.getLargestSliceBytes()));
-    for (int first = 0; first < slices.size(); traffic.passCount++) {
-      int[] homes = HomeAssigner.assignHomes(slices.subList(first, slices.size()), freeBytes);
-      placePass(traffic, first, homes, nodeCount, groupCount, hotReadingCount, limit);
-      first += homes.length;
-    }
-    return traffic;
-  }
-
-  private void placePass(
-      Traffic traffic,
-      int firstSlice,
-      int[] homes,
-      int nodeCount,
-      int groupCount,
-      double hotReadingCount,
-      long limit) {
-    long[] nodeBytes = new long[nodeCount];
-    double passReadingCount = 0;
-    for (int index = 0; index < homes.length; index++) {
-      nodeBytes[homes[index]] += slices.get(firstSlice + index).denseBytes();
-      passReadingCount += slices.get(firstSlice + index).readingCount();
-    }
-    // Nodes run consecutive tasks, so a slice's latest replica is the only one a task can reuse.
-    int[] latestReplica = new int[homes.length];
-    Arrays.fill(latestReplica, -1);
-    double maxNodeReadingCount = 1.1 * passReadingCount / nodeCount;
-    double nodeReadingCount = 0;
-    int node = 0;
-    for (Task task : decomposition.tasks()) {
-      int centerHome = homes[Math.clamp(task.centerSlice() - firstSlice, 0, homes.length - 1)];
-      boolean isFull = nodeReadingCount > maxNodeReadingCount && node + 1 < nodeCount;
-      if (centerHome > node || isFull) {
-        node = Math.max(centerHome, node + 1);
-        nodeReadingCount = 0;
-      }
-      for (int index = 0; index < task.slices().length; index++) {
-        int offset = task.slices()[index] - firstSlice;
-        if (offset < 0 || offset >= homes.length) {
-          continue;
-        }
-        double readingCount = task.sliceReadingCounts()[index];
-        nodeReadingCount += readingCount;
-        traffic.scannedReadingCount += readingCount;
-        Slice slice = slices.get(firstSlice + offset);
-        if (homes[offset] == node) {
-          continue;
-        }
-        boolean mayHold =
-            slice.readingCount() > hotReadingCount
-                || HomeAssigner.getGroup(node, nodeCount, groupCount)
-                    == HomeAssigner.getGroup(homes[offset], nodeCount, groupCount);
-        if (latestReplica[offset] != node
-            && mayHold
-            && nodeBytes[node] + slice.denseBytes() <= limit) {
-          latestReplica[offset] = node;
-          nodeBytes[node] += slice.denseBytes();
-          traffic.mergedBytes += (double) slice.denseBytes() / 2;
-        }
-        if (latestReplica[offset] == node) {
-          traffic.mergedBytes += readingCount * model.accumulator().getVariableBytesPerReading();
-        } else {
-          traffic.shuffledBytes +=
-              Math.min(
-                  readingCount * model.accumulator().getRowBytes(), (double) slice.denseBytes());
-        }
-      }
-    }
-    traffic.peakNodeBytes =
-        Math.max(traffic.peakNodeBytes, Arrays.stream(nodeBytes).max().orElse(0));
+  private static double getBusyCoreCount(double jobCount, double coreCount) {
+    double durationInJobs = Math.max(1, jobCount / coreCount + TAIL_SHARE * (1 - 1 / coreCount));
+    return Math.max(1, jobCount / durationInJobs);
   }
 }

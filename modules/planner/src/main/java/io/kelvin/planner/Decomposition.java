@@ -1,6 +1,8 @@
 package io.kelvin.planner;
 
 import io.kelvin.core.BlockLayout;
+import io.kelvin.core.Optimization;
+import io.kelvin.core.Query;
 import io.kelvin.protocol.BlockLayouts;
 import io.kelvin.protocol.proto.PlanShape;
 import java.util.ArrayList;
@@ -11,19 +13,22 @@ import java.util.List;
  * so a replacement driver arrives at the same ones, and confirms that with the plan hash.
  */
 public record Decomposition(
-    SectionTable sections, PlanShape shape, List<Slice> slices, List<Task> tasks) {
+    SectionTable sections, PlanShape shape, long blockBytes, List<Slice> slices, List<Task> tasks) {
 
   /** Cuts the output into slices and the input into tasks, and sets the shape's plan hash. */
   public static Decomposition create(QueryModel model, SectionTable sections, PlanShape shape) {
     BlockLayout layout = BlockLayouts.create(model.query().grid(), shape);
-    SectionFootprints footprints = new SectionFootprints(sections, layout);
+    SectionFootprints footprints =
+        new SectionFootprints(
+            sections, layout, model.query().isEnabled(Optimization.TASK_LOCALITY));
     long blockBytes = (long) layout.getCellsPerBlock() * model.accumulator().getBytesPerCell();
-    List<Slice> slices = cutSlices(footprints.getBlockReadingCounts(), blockBytes, shape);
+    List<Slice> slices =
+        cutSlices(model.query(), footprints.getBlockReadingCounts(), blockBytes, shape);
     List<Task> tasks =
         new TaskCutter(sections, footprints, slices, shape.getTaskReadingCount()).cutTasks();
     long planHash = computeHash(model, sections, shape, slices, tasks);
     return new Decomposition(
-        sections, shape.toBuilder().setPlanHash(planHash).build(), slices, tasks);
+        sections, shape.toBuilder().setPlanHash(planHash).build(), blockBytes, slices, tasks);
   }
 
   public long getDenseBytes() {
@@ -34,13 +39,17 @@ public record Decomposition(
     return slices.stream().mapToLong(Slice::denseBytes).max().orElse(0);
   }
 
-  private static List<Slice> cutSlices(double[] readingCounts, long blockBytes, PlanShape shape) {
+  private static List<Slice> cutSlices(
+      Query query, double[] readingCounts, long blockBytes, PlanShape shape) {
+    boolean skipsEmptyBlocks =
+        query.isEnabled(Optimization.SPARSE_REPLICAS)
+            && query.isEnabled(Optimization.EQUAL_WORK_SLICES);
     List<Slice> slices = new ArrayList<>();
     int firstBlock = 0;
     int usedBlockCount = 0;
     double readingCount = 0;
     for (int block = 0; block < readingCounts.length; block++) {
-      if (readingCounts[block] == 0) {
+      if (readingCounts[block] == 0 && skipsEmptyBlocks) {
         continue;
       }
       boolean isFull =

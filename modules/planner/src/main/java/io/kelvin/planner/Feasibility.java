@@ -87,6 +87,13 @@ public final class Feasibility {
                   + " aggregates, or a larger compute memory budget",
               model.getBufferBytesPerCell(), maxSliceBytes));
     }
+    double blockCount = ShapeChooser.getMinBlockCount(model, budget);
+    if (blockCount > ShapeChooser.MAX_BLOCK_COUNT) {
+      throw createRefusal(
+          format(
+              "the accumulator of %.0f bytes needs %.0f blocks, and at most %d are available; use a coarser grid, or a compute memory budget of at least 64 MiB",
+              model.getDenseBytes(), blockCount, ShapeChooser.MAX_BLOCK_COUNT));
+    }
     double chunkBytes =
         MAX_CHUNK_READINGS * (model.storedBytesPerReading() + model.accumulator().getRowBytes());
     if (chunkBytes > (double) budget.getTaskPoolBytes()) {

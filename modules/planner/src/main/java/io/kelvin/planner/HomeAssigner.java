@@ -1,40 +1,57 @@
 package io.kelvin.planner;
 
+import io.kelvin.core.Optimization;
+import io.kelvin.core.Query;
 import java.util.Arrays;
 import java.util.List;
 
 /**
  * Gives each slice of a pass a home: the node whose memory is set aside for it, and which runs the
- * tasks around it. Each node gets consecutive slices, of equal work as far as memory allows.
+ * tasks around it. Each node gets consecutive slices, of equal work as far as memory allows. The
+ * nodes after the home of a hot slice get no slices, and take its tasks instead.
  */
 public final class HomeAssigner {
   /** Allocating, encoding and storing one byte of accumulator, in readings. */
   private static final double READINGS_PER_DENSE_BYTE = 0.3;
 
-  private static final int BISECTION_STEP_COUNT = 24;
+  private static final int BISECTION_STEP_COUNT = 16;
 
-  private HomeAssigner() {}
+  private final long[] sliceBytes;
+  private final double[] sliceWork;
+
+  public HomeAssigner(Query query, List<Slice> slices) {
+    boolean hasEqualWork = query.isEnabled(Optimization.EQUAL_WORK_SLICES);
+    sliceBytes = new long[slices.size()];
+    sliceWork = new double[slices.size()];
+    for (int index = 0; index < sliceBytes.length; index++) {
+      Slice slice = slices.get(index);
+      sliceBytes[index] = slice.denseBytes();
+      sliceWork[index] =
+          (hasEqualWork ? slice.readingCount() : 0)
+              + READINGS_PER_DENSE_BYTE * (double) slice.denseBytes();
+    }
+  }
 
   /**
-   * Returns the node index of each slice in the longest prefix of {@code slices} that fits.
+   * Returns the node index of each slice in the longest run from {@code firstSlice} that fits.
    *
    * @param freeBytes the memory that each node has for slices
    */
-  public static int[] assignHomes(List<Slice> slices, long[] freeBytes) {
-    int[] homes = new int[slices.size()];
-    List<Slice> pass = slices.subList(0, fillNodes(slices, freeBytes, Double.MAX_VALUE, homes));
-    double low = 0;
-    double high = pass.stream().mapToDouble(HomeAssigner::getWork).sum() + 1;
+  public int[] assignHomes(int firstSlice, long[] freeBytes) {
+    int[] homes = new int[sliceBytes.length - firstSlice];
+    homes = Arrays.copyOf(homes, fillNodes(firstSlice, freeBytes, Double.MAX_VALUE, homes));
+    double high = Arrays.stream(sliceWork, firstSlice, firstSlice + homes.length).sum() + 1;
+    double low = high / (2 * freeBytes.length + 1);
     for (int step = 0; step < BISECTION_STEP_COUNT; step++) {
-      double middle = (low + high) / 2;
-      if (fillNodes(pass, freeBytes, middle, homes) == pass.size()) {
+      double middle = Math.sqrt(low * high);
+      if (fillNodes(firstSlice, freeBytes, middle, homes) == homes.length) {
         high = middle;
       } else {
         low = middle;
       }
     }
-    fillNodes(pass, freeBytes, high, homes);
-    return Arrays.copyOf(homes, pass.size());
+    fillNodes(firstSlice, freeBytes, high, homes);
+    return homes;
   }
 
   /** Returns the group of the node with the given index. Groups are consecutive nodes. */
@@ -42,27 +59,32 @@ public final class HomeAssigner {
     return (int) ((long) nodeIndex * Math.min(groupCount, nodeCount) / nodeCount);
   }
 
-  private static double getWork(Slice slice) {
-    return slice.readingCount() + READINGS_PER_DENSE_BYTE * (double) slice.denseBytes();
-  }
-
-  /** Fills one node after another, and returns how many slices got a home. */
-  private static int fillNodes(List<Slice> slices, long[] freeBytes, double maxWork, int[] homes) {
-    int index = 0;
+  /**
+   * Fills one node after another, and returns how many slices got a home. What a node gets beyond
+   * {@code nodeWork} is deducted from the next, so that rounding errors do not add up.
+   */
+  private int fillNodes(int firstSlice, long[] freeBytes, double nodeWork, int[] homes) {
+    int count = 0;
+    double excessWork = 0;
     for (int node = 0; node < freeBytes.length; node++) {
       long bytes = 0;
-      double work = 0;
-      for (; index < slices.size(); index++) {
-        Slice slice = slices.get(index);
-        boolean isFirst = work == 0;
-        bytes += slice.denseBytes();
-        work += getWork(slice);
-        if (bytes > freeBytes[node] || (work > maxWork && !isFirst)) {
+      double work = excessWork;
+      while (count < homes.length) {
+        int slice = firstSlice + count;
+        boolean isFull = work + Math.min(sliceWork[slice], nodeWork) / 2 > nodeWork;
+        bytes += sliceBytes[slice];
+        if (isFull || bytes > freeBytes[node]) {
           break;
         }
-        homes[index] = node;
+        work += sliceWork[slice];
+        homes[count++] = node;
+      }
+      excessWork = Math.max(work - nodeWork, -nodeWork / 2);
+      // The slices fit only if the nodes also have room for the work of the last one.
+      if (count == homes.length && excessWork <= nodeWork * (freeBytes.length - node - 0.5)) {
+        return count;
       }
     }
-    return index;
+    return count == homes.length && count > 0 ? count - 1 : count;
   }
 }

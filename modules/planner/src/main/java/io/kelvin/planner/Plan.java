@@ -22,9 +22,15 @@ public record Plan(
     long minBytes,
     Prediction prediction) {
 
-  /** The cost model's estimates. */
+  /**
+   * The cost model's estimates.
+   *
+   * @param seconds from the start of planning until the result is stored, without any queueing
+   * @param maxHolderCount the holders of the slice that has most
+   */
   public record Prediction(
       int passCount,
+      int maxHolderCount,
       double seconds,
       double coreSeconds,
       double bytesRead,

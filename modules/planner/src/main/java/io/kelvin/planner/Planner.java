@@ -1,25 +1,22 @@
 package io.kelvin.planner;
 
-import io.kelvin.core.Json;
 import io.kelvin.core.Query;
 import io.kelvin.core.Strategy;
+import io.kelvin.planner.CostModel.Candidate;
 import io.kelvin.protocol.proto.PlanShape;
-import java.util.ArrayList;
-import java.util.Comparator;
+import io.kelvin.protocol.proto.QueryObservation;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Chooses the fastest way to run a query. */
+/** Plans one query: cuts it into slices and tasks, and chooses how to distribute them. */
 public final class Planner {
-  private static final List<Strategy> STRATEGIES =
-      List.of(Strategy.REPLICATED, Strategy.HYBRID, Strategy.PARTITIONED);
-
   private final QueryModel model;
   private final ClusterProfile cluster;
   private final Decomposition decomposition;
-  private final List<Plan> candidates = new ArrayList<>();
-  private final Plan plan;
+  private final Candidate chosen;
+  private final Map<String, Object> explanation;
 
   /** Plans with {@code earlierShape} if an earlier driver has fixed one. */
   public Planner(
@@ -37,19 +34,24 @@ public final class Planner {
                 ? earlierShape
                 : ShapeChooser.chooseShape(model, sections.getReadingCount(), cluster));
     CostModel costModel = new CostModel(model, decomposition, cluster);
+    Explanation explained = new Explanation(model, decomposition, cluster);
     Query query = model.query();
-    int nodeCount = chooseNodeCount();
-    for (Strategy strategy : STRATEGIES) {
-      int groupCount = Feasibility.getGroupCount(strategy, query.groupCount(), nodeCount);
-      candidates.add(costModel.evaluate(strategy, nodeCount, groupCount));
+    Candidate forced = null;
+    for (Strategy strategy : List.of(Strategy.REPLICATED, Strategy.HYBRID, Strategy.PARTITIONED)) {
+      int groupCount =
+          Feasibility.getGroupCount(strategy, query.groupCount(), cluster.computeNodeCount);
+      Candidate candidate = costModel.evaluateForced(strategy, groupCount);
+      explained.addForced(candidate.plan());
+      forced = strategy == query.strategy() ? candidate : forced;
     }
-    plan =
-        candidates.stream()
-            .filter(
-                candidate ->
-                    query.strategy() == Strategy.AUTO || candidate.strategy() == query.strategy())
-            .min(Comparator.comparingDouble(candidate -> candidate.prediction().seconds()))
-            .orElseThrow();
+    if (forced != null) {
+      chosen = forced;
+    } else {
+      PlanSearch search = new PlanSearch(costModel, cluster);
+      chosen = search.findBestCandidate();
+      search.getCandidates().forEach(candidate -> explained.addAuto(candidate.plan()));
+    }
+    explanation = explained.describe(chosen.plan());
   }
 
   public QueryModel getModel() {
@@ -61,58 +63,29 @@ public final class Planner {
   }
 
   public Plan getPlan() {
-    return plan;
+    return chosen.plan();
   }
 
   /** Returns the chosen plan and its alternatives as a JSON object. */
   public Map<String, Object> explain() {
-    Map<String, Object> explanation = describePlan(plan);
-    explanation.putAll(
-        Json.createObject(
-            "tile_count", decomposition.sections().getTileCount(),
-            "reading_count", decomposition.sections().getReadingCount(),
-            "accumulator_bytes", (long) model.getDenseBytes(),
-            "result_bytes", (long) model.getResultBytes(),
-            "task_count", decomposition.tasks().size(),
-            "slice_count", decomposition.slices().size(),
-            "candidates", candidates.stream().map(this::describeCandidate).toList()));
     return explanation;
   }
 
-  private int chooseNodeCount() {
-    if (model.query().strategy() != Strategy.AUTO) {
-      return cluster.computeNodeCount();
+  /**
+   * Returns what {@link Calibrator} learns from an undisturbed run of this plan. It is empty if the
+   * nodes had yet to run any query, or if the time model does not cover the plan.
+   */
+  public QueryObservation createObservation(double seconds) {
+    if (!cluster.isMeasured || !model.query().disabledOptimizations().isEmpty()) {
+      return QueryObservation.getDefaultInstance();
     }
-    double busyNodeCount = decomposition.tasks().size() / (2 * cluster.coresPerNode());
-    double fullNodeCount =
-        4.0
-            * (double) decomposition.getDenseBytes()
-            / (double) cluster.budget().getAccumulatorBytes();
-    return Math.clamp(
-        (long) Math.ceil(Math.max(busyNodeCount, fullNodeCount)), 1, cluster.computeNodeCount());
-  }
-
-  private Map<String, Object> describeCandidate(Plan candidate) {
-    Map<String, Object> description = describePlan(candidate);
-    int groupCount =
-        Feasibility.getGroupCount(
-            candidate.strategy(), model.query().groupCount(), cluster.computeNodeCount());
-    Feasibility.findObstacle(model, candidate.strategy(), groupCount, cluster.budget())
-        .ifPresent(reason -> description.put("infeasible_if_forced", reason));
-    return description;
-  }
-
-  private static Map<String, Object> describePlan(Plan plan) {
-    Plan.Prediction prediction = plan.prediction();
-    return Json.createObject(
-        "strategy", plan.strategy().getWireName(),
-        "node_count", plan.nodeCount(),
-        "group_count", plan.groupCount(),
-        "pass_count", prediction.passCount(),
-        "predicted_seconds", prediction.seconds(),
-        "predicted_memory_bytes_per_node", plan.getReservationBytes(),
-        "predicted_bytes_read", (long) prediction.bytesRead(),
-        "predicted_bytes_shuffled", (long) prediction.bytesShuffled(),
-        "predicted_bytes_merged", (long) prediction.bytesMerged());
+    Workload workload = chosen.workload();
+    return QueryObservation.newBuilder()
+        .addAllAmounts(Arrays.stream(workload.amounts()).boxed().toList())
+        .addAllInitialRates(Arrays.stream(cluster.initialRates).boxed().toList())
+        .setScanCoreCount(workload.scanCoreCount())
+        .setFinishCoreCount(workload.finishCoreCount())
+        .setSeconds(seconds)
+        .build();
   }
 }

@@ -5,6 +5,7 @@ import io.kelvin.core.CoarseCoordinates;
 import io.kelvin.core.DatasetStats;
 import io.kelvin.core.Expression;
 import io.kelvin.core.ExpressionCost;
+import io.kelvin.core.Optimization;
 import io.kelvin.core.Query;
 import io.kelvin.core.QueryParser;
 import io.kelvin.core.VariableStats;
@@ -17,15 +18,16 @@ import java.util.TreeSet;
  * A query, with what one reading and one cell cost it.
  *
  * @param storedBytesPerReading the mean encoded size of the columns that the query reads
- * @param costPerReading decoding, mapping, evaluating and adding, in units of {@link
- *     ExpressionCost}
+ * @param decodingCost decoding and mapping one reading, in units of {@link ExpressionCost}
+ * @param expressionCost evaluating its expressions, in the same units
  */
 public record QueryModel(
     QuerySpec spec,
     Query query,
     AccumulatorLayout accumulator,
     double storedBytesPerReading,
-    double costPerReading) {
+    double decodingCost,
+    double expressionCost) {
 
   private static final double MAPPING_COST = 12;
   private static final double DECODING_COST_PER_COLUMN = 4;
@@ -44,15 +46,29 @@ public record QueryModel(
       storedBytes += variable == null ? 0 : (double) variable.storedBytes();
     }
 
-    double cost = MAPPING_COST + DECODING_COST_PER_COLUMN * columns.size();
-    cost += accumulator.getCostPerReading();
+    double cost = 0;
     for (Expression input : query.getInputs()) {
       cost += ExpressionCost.estimate(input);
     }
     Expression where = query.where();
     cost += where == null ? 0 : ExpressionCost.estimate(where);
     return new QueryModel(
-        spec, query, accumulator, storedBytes / (double) Math.max(1, stats.readingCount()), cost);
+        spec,
+        query,
+        accumulator,
+        storedBytes / (double) Math.max(1, stats.readingCount()),
+        MAPPING_COST + DECODING_COST_PER_COLUMN * columns.size(),
+        cost);
+  }
+
+  /** Returns the cost of decoding, mapping, evaluating and adding one reading. */
+  public double costPerReading() {
+    return decodingCost + expressionCost + accumulator.getCostPerReading();
+  }
+
+  /** Returns whether a task combines its readings for a remote block when they outgrow it. */
+  boolean isCombinable() {
+    return accumulator.getVariableBytesPerReading() == 0 && query.isEnabled(Optimization.COMBINING);
   }
 
   /** Returns the size of the whole accumulator, without the padding of edge blocks. */

@@ -2,38 +2,69 @@ package io.kelvin.planner;
 
 import io.kelvin.core.BlockLayout;
 import io.kelvin.core.Bounds;
+import io.kelvin.core.Grid;
 import java.util.Arrays;
 
-/** The blocks that each section can touch, and the density of readings that follows from them. */
+/**
+ * The blocks that each section can touch, and the density of readings that follows from them.
+ *
+ * <p>A section's readings are taken to be uniform over its bounds. Blocks are addressed by their
+ * <em>raster index</em> (step group, row, column), so that the curve is evaluated once per block.
+ */
 final class SectionFootprints {
-  /** Receives the estimated number of a section's readings in one block. */
+  /** Receives the estimated number of a section's readings in one block, which is positive. */
   interface BlockVisitor {
-    void visit(int block, double readingCount);
+    void visit(int rasterIndex, double readingCount);
   }
+
+  // The fields of a section's extent. An interval is a low and a high edge, in units of blocks.
+  private static final int GROUPS = 0;
+  private static final int ROWS = 2;
+  private static final int COLUMNS = 4;
+  private static final int WRAPPED_COLUMNS = 6;
+  private static final int SELECTED_SHARE = 8;
+  private static final int FIELD_COUNT = 9;
+
+  /** The least length of an interval, and of its overlap with a block that it touches. */
+  private static final double MIN_LENGTH = 1e-6;
+
+  private static final float ABSENT = -1;
 
   private final SectionTable sections;
   private final BlockLayout layout;
+  private final Grid grid;
+  private final float[] extents;
+  private final int[] blockOfRaster;
   private final double[] blockReadingCounts;
-  private final long[] curveOrder;
-  private int[] blocks = new int[64];
-  private int blockCount;
+  private final int[] centerBlocks;
+  private final int[] order;
 
-  SectionFootprints(SectionTable sections, BlockLayout layout) {
+  // The section being measured.
+  private int extentOffset;
+  private double selectedDegrees;
+
+  /** Orders the sections along the block curve, or keeps the catalog's order. */
+  SectionFootprints(SectionTable sections, BlockLayout layout, boolean sortsAlongCurve) {
     this.sections = sections;
     this.layout = layout;
-    blockReadingCounts = new double[layout.getBlockCount()];
-    long[] keys = new long[sections.getSectionCount()];
-    int keyCount = 0;
-    for (int section = 0; section < keys.length; section++) {
-      visitBlocks(section, (block, readingCount) -> blockReadingCounts[block] += readingCount);
-      if (blockCount > 0) {
-        long center =
-            blockCount == 1 ? blocks[0] : layout.getCenterBlock(sections.getBounds(section));
-        keys[keyCount++] = center << 32 | section;
+    grid = layout.grid();
+    blockOfRaster = mapRasterToCurve(layout);
+    extents = new float[Math.multiplyExact(FIELD_COUNT, sections.getSectionCount())];
+    centerBlocks = new int[sections.getSectionCount()];
+    double[] rasterCounts = new double[blockOfRaster.length];
+    BlockVisitor accumulate = (index, readingCount) -> rasterCounts[index] += readingCount;
+    for (int section = 0; section < centerBlocks.length; section++) {
+      boolean isSelected = measureExtent(section);
+      centerBlocks[section] = isSelected ? blockOfRaster[findCenter(section)] : -1;
+      if (isSelected) {
+        visitBlocks(section, 1, accumulate);
       }
     }
-    curveOrder = Arrays.copyOf(keys, keyCount);
-    Arrays.sort(curveOrder);
+    blockReadingCounts = new double[rasterCounts.length];
+    for (int index = 0; index < rasterCounts.length; index++) {
+      blockReadingCounts[blockOfRaster[index]] = rasterCounts[index];
+    }
+    order = sortSections(sortsAlongCurve);
   }
 
   /** Returns an estimate per block, which is 0 only if no section can touch the block. */
@@ -41,34 +72,192 @@ final class SectionFootprints {
     return blockReadingCounts;
   }
 
-  /** Returns how many sections can touch the grid. */
-  int getSectionCount() {
-    return curveOrder.length;
+  int getBlock(int rasterIndex) {
+    return blockOfRaster[rasterIndex];
   }
 
-  /** Returns the section with the given rank along the block curve. */
-  int getSection(int rank) {
-    return (int) curveOrder[rank];
+  /** Returns the sections that can touch the grid, in the order in which tasks take them. */
+  int[] getOrder() {
+    return order;
   }
 
-  int getCenterBlock(int rank) {
-    return (int) (curveOrder[rank] >>> 32);
+  int getCenterBlock(int section) {
+    return centerBlocks[section];
   }
 
-  void visitBlocks(int section, BlockVisitor visitor) {
+  /** Returns the estimated share of the section's readings that lie within the grid. */
+  double getSelectedShare(int section) {
+    return extents[section * FIELD_COUNT + SELECTED_SHARE];
+  }
+
+  /** Visits a superset of the section's blocks, with {@code share} of its readings. */
+  void visitBlocks(int section, double share, BlockVisitor visitor) {
+    int offset = section * FIELD_COUNT;
+    boolean isWrapped = extents[offset + WRAPPED_COLUMNS] != ABSENT;
+    double volume =
+        getLength(offset + GROUPS)
+            * getLength(offset + ROWS)
+            * (getLength(offset + COLUMNS) + (isWrapped ? getLength(offset + WRAPPED_COLUMNS) : 0));
+    double readingCount = (double) sections.getReadingCount(section) * getSelectedShare(section);
+    double density = share * Math.max(1, readingCount) / volume;
+    int lastGroup = (int) extents[offset + GROUPS + 1];
+    int lastRow = (int) extents[offset + ROWS + 1];
+    for (int group = (int) extents[offset + GROUPS]; group <= lastGroup; group++) {
+      double groupDensity = density * getOverlap(offset + GROUPS, group);
+      for (int row = (int) extents[offset + ROWS]; row <= lastRow; row++) {
+        double rowDensity = groupDensity * getOverlap(offset + ROWS, row);
+        int rowStart = getRowStart(group, row);
+        visitColumns(offset + COLUMNS, rowStart, rowDensity, visitor);
+        if (isWrapped) {
+          visitColumns(offset + WRAPPED_COLUMNS, rowStart, rowDensity, visitor);
+        }
+      }
+    }
+  }
+
+  private void visitColumns(int interval, int rowStart, double density, BlockVisitor visitor) {
+    int first = (int) extents[interval];
+    int last = (int) extents[interval + 1];
+    visitor.visit(rowStart + first, density * getOverlap(interval, first));
+    for (int column = first + 1; column < last; column++) {
+      visitor.visit(rowStart + column, density);
+    }
+    if (last > first) {
+      visitor.visit(rowStart + last, density * getOverlap(interval, last));
+    }
+  }
+
+  private int getRowStart(int group, int row) {
+    return (group * layout.getBlockRowCount() + row) * layout.getBlockColumnCount();
+  }
+
+  private double getLength(int interval) {
+    return extents[interval + 1] - extents[interval] + MIN_LENGTH;
+  }
+
+  private double getOverlap(int interval, int block) {
+    float low = extents[interval];
+    float high = extents[interval + 1];
+    return (high < block + 1 ? high : block + 1) - (low > block ? low : block) + MIN_LENGTH;
+  }
+
+  private int findCenter(int section) {
+    int offset = section * FIELD_COUNT;
+    boolean isWrappedWider =
+        extents[offset + WRAPPED_COLUMNS] != ABSENT
+            && getLength(offset + WRAPPED_COLUMNS) > getLength(offset + COLUMNS);
+    return getRowStart(getMiddle(offset + GROUPS), getMiddle(offset + ROWS))
+        + getMiddle(offset + (isWrappedWider ? WRAPPED_COLUMNS : COLUMNS));
+  }
+
+  private int getMiddle(int interval) {
+    return (int) (((double) extents[interval] + extents[interval + 1]) / 2);
+  }
+
+  /** Fills in the section's extent, and returns whether it intersects the grid. */
+  private boolean measureExtent(int section) {
     Bounds bounds = sections.getBounds(section);
-    blockCount = 0;
-    layout.forEachBlock(bounds, this::addBlock);
-    double readingCount = (double) Math.max(1, sections.getReadingCount(section)) / blockCount;
-    for (int index = 0; index < blockCount; index++) {
-      visitor.visit(blocks[index], readingCount);
+    extentOffset = section * FIELD_COUNT;
+    extents[extentOffset + COLUMNS] = ABSENT;
+    extents[extentOffset + WRAPPED_COLUMNS] = ABSENT;
+    selectedDegrees = 0;
+    grid.forEachLongitudeRange(bounds, this::addLongitudeRange);
+    if (extents[extentOffset + COLUMNS] == ABSENT) {
+      return false;
     }
+    extents[extentOffset + ROWS] = toBlockRows(bounds.south());
+    extents[extentOffset + ROWS + 1] = toBlockRows(bounds.north());
+    extents[extentOffset + GROUPS] = toStepGroups(bounds.minTimeMillis());
+    extents[extentOffset + GROUPS + 1] = toStepGroups(bounds.maxTimeMillis());
+    double share =
+        getShare(selectedDegrees, bounds.east() - bounds.west())
+            * getShare(bounds.south(), bounds.north(), grid.south(), grid.north())
+            * getShare(
+                (double) bounds.minTimeMillis(),
+                (double) bounds.maxTimeMillis() + 1,
+                (double) grid.startMillis(),
+                (double) grid.endMillis());
+    extents[extentOffset + SELECTED_SHARE] = (float) share;
+    return true;
   }
 
-  private void addBlock(int block) {
-    if (blockCount == blocks.length) {
-      blocks = Arrays.copyOf(blocks, 2 * blockCount);
+  private void addLongitudeRange(double minOffset, double maxOffset) {
+    selectedDegrees += Math.min(maxOffset, grid.span()) - Math.max(minOffset, 0);
+    int interval =
+        extentOffset + (extents[extentOffset + COLUMNS] == ABSENT ? COLUMNS : WRAPPED_COLUMNS);
+    // The ranges ascend. A third, which only rounding margins cause, extends the second.
+    if (extents[interval] == ABSENT) {
+      extents[interval] = toBlockColumns(minOffset);
     }
-    blocks[blockCount++] = block;
+    extents[interval + 1] = toBlockColumns(maxOffset);
+  }
+
+  private float toBlockColumns(double offset) {
+    return toBlocks(offset * grid.getColumnScale(), grid.width(), 1 << layout.widthLog2());
+  }
+
+  private float toBlockRows(double latitude) {
+    double row = (latitude - grid.south()) * grid.getRowScale();
+    return toBlocks(row, grid.height(), 1 << layout.heightLog2());
+  }
+
+  private float toStepGroups(long timeMillis) {
+    if (layout.getStepGroupCount() == 1) {
+      return 0;
+    }
+    int step = grid.getNearestStep(timeMillis);
+    double start = (double) grid.getStepStartMillis(step);
+    double fraction =
+        ((double) timeMillis - start) / ((double) grid.getStepStartMillis(step + 1) - start);
+    return toBlocks(
+        step + Math.clamp(fraction, 0, 0.999), grid.getStepCount(), layout.stepsPerBlock());
+  }
+
+  /** Rounds down, so that the integer part is exactly the block of the nearest cell. */
+  private static float toBlocks(double cell, int cellCount, int cellsPerBlock) {
+    double blocks = (cell <= 0 ? 0 : cell < cellCount ? cell : cellCount - 0.001) / cellsPerBlock;
+    float rounded = (float) blocks;
+    return rounded > blocks ? Math.nextDown(rounded) : rounded;
+  }
+
+  private static double getShare(double low, double high, double minimum, double maximum) {
+    return getShare(Math.min(high, maximum) - Math.max(low, minimum), high - low);
+  }
+
+  private static double getShare(double part, double whole) {
+    return part >= whole ? 1 : part / whole;
+  }
+
+  /** A counting sort, which keeps a tile's sections of one block together. */
+  private int[] sortSections(boolean sortsAlongCurve) {
+    int[] starts = new int[blockOfRaster.length + 1];
+    for (int block : centerBlocks) {
+      if (block >= 0) {
+        starts[(sortsAlongCurve ? block : 0) + 1]++;
+      }
+    }
+    for (int block = 1; block < starts.length; block++) {
+      starts[block] += starts[block - 1];
+    }
+    int[] sorted = new int[starts[starts.length - 1]];
+    for (int section = 0; section < centerBlocks.length; section++) {
+      if (centerBlocks[section] >= 0) {
+        sorted[starts[sortsAlongCurve ? centerBlocks[section] : 0]++] = section;
+      }
+    }
+    return sorted;
+  }
+
+  private static int[] mapRasterToCurve(BlockLayout layout) {
+    int columnCount = layout.getBlockColumnCount();
+    int spatialCount = layout.getSpatialBlockCount();
+    int[] blocks = new int[layout.getBlockCount()];
+    Arrays.setAll(
+        blocks,
+        index ->
+            index < spatialCount
+                ? layout.getBlockIndex(0, index / columnCount, index % columnCount)
+                : blocks[index - spatialCount] + spatialCount);
+    return blocks;
   }
 }

@@ -73,6 +73,27 @@ public final class SectionTable {
     return rows.getIndexLengths(tile);
   }
 
+  /**
+   * Returns the share of the readings that the busiest storage node serves, if each section is read
+   * from the replica that has served least.
+   */
+  double computeBusiestNodeShare() {
+    long[] loads = new long[0];
+    for (int section = 0; section < tileOfSection.length; section++) {
+      int tile = tileOfSection[section];
+      int chosen = -1;
+      for (int index = firstReplicaOfTile[tile]; index < firstReplicaOfTile[tile + 1]; index++) {
+        int node = rows.getReplicaNodeNumbers(index);
+        loads = node < loads.length ? loads : Arrays.copyOf(loads, 2 * node + 1);
+        chosen = chosen < 0 || loads[node] < loads[chosen] ? node : chosen;
+      }
+      if (chosen >= 0) {
+        loads[chosen] += getReadingCount(section);
+      }
+    }
+    return (double) Arrays.stream(loads).max().orElse(0) / (double) Math.max(1, readingCount);
+  }
+
   /** Returns the node numbers of the tile's replicas when the table was listed. */
   public List<Integer> getReplicas(int tile) {
     return rows.getReplicaNodeNumbersList()

@@ -1,6 +1,7 @@
 package io.kelvin.planner;
 
 import io.kelvin.core.Grid;
+import io.kelvin.core.Optimization;
 import io.kelvin.core.Strategy;
 import io.kelvin.protocol.MemoryBudget;
 import io.kelvin.protocol.proto.PlanShape;
@@ -17,10 +18,13 @@ final class ShapeChooser {
   private static final long MIN_PARTITIONED_BLOCK_BYTES = 4 << 10;
 
   private static final long MAX_SLICE_BYTES = 4 << 20;
-  private static final long MIN_TASK_READINGS = 1 << 16;
+  private static final long MIN_TASK_READINGS = 1 << 15;
   private static final long MAX_TASK_READINGS = 1 << 21;
   private static final int SLICES_PER_NODE = 8;
   private static final int TASKS_PER_CORE = 4;
+
+  /** The planner keeps a few numbers per block. */
+  static final int MAX_BLOCK_COUNT = 1 << 21;
 
   private ShapeChooser() {}
 
@@ -29,10 +33,10 @@ final class ShapeChooser {
     Strategy strategy = model.query().strategy();
     long nodeCount =
         strategy == Strategy.AUTO
-            ? Math.clamp(readingCount / taskReadingCount, 1, cluster.computeNodeCount())
-            : cluster.computeNodeCount();
+            ? Math.clamp(readingCount / taskReadingCount, 1, cluster.computeNodeCount)
+            : cluster.computeNodeCount;
 
-    long maxSliceBytes = getMaxSliceBytes(cluster.budget());
+    long maxSliceBytes = getMaxSliceBytes(cluster.budget);
     boolean hasFewHolders = strategy == Strategy.PARTITIONED || strategy == Strategy.HYBRID;
     long cellBytes = model.getBufferBytesPerCell();
     double evenBlockBytes =
@@ -47,13 +51,35 @@ final class ShapeChooser {
                 (long) evenBlockBytes));
     PlanShape.Builder shape =
         chooseBlock(model.query().grid(), Math.max(1, blockBytes / cellBytes));
-    long cellsPerBlock =
-        (long) shape.getStepsPerBlock() << (shape.getBlockWidthLog2() + shape.getBlockHeightLog2());
+    long cellsPerBlock = getCellsPerBlock(shape);
+    long sliceBlockCount = maxSliceBytes / (cellsPerBlock * cellBytes);
+    long sliceReadingCount = readingCount / (SLICES_PER_NODE * nodeCount);
+    if (!model.query().isEnabled(Optimization.EQUAL_WORK_SLICES)) {
+      long blockCount = model.query().grid().getCellCount() / cellsPerBlock;
+      sliceBlockCount = Math.min(sliceBlockCount, blockCount / (SLICES_PER_NODE * nodeCount));
+      sliceReadingCount = Long.MAX_VALUE;
+    }
     return shape
         .setTaskReadingCount(taskReadingCount)
-        .setSliceReadingCount(Math.max(1, readingCount / (SLICES_PER_NODE * nodeCount)))
-        .setSliceBlockCount((int) Math.max(1, maxSliceBytes / (cellsPerBlock * cellBytes)))
+        .setSliceReadingCount(Math.max(1, sliceReadingCount))
+        .setSliceBlockCount((int) Math.max(1, sliceBlockCount))
         .build();
+  }
+
+  /** Returns the number of blocks if they are as large as {@code budget} allows. */
+  static double getMinBlockCount(QueryModel model, MemoryBudget budget) {
+    Grid grid = model.query().grid();
+    long blockBytes = Math.min(MAX_BLOCK_BYTES, getMaxSliceBytes(budget));
+    PlanShape.Builder shape =
+        chooseBlock(grid, Math.max(1, blockBytes / model.getBufferBytesPerCell()));
+    return (double) Math.ceilDiv(grid.width(), 1 << shape.getBlockWidthLog2())
+        * Math.ceilDiv(grid.height(), 1 << shape.getBlockHeightLog2())
+        * Math.ceilDiv(grid.getStepCount(), shape.getStepsPerBlock());
+  }
+
+  private static long getCellsPerBlock(PlanShape.Builder shape) {
+    return (long) shape.getStepsPerBlock()
+        << (shape.getBlockWidthLog2() + shape.getBlockHeightLog2());
   }
 
   /** An owner buffers a slice's merged state, its encoded chunks, and their pack. */
@@ -63,19 +89,22 @@ final class ShapeChooser {
 
   private static long chooseTaskReadingCount(
       QueryModel model, long readingCount, ClusterProfile cluster) {
-    double poolBytes = (double) cluster.budget().getTaskPoolBytes();
+    double poolBytes = (double) cluster.budget.getTaskPoolBytes();
     double inputBytes = Math.max(1, model.storedBytesPerReading());
     double rowBytes = model.accumulator().getRowBytes();
     // Several tasks per core must fit in the pool, so that reading overlaps scanning. One task's
     // contribution must fit in its holder's pool.
     double memoryLimit =
         Math.min(
-            poolBytes / (TASKS_PER_CORE * cluster.coresPerNode() * inputBytes),
-            (double) cluster.budget().getReceivePoolBytes() / rowBytes);
-    double coreCount = cluster.computeNodeCount() * cluster.coresPerNode();
-    long evenShare = (long) ((double) readingCount / (TASKS_PER_CORE * coreCount));
+            poolBytes / (TASKS_PER_CORE * cluster.coresPerNode * inputBytes),
+            (double) cluster.budget.getReceivePoolBytes() / rowBytes);
+    // Smaller tasks cost more overhead, and larger ones a longer tail, which other queries fill.
+
+    double overheadReadings = CostTerm.TASK.weight / model.costPerReading();
+    double readingsPerCore = (double) readingCount / cluster.getCoreCount();
+    long bestCount = (long) Math.sqrt(overheadReadings * readingsPerCore * (1 + cluster.load));
     return Math.clamp(
-        (long) memoryLimit, 1, Math.clamp(evenShare, MIN_TASK_READINGS, MAX_TASK_READINGS));
+        (long) memoryLimit, 1, Math.clamp(bestCount, MIN_TASK_READINGS, MAX_TASK_READINGS));
   }
 
   /** Grows a block, as square as the grid allows, to at most {@code maxCellCount} cells. */

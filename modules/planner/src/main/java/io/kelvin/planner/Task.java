@@ -5,16 +5,20 @@ import java.util.List;
 /**
  * A fixed part of a query's input. Every selected chunk is in exactly one task.
  *
+ * @param readingCount an estimate of the readings that the task scans
  * @param centerSlice the slice around which the task's readings lie
  * @param slices ascending; a superset of the slices that the task's readings fall in
  * @param sliceReadingCounts an estimate for each of {@code slices}
+ * @param sliceBlockCounts how many blocks of each of {@code slices} the task can touch
  */
+@SuppressWarnings("ArrayRecordComponent")
 public record Task(
     List<ChunkRange> ranges,
     long readingCount,
     int centerSlice,
     int[] slices,
-    float[] sliceReadingCounts) {
+    float[] sliceReadingCounts,
+    int[] sliceBlockCounts) {
 
   /** Consecutive chunks of one tile of the {@link SectionTable}. */
   public record ChunkRange(int tile, int firstChunk, int chunkCount) {}

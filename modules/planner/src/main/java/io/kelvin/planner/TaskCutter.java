@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
-/** Cuts sections, in their order along the block curve, into tasks of about equal work. */
+/** Cuts sections, in the order of their footprints, into tasks of about equal work. */
 final class TaskCutter {
   /** The fixed cost of a chunk range, in readings. It bounds tasks of many tiny tiles. */
   static final long RANGE_OVERHEAD_READINGS = 2048;
@@ -14,15 +14,18 @@ final class TaskCutter {
   private final long taskReadingCount;
   private final int[] sliceOfBlock;
   private final List<Task> tasks = new ArrayList<>();
+  private final SectionFootprints.BlockVisitor addToTask = this::addBlockReadings;
 
   // The task being built.
   private final List<Task.ChunkRange> ranges = new ArrayList<>();
+  private final double[] rasterReadingCounts;
   private final double[] sliceReadingCounts;
-  private final int[] touchedSlices;
-  private int touchedSliceCount;
-  private long readingCount;
+  private final int[] sliceBlockCounts;
+  private final int[] touchedBlocks;
+  private int touchedBlockCount;
+  private double scannedReadingCount;
   private long work;
-  private int centerSlice;
+  private int centerBlock;
 
   TaskCutter(
       SectionTable sections,
@@ -37,83 +40,113 @@ final class TaskCutter {
       Slice slice = slices.get(index);
       Arrays.fill(sliceOfBlock, slice.firstBlock(), slice.firstBlock() + slice.blockCount(), index);
     }
+    rasterReadingCounts = new double[sliceOfBlock.length];
+    touchedBlocks = new int[sliceOfBlock.length];
     sliceReadingCounts = new double[slices.size()];
-    touchedSlices = new int[slices.size()];
+    sliceBlockCounts = new int[slices.size()];
   }
 
   List<Task> cutTasks() {
-    for (int rank = 0; rank < footprints.getSectionCount(); rank++) {
-      int section = footprints.getSection(rank);
+    for (int section : footprints.getOrder()) {
       int chunkCount = sections.getChunkCount(section);
-      long partCount =
-          Math.clamp(
-              Math.ceilDiv(sections.getReadingCount(section), taskReadingCount), 1, chunkCount);
+      long readingCount = sections.getReadingCount(section);
+      if (readingCount <= taskReadingCount) {
+        addRange(section, 0, chunkCount);
+        continue;
+      }
+      long partCount = Math.min(Math.ceilDiv(readingCount, taskReadingCount), chunkCount);
       for (long part = 0; part < partCount; part++) {
         int start = (int) (part * chunkCount / partCount);
-        int end = (int) ((part + 1) * chunkCount / partCount);
-        addRange(section, start, end - start, sliceOfBlock[footprints.getCenterBlock(rank)]);
+        addRange(section, start, (int) ((part + 1) * chunkCount / partCount) - start);
       }
     }
     closeTask();
     return tasks;
   }
 
-  private void addRange(int section, int chunkOffset, int chunkCount, int slice) {
+  private void addRange(int section, int chunkOffset, int chunkCount) {
     double share = (double) chunkCount / sections.getChunkCount(section);
-    long rangeReadingCount = Math.round(share * (double) sections.getReadingCount(section));
+    double readingCount = share * (double) sections.getReadingCount(section);
     int tile = sections.getTile(section);
     long rangeWork =
-        rangeReadingCount + Math.max(RANGE_OVERHEAD_READINGS, sections.getIndexLength(tile) / 4);
+        (long) readingCount + Math.max(RANGE_OVERHEAD_READINGS, sections.getIndexLength(tile) / 4);
     if (work + rangeWork > taskReadingCount) {
       closeTask();
     }
     if (work <= taskReadingCount / 2) {
-      centerSlice = slice;
+      centerBlock = footprints.getCenterBlock(section);
     }
     work += rangeWork;
-    readingCount += rangeReadingCount;
-    appendRange(
-        new Task.ChunkRange(tile, sections.getFirstChunk(section) + chunkOffset, chunkCount));
-    footprints.visitBlocks(
-        section,
-        (block, blockReadingCount) -> {
-          int touched = sliceOfBlock[block];
-          if (sliceReadingCounts[touched] == 0) {
-            touchedSlices[touchedSliceCount++] = touched;
-          }
-          sliceReadingCounts[touched] += share * blockReadingCount;
-        });
+    // Chunks outside the grid are skipped, but those on its edge are scanned whole.
+    double selectedShare = footprints.getSelectedShare(section);
+    scannedReadingCount +=
+        readingCount
+            * (selectedShare + (1 - selectedShare) / Math.sqrt(sections.getChunkCount(section)));
+    appendRange(tile, sections.getFirstChunk(section) + chunkOffset, chunkCount);
+    footprints.visitBlocks(section, share, addToTask);
   }
 
-  private void appendRange(Task.ChunkRange range) {
+  private void addBlockReadings(int rasterIndex, double readingCount) {
+    if (rasterReadingCounts[rasterIndex] == 0) {
+      touchedBlocks[touchedBlockCount++] = rasterIndex;
+    }
+    rasterReadingCounts[rasterIndex] += readingCount;
+  }
+
+  private void appendRange(int tile, int firstChunk, int chunkCount) {
     if (!ranges.isEmpty()) {
       Task.ChunkRange last = ranges.getLast();
-      if (last.tile() == range.tile()
-          && last.firstChunk() + last.chunkCount() == range.firstChunk()) {
-        int chunkCount = last.chunkCount() + range.chunkCount();
+      if (last.tile() == tile && last.firstChunk() + last.chunkCount() == firstChunk) {
         ranges.set(
-            ranges.size() - 1, new Task.ChunkRange(last.tile(), last.firstChunk(), chunkCount));
+            ranges.size() - 1,
+            new Task.ChunkRange(tile, last.firstChunk(), last.chunkCount() + chunkCount));
         return;
       }
     }
-    ranges.add(range);
+    ranges.add(new Task.ChunkRange(tile, firstChunk, chunkCount));
   }
 
   private void closeTask() {
     if (ranges.isEmpty()) {
       return;
     }
-    int[] slices = Arrays.copyOf(touchedSlices, touchedSliceCount);
-    Arrays.sort(slices);
-    float[] estimates = new float[slices.length];
+    int[] slices = sumBlocksBySlice();
+    float[] readingCounts = new float[slices.length];
+    int[] blockCounts = new int[slices.length];
     for (int index = 0; index < slices.length; index++) {
-      estimates[index] = (float) sliceReadingCounts[slices[index]];
+      readingCounts[index] = (float) sliceReadingCounts[slices[index]];
+      blockCounts[index] = sliceBlockCounts[slices[index]];
       sliceReadingCounts[slices[index]] = 0;
+      sliceBlockCounts[slices[index]] = 0;
     }
-    tasks.add(new Task(List.copyOf(ranges), readingCount, centerSlice, slices, estimates));
+    tasks.add(
+        new Task(
+            List.copyOf(ranges),
+            Math.round(scannedReadingCount),
+            sliceOfBlock[centerBlock],
+            slices,
+            readingCounts,
+            blockCounts));
     ranges.clear();
-    touchedSliceCount = 0;
-    readingCount = 0;
+    touchedBlockCount = 0;
+    scannedReadingCount = 0;
     work = 0;
+  }
+
+  /** Moves the counts of the touched blocks to their slices, and returns those, ascending. */
+  private int[] sumBlocksBySlice() {
+    int sliceCount = 0;
+    for (int index = 0; index < touchedBlockCount; index++) {
+      int rasterIndex = touchedBlocks[index];
+      int slice = sliceOfBlock[footprints.getBlock(rasterIndex)];
+      if (sliceBlockCounts[slice]++ == 0) {
+        touchedBlocks[sliceCount++] = slice;
+      }
+      sliceReadingCounts[slice] += rasterReadingCounts[rasterIndex];
+      rasterReadingCounts[rasterIndex] = 0;
+    }
+    int[] slices = Arrays.copyOf(touchedBlocks, sliceCount);
+    Arrays.sort(slices);
+    return slices;
   }
 }

@@ -138,6 +138,14 @@ public final class Admission {
     return reservations.getQueryCount(nodeId);
   }
 
+  /** Returns the mean number of queries that hold memory on a live compute node. */
+  public double getQueriesPerNode() {
+    return computeNodes.getLiveComputeNodes().stream()
+        .mapToInt(node -> getQueryCount(node.getNodeId()))
+        .average()
+        .orElse(0);
+  }
+
   /** Returns null unless the query waits for memory. */
   public @Nullable QueueStatus getQueueStatus(long queryId) {
     Waiter waiter = waiters.get(queryId);

@@ -45,8 +45,7 @@ public final class Coordinator implements ReplicatedLog.Listener {
     register(
         LeaderMethods.REPORT_PROGRESS,
         (leader, request) -> leader.queries().reportProgress(request));
-    register(
-        LeaderMethods.FINISH_QUERY, (leader, request) -> leader.queries().finishQuery(request));
+    register(LeaderMethods.FINISH_QUERY, LeaderServices::finishQuery);
     register(
         LeaderMethods.PLACE_TILE,
         (leader, request) -> leader.replication().getIngest().placeTile(request));

@@ -7,6 +7,9 @@ import io.kelvin.coordinator.membership.Node;
 import io.kelvin.coordinator.query.QueryService;
 import io.kelvin.coordinator.replication.Replication;
 import io.kelvin.coordinator.term.LeaderTerm;
+import io.kelvin.planner.Calibrator;
+import io.kelvin.protocol.proto.Empty;
+import io.kelvin.protocol.proto.FinishQueryRequest;
 import io.kelvin.protocol.proto.GetMembersRequest;
 import io.kelvin.protocol.proto.GetMembersResponse;
 import io.kelvin.protocol.proto.HeartbeatRequest;
@@ -21,7 +24,10 @@ public record LeaderServices(
     Membership membership,
     Admission admission,
     Replication replication,
-    QueryService queries) {
+    QueryService queries,
+    Calibrator calibrator) {
+
+  private static final long CALIBRATION_INTERVAL_MILLIS = 250;
 
   static LeaderServices start(LeaderTerm term) {
     Membership membership = new Membership(term);
@@ -36,7 +42,9 @@ public record LeaderServices(
     Replication replication = new Replication(term, membership);
     QueryService queries =
         new QueryService(term, membership, admission, replication.getResultCollector());
-    return new LeaderServices(term, membership, admission, replication, queries);
+    Calibrator calibrator = new Calibrator();
+    term.schedulePeriodic(CALIBRATION_INTERVAL_MILLIS, calibrator::fitRates);
+    return new LeaderServices(term, membership, admission, replication, queries, calibrator);
   }
 
   /** Returns whether a draining node can be stopped without any loss of data or work. */
@@ -62,9 +70,19 @@ public record LeaderServices(
                     .thenApply(endedIds -> createHeartbeatResponse(request, node, endedIds)));
   }
 
+  CompletableFuture<Empty> finishQuery(FinishQueryRequest request) {
+    CompletableFuture<Empty> committed = queries.finishQuery(request);
+    calibrator.addObservation(request.getObservation(), admission.getQueriesPerNode());
+    return committed;
+  }
+
   GetMembersResponse getMembers(GetMembersRequest request) {
     GetMembersResponse.Builder response =
         GetMembersResponse.newBuilder().setVersion(membership.getVersion());
+    response
+        .getStateBuilder()
+        .setQueriesPerNode(admission.getQueriesPerNode())
+        .addAllFittedRates(calibrator.getRates());
     if (request.getKnownVersion() != membership.getVersion()) {
       for (Node node : membership.getNodes()) {
         response.addMembers(

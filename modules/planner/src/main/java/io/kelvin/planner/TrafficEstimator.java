@@ -1,0 +1,231 @@
+package io.kelvin.planner;
+
+import io.kelvin.core.Optimization;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Estimates a plan's memory and traffic by placing its slices and tasks as the driver would, with
+ * work stealing taken to end in an even load.
+ */
+final class TrafficEstimator {
+  /** A node keeps this multiple of the mean load; the rest is stolen. */
+  private static final double MAX_LOAD_RATIO = 1.05;
+
+  /** The blocks on the edge of a footprint are partly empty, and are sent without empty cells. */
+  private static final double REPLICA_FILL_RATIO = 0.5;
+
+  private static final int CACHE_LINE_BYTES = 64;
+
+  /**
+   * The choices that an estimate is made for.
+   *
+   * @param hotSliceReadingCount any node may hold a slice with more readings than this
+   * @param maxNodeBytes the memory that a node may fill with slices
+   */
+  record Distribution(
+      int nodeCount, int groupCount, double hotSliceReadingCount, long maxNodeBytes) {}
+
+  // Sums over all passes.
+  int passCount;
+  double taskCount;
+  double rangeCount;
+  double bindingCount;
+  double messageCount;
+  double scannedReadingCount;
+  double touchedBytes;
+  double replicaBytes;
+  double shuffledBytes;
+  double mergedBytes;
+
+  // The greatest values of one node, or of one slice.
+  long peakNodeBytes;
+  double peakShuffledBytes;
+  double peakMergedBytes;
+  int peakHolderCount;
+
+  private final QueryModel model;
+  private final List<Slice> slices;
+  private final List<Task> tasks;
+  private final Distribution distribution;
+  private final double blockBytes;
+  private final int[] groups;
+
+  TrafficEstimator(QueryModel model, Decomposition decomposition, Distribution distribution) {
+    this.model = model;
+    this.distribution = distribution;
+    slices = decomposition.slices();
+    tasks = decomposition.tasks();
+    blockBytes = (double) decomposition.blockBytes();
+    int nodeCount = distribution.nodeCount();
+    groups = new int[nodeCount];
+    Arrays.setAll(
+        groups, node -> HomeAssigner.getGroup(node, nodeCount, distribution.groupCount()));
+    long[] freeBytes = new long[nodeCount];
+    Arrays.fill(
+        freeBytes, Math.max(distribution.maxNodeBytes(), decomposition.getLargestSliceBytes()));
+    HomeAssigner assigner = new HomeAssigner(model.query(), slices);
+    for (int first = 0; first < slices.size(); passCount++) {
+      Pass pass = new Pass(first, assigner.assignHomes(first, freeBytes));
+      pass.placeTasks();
+      first += pass.homes.length;
+    }
+  }
+
+  /** The placement of the slices that are open at the same time. */
+  private final class Pass {
+    final int firstSlice;
+    final int[] homes;
+    final long[] nodeBytes = new long[groups.length];
+    final double[] nodeShuffledBytes = new double[groups.length];
+    final double[] nodeMergedBytes = new double[groups.length];
+    final int[] replicaCounts;
+
+    // Nodes run consecutive tasks, so a slice's latest replica is the only one a task can reuse.
+    final int[] latestHolders;
+    final double[] latestTouchedBytes;
+    final double[] latestReadingCounts;
+
+    Pass(int firstSlice, int[] homes) {
+      this.firstSlice = firstSlice;
+      this.homes = homes;
+      replicaCounts = new int[homes.length];
+      latestHolders = homes.clone();
+      latestTouchedBytes = new double[homes.length];
+      latestReadingCounts = new double[homes.length];
+      for (int offset = 0; offset < homes.length; offset++) {
+        nodeBytes[homes[offset]] += slices.get(firstSlice + offset).denseBytes();
+      }
+    }
+
+    void placeTasks() {
+      double[] readingCounts = new double[tasks.size()];
+      double[] queuedCounts = new double[groups.length];
+      for (int index = 0; index < readingCounts.length; index++) {
+        readingCounts[index] = estimateScannedReadings(tasks.get(index));
+        queuedCounts[findHome(index)] += readingCounts[index];
+      }
+      double meanLoad = Arrays.stream(queuedCounts).average().orElseThrow();
+      boolean steals = model.query().isEnabled(Optimization.WORK_STEALING);
+      double[] keptCounts = new double[groups.length];
+      int thief = 0;
+      for (int index = 0; index < readingCounts.length; index++) {
+        double readingCount = readingCounts[index];
+        if (readingCount == 0) {
+          continue;
+        }
+        int node = findHome(index);
+        keptCounts[node] += readingCount;
+        if (steals && keptCounts[node] - readingCount > MAX_LOAD_RATIO * meanLoad) {
+          while (thief + 1 < groups.length && queuedCounts[thief] + readingCount / 2 > meanLoad) {
+            thief++;
+          }
+          node = thief;
+          queuedCounts[thief] += readingCount;
+        }
+        scannedReadingCount += readingCount;
+        placeTask(tasks.get(index), node);
+      }
+      for (int offset = 0; offset < homes.length; offset++) {
+        closeReplica(offset);
+        peakHolderCount = Math.max(peakHolderCount, replicaCounts[offset] + 1);
+      }
+      peakNodeBytes = Math.max(peakNodeBytes, Arrays.stream(nodeBytes).max().orElseThrow());
+      peakShuffledBytes += Arrays.stream(nodeShuffledBytes).max().orElseThrow();
+      peakMergedBytes += Arrays.stream(nodeMergedBytes).max().orElseThrow();
+    }
+
+    private int findHome(int task) {
+      return model.query().isEnabled(Optimization.TASK_LOCALITY)
+          ? homes[Math.clamp(tasks.get(task).centerSlice() - firstSlice, 0, homes.length - 1)]
+          : task % groups.length;
+    }
+
+    /** A task on the border of a pass skips the chunks that lie outside it. */
+    private double estimateScannedReadings(Task task) {
+      int[] taskSlices = task.slices();
+      int first = taskSlices[0] - firstSlice;
+      int last = taskSlices[taskSlices.length - 1] - firstSlice;
+      if (last < 0 || first >= homes.length) {
+        return 0;
+      }
+      double share = 1;
+      if (first < 0 || last >= homes.length) {
+        double inside = 0;
+        double total = 0;
+        for (int index = 0; index < taskSlices.length; index++) {
+          total += task.sliceReadingCounts()[index];
+          inside += isInPass(taskSlices[index]) ? task.sliceReadingCounts()[index] : 0;
+        }
+        share = inside == 0 ? 0 : Math.sqrt(inside / total);
+      }
+      return share * (double) Math.max(1, task.readingCount());
+    }
+
+    private boolean isInPass(int slice) {
+      return slice >= firstSlice && slice < firstSlice + homes.length;
+    }
+
+    private void placeTask(Task task, int node) {
+      taskCount++;
+      rangeCount += task.ranges().size();
+      int rowBytes = model.accumulator().getRowBytes();
+      boolean combines = model.isCombinable();
+      int lastReceiver = node;
+      for (int index = 0; index < task.slices().length; index++) {
+        if (!isInPass(task.slices()[index])) {
+          continue;
+        }
+        int offset = task.slices()[index] - firstSlice;
+        double readingCount = task.sliceReadingCounts()[index];
+        double bytes = task.sliceBlockCounts()[index] * blockBytes;
+        bindingCount++;
+        touchedBytes += Math.min(bytes, readingCount * CACHE_LINE_BYTES);
+        if (homes[offset] == node) {
+          continue;
+        }
+        if (latestHolders[offset] == node || tryOpenReplica(offset, node)) {
+          latestTouchedBytes[offset] = Math.max(latestTouchedBytes[offset], bytes);
+          latestReadingCounts[offset] += readingCount;
+        } else {
+          double sentBytes =
+              combines ? Math.min(readingCount * rowBytes, bytes) : readingCount * rowBytes;
+          shuffledBytes += sentBytes;
+          nodeShuffledBytes[homes[offset]] += sentBytes / (replicaCounts[offset] + 1);
+          messageCount += homes[offset] == lastReceiver ? 0 : 1;
+          lastReceiver = homes[offset];
+        }
+      }
+    }
+
+    private boolean tryOpenReplica(int offset, int node) {
+      Slice slice = slices.get(firstSlice + offset);
+      boolean mayHold =
+          groups[node] == groups[homes[offset]]
+              || slice.readingCount() > distribution.hotSliceReadingCount();
+      if (!mayHold || nodeBytes[node] + slice.denseBytes() > distribution.maxNodeBytes()) {
+        return false;
+      }
+      closeReplica(offset);
+      latestHolders[offset] = node;
+      nodeBytes[node] += slice.denseBytes();
+      replicaCounts[offset]++;
+      messageCount++;
+      return true;
+    }
+
+    private void closeReplica(int offset) {
+      double readingCount = latestReadingCounts[offset];
+      double bytes =
+          Math.min(
+                  REPLICA_FILL_RATIO * latestTouchedBytes[offset],
+                  readingCount * (double) model.accumulator().getBytesPerCell())
+              + readingCount * model.accumulator().getVariableBytesPerReading();
+      replicaBytes += latestTouchedBytes[offset];
+      mergedBytes += bytes;
+      nodeMergedBytes[homes[offset]] += bytes;
+      latestTouchedBytes[offset] = 0;
+      latestReadingCounts[offset] = 0;
+    }
+  }
+}

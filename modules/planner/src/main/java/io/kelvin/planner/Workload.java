@@ -1,0 +1,74 @@
+package io.kelvin.planner;
+
+import static io.kelvin.planner.CostTerm.BUSIEST_HOLDER_BYTE;
+import static io.kelvin.planner.CostTerm.BUSIEST_STORAGE_BYTE;
+import static io.kelvin.planner.CostTerm.DECODING_UNIT;
+import static io.kelvin.planner.CostTerm.DRIVER_BINDING;
+import static io.kelvin.planner.CostTerm.LOAD;
+import static io.kelvin.planner.CostTerm.MERGED_BYTE;
+import static io.kelvin.planner.CostTerm.MESSAGE;
+import static io.kelvin.planner.CostTerm.NODE_MERGED_BYTE;
+import static io.kelvin.planner.CostTerm.NODE_READ_BYTE;
+import static io.kelvin.planner.CostTerm.NODE_SHUFFLED_BYTE;
+import static io.kelvin.planner.CostTerm.QUERY;
+import static io.kelvin.planner.CostTerm.ROUND_TRIP;
+import static io.kelvin.planner.CostTerm.SCALE;
+import static io.kelvin.planner.CostTerm.SHARED_CORE;
+import static io.kelvin.planner.CostTerm.SLICE;
+import static io.kelvin.planner.CostTerm.STORED_RESULT_BYTE;
+
+/**
+ * The work of a plan, and the formula that turns it into time.
+ *
+ * @param amounts by {@link CostTerm}
+ * @param scanCoreCount the mean number of cores that run tasks, the idle ones of the tail excluded
+ * @param finishCoreCount the same for finishing slices
+ */
+@SuppressWarnings("ArrayRecordComponent")
+record Workload(double[] amounts, double scanCoreCount, double finishCoreCount) {
+
+  /** Returns the time from the start of planning until the last slice is stored. */
+  double predictSeconds(double[] rates) {
+    double sharedRate = rates[SHARED_CORE.getIndex()];
+    double scanSeconds =
+        overlap(
+            sumSeconds(DECODING_UNIT, MESSAGE, rates) * overlap(1 / scanCoreCount, sharedRate),
+            overlap(getSeconds(DRIVER_BINDING, rates), getSeconds(BUSIEST_HOLDER_BYTE, rates)),
+            getSeconds(BUSIEST_STORAGE_BYTE, rates),
+            sumSeconds(NODE_READ_BYTE, NODE_SHUFFLED_BYTE, rates));
+    double finishSeconds =
+        overlap(
+            sumSeconds(MERGED_BYTE, SLICE, rates) * overlap(1 / finishCoreCount, sharedRate),
+            sumSeconds(NODE_MERGED_BYTE, STORED_RESULT_BYTE, rates));
+    return (sumSeconds(QUERY, ROUND_TRIP, rates) + scanSeconds + finishSeconds)
+        * (1 + getSeconds(LOAD, rates))
+        * rates[SCALE.getIndex()];
+  }
+
+  /** Returns the CPU time on all nodes together. */
+  double predictCoreSeconds(double[] rates) {
+    return (sumSeconds(QUERY, MESSAGE, rates) + sumSeconds(MERGED_BYTE, SLICE, rates))
+        * rates[SCALE.getIndex()];
+  }
+
+  private double getSeconds(CostTerm term, double[] rates) {
+    return sumSeconds(term, term, rates);
+  }
+
+  private double sumSeconds(CostTerm first, CostTerm last, double[] rates) {
+    double seconds = 0;
+    for (int index = first.getIndex(); index <= last.getIndex(); index++) {
+      seconds += amounts[index] * rates[index];
+    }
+    return seconds;
+  }
+
+  private static double overlap(double first, double second, double third, double fourth) {
+    return overlap(overlap(first, second), overlap(third, fourth));
+  }
+
+  /** A smooth maximum, since the stages of a pipeline overlap, but not perfectly. */
+  private static double overlap(double first, double second) {
+    return Math.sqrt(Math.sqrt(first * first * first * first + second * second * second * second));
+  }
+}
