@@ -21,7 +21,7 @@ import zarr
 JsonObject = dict[str, Any]
 
 REPOSITORY = Path(__file__).resolve().parent.parent
-KELVIN = REPOSITORY / "kelvin"
+KELVIN = Path(os.environ.get("KELVIN_EXECUTABLE", REPOSITORY / "kelvin"))
 
 
 @dataclass(frozen=True)
@@ -34,13 +34,14 @@ class QueryRun:
 
 
 class Cluster:
-    """A local cluster, driven through the command line."""
+    """A local cluster, or the one at endpoint on a trusted network, driven through the command line."""
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, endpoint: str | None = None) -> None:
         self.directory = directory
+        self.flags = ["--endpoint", endpoint, "--allow-plaintext"] if endpoint else ["--cluster", str(directory)]
 
     def create_command(self, *arguments: str | Path | int) -> list[str]:
-        return [str(KELVIN), *map(str, arguments), "--cluster", str(self.directory), "--json"]
+        return [str(KELVIN), *map(str, arguments), *self.flags, "--json"]
 
     def run_command(self, *arguments: str | Path | int) -> str:
         """Return the command's standard output, or raise RuntimeError with it."""

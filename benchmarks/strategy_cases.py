@@ -1,0 +1,95 @@
+"""The datasets and queries of the strategy study."""
+
+import math
+import random
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from harness import JsonObject
+
+MB = 1e6
+F1_ACCUMULATOR_BYTES = 190 * MB
+LARGEST_RESULT_BYTES = 1250 * MB
+
+REGION = (0.0, -40.0, 80.0, 40.0)
+GLOBE = (-180.0, -90.0, 180.0, 90.0)
+
+COSTLY_EXPRESSION = "exp(-sqrt(radiance) / 9) * log(1 + nir / red) + sin(lat / 57) * sst"
+AGGREGATES: dict[str, JsonObject] = {
+    "cheap": {"value": {"op": "mean", "value": "sst"}},
+    "costly": {"value": {"op": "mean", "value": COSTLY_EXPRESSION}},
+}
+
+
+@dataclass(frozen=True)
+class Dataset:
+    """Options of `kelvin generate`, and the number of tiles (without a hot spot's) per 512 x 512 tile."""
+
+    box: tuple[float, float, float, float]
+    tile_ratio: float
+    options: str
+
+    def get_arguments(self, tile_count: int) -> list[str]:
+        box = [] if self.box == GLOBE else ["--bbox", ",".join(map(str, self.box))]
+        return ["--tiles", str(max(2, round(self.tile_ratio * tile_count))), *box, *self.options.split()]
+
+
+DATASETS = {
+    "uniform": Dataset(REGION, 1, "--layout uniform"),
+    # As many readings as "uniform", with 30 times the density in one sixteenth of the box.
+    "hot": Dataset(REGION, 16 / 45, "--layout uniform --hot-spot 27,-14,47,6"),
+    # As many again, nine tenths of them within 0.01 degrees.
+    "one_cell": Dataset(REGION, 0.1, "--layout uniform --hot-spot 33.02,3.02,33.03,3.03 --hot-spot-density 576000001"),
+    # Every chunk covers the whole box, so no task is local. A quarter of the readings.
+    "scattered": Dataset((0, 0, 20, 20), 4, "--layout points --size 128"),
+    # Two large tiles, which are on at most four storage nodes.
+    "concentrated": Dataset(REGION, 0, "--layout uniform --size 4096"),
+    # The cost model was developed without these.
+    "held_out_swath": Dataset(GLOBE, 1.2, "--size 448 --seed 77 --hot-spot 100,10,140,40 --hot-spot-density 8"),
+    "held_out_points": Dataset((-120, -20, -50, 50), 1, "--layout points --size 300 --seed 78"),
+}
+
+HELD_OUT_AGGREGATES: list[JsonObject] = [
+    {"op": "max", "value": "radiance"},
+    {"op": "sum", "value": "radiance * red"},
+    {"op": "count"},
+    {"op": "min", "value": "sst"},
+    {"op": "std", "value": "sst"},
+    {"op": "histogram", "value": "sst", "range": [268, 308], "bins": 24},
+    {"op": "best", "score": "(nir - red) / (nir + red)", "values": ["red", "nir"]},
+    {"op": "mean", "value": "sqrt(nir * red) / (1 + abs(lat) / 90)"},
+]
+
+# Returns a query's accumulator_bytes or result_bytes, as `kelvin explain` gives it.
+SizeFunction = Callable[[JsonObject], float]
+
+
+def resize_grid(query: JsonObject, byte_count: float, get_size: SizeFunction) -> JsonObject:
+    """Return the query with a grid of square cells for which get_size is at most byte_count."""
+    west, south, east, north = query["bbox"]
+    cell_bytes = get_size(query | {"grid": {"width": 1, "height": 1}})
+    aspect_ratio = (east - west) / (north - south)
+    height = max(1, math.floor(math.sqrt(byte_count / cell_bytes / aspect_ratio)))
+    return query | {"grid": {"width": max(1, math.floor(height * aspect_ratio)), "height": height}}
+
+
+def create_query(dataset: str, cost: str = "cheap") -> JsonObject:
+    """Return a query of the dataset's whole box, without a grid."""
+    return {"dataset": dataset, "bbox": list(DATASETS[dataset].box), "aggregates": AGGREGATES[cost]}
+
+
+def draw_held_out_query(generator: random.Random) -> tuple[JsonObject, float]:
+    """Return a query without a grid, and its accumulator size, which is log-uniform."""
+    dataset = generator.choice(["held_out_swath", "held_out_swath", "held_out_points"])
+    west, south, east, north = DATASETS[dataset].box
+    fraction = 0.15 ** generator.random()
+    width, height = fraction * (east - west), fraction * (north - south)
+    west, south = generator.uniform(west, east - width), generator.uniform(south, north - height)
+    aggregates = generator.sample(HELD_OUT_AGGREGATES, generator.choice([1, 1, 2]))
+    query = {
+        "dataset": dataset,
+        "bbox": [round(value, 1) for value in (west, south, west + width, south + height)],
+        "aggregates": {f"array_{index}": aggregate for index, aggregate in enumerate(aggregates)},
+        "where": generator.choice([None, None, "quality >= 3", "flags & 4 == 0 and sst > 285"]),
+    }
+    return query, 0.8 * MB * 150 ** generator.random()
