@@ -59,3 +59,7 @@ Each row of the restart table in `docs/catalog.md` that involves a restart is a 
 seeds of 200 random faults each (restart on an intact, empty or old disk; isolation) under continuous
 writes lost no acknowledged command and had no term with two leaders
 (`-Dtest='RestartTest#random*' -Dkelvin.faultCount=200`).
+
+The first form of the trap's test asserted that no member reported leadership, and failed in about one run in
+ten. Each failure was the isolated leader of term 1, which had not yet stepped down. The test now requires that
+no new term gets a leader, and that no member, a deposed leader included, can commit or read.

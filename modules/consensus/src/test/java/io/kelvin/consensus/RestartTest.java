@@ -61,7 +61,7 @@ class RestartTest {
       changeDisk(group, "b", disk);
       group.setIsolated("c", false);
       Member restarted = group.startMember("b");
-      group.assertNoLeader();
+      group.assertUnavailable();
       assertFalse(restarted.isReady());
 
       group.startAll();
@@ -113,11 +113,11 @@ class RestartTest {
       group.stopAll();
       group.startMember("a");
       group.startMember("b");
-      group.assertNoLeader();
+      group.assertUnavailable();
 
       group.stopAll();
       group.startMember("a", true);
-      group.assertNoLeader();
+      group.assertUnavailable();
       group.startMember("b", true);
       group.commit("second");
       group.startAll();

@@ -48,6 +48,7 @@ final class TestGroup implements AutoCloseable {
   private final Set<String> isolatedAddresses = ConcurrentHashMap.newKeySet();
   private final Map<Long, String> leadersByTerm = new ConcurrentHashMap<>();
   private final List<String> violations = new CopyOnWriteArrayList<>();
+  private Map<Long, String> leadersAtLastStop = Map.of();
   private List<String> configuredIds;
   private long snapshotThresholdBytes = 32 << 20;
   private int warmUpEntryCount;
@@ -214,6 +215,7 @@ final class TestGroup implements AutoCloseable {
     Member member = running.remove(id);
     member.log.close();
     member.loop.close();
+    leadersAtLastStop = Map.copyOf(leadersByTerm);
   }
 
   void stopAll() {
@@ -302,10 +304,18 @@ final class TestGroup implements AutoCloseable {
     return waitForLeader().getValues().stream().distinct().toList();
   }
 
-  /** Fails if a member leads at any time during ten election timeouts. */
-  void assertNoLeader() {
+  /**
+   * Fails if, for ten election timeouts, a member commits or reads, or one has been elected since
+   * the last stop. A deposed leader that has not noticed yet is allowed, but is tested too.
+   */
+  void assertUnavailable() {
     for (int round = 0; round < 100; round++) {
-      assertEquals(Optional.empty(), findLeader().map(member -> member.id));
+      for (Member member : running.values()) {
+        CompletableFuture<Void> barrier = member.evaluate(member.log::awaitReadBarrier);
+        assertEquals(ErrorCode.NOT_LEADER, getErrorCode(member.submit("never committed")));
+        assertEquals(ErrorCode.NOT_LEADER, getErrorCode(barrier));
+      }
+      assertEquals(leadersAtLastStop, leadersByTerm);
       sleepMillis(electionTimeoutMillis / 10);
     }
   }
