@@ -14,6 +14,7 @@ dependencies:
   - ruff
   - setuptools
   - shellcheck
+  - sqlite>=3.50 # an older one overwrites the library that GDAL needs
   - tqdm
   - urllib3
   - xarray
