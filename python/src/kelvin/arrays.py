@@ -20,12 +20,15 @@ _CHUNK_SEPARATOR = "/c."
 
 
 class ResultArrays:
-    """The arrays of one result. Threads may add distinct chunks once `arrays` exists."""
+    """The arrays of one result, unless they exceed `max_eager_bytes`. Threads may add distinct chunks."""
 
-    def __init__(self, metadata_objects: Mapping[str, bytes]) -> None:
+    def __init__(self, metadata_objects: Mapping[str, bytes], max_eager_bytes: float) -> None:
         self.metadata_objects = metadata_objects
         self._group = json.loads(metadata_objects["zarr.json"])
         self._metadata: dict[str, JsonObject] = self._group["consolidated_metadata"]["metadata"]
+        self.needs_chunks = self.get_byte_count() <= max_eager_bytes
+        if self.needs_chunks:
+            self.add_chunks(metadata_objects)
 
     def get_byte_count(self) -> int:
         """Return the size of the dense arrays."""

@@ -1,8 +1,9 @@
 """A submitted query: its status, its cancellation and its result."""
 
 import contextlib
+import math
 import threading
-from concurrent.futures import Future, ThreadPoolExecutor
+from functools import partial
 from typing import Any
 from urllib.parse import quote, urlencode
 
@@ -10,15 +11,14 @@ import xarray as xr
 from tqdm.auto import tqdm
 
 from kelvin.arrays import ResultArrays
+from kelvin.download import Download, Sink, SinkFactory, SliceDownloader
 from kelvin.errors import KelvinError, create_error, parse_error
-from kelvin.packs import parse_pack
 from kelvin.transport import JsonObject, Retry, Transport
 
 MAX_EAGER_BYTES = 1 << 30
 """A result above this dense size is opened lazily, unless the caller decides."""
 
 _LONG_POLL_MILLIS = 500
-_CONNECTION_COUNT = 4
 _RELEASE_TIMEOUT_SECONDS = 3
 
 
@@ -59,10 +59,12 @@ class RemoteQuery:
             release: whether to release a result that is not lazy, and to cancel the query on any
                 exception, KeyboardInterrupt included.
         """
+        max_eager_bytes = MAX_EAGER_BYTES if lazy is None else -1 if lazy else math.inf
         is_lazy = False
         try:
-            dataset, is_lazy = self._download_result(lazy, progress)
-            return dataset
+            result = self.download_slices(partial(ResultArrays, max_eager_bytes=max_eager_bytes), progress).sink
+            is_lazy = not result.needs_chunks
+            return self._open_store(result) if is_lazy else result.create_dataset()
         finally:
             if release and not is_lazy:
                 # The caller need not wait for this, and the interpreter does before it exits.
@@ -72,51 +74,17 @@ class RemoteQuery:
         with contextlib.suppress(KelvinError):  # the result then expires by itself
             self._transport.request("DELETE", self._path, retry=Retry(_RELEASE_TIMEOUT_SECONDS))
 
-    def _download_result(self, lazy: bool | None, progress: bool | None) -> tuple[xr.Dataset, bool]:
-        """Return the result, and whether it is lazy."""
-        retry: Retry | None = None  # its deadline counts from the first failure
-        plan_hash, cursor = None, ""
-        transfers: dict[int, Future[None]] = {}
-        workers = ThreadPoolExecutor(_CONNECTION_COUNT)
-        with _create_progress_bar(progress) as bar, contextlib.ExitStack() as cleanup:
-            cleanup.callback(workers.shutdown, wait=False, cancel_futures=True)
-            while True:
-                status = self._poll_status("/slices", {"cursor": cursor} if cursor else {}, bar)
-                cursor, has_succeeded = status["cursor"], status["state"] == "succeeded"
-                if "plan_hash" not in status:
-                    continue
-                if status["plan_hash"] != plan_hash:
-                    response = self._transport.request("GET", f"{self._path}/metadata")
-                    plan_hash, transfers = response.headers["Kelvin-Plan-Hash"], {}
-                    result = ResultArrays(parse_pack(response.data))
-                    is_lazy = result.get_byte_count() > MAX_EAGER_BYTES if lazy is None else lazy
-                    if not is_lazy:
-                        result.add_chunks(result.metadata_objects)
-                    if status["plan_hash"] != plan_hash:
-                        cursor = ""
-                        continue
-                if is_lazy:
-                    if has_succeeded:
-                        return self._open_store(result), True
-                    continue
-                for entry in status["slices"]:
-                    if entry["slice"] not in transfers:
-                        transfers[entry["slice"]] = workers.submit(
-                            self._download_slice,
-                            entry["urls"],
-                            result,
-                            (retry or Retry(0)).attempt_timeout_seconds,
-                        )
-                if not has_succeeded:
-                    continue
-                error = _remove_failed_transfers(transfers)
-                if error is None and len(transfers) == status["slice_count"]:
-                    return result.create_dataset(), False
-                if error is None:
-                    error = KelvinError(f"expected {status['slice_count']} slices, got {len(transfers)}")
-                retry = retry or self._transport.create_retry()
-                retry.wait_for_next_attempt(error)
-                cursor = ""  # lists every slice again, with fresh URLs
+    def download_slices(self, create_sink: SinkFactory[Sink], progress: bool | None = None) -> Download[Sink]:
+        """Pass the result's Zarr objects to a sink while the query runs, and return once it has them all.
+
+        Args:
+            create_sink: receives the metadata objects. It is called again if the query is replanned, and
+                the earlier sink is then abandoned.
+            progress: see `get_result`.
+        """
+        with _create_progress_bar(progress) as bar:
+            downloader = SliceDownloader(self._transport, self._path, create_sink)
+            return downloader.run(lambda parameters: self._poll_status("/slices", parameters, bar))
 
     def _poll_status(self, path_suffix: str, parameters: dict[str, str], bar: Any) -> JsonObject:
         path = f"{self._path}{path_suffix}?{urlencode({'wait_millis': _LONG_POLL_MILLIS, **parameters})}"
@@ -129,34 +97,12 @@ class RemoteQuery:
         bar.update(status["progress"] - bar.n)
         return status
 
-    def _download_slice(self, urls: list[str], result: ResultArrays, timeout_seconds: float) -> None:
-        error = create_error("data_unavailable", "no compute node is live")
-        for url in urls:
-            try:
-                result.add_chunks(parse_pack(self._transport.send_once("GET", url, timeout_seconds).data))
-                return
-            except KelvinError as failure:
-                error = failure
-        raise error
-
     def _open_store(self, result: ResultArrays) -> xr.Dataset:
         from kelvin.store import ResultStore  # importing zarr takes longer than a small query
 
         store = ResultStore(self._transport, self._path, result.metadata_objects)
         dataset: xr.Dataset = xr.open_zarr(store, chunks=None, zarr_format=3, consolidated=True, decode_timedelta=False)
         return dataset
-
-
-def _remove_failed_transfers(transfers: dict[int, Future[None]]) -> KelvinError | None:
-    """Wait for all transfers, and return the error of one that failed."""
-    error = None
-    for index, transfer in list(transfers.items()):
-        try:
-            transfer.result()
-        except KelvinError as failure:
-            error = failure
-            del transfers[index]
-    return error
 
 
 def _create_progress_bar(progress: bool | None) -> Any:

@@ -1,0 +1,106 @@
+"""Downloads the slices of a result in parallel while the query runs."""
+
+import time
+from collections.abc import Callable, Mapping
+from concurrent.futures import Future, ThreadPoolExecutor
+from dataclasses import dataclass
+from typing import Generic, Protocol, TypeVar
+
+from kelvin.errors import KelvinError, create_error
+from kelvin.packs import parse_pack
+from kelvin.transport import JsonObject, Retry, Transport
+
+_CONNECTION_COUNT = 4
+
+
+class ChunkSink(Protocol):
+    """Receives the verified objects of a result, from several threads."""
+
+    needs_chunks: bool
+    """If false, no slice is downloaded."""
+
+    def add_chunks(self, objects: Mapping[str, bytes]) -> None: ...
+
+
+Sink = TypeVar("Sink", bound=ChunkSink)
+SinkFactory = Callable[[Mapping[str, bytes]], Sink]
+
+
+@dataclass(frozen=True)
+class Download(Generic[Sink]):
+    """A complete download. `success_time` is the `time.monotonic()` at which the query was seen to succeed."""
+
+    sink: Sink
+    status: JsonObject
+    success_time: float
+
+
+class SliceDownloader(Generic[Sink]):
+    """One download of one query's result."""
+
+    def __init__(self, transport: Transport, query_path: str, create_sink: SinkFactory[Sink]) -> None:
+        self._transport = transport
+        self._query_path = query_path
+        self._create_sink = create_sink
+        self._retry: Retry | None = None  # its deadline counts from the first failure
+        self._workers = ThreadPoolExecutor(_CONNECTION_COUNT)
+
+    def run(self, poll_slices: Callable[[dict[str, str]], JsonObject]) -> Download[Sink]:
+        try:
+            return self._download_slices(poll_slices)
+        finally:
+            self._workers.shutdown(wait=False, cancel_futures=True)
+
+    def _download_slices(self, poll_slices: Callable[[dict[str, str]], JsonObject]) -> Download[Sink]:
+        plan_hash, cursor, success_time = None, "", 0.0
+        transfers: dict[int, Future[None]] = {}
+        while True:
+            status = poll_slices({"cursor": cursor} if cursor else {})
+            cursor, has_succeeded = status["cursor"], status["state"] == "succeeded"
+            if has_succeeded and not success_time:
+                success_time = time.monotonic()
+            if "plan_hash" not in status:
+                continue
+            if status["plan_hash"] != plan_hash:
+                response = self._transport.request("GET", f"{self._query_path}/metadata")
+                plan_hash, transfers = response.headers["Kelvin-Plan-Hash"], {}
+                sink = self._create_sink(parse_pack(response.data))
+                if status["plan_hash"] != plan_hash:
+                    cursor = ""
+                    continue
+            for entry in status["slices"] if sink.needs_chunks else ():
+                if entry["slice"] not in transfers:
+                    transfers[entry["slice"]] = self._workers.submit(self._download_slice, entry["urls"], sink)
+            if not has_succeeded:
+                continue
+            error = _remove_failed_transfers(transfers)
+            if not sink.needs_chunks or (error is None and len(transfers) == status["slice_count"]):
+                return Download(sink, status, success_time)
+            self._retry = self._retry or self._transport.create_retry()
+            self._retry.wait_for_next_attempt(
+                error or KelvinError(f"expected {status['slice_count']} slices, got {len(transfers)}")
+            )
+            cursor = ""  # lists every slice again, with fresh URLs
+
+    def _download_slice(self, urls: list[str], sink: Sink) -> None:
+        timeout_seconds = (self._retry or Retry(0)).attempt_timeout_seconds
+        error = create_error("data_unavailable", "no compute node is live")
+        for url in urls:
+            try:
+                sink.add_chunks(parse_pack(self._transport.send_once("GET", url, timeout_seconds).data))
+                return
+            except KelvinError as failure:
+                error = failure
+        raise error
+
+
+def _remove_failed_transfers(transfers: dict[int, Future[None]]) -> KelvinError | None:
+    """Wait for all transfers, and return the error of one that failed."""
+    error = None
+    for index, transfer in list(transfers.items()):
+        try:
+            transfer.result()
+        except KelvinError as failure:
+            error = failure
+            del transfers[index]
+    return error
