@@ -36,12 +36,13 @@ class QueryRun:
 class Cluster:
     """A local cluster, or the one at endpoint on a trusted network, driven through the command line."""
 
-    def __init__(self, directory: Path, endpoint: str | None = None) -> None:
+    def __init__(self, directory: Path, endpoint: str | None = None, kelvin: Path = KELVIN) -> None:
         self.directory = directory
+        self.kelvin = kelvin
         self.flags = ["--endpoint", endpoint, "--allow-plaintext"] if endpoint else ["--cluster", str(directory)]
 
     def create_command(self, *arguments: str | Path | int) -> list[str]:
-        return [str(KELVIN), *map(str, arguments), *self.flags, "--json"]
+        return [str(self.kelvin), *map(str, arguments), *self.flags, "--json"]
 
     def run_command(self, *arguments: str | Path | int) -> str:
         """Return the command's standard output, or raise RuntimeError with it."""
@@ -76,9 +77,11 @@ class Cluster:
 
 
 @contextlib.contextmanager
-def start_cluster(directory: Path, storage_count: int, compute_count: int, memory: str) -> Iterator[Cluster]:
+def start_cluster(
+    directory: Path, storage_count: int, compute_count: int, memory: str, kelvin: Path = KELVIN
+) -> Iterator[Cluster]:
     """Run a cluster on whatever data the directory holds."""
-    cluster = Cluster(directory)
+    cluster = Cluster(directory, kelvin=kelvin)
     try:
         sizes = ("--storage", storage_count, "--compute", compute_count, "--compute-memory", memory)
         cluster.run_command("cluster", "start", *sizes)
