@@ -43,6 +43,17 @@ a dozen threads and much generic code, of which Ratis's metrics are roughly 15%.
 The last two rows ran on G1, the others on the serial collector. The empty entries cost 1,000 fsyncs in the
 first seconds of a leader, and warm the followers too.
 
+With the lower thresholds C2 then compiled nearly everything, on all three coordinators, just when a new cluster was busy. Leaving
+C2 out was a loss above, where the thresholds were normal; with the lower ones it is a gain. Three alternating runs on 6 shared
+cores, from start-up through 200 small queries:
+
+| Compilers | Accepting a query, first 50 | Last 100 | CPU of three coordinators |
+|---|---|---|---|
+| C1 and C2 | 21.2, 19.7, 20.8 ms | 7.5, 7.5, 5.9 ms | 75, 92, 83 s |
+| C1 alone | 9.7, 6.2, 6.6 ms | 5.6, 5.2, 5.1 ms | 23, 19, 22 s |
+
+A coordinator with more than the default heap keeps C2, for the loops over a large catalog.
+
 ## Timeouts
 
 The election timeout is 500 to 800 ms. Failover took 0.72 to 1.23 s after SIGKILL and 0.60 to 1.23 s after

@@ -49,6 +49,8 @@ public record JvmSizing(Role role, long memoryBytes, int coreCount) {
                   // Commits are too rare to reach the usual thresholds; see
                   // journal/raft-latency.md.
                   "-XX:CompileThresholdScaling=0.05",
+                  // Only a large catalog repays the optimizing compiler's time.
+                  "-XX:TieredStopAtLevel=" + (memoryBytes > DEFAULT_COORDINATOR_BYTES ? 4 : 1),
                   "-Xms64m",
                   "-Xmx" + formatSize(memoryBytes));
           case STORAGE ->
