@@ -48,13 +48,28 @@ public final class TileUploader {
 
   private CompletableFuture<TileAcknowledgement> spoolAndReplicate(
       TileUpload upload, long length, PayloadSource body) {
-    TileSpool spool = new TileSpool(context.store(), length, body, context.tileExecutor());
-    CompletableFuture<TileIndex> index = spool.receive();
+    TileSpool spool;
+    try {
+      spool = new TileSpool(context.store(), length, body, context.tileExecutor());
+    } catch (KelvinException failure) {
+      return failSpool(failure);
+    }
+    CompletableFuture<TileIndex> index =
+        spool.receive().exceptionallyCompose(TileUploader::failSpool);
     CompletableFuture<TileAcknowledgement> replication =
         new TileReplication(context, upload, spool, index).run();
     // Even an early answer waits for the body, since most clients read no response until then.
     return index
         .thenCompose(_ -> replication)
         .whenCompleteAsync((_, _) -> spool.close(), context.tileExecutor());
+  }
+
+  /** This node's full disk is no reason to refuse a tile, so the client is told to retry. */
+  private static <T> CompletableFuture<T> failSpool(Throwable failure) {
+    KelvinException error = KelvinException.from(failure);
+    return CompletableFuture.failedFuture(
+        error.getCode() == ErrorCode.DISK_FULL
+            ? new KelvinException(ErrorCode.UNAVAILABLE, error.getMessage(), error)
+            : error);
   }
 }

@@ -30,8 +30,18 @@ final class NodeUrls {
     if (relays.isEmpty()) {
       throw createNoRelayError(leader.membership());
     }
+    List<Node> withSpace =
+        relays.stream()
+            .filter(node -> !node.isLive() || node.getHeartbeat().getFreeDiskBytes() > 0)
+            .toList();
+    if (withSpace.isEmpty()) {
+      throw new KelvinException(
+          ErrorCode.DISK_FULL,
+          "an upload passes through a compute node's disk, and all %d are full, such as that of %s"
+              .formatted(relays.size(), relays.getFirst().getId()));
+    }
     long epochMillis = leader.term().getLoop().getEpochMillis();
-    return relays.stream()
+    return withSpace.stream()
         .limit(MAX_UPLOAD_URL_COUNT)
         .map(
             node ->

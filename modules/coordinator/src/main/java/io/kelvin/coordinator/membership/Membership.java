@@ -116,6 +116,13 @@ public final class Membership implements Admission.ComputeNodes {
                 < term.getOptions().repairGraceMillis());
   }
 
+  /** Returns whether the node is draining, or has been dead for at least the given time. */
+  public boolean isGone(Node node, long deadMillis) {
+    return node.isDraining()
+        || (node.state == Node.State.DEAD
+            && term.getMillis() - node.unavailableSinceMillis >= deadMillis);
+  }
+
   /** Returns a clause for an error message that names the nodes of a role that are not live. */
   public String describeUnavailableNodes(boolean isStorage) {
     List<Node> nodes = getNodes(node -> node.isStorage() == isStorage && !node.isSchedulable());

@@ -22,6 +22,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** The leader's part of an upload: placement before the copies are written, and the commit. */
 public final class TileIngest {
+  /** How long clients are told to retry while too many storage nodes are dead. */
+  private static final long REFUSAL_DELAY_MILLIS = 15_000;
+
   private final LeaderTerm term;
   private final Membership membership;
   private final Placement placement;
@@ -126,8 +129,12 @@ public final class TileIngest {
           "a tile needs %d storage nodes with more than %d free bytes; the disks of %s are full"
               .formatted(MIN_REPLICA_COUNT, length, fullNodeIds));
     }
+    List<Node> storageNodes = membership.getNodes(Node::isStorage);
+    long goneCount =
+        storageNodes.stream().filter(node -> membership.isGone(node, REFUSAL_DELAY_MILLIS)).count();
+    boolean isLasting = goneCount > 0 && storageNodes.size() - goneCount < MIN_REPLICA_COUNT;
     throw new KelvinException(
-        ErrorCode.UNAVAILABLE,
+        isLasting ? ErrorCode.INSUFFICIENT_NODES : ErrorCode.UNAVAILABLE,
         "a tile needs %d storage nodes and %d can take it; %s%s"
             .formatted(
                 MIN_REPLICA_COUNT,
