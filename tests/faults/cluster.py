@@ -32,6 +32,10 @@ class Node:
         process = self.process
         return process is not None and process.poll() is not None and self.process is process
 
+    def check_process(self) -> None:
+        if self.has_exited():
+            raise RuntimeError(f"{self.id} has exited by itself: {self.process}")
+
     def send_signal(self, number: signal.Signals) -> None:
         if self.process:
             self.process.send_signal(number)
@@ -118,7 +122,9 @@ class Cluster:
         command += [find_command(), "node", str(self.disk_directory / "nodes.conf")]
         command += [f"node.{name}={value}" for name, value in values.items()]
         with (self.directory / "logs" / f"{node.id}.log").open("ab") as log:
-            node.process = subprocess.Popen([*command, *overrides], stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+            node.process = subprocess.Popen(
+                [*command, *overrides], stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True
+            )
 
     def start_stopped_nodes(self) -> None:
         """Start every node that is not running, and wait until the whole cluster has recovered."""
@@ -136,6 +142,8 @@ class Cluster:
 
     def has_recovered(self, nodes: Sequence[Node]) -> bool:
         """Return whether the present processes of nodes serve, and storage nodes' tiles have all replicas."""
+        for node in nodes:
+            node.check_process()
         status = self.get_status()
         entries = {entry["id"]: entry for entry in status["nodes"] if entry["state"] == "live"}
         for node in nodes:

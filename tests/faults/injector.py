@@ -75,8 +75,7 @@ class Injector:
         random = Random(f"{self._seed} {role}")
         while not stop.wait(random.uniform(0, 1)):
             for node in self._cluster.get_nodes(role):
-                if node.has_exited():
-                    raise RuntimeError(f"{node.id} has exited by itself")
+                node.check_process()
             kind = random.choice(_DAMAGE_KINDS + _OTHER_KINDS)
             with contextlib.ExitStack() as stack:
                 if kind in _DAMAGE_KINDS and role != "coordinator":
@@ -183,8 +182,6 @@ class Injector:
                 if kind == "flip_bits":
                     node.wipe_disk()
                 self._cluster.start_node(node)
-            if node.has_exited():
-                raise RuntimeError(f"{node.id} has exited by itself after {kind}")
             return self._cluster.has_recovered([node])
 
         if not wait_until(has_recovered, RECOVERY_TIMEOUT_SECONDS):

@@ -55,8 +55,7 @@ class Testbed:
 
     def record_final_state(self, find_corrupt_files: Callable[[], list[str]] = list) -> None:
         for node in self.cluster.nodes.values():
-            if node.has_exited():
-                self.history.record_failure("availability", f"{node.id} has exited by itself")
+            node.check_process()
         load.record_final_state(self.session, lambda: self._find_surplus_files() + find_corrupt_files())
 
     def _find_surplus_files(self) -> list[str]:

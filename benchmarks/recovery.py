@@ -1,0 +1,231 @@
+#!/usr/bin/env python3
+"""Time 12 concurrent long queries while one node is killed, paused or cut off halfway, against healthy runs.
+
+Each compute node has one core to itself, so the others cannot use that of a failed node. The fault lasts until all
+queries have ended. Prints one JSON object per run; --summarize turns files of those into a table.
+"""
+
+import argparse
+import itertools
+import json
+import os
+import signal
+import statistics
+import sys
+import tempfile
+import threading
+from collections import defaultdict
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+
+import harness
+from harness import JsonObject
+
+sys.path.extend([str(harness.REPOSITORY / "tests"), str(harness.REPOSITORY / "python/src")])
+
+from faults.cluster import Cluster, Node
+from faults.network import enter_namespaces
+from faults.testbed import select_distribution
+
+STRATEGIES = ("auto", "replicated", "partitioned", "hybrid")
+FAULT_KINDS = ("kill", "pause", "cut")
+# A failed compute node drives some of the queries, and only runs tasks of the others; so it measures both roles.
+VICTIMS = (*(f"driver-{strategy}" for strategy in STRATEGIES), "storage", "leader")
+CASES = [f"{kind}:{victim}" for victim in VICTIMS for kind in FAULT_KINDS]
+QUERIES_PER_STRATEGY = 3
+CALIBRATION_TERM_COUNT = 2
+
+
+class EndpointClient(harness.Cluster):
+    """The command line, connected by endpoints."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        super().__init__(cluster.disk_directory)
+        os.environ |= {"KELVIN_ENDPOINT": ",".join(cluster.endpoints), "KELVIN_TOKEN": cluster.token}
+
+    def create_command(self, *arguments: str | Path | int) -> list[str]:
+        return [os.environ["KELVIN_COMMAND"], *map(str, arguments), "--allow-plaintext", "--json"]
+
+
+@dataclass(frozen=True)
+class Run:
+    replies: dict[str, JsonObject]
+    hashes: dict[str, str]
+    cpu_seconds: float
+
+    def get_wait_seconds(self, name: str) -> float:
+        return float(self.replies[name]["client"]["wait_millis"]) / 1000
+
+
+def create_queries(term_count: int) -> dict[str, JsonObject]:
+    """Return distinct queries whose cost is about proportional to term_count."""
+    queries = {}
+    for index, strategy in enumerate(STRATEGIES * QUERIES_PER_STRATEGY):
+        condition = " + ".join(f"sin(lat + {index}.{term}1)" for term in range(term_count))
+        queries[f"{strategy}-{index}"] = {
+            "dataset": "swath",
+            "bbox": [-180, -90, 180, 90],
+            "grid": {"resolution": 0.25},
+            "where": f"{condition} < {term_count}",
+            "aggregates": {"mean": {"op": "mean", "value": "sst"}},
+            "strategy": strategy,
+        }
+    return queries
+
+
+class Benchmark:
+    def __init__(self, directory: Path, compute_count: int, tile_count: int) -> None:
+        self.cluster = Cluster(directory, 4, compute_count, {"node.memory": 512 << 20})
+        cores = sorted(os.sched_getaffinity(0))
+        if len(cores) < compute_count:
+            raise SystemExit(f"--compute {compute_count} exceeds the {len(cores)} available cores")
+        for node, core in zip(self.cluster.get_nodes("compute"), cores, strict=False):
+            node.cores = [core]
+        self.cluster.start_stopped_nodes()
+        self.client = EndpointClient(self.cluster)
+        self.client.run_command("generate", "swath", "--tiles", tile_count)
+        self._cpu_seconds: dict[str, float] = {}
+
+    def run_queries(self, queries: dict[str, JsonObject], during_run: Callable[[], None] = lambda: None) -> Run:
+        start_cpu_seconds = self._read_cpu_seconds()
+        with ThreadPoolExecutor(1) as executor:
+            future = executor.submit(during_run)
+            _, runs = self.client.run_queries(queries, self.cluster.disk_directory / "results")
+            future.result()
+        cpu_seconds = self._read_cpu_seconds() - start_cpu_seconds
+        hashes = {run.name: harness.hash_result(run.output) for run in runs}
+        return Run({run.name: run.reply for run in runs}, hashes, cpu_seconds)
+
+    def calibrate_queries(self, seconds: float) -> tuple[dict[str, JsonObject], Run]:
+        """Return queries of which even the fastest takes the given time, and a healthy run of them."""
+        term_count = CALIBRATION_TERM_COUNT
+        self.run_queries(create_queries(term_count))
+        while True:
+            run = self.run_queries(queries := create_queries(term_count))
+            least_seconds = min(map(run.get_wait_seconds, queries))
+            if least_seconds >= seconds:
+                return queries, run
+            term_count = int(term_count * 1.15 * seconds / least_seconds) + 1
+
+    def run_case(self, case: str, queries: dict[str, JsonObject], delay_seconds: float) -> tuple[Run, dict[str, str]]:
+        """Return a run with the fault, and the victim's role for each query. The cluster then recovers."""
+        kind, victim_name = case.split(":")
+        roles: dict[str, str] = {}
+        victims: list[Node] = []
+
+        def inject_fault() -> None:
+            threading.Event().wait(delay_seconds)
+            drivers = self._find_drivers(queries)
+            victims.append(victim := self._choose_victim(victim_name, drivers))
+            for name, driver in drivers.items():
+                roles[name] = victim_name if victim.role != "compute" else "driver" if driver is victim else "compute"
+            self._read_cpu_seconds()
+            if kind == "kill":
+                victim.kill_process()
+            elif kind == "pause":
+                victim.send_signal(signal.SIGSTOP)
+            else:
+                self.cluster.network.add_blocks(self.cluster.network.create_isolation(victim.id))
+
+        run = self.run_queries(queries, inject_fault)
+        victims[0].send_signal(signal.SIGCONT)
+        self.cluster.network.remove_blocks(self.cluster.network.create_isolation(victims[0].id))
+        self.cluster.start_stopped_nodes()
+        if kind == "kill" and victims[0].role == "compute":
+            self.run_queries(create_queries(1))  # warms up the new JVM
+        return run, roles
+
+    def _find_drivers(self, queries: dict[str, JsonObject]) -> dict[str, Node]:
+        """Return the driver of each query that is running."""
+        transport = self.cluster.transport
+        drivers = {}
+        for entry in transport.request_json("GET", "/v1/queries?state=running")["queries"]:
+            status = transport.request_json("GET", f"/v1/queries/{entry['query_id']}")
+            name = next(name for name, query in queries.items() if query["where"] == status["query"]["where"])
+            drivers[name] = self.cluster.nodes[status["driver"]]
+        return drivers
+
+    def _choose_victim(self, victim_name: str, drivers: dict[str, Node]) -> Node:
+        if victim_name == "leader":
+            return self.cluster.get_leader()
+        if victim_name == "storage":
+            return self.cluster.get_nodes("storage")[0]
+        return next(node for name, node in drivers.items() if name.startswith(victim_name.removeprefix("driver-")))
+
+    def _read_cpu_seconds(self) -> float:
+        """Return the compute nodes' CPU time. A killed node keeps its last reading."""
+        for node in self.cluster.get_nodes("compute"):
+            if node.process:
+                seconds = harness.read_cpu_seconds([{"role": "compute", "pid": node.process.pid}])["compute"]
+                self._cpu_seconds[f"{node.id} {node.process.pid}"] = seconds
+        return sum(self._cpu_seconds.values())
+
+
+def run_cases(benchmark: Benchmark, cases: list[str], seconds: float, cases_per_healthy_run: int) -> None:
+    """Compare each fault with the mean of the healthy runs before and after it."""
+    queries, previous_run = benchmark.calibrate_queries(seconds)
+    for batch in itertools.batched(cases, cases_per_healthy_run):
+        delay_seconds = statistics.median(map(previous_run.get_wait_seconds, queries)) / 2
+        results = [(case, *benchmark.run_case(case, queries, delay_seconds)) for case in batch]
+        healthy_runs = [previous_run, previous_run := benchmark.run_queries(queries)]
+        for case, run, roles in results:
+            if not run.hashes == healthy_runs[0].hashes == healthy_runs[1].hashes:
+                raise SystemExit(f"a result under {case} differs from the healthy one")
+            waits = [
+                {
+                    "role": role,
+                    "strategy": queries[name]["strategy"],
+                    "seconds": run.get_wait_seconds(name),
+                    "healthy_seconds": [healthy_run.get_wait_seconds(name) for healthy_run in healthy_runs],
+                }
+                for name, role in roles.items()
+            ]
+            cpu_ratio = run.cpu_seconds / statistics.mean(healthy_run.cpu_seconds for healthy_run in healthy_runs)
+            harness.print_measurement("recovery", case=case, redone_share=round(cpu_ratio - 1, 3), waits=waits)
+
+
+def print_summary(paths: list[Path]) -> None:
+    """Print, per role and fault, the median and worst wait over the healthy one, and the waits within the target."""
+    waits: dict[tuple[str, str], list[JsonObject]] = defaultdict(list)
+    for line in itertools.chain.from_iterable(path.read_text().splitlines() for path in paths):
+        record = json.loads(line)
+        for wait in record["waits"]:
+            derived = {"healthy": statistics.mean(wait["healthy_seconds"]), "redone_share": record["redone_share"]}
+            waits[wait["role"], record["case"].split(":")[0]].append(wait | derived)
+    print(f"| Role | Fault | {' | '.join(STRATEGIES)} | Within target | Redone |\n{'|---' * 8}|")
+    for (role, kind), group in sorted(waits.items()):
+        cells = [role, kind]
+        for strategy in STRATEGIES:
+            ratios = [wait["seconds"] / wait["healthy"] for wait in group if wait["strategy"] == strategy]
+            cells.append(f"{statistics.median(ratios):.2f} / {max(ratios):.2f}" if ratios else "")
+        cells.append(f"{sum(wait['seconds'] <= 1.15 * wait['healthy'] + 3 for wait in group)} of {len(group)}")
+        cells.append(f"{statistics.median(wait['redone_share'] for wait in group):.1%}")
+        print(f"| {' | '.join(cells)} |")
+    healthy_seconds = sorted(wait["healthy"] for group in waits.values() for wait in group)
+    print(f"\nHealthy waits: {healthy_seconds[0]:.1f} to {healthy_seconds[-1]:.1f} s")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--cases", nargs="+", choices=CASES, default=CASES, metavar="KIND:VICTIM")
+    parser.add_argument("--compute", type=int, default=8, help="compute nodes, and so cores")
+    parser.add_argument("--tiles", type=int, default=288, help="synthetic tiles of 512 x 512 readings")
+    parser.add_argument("--seconds", type=float, default=30, help="the least healthy wait")
+    parser.add_argument("--cases-per-healthy-run", type=int, default=3)
+    parser.add_argument("--logs", type=Path, help="a new directory that keeps the nodes' logs")
+    parser.add_argument("--summarize", type=Path, nargs="+", metavar="FILE")
+    arguments = parser.parse_args()
+    if arguments.summarize:
+        print_summary(arguments.summarize)
+        return
+    select_distribution()
+    enter_namespaces()
+    directory = (arguments.logs or Path(tempfile.mkdtemp(prefix="kelvin-recovery-"))).absolute()
+    benchmark = Benchmark(directory, arguments.compute, arguments.tiles)
+    run_cases(benchmark, arguments.cases, arguments.seconds, arguments.cases_per_healthy_run)
+
+
+if __name__ == "__main__":
+    main()
