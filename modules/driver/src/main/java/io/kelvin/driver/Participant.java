@@ -3,8 +3,10 @@ package io.kelvin.driver;
 import io.kelvin.protocol.proto.NodeInfo;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 
 /** One session of a compute node in a query. A node that is evicted and returns is a new one. */
 final class Participant {
@@ -15,6 +17,9 @@ final class Participant {
   final Deque<Integer> queuedTasks = new ArrayDeque<>();
   final Map<Long, Attempt> attempts = new LinkedHashMap<>();
   int runningTaskCount;
+
+  /** The tasks whose tiles it could not read since its last successful task. */
+  final Set<Integer> unreadableTasks = new HashSet<>();
 
   /** The memory for slices that is not in use. Adopted partials can make it negative. */
   long freeBytes;

@@ -168,7 +168,10 @@ final class TaskDispatcher {
   }
 
   private boolean stealTasks(Participant thief) {
-    if (queuedCount == 0 || !query.isEnabled(Optimization.WORK_STEALING)) {
+    // A node that cannot read is always idle, and would take back the tasks that it failed.
+    if (queuedCount == 0
+        || !query.isEnabled(Optimization.WORK_STEALING)
+        || !thief.unreadableTasks.isEmpty()) {
       return false;
     }
     // Within its group, the thief can hold the slices of the tasks that it takes.

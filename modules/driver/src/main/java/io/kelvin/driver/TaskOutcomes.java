@@ -35,6 +35,8 @@ record TaskOutcomes(
     }
     if (report.getUnreadableBlobIdsCount() == 0 && report.getFailedAddressesCount() == 0) {
       limits.recordProgress("task " + task);
+      runner.unreadableTasks.clear();
+      evictFailedReaders(task);
       dispatcher.retryTask(task, null);
     } else if (ledger.findSlicesNeeding(task).isEmpty()) {
       limits.forgetFailures("task " + task);
@@ -70,8 +72,18 @@ record TaskOutcomes(
     }
   }
 
+  /** A node that fails to read what another node can read is cut off from storage. */
+  private void evictFailedReaders(int task) {
+    for (Participant reader : roster.getParticipants()) {
+      if (reader.unreadableTasks.contains(task)) {
+        scope.execute(() -> roster.evict(reader, "it cannot read the tiles of task " + task));
+      }
+    }
+  }
+
   /** The tiles may have moved, or the runner alone may be unable to reach them. */
   private void retryReading(int task, Participant runner, List<Long> blobIds) {
+    runner.unreadableTasks.add(task);
     if (limits.recordFailure("task " + task, () -> locations.createUnavailableError(blobIds)) > 1) {
       roster.requireSecondNode();
     }
