@@ -20,6 +20,9 @@ final class RaftMethods {
   static final Method<Int64Value, StringValue> CONFIRM_TERM =
       new Method<>(904, "confirm_term", Int64Value.parser(), StringValue.parser());
 
+  static final Method<Empty, Empty> PROBE =
+      new Method<>(905, "probe_member", Empty.parser(), Empty.parser());
+
   private RaftMethods() {}
 
   private static Method<BytesValue, BytesValue> createMethod(int id, String name) {

@@ -72,6 +72,7 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
   private final RaftOptions options;
   private final Transport transport;
   private final RestartGate gate;
+  private final ReachabilityCheck reachability;
   private final long timeoutMillis;
   private final Map<String, String> learnedAddresses = new ConcurrentHashMap<>();
   private final Map<RaftPeerId, FollowerInfo> followers = new ConcurrentHashMap<>();
@@ -83,6 +84,7 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
     this.options = options;
     this.transport = transport;
     this.gate = gate;
+    reachability = new ReachabilityCheck(transport);
     timeoutMillis = 6L * options.electionTimeoutMillis();
     registerHandler(RaftMethods.REQUEST_VOTE, this::handleRequestVote);
     registerHandler(RaftMethods.APPEND_ENTRIES, this::handleAppendEntries);
@@ -117,6 +119,7 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
 
   private AbstractMessage handleRequestVote(ByteBuffer bytes) throws IOException {
     RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(bytes);
+    checkReachable(request.getServerRequest());
     // Given the voter's last entry, Ratis would ignore a vote from an empty log. The gate's rule
     // subsumes that one, and lets a single intact disk recover the group.
     return getServer(gate.allowsVote(request)).requestVote(request).toBuilder()
@@ -126,6 +129,7 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
 
   private AbstractMessage handleAppendEntries(ByteBuffer bytes) throws IOException {
     AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(bytes);
+    checkReachable(request.getServerRequest());
     return getServer(gate.allowsLeader(request.getLeaderTerm())).appendEntries(request);
   }
 
@@ -138,6 +142,14 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
       throw new CallException("coordinator " + options.selfId() + " is loading a snapshot");
     }
     return current.installSnapshot(request);
+  }
+
+  /** Neither follows nor elects a member that cannot be called. */
+  private void checkReachable(RaftRpcRequestProto header) throws IOException {
+    String id = header.getRequestorId().toStringUtf8();
+    if (!reachability.isReachable(getAddress(id))) {
+      throw new CallException("coordinator " + options.selfId() + " cannot connect to " + id);
+    }
   }
 
   private RaftServer getServer(boolean isAllowed) throws IOException {
