@@ -118,7 +118,7 @@ final class TaskInput {
     return corrupt;
   }
 
-  void scanChunks(BatchSink sink) {
+  void scanChunks(BatchSink sink, Runnable afterChunk) {
     ChunkScanner scanner =
         Objects.requireNonNullElseGet(layout.idleScanners().poll(), layout.scanPlan()::newScanner);
     for (Chunk chunk : chunks) {
@@ -127,6 +127,7 @@ final class TaskInput {
         columns[index] = chunk.parts()[index].getBytes();
       }
       scanner.scanChunk(chunk.scan(), chunk.chunk(), columns, sink);
+      afterChunk.run();
     }
     layout.idleScanners().add(scanner);
   }

@@ -164,7 +164,7 @@ final class TaskRun {
       return new Scan(corruptRanges, List.of(), List.of(), 0);
     }
     try (TaskRouter router = new TaskRouter(session, command, writable)) {
-      input.scanChunks(router);
+      input.scanChunks(router, resources.workers()::recordStep);
       List<Integer> untouchedSlices =
           command.getBindingsList().stream()
               .map(PartialRef::getSlice)

@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 
 /** Runs CPU-bound jobs, and completes their futures on the event loop. */
@@ -13,6 +14,7 @@ final class Workers {
   private final EventLoop loop;
   private final Queue<Runnable> urgentJobs = new ArrayDeque<>();
   private final Queue<Runnable> scanJobs = new ArrayDeque<>();
+  private final AtomicBoolean hasStepped = new AtomicBoolean();
   private int pendingJobCount;
   private long lastProgressMillis;
 
@@ -30,8 +32,16 @@ final class Workers {
     return submit(scanJobs, job);
   }
 
-  /** Returns for how long jobs have been pending without any completing. */
+  /** Shows that a long job is advancing. Any thread can call it. */
+  void recordStep() {
+    hasStepped.set(true);
+  }
+
+  /** Returns for how long jobs have been pending without any completing or advancing. */
   long getStalledMillis() {
+    if (hasStepped.getAndSet(false)) {
+      lastProgressMillis = loop.getMillis();
+    }
     return pendingJobCount == 0 ? 0 : loop.getMillis() - lastProgressMillis;
   }
 
