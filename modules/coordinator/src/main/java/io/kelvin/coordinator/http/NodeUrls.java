@@ -71,8 +71,10 @@ final class NodeUrls {
     /** Fails unless some node can serve the slice. */
     void checkAvailable(SliceResult slice) {
       if (getCopyNodes(slice).stream().allMatch(node -> node.getState() == Node.State.DEAD)) {
+        boolean isLasting =
+            getCopyNodes(slice).stream().allMatch(membership::isLastinglyUnavailable);
         throw new KelvinException(
-            ErrorCode.DATA_UNAVAILABLE,
+            isLasting ? ErrorCode.DATA_UNAVAILABLE : ErrorCode.UNAVAILABLE,
             "slice %d of the result is only on the dead nodes %s"
                 .formatted(
                     slice.getSlice(),

@@ -14,6 +14,7 @@ import io.kelvin.core.QueryParser;
 import io.kelvin.protocol.BlockLayouts;
 import io.kelvin.protocol.StatsMessages;
 import io.kelvin.protocol.proto.PlanShape;
+import io.kelvin.protocol.proto.QueryPhase;
 import io.kelvin.protocol.proto.QueryRecord;
 import io.kelvin.protocol.proto.QuerySpec;
 import io.kelvin.protocol.proto.SliceResult;
@@ -111,6 +112,10 @@ final class ResultRoutes {
     QueryStatus status = getStatus(call);
     PlanShape shape = status.shape();
     if (shape == null) {
+      if (status.record().getPhase() == QueryPhase.QUERY_PHASE_ACTIVE) {
+        // A client can have seen the plan at an earlier leader; the driver reports it again.
+        throw new KelvinException(ErrorCode.UNAVAILABLE, "the query has no plan yet");
+      }
       throw createStateError(status, "has no plan");
     }
     return getSchema(status.record().getSpec(), shape)

@@ -37,6 +37,10 @@ public final class Membership implements Admission.ComputeNodes {
   private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
   private static final long PROBE_TIMEOUT_MILLIS = 10_000;
   private static final long STARTING_HOLD_MILLIS = 500;
+
+  /** For how long clients are told to retry a request that needs a dead node. */
+  private static final long RESTART_ALLOWANCE_MILLIS = 15_000;
+
   private static final int MAX_NAMED_NODE_COUNT = 20;
 
   private final LeaderTerm term;
@@ -116,11 +120,11 @@ public final class Membership implements Admission.ComputeNodes {
                 < term.getOptions().repairGraceMillis());
   }
 
-  /** Returns whether the node is draining, or has been dead for at least the given time. */
-  public boolean isGone(Node node, long deadMillis) {
+  /** Returns whether the node is draining, or has been dead for longer than a restart takes. */
+  public boolean isLastinglyUnavailable(Node node) {
     return node.isDraining()
         || (node.state == Node.State.DEAD
-            && term.getMillis() - node.unavailableSinceMillis >= deadMillis);
+            && term.getMillis() - node.unavailableSinceMillis >= RESTART_ALLOWANCE_MILLIS);
   }
 
   /** Returns a clause for an error message that names the nodes of a role that are not live. */

@@ -22,9 +22,6 @@ import java.util.concurrent.CompletableFuture;
 
 /** The leader's part of an upload: placement before the copies are written, and the commit. */
 public final class TileIngest {
-  /** How long clients are told to retry while too many storage nodes are dead. */
-  private static final long REFUSAL_DELAY_MILLIS = 15_000;
-
   private final LeaderTerm term;
   private final Membership membership;
   private final Placement placement;
@@ -130,9 +127,10 @@ public final class TileIngest {
               .formatted(MIN_REPLICA_COUNT, length, fullNodeIds));
     }
     List<Node> storageNodes = membership.getNodes(Node::isStorage);
-    long goneCount =
-        storageNodes.stream().filter(node -> membership.isGone(node, REFUSAL_DELAY_MILLIS)).count();
-    boolean isLasting = goneCount > 0 && storageNodes.size() - goneCount < MIN_REPLICA_COUNT;
+    long unavailableCount =
+        storageNodes.stream().filter(membership::isLastinglyUnavailable).count();
+    boolean isLasting =
+        unavailableCount > 0 && storageNodes.size() - unavailableCount < MIN_REPLICA_COUNT;
     throw new KelvinException(
         isLasting ? ErrorCode.INSUFFICIENT_NODES : ErrorCode.UNAVAILABLE,
         "a tile needs %d storage nodes and %d can take it; %s%s"
