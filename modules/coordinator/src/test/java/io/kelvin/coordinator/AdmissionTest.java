@@ -92,7 +92,20 @@ class AdmissionTest {
   @Test
   void requestAboveTheCapacityIsCappedIfItCanRunInPasses() {
     reserve(createRequest(1, 4, 10 * CAPACITY, 1).setMinBytesPerNode(1_000), "a");
-    assertEquals(CAPACITY, grants.get(1L).getBytesPerNode());
+    assertEquals(CAPACITY - CAPACITY / 8, grants.get(1L).getBytesPerNode());
+  }
+
+  @Test
+  void smallQueryRunsBesideQueriesThatCouldUseAllMemory() {
+    reserve(createRequest(1, 4, 10 * CAPACITY, 400).setMinBytesPerNode(CAPACITY / 4), "a");
+    reserve(createRequest(2, 4, 10 * CAPACITY, 400).setMinBytesPerNode(CAPACITY / 4), "a");
+    // Query 1 overruns its prediction, and query 2 is overdue.
+    loop.runFor(500_000);
+    reserve(createRequest(3, 4, CAPACITY / 16, 1), "b");
+    assertEquals(Set.of(1L, 3L), grants.keySet());
+    loop.runFor(110_000);
+    reserve(createRequest(4, 4, CAPACITY / 64, 1), "b");
+    assertEquals(Set.of(1L, 3L), grants.keySet(), "query 2 has waited for the maximum deferral");
   }
 
   @Test
@@ -146,7 +159,7 @@ class AdmissionTest {
     reserve(createRequest(2, 4, CAPACITY, 4_000).setMinBytesPerNode(1_000), "b");
     reserve(createRequest(3, 4, CAPACITY, 4).setMinBytesPerNode(1_000), "c");
     assertEquals(Set.of(1L, 3L), grants.keySet());
-    assertEquals(CAPACITY - CAPACITY / 2, grants.get(3L).getBytesPerNode());
+    assertEquals(CAPACITY / 2 - CAPACITY / 16, grants.get(3L).getBytesPerNode());
   }
 
   @Test

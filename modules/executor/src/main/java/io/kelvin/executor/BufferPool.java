@@ -1,19 +1,20 @@
 package io.kelvin.executor;
 
-import java.util.ArrayDeque;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
- * Flow control: grants bytes of buffer space, all at once and in order of arrival. A request larger
- * than the pool runs alone. Confined to the event loop.
+ * Flow control: grants bytes of buffer space, all at once and in the order of a {@link FairQueue}.
+ * A request larger than the pool runs alone. Confined to the event loop.
  */
 final class BufferPool {
+  /** The rough cost of receiving, scanning or encoding one byte. */
+  private static final double SECONDS_PER_BYTE = 2e-9;
+
   private record Request(long bytes, CompletableFuture<Boolean> grant) {}
 
   private final long capacityBytes;
-  private final Queue<Request> requests = new ArrayDeque<>();
+  private final FairQueue<Request> requests = new FairQueue<>();
   private long usedBytes;
   private boolean isGranting;
 
@@ -27,7 +28,8 @@ final class BufferPool {
   }
 
   /** Starts {@code action} once it has the bytes, and frees them when its future completes. */
-  <T> CompletableFuture<T> runWithBytes(long bytes, Supplier<CompletableFuture<T>> action) {
+  <T> CompletableFuture<T> runWithBytes(
+      QueryFlow flow, long bytes, Supplier<CompletableFuture<T>> action) {
     Request request = new Request(bytes, new CompletableFuture<>());
     CompletableFuture<T> result =
         request
@@ -38,7 +40,7 @@ final class BufferPool {
                   usedBytes -= bytes;
                   grantRequests();
                 });
-    requests.add(request);
+    requests.add(flow, (double) bytes * SECONDS_PER_BYTE, request);
     grantRequests();
     return result;
   }
@@ -52,8 +54,8 @@ final class BufferPool {
       return;
     }
     isGranting = true;
-    while (!requests.isEmpty() && fits(requests.element().bytes())) {
-      Request request = requests.remove();
+    while (!requests.isEmpty() && fits(requests.getNext().bytes())) {
+      Request request = requests.removeNext();
       usedBytes += request.bytes();
       request.grant().complete(true);
     }

@@ -27,6 +27,9 @@ final class Contributions {
   /** A contribution up to this size travels with its announcement, and saves a round trip. */
   private static final int MAX_INLINE_BYTES = 32 << 10;
 
+  /** Contributions are received in order of arrival, since each holds a buffer of its sender. */
+  private static final QueryFlow RECEIVE_FLOW = new QueryFlow("", 0);
+
   /** What one task has for one holder. */
   record Outgoing(String address, List<SliceContribution> slices, ByteBuffer payload) {}
 
@@ -78,6 +81,7 @@ final class Contributions {
     return resources
         .receivePool()
         .runWithBytes(
+            RECEIVE_FLOW,
             byteCount,
             () ->
                 (isInline
@@ -124,6 +128,7 @@ final class Contributions {
                 resources
                     .workers()
                     .submitUrgent(
+                        session.flow,
                         () -> applySlices(session, request, payload.getBuffer(), writable))
                     .whenComplete(
                         (value, failure) ->

@@ -31,7 +31,7 @@ final class PartialExporter {
           return session
               .resources
               .workers()
-              .submitUrgent(() -> encode(partial, coverage, request, isSparse));
+              .submitUrgent(session.flow, () -> encode(partial, coverage, request, isSparse));
         });
   }
 

@@ -17,7 +17,7 @@ final class QuerySession {
   final OpenQueryRequest request;
   final PartialTable partials;
   final QueryLayout layout;
-  final TaskScheduler.QueryFlow flow;
+  final QueryFlow flow;
 
   /** Hides cached indexes from before the session, if the query asks for that. */
   final long minCacheSequence;
@@ -33,8 +33,7 @@ final class QuerySession {
     this.request = request;
     this.partials = partials;
     layout = partials.getLayout();
-    flow =
-        new TaskScheduler.QueryFlow(request.getSpec().getUser(), request.getPredictedCoreSeconds());
+    flow = new QueryFlow(request.getSpec().getUser(), request.getPredictedCoreSeconds());
     minCacheSequence = layout.query().cache() ? 0 : resources.indexCache().getNextSequence();
   }
 

@@ -70,6 +70,7 @@ final class SliceFinisher {
     return resources
         .finishPool()
         .runWithBytes(
+            session.flow,
             bufferBytes,
             () -> {
               session.checkOpen();
@@ -143,6 +144,7 @@ final class SliceFinisher {
     return resources
         .workers()
         .submitUrgent(
+            session.flow,
             () -> {
               ByteBuffer payload = response.payload().getBuffer();
               for (Fragment fragment : response.message().getFragmentsList()) {
@@ -181,7 +183,7 @@ final class SliceFinisher {
   private CompletableFuture<PackEncoder.Pack> submitEncoding(
       Map<Integer, SharedBlock> localBlocks) {
     coverageCheck.checkComplete();
-    return resources.workers().submitUrgent(() -> encodeBlocks(localBlocks));
+    return resources.workers().submitUrgent(session.flow, () -> encodeBlocks(localBlocks));
   }
 
   private PackEncoder.Pack encodeBlocks(Map<Integer, SharedBlock> localBlocks) {

@@ -19,6 +19,9 @@ import java.util.concurrent.CompletionException;
  * loop, except for {@link #scanInput}.
  */
 final class TaskRun {
+  /** The rough time of one unit of a query's cost per reading. */
+  private static final double SECONDS_PER_COST_UNIT = 1e-10;
+
   /** The outcome of a scan, which changed nothing if it found corrupt ranges. */
   private record Scan(
       Set<TileRange> corruptRanges,
@@ -64,21 +67,27 @@ final class TaskRun {
                     resources
                         .taskPool()
                         .runWithBytes(
+                            session.flow,
                             input.getBufferBytes(),
                             () -> readAndScan(input).thenCompose(this::deliverContributions)))
             .exceptionally(this::reportUnreadableTiles)
             .whenComplete((value, failure) -> endReading());
-    double chunkCount = command.getChunkCountsList().stream().mapToInt(Integer::intValue).sum();
     resources
         .scheduler()
         .submit(
             session.flow,
-            chunkCount * session.request.getCostPerReading(),
+            estimateCostSeconds(),
             () -> {
               start.complete(true);
               return slot;
             });
     return end;
+  }
+
+  private double estimateCostSeconds() {
+    return (double) session.request.getShape().getTaskReadingCount()
+        * session.request.getCostPerReading()
+        * SECONDS_PER_COST_UNIT;
   }
 
   private CompletableFuture<TaskInput> prepareInput() {
@@ -119,7 +128,7 @@ final class TaskRun {
             writable ->
                 resources
                     .workers()
-                    .submitScan(() -> scanInput(input, writable))
+                    .submitScan(session.flow, () -> scanInput(input, writable))
                     .whenComplete(
                         (scan, failure) ->
                             session.partials.endWrite(

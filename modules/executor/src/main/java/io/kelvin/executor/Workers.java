@@ -1,20 +1,36 @@
 package io.kelvin.executor;
 
 import io.kelvin.transport.EventLoop;
-import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 
-/** Runs CPU-bound jobs, and completes their futures on the event loop. */
+/**
+ * Runs CPU-bound jobs by earliest deadline, and completes their futures on the event loop.
+ *
+ * <p>A job's deadline grows with the size of its query, so short queries overtake long ones. It
+ * stays within a fraction of a second, because a queued job holds a task slot or a buffer that a
+ * short query may need. The queues of those resources decide the users' shares.
+ */
 final class Workers {
+  private static final double DEFERRAL_MILLIS_PER_DOUBLING = 20;
+
+  /** A scan lets the urgent jobs of its own and of slightly larger queries pass. */
+  private static final double SCAN_DEFERRAL_MILLIS = 40;
+
+  private record Job(long deadlineMillis, long sequence, Runnable action) {}
+
   private final Executor threads;
   private final EventLoop loop;
-  private final Queue<Runnable> urgentJobs = new ArrayDeque<>();
-  private final Queue<Runnable> scanJobs = new ArrayDeque<>();
   private final AtomicBoolean hasStepped = new AtomicBoolean();
+  private final Queue<Job> jobs =
+      new PriorityQueue<>(
+          Comparator.comparingLong(Job::deadlineMillis).thenComparingLong(Job::sequence));
+  private long nextSequence;
   private int pendingJobCount;
   private long lastProgressMillis;
 
@@ -23,13 +39,13 @@ final class Workers {
     this.loop = loop;
   }
 
-  /** Runs a job that frees memory or that a peer waits for, ahead of the queued scans. */
-  <T> CompletableFuture<T> submitUrgent(Supplier<T> job) {
-    return submit(urgentJobs, job);
+  /** Runs a job that frees memory or that a peer waits for, ahead of its query's recent scans. */
+  <T> CompletableFuture<T> submitUrgent(QueryFlow flow, Supplier<T> job) {
+    return submit(DEFERRAL_MILLIS_PER_DOUBLING * flow.sizeRank, job);
   }
 
-  <T> CompletableFuture<T> submitScan(Supplier<T> job) {
-    return submit(scanJobs, job);
+  <T> CompletableFuture<T> submitScan(QueryFlow flow, Supplier<T> job) {
+    return submit(DEFERRAL_MILLIS_PER_DOUBLING * flow.sizeRank + SCAN_DEFERRAL_MILLIS, job);
   }
 
   /** Shows that a long job is advancing. Any thread can call it. */
@@ -45,20 +61,22 @@ final class Workers {
     return pendingJobCount == 0 ? 0 : loop.getMillis() - lastProgressMillis;
   }
 
-  private <T> CompletableFuture<T> submit(Queue<Runnable> queue, Supplier<T> job) {
+  private <T> CompletableFuture<T> submit(double deferralMillis, Supplier<T> job) {
     if (pendingJobCount++ == 0) {
       lastProgressMillis = loop.getMillis();
     }
     CompletableFuture<T> future = new CompletableFuture<>();
     synchronized (this) {
-      queue.add(() -> runJob(job, future));
+      jobs.add(
+          new Job(
+              loop.getMillis() + (long) deferralMillis, nextSequence++, () -> runJob(job, future)));
     }
     threads.execute(() -> takeJob().run());
     return future;
   }
 
   private synchronized Runnable takeJob() {
-    return urgentJobs.isEmpty() ? scanJobs.remove() : urgentJobs.remove();
+    return jobs.remove().action();
   }
 
   private <T> void runJob(Supplier<T> job, CompletableFuture<T> future) {

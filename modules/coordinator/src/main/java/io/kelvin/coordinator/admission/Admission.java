@@ -28,6 +28,9 @@ public final class Admission {
   static final long MAX_DEFERRAL_MILLIS = 600_000;
   private static final double DEFERRAL_PER_DURATION = 2;
 
+  /** A small query may use memory earmarked for one that is at least this many times as long. */
+  private static final double OVERTAKING_RATIO = 10;
+
   /** A pass examines this many requests from the head of the queue. */
   private static final int MAX_EXAMINED_COUNT = 128;
 
@@ -193,6 +196,7 @@ public final class Admission {
     long nowMillis = loop.getMillis();
     int coreCount = pool.getCoreCount();
     long backfillHorizonMillis = Long.MAX_VALUE;
+    double maxOvertakingCoreSeconds = Double.POSITIVE_INFINITY;
     int position = 0;
     for (Waiter waiter : sortByDeadline(coreCount)) {
       ReserveMemoryRequest request = waiter.request;
@@ -205,7 +209,10 @@ public final class Admission {
         continue;
       }
       long durationMillis = toDurationMillis(request.getPredictedCoreSeconds(), coreCount);
-      boolean mayBackfill = nowMillis + durationMillis < backfillHorizonMillis;
+      boolean mayBackfill =
+          nowMillis + durationMillis < backfillHorizonMillis
+              || (pool.isSmall(request)
+                  && request.getPredictedCoreSeconds() < maxOvertakingCoreSeconds);
       MemoryPool.Offer offer = pool.findOffer(request, waiter.driverNodeId, mayBackfill);
       if (offer != null && offer.slowdown() * durationMillis <= estimateWaitMillis(waiter)) {
         grantOffer(waiter, pool, offer, replies);
@@ -222,6 +229,11 @@ public final class Admission {
       if (waiter.backfillHorizonMillis != null) {
         backfillHorizonMillis = Math.min(backfillHorizonMillis, waiter.backfillHorizonMillis);
         pool.earmarkMemory(request);
+        boolean mayBeOvertaken = nowMillis - waiter.arrivalMillis < MAX_DEFERRAL_MILLIS;
+        maxOvertakingCoreSeconds =
+            Math.min(
+                maxOvertakingCoreSeconds,
+                mayBeOvertaken ? request.getPredictedCoreSeconds() / OVERTAKING_RATIO : 0);
       }
     }
   }

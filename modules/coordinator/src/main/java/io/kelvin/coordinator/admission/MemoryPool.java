@@ -13,6 +13,9 @@ final class MemoryPool {
   /** The assumed cost of each further pass over the output, as a fraction of the query's time. */
   private static final double PASS_COST = 0.25;
 
+  /** A query that can run in passes leaves this fraction of the free memory to later queries. */
+  private static final int HEADROOM_DIVISOR = 8;
+
   /**
    * A possible grant.
    *
@@ -79,7 +82,20 @@ final class MemoryPool {
   /** Returns the bytes per node of a full grant: the request's, capped at the nodes' capacity. */
   long getFullBytes(ReserveMemoryRequest request) {
     return Math.min(
-        request.getBytesPerNode(), ascendingCapacities[nodes.size() - getFullNodeCount(request)]);
+        request.getBytesPerNode(),
+        subtractHeadroom(request, ascendingCapacities[nodes.size() - getFullNodeCount(request)]));
+  }
+
+  /** Returns whether the request fits in the headroom that others leave on an idle node. */
+  boolean isSmall(ReserveMemoryRequest request) {
+    return request.getBytesPerNode() <= ascendingCapacities[0] / HEADROOM_DIVISOR;
+  }
+
+  private long subtractHeadroom(ReserveMemoryRequest request, long bytes) {
+    long minBytes = getMinBytes(request);
+    boolean leavesHeadroom =
+        minBytes < request.getBytesPerNode() && minBytes <= ascendingCapacities[0] / 2;
+    return leavesHeadroom ? bytes - bytes / HEADROOM_DIVISOR : bytes;
   }
 
   /** Returns the bytes that are available on each of the nodes that a full grant would take. */
@@ -97,7 +113,8 @@ final class MemoryPool {
     long bestBytes = 0;
     double bestSlowdown = Double.POSITIVE_INFINITY;
     for (int count = request.getNodeCount() == 0 ? fullCount : 1; count <= fullCount; count++) {
-      long bytes = Math.min(fullBytes, sorted.get(count - 1).getAvailableBytes(mayBackfill));
+      long availableBytes = sorted.get(count - 1).getAvailableBytes(mayBackfill);
+      long bytes = Math.min(fullBytes, subtractHeadroom(request, availableBytes));
       if (bytes < getMinBytes(request)) {
         break;
       }
