@@ -11,6 +11,14 @@ public interface PartialContext {
   /** Reserves {@code bytes} of the memory budget, or returns false without waiting. */
   boolean tryReserve(long bytes);
 
+  /**
+   * Like {@link #tryReserve}, for state that would take any amount, and that is cheap to spill. It
+   * should leave some memory for the other state.
+   */
+  default boolean tryReserveBulk(long bytes) {
+    return tryReserve(bytes);
+  }
+
   void release(long bytes);
 
   /** Returns an existing directory for temporary files, which a partial deletes when closed. */

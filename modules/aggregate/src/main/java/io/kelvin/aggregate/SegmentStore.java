@@ -74,7 +74,7 @@ final class SegmentStore implements VariableState {
 
   private boolean tryAddPage(int minBytes) {
     int pageBytes = Math.max(minBytes, Math.clamp(reservedBytes, MIN_PAGE_BYTES, MAX_PIECE_BYTES));
-    if (!context.tryReserve(pageBytes)) {
+    if (!context.tryReserveBulk(pageBytes)) {
       return false;
     }
     reservedBytes += pageBytes;

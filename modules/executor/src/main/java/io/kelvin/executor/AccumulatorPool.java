@@ -76,14 +76,13 @@ final class AccumulatorPool {
 
     @Override
     public boolean tryReserve(long bytes) {
-      synchronized (AccumulatorPool.this) {
-        boolean fits =
-            usedGrowthBytes + bytes <= growthBytes || reservedBytes + bytes <= capacityBytes / 2;
-        if (fits) {
-          updateUsage(0, bytes, false);
-        }
-        return fits;
-      }
+      return tryReserveWithin(bytes, growthBytes, capacityBytes / 2);
+    }
+
+    /** Leaves an eighth of the query's share and of the pool for wide sums and work space. */
+    @Override
+    public boolean tryReserveBulk(long bytes) {
+      return tryReserveWithin(bytes, growthBytes - growthBytes / 8, capacityBytes * 3 / 8);
     }
 
     @Override
@@ -99,6 +98,19 @@ final class AccumulatorPool {
     /** Returns the unused bytes now, and the others as running jobs release them. */
     void close() {
       updateUsage(0, 0, true);
+    }
+
+    private boolean tryReserveWithin(long bytes, long maxGrowthBytes, long maxPoolBytes) {
+      synchronized (AccumulatorPool.this) {
+        // The share of a closed account may belong to another query by now.
+        boolean fits =
+            (!isClosed && usedGrowthBytes + bytes <= maxGrowthBytes)
+                || reservedBytes + bytes <= maxPoolBytes;
+        if (fits) {
+          updateUsage(0, bytes, false);
+        }
+        return fits;
+      }
     }
 
     private void updateUsage(long denseDelta, long growthDelta, boolean closes) {

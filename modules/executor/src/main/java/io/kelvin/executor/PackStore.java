@@ -85,7 +85,10 @@ final class PackStore {
             .build();
     return session
         .callPeer(
-            address, BlobMethods.PUT_BLOB, new Envelope<>(request, Payload.wrap(pack.bytes())))
+            address,
+            BlobMethods.PUT_BLOB,
+            new Envelope<>(request, Payload.wrap(pack.bytes())),
+            !targetAddresses.isEmpty())
         .thenApply(
             response -> {
               if (!response.message().getIsComplete()) {

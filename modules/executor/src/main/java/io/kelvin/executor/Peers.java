@@ -14,11 +14,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
  * Bulk calls to other nodes. A busy peer can take many seconds to answer, so a short timeout cannot
  * detect a dead one. Instead a silent peer is probed, and an unanswered probe fails all calls to
- * it. Confined to the event loop, on which its futures complete.
+ * it. A peer that answers probes and no call has a stalled disk, and fails the calls that another
+ * node can serve. Confined to the event loop, on which its futures complete.
  */
 final class Peers {
   private static final long CALL_TIMEOUT_MILLIS = 30_000;
@@ -26,13 +28,22 @@ final class Peers {
   private static final long MIN_SUSPICION_MILLIS = 2_000;
   private static final int MAX_SUSPICION_DOUBLINGS = 3;
 
+  /** A peer is stalled once it has answered no call for this many probe timeouts. */
+  private static final int PROBE_TIMEOUTS_PER_STALL = 3;
+
+  private record Call(CompletableFuture<?> result, boolean hasAlternative) {}
+
   private static final class Peer {
-    final Map<Long, CompletableFuture<?>> calls = new LinkedHashMap<>();
+    final Map<Long, Call> calls = new LinkedHashMap<>();
     long lastResponseMillis;
+    long lastProgressMillis;
     long probeTimeoutMillis;
     long suspectedUntilMillis = Long.MIN_VALUE;
     int failureCount;
     boolean isWatched;
+
+    /** Whether a call has taken the full timeout since the last one that succeeded. */
+    boolean hasTimedOut;
   }
 
   private final Transport transport;
@@ -59,15 +70,21 @@ final class Peers {
     return peer != null && loop.getMillis() < peer.suspectedUntilMillis;
   }
 
+  /** {@code hasAlternative} says that the caller can turn to another node if this one stalls. */
   <Q extends MessageLite, R extends MessageLite> CompletableFuture<Envelope<R>> exchange(
-      String address, Method<Q, R> method, Envelope<Q> request, long probeTimeoutMillis) {
+      String address,
+      Method<Q, R> method,
+      Envelope<Q> request,
+      long probeTimeoutMillis,
+      boolean hasAlternative) {
     Peer peer = peers.computeIfAbsent(address, key -> new Peer());
     if (peer.calls.isEmpty()) {
       peer.lastResponseMillis = loop.getMillis();
+      peer.lastProgressMillis = loop.getMillis();
     }
     CompletableFuture<Envelope<R>> result = new CompletableFuture<>();
     long callId = callCount++;
-    peer.calls.put(callId, result);
+    peer.calls.put(callId, new Call(result, hasAlternative));
     peer.probeTimeoutMillis = probeTimeoutMillis;
     if (!peer.isWatched) {
       peer.isWatched = true;
@@ -80,6 +97,8 @@ final class Peers {
               boolean isAwaited = peer.calls.remove(callId) != null;
               if (failure == null) {
                 peer.lastResponseMillis = loop.getMillis();
+                peer.lastProgressMillis = loop.getMillis();
+                peer.hasTimedOut = false;
                 peer.failureCount = 0;
                 peer.suspectedUntilMillis = Long.MIN_VALUE;
                 if (!result.complete(response)) {
@@ -90,6 +109,7 @@ final class Peers {
                 if (code == ErrorCode.UNAVAILABLE || code == ErrorCode.TIMEOUT) {
                   suspectPeer(peer);
                 }
+                peer.hasTimedOut |= code == ErrorCode.TIMEOUT;
                 result.completeExceptionally(failure);
               }
             },
@@ -103,6 +123,14 @@ final class Peers {
 
   private void checkPeer(String address, Peer peer) {
     long startMillis = loop.getMillis();
+    long stalledMillis = startMillis - peer.lastProgressMillis;
+    if (stalledMillis > PROBE_TIMEOUTS_PER_STALL * peer.probeTimeoutMillis) {
+      String message = address + " has answered no call for " + stalledMillis + " ms";
+      failCalls(
+          peer,
+          call -> call.hasAlternative() || peer.hasTimedOut,
+          new KelvinException(ErrorCode.TIMEOUT, message));
+    }
     if (peer.calls.isEmpty()) {
       peer.isWatched = false;
     } else if (startMillis - peer.lastResponseMillis < peer.probeTimeoutMillis / 4) {
@@ -118,7 +146,7 @@ final class Peers {
                 if (failure == null) {
                   peer.lastResponseMillis = loop.getMillis();
                 } else if (peer.lastResponseMillis <= startMillis && !wasPaused) {
-                  failCalls(peer, failure);
+                  failCalls(peer, call -> true, failure);
                 }
                 scheduleCheck(address, peer);
               },
@@ -126,11 +154,13 @@ final class Peers {
     }
   }
 
-  private void failCalls(Peer peer, Throwable failure) {
-    suspectPeer(peer);
-    List<CompletableFuture<?>> calls = List.copyOf(peer.calls.values());
-    peer.calls.clear();
-    calls.forEach(call -> call.completeExceptionally(failure));
+  private void failCalls(Peer peer, Predicate<Call> filter, Throwable failure) {
+    List<Call> failedCalls = peer.calls.values().stream().filter(filter).toList();
+    if (!failedCalls.isEmpty()) {
+      suspectPeer(peer);
+      peer.calls.values().removeIf(filter);
+      failedCalls.forEach(call -> call.result().completeExceptionally(failure));
+    }
   }
 
   private void suspectPeer(Peer peer) {

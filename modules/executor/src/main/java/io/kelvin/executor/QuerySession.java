@@ -75,7 +75,14 @@ final class QuerySession {
 
   <Q extends MessageLite, R extends MessageLite> CompletableFuture<Envelope<R>> callPeer(
       String address, Method<Q, R> method, Envelope<Q> message) {
-    return resources.peers().exchange(address, method, message, request.getPeerTimeoutMillis());
+    return callPeer(address, method, message, false);
+  }
+
+  <Q extends MessageLite, R extends MessageLite> CompletableFuture<Envelope<R>> callPeer(
+      String address, Method<Q, R> method, Envelope<Q> message, boolean hasAlternative) {
+    return resources
+        .peers()
+        .exchange(address, method, message, request.getPeerTimeoutMillis(), hasAlternative);
   }
 
   private int getEpoch() {

@@ -123,12 +123,19 @@ final class ReplicaReader {
     private CompletableFuture<?> sendRequest(String address, List<TileRange> ranges, long bytes) {
       ReadBlobsRequest.Builder request =
           ReadBlobsRequest.newBuilder().setKind(BlobKind.BLOB_KIND_TILE);
+      boolean hasAlternative = true;
       for (TileRange range : ranges) {
+        hasAlternative &=
+            range.source.failedAddresses.size() + 1 < range.source.replicaAddresses.size();
         request.addIds(range.source.blobId).addOffsets(range.offset).addLengths(range.length);
       }
       return peers
           .exchange(
-              address, BlobMethods.READ_BLOBS, Envelope.of(request.build()), probeTimeoutMillis)
+              address,
+              BlobMethods.READ_BLOBS,
+              Envelope.of(request.build()),
+              probeTimeoutMillis,
+              hasAlternative)
           .handle(
               (response, failure) -> {
                 pendingBytes.merge(address, -bytes, Long::sum);
