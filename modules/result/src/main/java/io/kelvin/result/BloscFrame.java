@@ -28,7 +28,7 @@ import net.jpountz.lz4.LZ4Factory;
  */
 @SuppressWarnings(
     "ByteBufferBackingArray") // This class allocates the buffers whose arrays it uses.
-final class BloscFrame {
+public final class BloscFrame {
   private static final int HEADER_BYTES = 16;
   private static final byte FORMAT_VERSION = 2;
   private static final byte LZ4_VERSION = 1;
@@ -104,7 +104,7 @@ final class BloscFrame {
    *
    * @throws IllegalArgumentException if it is damaged, or does not hold {@code length} bytes
    */
-  static byte[] decodeFrame(byte[] bytes, int length) {
+  public static byte[] decodeFrame(byte[] bytes, int length) {
     ByteBuffer frame = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
     try {
       int flags = frame.get(2);

@@ -22,6 +22,7 @@ public final class MemoryBlobStore implements BlobStore {
 
   private final Map<BlobKey, Blob> blobs = new LinkedHashMap<>();
   private final long capacityBytes;
+  private boolean isFull;
 
   public MemoryBlobStore(long capacityBytes) {
     this.capacityBytes = capacityBytes;
@@ -33,6 +34,11 @@ public final class MemoryBlobStore implements BlobStore {
     copy.blobs.putAll(blobs);
     copy.blobs.values().removeIf(blob -> !blob.isDurable());
     return copy;
+  }
+
+  /** Makes the disk refuse new blobs, as if other files had filled it. */
+  public void setFull(boolean isFull) {
+    this.isFull = isFull;
   }
 
   /** Corrupts an existing blob; {@code bitIndex} wraps around its length. */
@@ -120,7 +126,7 @@ public final class MemoryBlobStore implements BlobStore {
 
   @Override
   public long getFreeBytes() {
-    return Math.max(0, capacityBytes - getStoredBytes());
+    return isFull ? 0 : Math.max(0, capacityBytes - getStoredBytes());
   }
 
   @Override

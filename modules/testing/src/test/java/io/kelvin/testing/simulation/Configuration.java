@@ -1,0 +1,59 @@
+package io.kelvin.testing.simulation;
+
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/**
+ * The cluster and the load that a seed draws.
+ *
+ * @param hasUnequalBudgets whether some compute nodes have twice {@code memoryBudgetBytes}
+ * @param hotTileShare the share of tiles that lie in one small region
+ * @param maxJobMillis the longest time that a job takes on a healthy node
+ * @param loadMillis the period in which queries, writes and faults start
+ */
+record Configuration(
+    Scenario scenario,
+    int storageCount,
+    int computeCount,
+    int replicaCount,
+    int maxCoreCount,
+    long memoryBudgetBytes,
+    boolean hasUnequalBudgets,
+    int tileCount,
+    double hotTileShare,
+    int queryCount,
+    int writeCount,
+    int maxLatencyMillis,
+    int maxJobMillis,
+    long loadMillis) {
+
+  static Configuration draw(RandomGenerator random) {
+    Scenario scenario = Scenario.draw(random);
+    boolean hasPermanentFault =
+        scenario == Scenario.NODE_LOSS || scenario == Scenario.PERMANENT_FAULT;
+    int storageCount = random.nextInt(hasPermanentFault ? 3 : 2, 6);
+    return new Configuration(
+        scenario,
+        storageCount,
+        random.nextInt(hasPermanentFault ? 2 : 1, random.nextInt(8) == 0 ? 10 : 6),
+        storageCount > 2 && random.nextInt(4) == 0 ? 3 : 2,
+        random.nextInt(1, 4),
+        choose(random, List.of(4L, 5L, 8L, 16L)) << 20,
+        random.nextInt(5) == 0,
+        random.nextInt(3, 32),
+        choose(random, List.of(0.0, 0.3, 0.9)),
+        random.nextInt(1, 6),
+        random.nextInt(10),
+        choose(random, List.of(1, 3, 20)),
+        choose(random, List.of(2, 30, 300)),
+        switch (scenario) {
+          case STORM -> 40_000;
+          case BURST -> choose(random, List.of(500, 2_000, 5_000));
+          default -> choose(random, List.of(100, 1_500));
+        });
+  }
+
+  static <T> T choose(RandomGenerator random, List<T> options) {
+    return options.get(random.nextInt(options.size()));
+  }
+}

@@ -1,0 +1,240 @@
+package io.kelvin.testing.simulation;
+
+import io.kelvin.fakes.FakeProcess;
+import io.kelvin.protocol.proto.BlobKind;
+import io.kelvin.protocol.proto.TileRecord;
+import io.kelvin.storage.BlobKey;
+import io.kelvin.testing.MemoryBlobStore;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.random.RandomGenerator;
+
+/** Injects faults. Each returns the action that ends it, or null if it does not apply now. */
+final class Faults {
+  enum Kind {
+    CRASH,
+    POWER_LOSS,
+    EMPTY_DISK,
+    OLD_DISK,
+    PAUSE,
+    STALL,
+    SLOWDOWN,
+    ISOLATION,
+    PAIRWISE_PARTITION,
+    STORAGE_PARTITION,
+    UNRELIABLE_NETWORK,
+    FLIPPED_BIT,
+    FULL_DISK,
+    ELECTION
+  }
+
+  private final SimulatedCluster cluster;
+  private final RandomGenerator random;
+  private final NetworkConditions conditions;
+  private final Map<String, MemoryBlobStore> backups = new HashMap<>();
+  private final Set<String> resultLossNodeIds = new TreeSet<>();
+  private int resultLossCount;
+  private boolean hasFullDisk;
+
+  Faults(SimulatedCluster cluster) {
+    this.cluster = cluster;
+    random = cluster.random;
+    conditions = cluster.conditions;
+  }
+
+  /** Returns the number of faults that can have destroyed a copy of a slice pack. */
+  int getResultLossCount() {
+    return resultLossCount;
+  }
+
+  boolean hasLostResults(String nodeId) {
+    return resultLossNodeIds.contains(nodeId);
+  }
+
+  /** Copies the disks, for {@link Kind#OLD_DISK} to bring back. */
+  void backUpDisks() {
+    cluster.dataNodes.forEach(node -> backups.put(node.id, node.disk.copyDurableBlobs()));
+  }
+
+  /** Injects a fault in {@code node}, or between it and {@code peer}. */
+  Runnable inject(Kind kind, SimulatedNode node, SimulatedNode peer) {
+    SimulatedDataNode data = node instanceof SimulatedDataNode cast && node.isAlive() ? cast : null;
+    return switch (kind) {
+      case CRASH -> crashNode(node);
+      case POWER_LOSS -> data == null ? null : cutPower(data);
+      case EMPTY_DISK, OLD_DISK ->
+          data == null || !canLoseDisk(data) ? null : replaceDisk(data, kind == Kind.OLD_DISK);
+      case PAUSE -> pauseNode(node);
+      case STALL -> data == null || data.isStalled ? null : stallNode(data);
+      case SLOWDOWN -> data == null ? null : slowNode(data);
+      case ISOLATION -> partition(node.id, null);
+      case PAIRWISE_PARTITION -> node.equals(peer) ? null : partition(node.id, peer.id);
+      case STORAGE_PARTITION -> node instanceof SimulatedComputeNode ? cutFromStorage(node) : null;
+      case UNRELIABLE_NETWORK -> degradeNetwork();
+      case FLIPPED_BIT -> data == null ? null : flipBits(data);
+      case FULL_DISK -> data == null || hasFullDisk ? null : fillDisk(data);
+      case ELECTION -> forceElection();
+    };
+  }
+
+  Runnable crashNode(SimulatedNode node) {
+    if (!node.isAlive()) {
+      return null;
+    }
+    node.kill();
+    return node::start;
+  }
+
+  Runnable replaceDisk(SimulatedDataNode node, boolean isOld) {
+    recordResultLoss(node);
+    node.disk =
+        isOld
+            ? backups.get(node.id).copyDurableBlobs()
+            : new MemoryBlobStore(SimulatedDataNode.DISK_BYTES);
+    node.undoneIncarnation = node.info.getIncarnation();
+    node.kill();
+    if (random.nextBoolean()) {
+      return node::start;
+    }
+    node.start();
+    return () -> {};
+  }
+
+  Runnable stallNode(SimulatedDataNode node) {
+    node.isStalled = true;
+    if (!(node instanceof SimulatedComputeNode)) {
+      conditions.stalledReaders.add(node.id);
+    }
+    return () -> {
+      node.isStalled = false;
+      conditions.stalledReaders.remove(node.id);
+    };
+  }
+
+  Runnable fillDisk(SimulatedDataNode node) {
+    Runnable freeDisk = node.fillDisk();
+    hasFullDisk = true;
+    return () -> {
+      freeDisk.run();
+      hasFullDisk = false;
+    };
+  }
+
+  /** Cuts a node off from a peer or, if that is null, from all: both ways, or one way. */
+  Runnable partition(String nodeId, String peerId) {
+    boolean cutsResponses = random.nextBoolean();
+    NetworkConditions.Cut outbound = new NetworkConditions.Cut(nodeId, peerId, cutsResponses);
+    NetworkConditions.Cut inbound = new NetworkConditions.Cut(peerId, nodeId, cutsResponses);
+    return addCuts(
+        cluster.choose(List.of(List.of(outbound, inbound), List.of(outbound), List.of(inbound))));
+  }
+
+  private Runnable cutFromStorage(SimulatedNode node) {
+    return addCuts(
+        cluster.storageNodes.stream()
+            .map(storage -> new NetworkConditions.Cut(node.id, storage.id, true))
+            .toList());
+  }
+
+  private Runnable addCuts(List<NetworkConditions.Cut> cuts) {
+    cluster.trace.add(cuts::toString);
+    conditions.cuts.addAll(cuts);
+    return () -> cuts.forEach(conditions.cuts::remove);
+  }
+
+  /** The node falls silent without resetting its connections, and loses unsynced blobs. */
+  private Runnable cutPower(SimulatedDataNode node) {
+    Runnable reconnect = addCuts(List.of(new NetworkConditions.Cut(node.id, null, true)));
+    recordResultLoss(node);
+    node.kill();
+    node.disk = node.disk.copyDurableBlobs();
+    return () -> {
+      reconnect.run();
+      node.start();
+    };
+  }
+
+  private static Runnable pauseNode(SimulatedNode node) {
+    FakeProcess process = node.process;
+    if (!process.isRunning()) {
+      return null;
+    }
+    process.pause();
+    return process::resume;
+  }
+
+  private Runnable slowNode(SimulatedDataNode node) {
+    node.slowdown = random.nextInt(5, 30);
+    return () -> node.slowdown = 1;
+  }
+
+  /** One that is permanent loses nothing, since TCP repeats what a working link drops. */
+  private Runnable degradeNetwork() {
+    boolean isPermanent = cluster.configuration.scenario() == Scenario.PERMANENT_FAULT;
+    conditions.lossProbability = isPermanent ? 0 : cluster.choose(List.of(0.0, 0.02, 0.2));
+    conditions.duplicateProbability = cluster.choose(List.of(0.0, 0.05, 0.5));
+    conditions.delayProbability = cluster.choose(List.of(0.02, 0.2));
+    conditions.maxDelayMillis = isPermanent ? 500 : cluster.choose(List.of(200, 2_000, 6_000));
+    return () -> {
+      conditions.lossProbability = 0;
+      conditions.duplicateProbability = 0;
+      conditions.delayProbability = 0;
+    };
+  }
+
+  private Runnable flipBits(SimulatedDataNode node) {
+    List<BlobKey> keys = new ArrayList<>();
+    List<BlobKey> results = node.listBlobs(BlobKind.BLOB_KIND_RESULT);
+    if (!results.isEmpty()) {
+      recordResultLoss(node);
+      keys.add(cluster.choose(results));
+    }
+    for (TileRecord tile : cluster.getRetainedTiles()) {
+      if (cluster.getReplicas(tile).contains(node)
+          && isFullyReplicated(tile)
+          && random.nextInt(3) == 0) {
+        keys.add(SimulatedCluster.getKey(tile));
+      }
+    }
+    keys.forEach(key -> node.disk.flipBit(key, random.nextInt()));
+    return keys.isEmpty() ? null : () -> {};
+  }
+
+  private Runnable forceElection() {
+    if (cluster.getLeader() == null) {
+      return null;
+    }
+    cluster.deposeLeader();
+    return () -> {};
+  }
+
+  /** The tolerance is one lost disk at a time: the last loss must be known and repaired. */
+  private boolean canLoseDisk(SimulatedDataNode node) {
+    return node instanceof SimulatedComputeNode
+        || (cluster.storageNodes.stream().noneMatch(this::isLossUnknown)
+            && cluster.getRetainedTiles().stream().allMatch(this::isFullyReplicated));
+  }
+
+  /** Returns whether the catalog would still accept copies that the node has lost. */
+  boolean isLossUnknown(SimulatedDataNode node) {
+    return node.undoneIncarnation != 0
+            && cluster.catalog.findNode(node.id).orElseThrow().getInfo().getIncarnation()
+                != node.info.getIncarnation()
+        || (!node.isAlive() && node.undoneIncarnation == node.info.getIncarnation());
+  }
+
+  private boolean isFullyReplicated(TileRecord tile) {
+    List<SimulatedDataNode> replicas = cluster.getReplicas(tile);
+    return replicas.size() >= 2
+        && replicas.stream().allMatch(node -> node.hasBlob(SimulatedCluster.getKey(tile)));
+  }
+
+  private void recordResultLoss(SimulatedDataNode node) {
+    resultLossCount++;
+    resultLossNodeIds.add(node.id);
+  }
+}

@@ -1,0 +1,132 @@
+package io.kelvin.testing.simulation;
+
+import com.google.protobuf.MessageLite;
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.Json;
+import io.kelvin.core.KelvinException;
+import io.kelvin.fakes.FakeNetwork;
+import io.kelvin.protocol.proto.BlobKind;
+import io.kelvin.protocol.proto.Command;
+import io.kelvin.protocol.proto.CommandResult;
+import io.kelvin.protocol.proto.CommitUploadRequest;
+import io.kelvin.protocol.proto.ContributeRequest;
+import io.kelvin.protocol.proto.CopyBlobRequest;
+import io.kelvin.protocol.proto.FetchContributionRequest;
+import io.kelvin.protocol.proto.FetchPartialRequest;
+import io.kelvin.protocol.proto.LocateTilesRequest;
+import io.kelvin.protocol.proto.OpenQueryRequest;
+import io.kelvin.protocol.proto.OpenQueryResponse;
+import io.kelvin.protocol.proto.PutBlobRequest;
+import io.kelvin.protocol.proto.QueryPhase;
+import io.kelvin.protocol.proto.QueryRecord;
+import io.kelvin.protocol.proto.ReadBlobsRequest;
+import io.kelvin.protocol.proto.ReportLostTilesRequest;
+import io.kelvin.protocol.proto.ReportProgressRequest;
+import io.kelvin.protocol.proto.ReserveMemoryRequest;
+import io.kelvin.protocol.proto.ReserveMemoryResponse;
+import io.kelvin.protocol.proto.StartDriverRequest;
+import io.kelvin.protocol.proto.VerifyBlobRequest;
+import java.util.Map;
+
+/** Recognizes recovery paths in messages, commits and log records. */
+final class PathObserver implements FakeNetwork.Observer {
+  private final SimulatedCluster cluster;
+
+  PathObserver(SimulatedCluster cluster) {
+    this.cluster = cluster;
+    cluster.network.addObserver(this);
+    cluster.raft.addCommitListener(this::onCommit);
+  }
+
+  void onLogRecord(String message) {
+    for (RecoveryPath path : RecoveryPath.values()) {
+      addIf(path.matchesLogRecord(message), path);
+    }
+    addIf(
+        message.contains("leads in term") && !cluster.catalog.getActiveQueries().isEmpty(),
+        RecoveryPath.LEADER_CHANGED_DURING_QUERY);
+  }
+
+  @Override
+  public void onResponse(FakeNetwork.Call call, MessageLite response) {
+    switch (call.request()) {
+      case StartDriverRequest start ->
+          addIf(start.getFinishedSlicesCount() > 0, RecoveryPath.FINISHED_SLICES_KEPT);
+      case ReserveMemoryRequest _ ->
+          addIf(((ReserveMemoryResponse) response).getNodesCount() == 0, RecoveryPath.QUERY_QUEUED);
+      case OpenQueryRequest _ ->
+          addIf(
+              ((OpenQueryResponse) response).getPartialsCount() > 0, RecoveryPath.PARTIALS_ADOPTED);
+      case FetchPartialRequest fetch ->
+          addIf(fetch.getFirstFragment() > 0, RecoveryPath.MERGE_IN_PARTS);
+      case FetchContributionRequest _ -> add(RecoveryPath.CONTRIBUTION_FETCHED);
+      case VerifyBlobRequest verify ->
+          addIf(verify.getBlob().getKind() == BlobKind.BLOB_KIND_TILE, RecoveryPath.READ_CORRUPT);
+      case LocateTilesRequest _ -> add(RecoveryPath.TILES_RELOCATED);
+      case ReportLostTilesRequest _ -> add(RecoveryPath.TILE_REPORTED_LOST);
+      case CopyBlobRequest copy when copy.getBlob().getKind() == BlobKind.BLOB_KIND_TILE ->
+          add(RecoveryPath.TILE_REPAIRED);
+      case CopyBlobRequest _ ->
+          add(
+              call.from().startsWith("compute")
+                  ? RecoveryPath.PACK_COPIED_BY_DRIVER
+                  : RecoveryPath.PACK_COPIED_BY_LEADER);
+      default -> {}
+    }
+  }
+
+  @Override
+  public void onFailure(FakeNetwork.Call call, KelvinException failure) {
+    boolean isFenced = failure.getCode() == ErrorCode.FENCED;
+    switch (call.request()) {
+      case OpenQueryRequest _ ->
+          addIf(failure.getCode() == ErrorCode.REFUSED, RecoveryPath.SESSION_REFUSED);
+      case ReportProgressRequest report ->
+          addIf(isFenced && isSuperseded(report), RecoveryPath.DRIVER_FENCED);
+      case CommitUploadRequest _ -> addIf(isFenced, RecoveryPath.COMMIT_FENCED);
+      case ContributeRequest _ -> add(RecoveryPath.CONTRIBUTION_FAILED);
+      case FetchPartialRequest _ -> add(RecoveryPath.MERGE_FAILED);
+      case ReadBlobsRequest read ->
+          addIf(read.getKind() == BlobKind.BLOB_KIND_TILE, RecoveryPath.READ_FAILED);
+      case PutBlobRequest put ->
+          addIf(
+              put.getBlob().getKind() == BlobKind.BLOB_KIND_RESULT,
+              RecoveryPath.PACK_TARGET_FAILED);
+      default -> {}
+    }
+  }
+
+  private boolean isSuperseded(ReportProgressRequest report) {
+    return cluster.catalog.findQuery(report.getQueryId()).orElseThrow().getEpoch()
+        > report.getEpoch();
+  }
+
+  private void onCommit(Command command, CommandResult result) {
+    QueryRecord query = result.getQuery();
+    addIf(result.getPurgedTilesCount() > 0, RecoveryPath.TILE_PURGED);
+    addIf(query.getPhase() == QueryPhase.QUERY_PHASE_CANCELLED, RecoveryPath.QUERY_CANCELLED);
+    addIf(query.getErrorCode().equals("data_unavailable"), RecoveryPath.FAILED_DATA_UNAVAILABLE);
+    addIf(
+        query.getErrorCode().equals("insufficient_nodes"), RecoveryPath.FAILED_INSUFFICIENT_NODES);
+    addIf(query.getErrorCode().equals("disk_full"), RecoveryPath.FAILED_DISK_FULL);
+    if (command.hasFinishQuery() && query.getPhase() == QueryPhase.QUERY_PHASE_SUCCEEDED) {
+      Map<String, Object> stats = Json.parseObject(query.getStatsJson());
+      addIf(
+          Json.getLong(stats, "pass_count") > 1 && Json.getLong(stats, "lost_node_count") == 0,
+          RecoveryPath.SEVERAL_PASSES);
+      addIf(Json.getLong(stats, "stolen_task_count") > 0, RecoveryPath.TASK_STOLEN);
+      addIf(Json.getLong(stats, "duplicate_attempt_count") > 0, RecoveryPath.STRAGGLER_DUPLICATED);
+      addIf(Json.getLong(stats, "redone_reading_count") > 0, RecoveryPath.PAIRS_REDONE);
+    }
+  }
+
+  private void add(RecoveryPath path) {
+    cluster.paths.add(path);
+  }
+
+  private void addIf(boolean isReached, RecoveryPath path) {
+    if (isReached) {
+      add(path);
+    }
+  }
+}

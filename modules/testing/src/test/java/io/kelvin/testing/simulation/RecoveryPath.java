@@ -1,0 +1,61 @@
+package io.kelvin.testing.simulation;
+
+import java.util.List;
+
+/** What a seed can reach. The test fails if no seed reaches one of them. */
+enum RecoveryPath {
+  RESULT_CHECKED,
+  QUERY_REFUSED,
+  QUERY_QUEUED,
+  QUERY_CANCELLED,
+  FAILED_DATA_UNAVAILABLE,
+  FAILED_INSUFFICIENT_NODES,
+  FAILED_DISK_FULL,
+  SEVERAL_PASSES,
+  STATE_SPILLED,
+  TASK_STOLEN,
+  STRAGGLER_DUPLICATED,
+  PAIRS_REDONE,
+  EVICTED_FOR_SILENCE("evicting", "silent"),
+  EVICTED_FOR_STALL("evicting", "completed no work"),
+  EVICTED_FOR_REFUSAL("evicting", "no connection"),
+  EVICTED_FOR_RESTART("evicting", "not open on this node"),
+  EVICTED_FOR_LINK("evicting", "cannot reach"),
+  EVICTED_FOR_FULL_DISK("evicting", "cannot be written"),
+  PLANNING_ABANDONED("giving up planning", ""),
+  SESSION_NOT_OPENED("cannot use", ""),
+  SESSION_REFUSED,
+  DRIVER_DIED("moving the driver", "died or restarted"),
+  DRIVER_SILENT("moving the driver", "no report"),
+  DRIVER_FENCED,
+  PARTIALS_ADOPTED,
+  FINISHED_SLICES_KEPT,
+  CONTRIBUTION_FETCHED,
+  CONTRIBUTION_FAILED,
+  MERGE_IN_PARTS,
+  MERGE_FAILED,
+  PACK_TARGET_FAILED,
+  PACK_COPIED_BY_DRIVER,
+  PACK_COPIED_BY_LEADER,
+  SLICE_RECOMPUTED("recomputing slice", ""),
+  READ_FAILED,
+  READ_CORRUPT,
+  TILES_RELOCATED,
+  TILE_REPORTED_LOST,
+  TILE_REPAIRED,
+  TILE_PURGED,
+  DISK_RECONCILED("lacks", "of its"),
+  COMMIT_FENCED,
+  LEADER_CHANGED_DURING_QUERY;
+
+  private final List<String> logFragments;
+
+  /** Creates a path that shows in a log record with all of {@code logFragments}, if any. */
+  RecoveryPath(String... logFragments) {
+    this.logFragments = List.of(logFragments);
+  }
+
+  boolean matchesLogRecord(String message) {
+    return !logFragments.isEmpty() && logFragments.stream().allMatch(message::contains);
+  }
+}

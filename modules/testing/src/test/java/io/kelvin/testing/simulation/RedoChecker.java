@@ -1,0 +1,123 @@
+package io.kelvin.testing.simulation;
+
+import com.google.protobuf.MessageLite;
+import io.kelvin.fakes.FakeNetwork;
+import io.kelvin.fakes.FakeProcess;
+import io.kelvin.protocol.proto.AttemptReport;
+import io.kelvin.protocol.proto.ExecutorCommand;
+import io.kelvin.protocol.proto.OpenQueryRequest;
+import io.kelvin.protocol.proto.PartialRef;
+import io.kelvin.protocol.proto.RunTask;
+import io.kelvin.protocol.proto.StartDriverRequest;
+import io.kelvin.protocol.proto.SyncRequest;
+import io.kelvin.protocol.proto.SyncResponse;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Checks, from the messages alone, that recovery redoes only what is missing: no driver runs a
+ * (task, slice) pair that a live holder is known to contain, or that a finished slice does.
+ */
+final class RedoChecker implements FakeNetwork.Observer {
+  private record Pair(long planHash, int task, int slice) {}
+
+  /** Where a pair is, and since when a driver has known that. */
+  private record Location(SimulatedNode holder, FakeProcess process, long sinceMillis) {}
+
+  private record AttemptKey(long queryId, long attemptId) {}
+
+  private record SliceKey(long planHash, int slice) {}
+
+  private final SimulatedCluster cluster;
+  private final Map<AttemptKey, Long> planHashesBySession = new HashMap<>();
+  private final Map<AttemptKey, RunTask> attempts = new HashMap<>();
+  private final Map<Pair, Location> locations = new HashMap<>();
+  private final Map<SliceKey, Long> finishMillis = new HashMap<>();
+
+  RedoChecker(SimulatedCluster cluster) {
+    this.cluster = cluster;
+  }
+
+  @Override
+  public void onRequest(FakeNetwork.Call call) {
+    if (call.request() instanceof OpenQueryRequest open) {
+      planHashesBySession.put(
+          new AttemptKey(open.getSpec().getQueryId(), open.getSessionId()),
+          open.getShape().getPlanHash());
+    } else if (call.request() instanceof StartDriverRequest start) {
+      forgetUnreportedSlices(start);
+    } else if (call.request() instanceof SyncRequest sync) {
+      for (ExecutorCommand command : sync.getCommandsList()) {
+        RunTask task = command.getRunTask();
+        if (command.hasRunTask()
+            && attempts.putIfAbsent(new AttemptKey(sync.getQueryId(), task.getAttemptId()), task)
+                == null) {
+          task.getBindingsList()
+              .forEach(
+                  binding ->
+                      checkMissing(
+                          new Pair(getPlanHash(sync), task.getTask(), binding.getSlice())));
+        } else if (command.hasReleasePartial()) {
+          int slice = command.getReleasePartial().getSlice();
+          locations
+              .keySet()
+              .removeIf(pair -> pair.planHash() == getPlanHash(sync) && pair.slice() == slice);
+        }
+      }
+    }
+  }
+
+  @Override
+  public void onResponse(FakeNetwork.Call call, MessageLite response) {
+    if (!(call.request() instanceof SyncRequest sync)) {
+      return;
+    }
+    for (AttemptReport report : ((SyncResponse) response).getReportsList()) {
+      if (report.hasResult()) {
+        finishMillis.putIfAbsent(
+            new SliceKey(getPlanHash(sync), report.getResult().getSlice()),
+            cluster.clock.getMillis());
+      }
+      RunTask task =
+          attempts.getOrDefault(
+              new AttemptKey(sync.getQueryId(), report.getAttemptId()),
+              RunTask.getDefaultInstance());
+      for (PartialRef binding : task.getBindingsList()) {
+        if (report.getAppliedSlicesList().contains(binding.getSlice())) {
+          SimulatedNode holder =
+              cluster.getNode(binding.getAddress().isEmpty() ? call.to() : binding.getAddress());
+          locations.putIfAbsent(
+              new Pair(getPlanHash(sync), task.getTask(), binding.getSlice()),
+              new Location(holder, holder.process, cluster.clock.getMillis()));
+        }
+      }
+    }
+  }
+
+  /** A slice that its driver had yet to report is lost with that driver. */
+  private void forgetUnreportedSlices(StartDriverRequest start) {
+    long planHash = start.getShape().getPlanHash();
+    if (start.getEpoch() > 1) {
+      finishMillis.keySet().removeIf(key -> key.planHash() == planHash);
+      start
+          .getFinishedSlicesList()
+          .forEach(slice -> finishMillis.put(new SliceKey(planHash, slice.getSlice()), 0L));
+    }
+  }
+
+  private long getPlanHash(SyncRequest sync) {
+    return planHashesBySession.get(new AttemptKey(sync.getQueryId(), sync.getSessionId()));
+  }
+
+  private void checkMissing(Pair pair) {
+    long nowMillis = cluster.clock.getMillis();
+    Location location = locations.get(pair);
+    if (location != null && location.process().isRunning() && location.sinceMillis() < nowMillis) {
+      cluster.reportFailure(pair + " is redone, although " + location.holder() + " has it");
+    }
+    if (finishMillis.getOrDefault(new SliceKey(pair.planHash(), pair.slice()), nowMillis)
+        < nowMillis) {
+      cluster.reportFailure(pair + " is redone, although its slice is finished");
+    }
+  }
+}

@@ -1,0 +1,70 @@
+package io.kelvin.testing.simulation;
+
+import com.google.protobuf.MessageLite;
+import io.kelvin.core.BlockLayout;
+import io.kelvin.core.Grid;
+import io.kelvin.planner.QueryModel;
+import io.kelvin.protocol.BlockLayouts;
+import io.kelvin.protocol.proto.PlanShape;
+import io.kelvin.protocol.proto.StartDriverRequest;
+import io.kelvin.transport.Envelope;
+import io.kelvin.transport.Method;
+import io.kelvin.transport.Transport;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+
+/**
+ * Gives most new drivers a plan shape with tiny blocks, slices and tasks, as if an earlier driver
+ * had fixed it. A few thousand readings then exercise what billions otherwise would.
+ */
+record ShapeInjector(Transport delegate, RandomGenerator random) implements Transport {
+  private static final long MAX_SLICE_BYTES = 64 << 10;
+  private static final int MAX_BLOCK_COUNT = 300;
+
+  @Override
+  public <Q extends MessageLite, R extends MessageLite> CompletableFuture<Envelope<R>> exchange(
+      String address, Method<Q, R> method, Envelope<Q> request, long timeoutMillis) {
+    return delegate.exchange(address, method, request, timeoutMillis);
+  }
+
+  @Override
+  @SuppressWarnings("unchecked") // Q is StartDriverRequest where the message is one.
+  public <Q extends MessageLite, R extends MessageLite> void register(
+      Method<Q, R> method, Handler<Q, R> handler) {
+    delegate.register(
+        method,
+        request ->
+            handler.handle(
+                request.message() instanceof StartDriverRequest start && !start.hasShape()
+                    ? Envelope.of((Q) addShape(start))
+                    : request));
+  }
+
+  private StartDriverRequest addShape(StartDriverRequest request) {
+    QueryModel model = QueryModel.create(request.getSpec());
+    Grid grid = model.query().grid();
+    PlanShape.Builder shape =
+        PlanShape.newBuilder()
+            .setBlockWidthLog2(drawSideLog2(grid.width()))
+            .setBlockHeightLog2(drawSideLog2(grid.height()))
+            .setStepsPerBlock(random.nextInt(grid.getStepCount()) + 1)
+            .setTaskReadingCount(Configuration.choose(random, List.of(500, 2_500, 6_000)))
+            .setSliceReadingCount(Configuration.choose(random, List.of(100, 500, 100_000)));
+    BlockLayout layout = BlockLayouts.create(grid, shape.build());
+    long blockBytes = layout.getCellsPerBlock() * model.getBufferBytesPerCell();
+    if (blockBytes > MAX_SLICE_BYTES
+        || layout.getBlockCount() > MAX_BLOCK_COUNT
+        || random.nextInt(8) == 0) {
+      return request;
+    }
+    shape.setSliceBlockCount((int) Math.min(random.nextInt(2, 40), MAX_SLICE_BYTES / blockBytes));
+    return request.toBuilder().setShape(shape).build();
+  }
+
+  /** Returns a side that cuts {@code cellCount} cells into 1 to 16 blocks. */
+  private int drawSideLog2(int cellCount) {
+    return Math.max(
+        0, Integer.SIZE - Integer.numberOfLeadingZeros(cellCount - 1) - random.nextInt(5));
+  }
+}

@@ -1,0 +1,121 @@
+package io.kelvin.testing.simulation;
+
+import io.kelvin.cluster.DataDirectory;
+import io.kelvin.cluster.HeartbeatSender;
+import io.kelvin.compute.ResultDownloader;
+import io.kelvin.compute.TileUploader;
+import io.kelvin.driver.DriverContext;
+import io.kelvin.driver.DriverService;
+import io.kelvin.executor.ExecutorContext;
+import io.kelvin.executor.QueryExecutor;
+import io.kelvin.protocol.MemoryBudget;
+import io.kelvin.protocol.proto.HeartbeatRequest;
+import io.kelvin.protocol.proto.NodeRole;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+
+/** The production driver service, executor, uploader and downloader of one compute node. */
+final class SimulatedComputeNode extends SimulatedDataNode {
+  private static final long RELAY_BYTES = 1 << 20;
+
+  DriverService drivers;
+  QueryExecutor executor;
+  TileUploader uploader;
+  ResultDownloader downloader;
+  private final Path spillDirectory;
+
+  SimulatedComputeNode(SimulatedCluster cluster, String id, Path spillDirectory) {
+    super(cluster, id, NodeRole.NODE_ROLE_COMPUTE);
+    this.spillDirectory = spillDirectory;
+    Configuration configuration = cluster.configuration;
+    int budgetFactor = configuration.hasUnequalBudgets() ? cluster.random.nextInt(1, 3) : 1;
+    info =
+        info.toBuilder()
+            .setCoreCount(cluster.random.nextInt(configuration.maxCoreCount()) + 1)
+            .setMemoryBudgetBytes(configuration.memoryBudgetBytes() * budgetFactor)
+            .build();
+  }
+
+  List<String> listSpillFiles() {
+    String[] names = spillDirectory.toFile().list();
+    return names == null ? List.of() : List.of(names);
+  }
+
+  /** Removing the spill directory, if it is empty, makes new spill files fail too. */
+  @Override
+  Runnable fillDisk() {
+    Runnable freeDisk = super.fillDisk();
+    spillDirectory.toFile().delete();
+    return () -> {
+      freeDisk.run();
+      spillDirectory.toFile().mkdir();
+    };
+  }
+
+  /** Checks P5: the accumulators and the received payloads are within their shares. */
+  void checkMemory() {
+    MemoryBudget budget = new MemoryBudget(info.getMemoryBudgetBytes());
+    checkLimit("accumulators", executor.getReservedBytes(), budget.getAccumulatorBytes());
+    checkLimit("payloads", transport.getPayloads().getOpenBytes(), budget.getBufferBytes());
+  }
+
+  @Override
+  void startRole() {
+    DataDirectory.createEmptyDirectory(spillDirectory);
+    RandomGenerator random = cluster.random.split();
+    int jobMillis = cluster.configuration.maxJobMillis();
+    drivers =
+        new DriverService(
+            new DriverContext(
+                info,
+                process,
+                new ShapeInjector(transport, random),
+                leader,
+                createThreads(info.getCoreCount(), jobMillis),
+                random));
+    Executor workers = createThreads(info.getCoreCount(), jobMillis);
+    executor =
+        new QueryExecutor(
+            new ExecutorContext(
+                info,
+                process,
+                transport,
+                job -> workers.execute(() -> runJob(job)),
+                random,
+                spillDirectory));
+    uploader = new TileUploader(blobs.getContext(), RELAY_BYTES);
+    downloader = new ResultDownloader(blobs, id, RELAY_BYTES);
+    new HeartbeatSender(
+            leader,
+            process,
+            this::createHeartbeat,
+            response -> response.getEndedQueryIdsList().forEach(executor::endQuery))
+        .start();
+  }
+
+  private HeartbeatRequest createHeartbeat() {
+    checkMemory();
+    return blobs
+        .createHeartbeat(info)
+        .addAllReservations(executor.getReservations())
+        .setSpeed(executor.getSpeed())
+        .build();
+  }
+
+  private void runJob(Runnable job) {
+    job.run();
+    checkMemory();
+    if (!cluster.paths.contains(RecoveryPath.STATE_SPILLED) && !listSpillFiles().isEmpty()) {
+      cluster.paths.add(RecoveryPath.STATE_SPILLED);
+    }
+  }
+
+  private void checkLimit(String use, long bytes, long limitBytes) {
+    if (bytes < 0 || bytes > limitBytes) {
+      cluster.reportFailure(
+          "P5: %s take %d bytes on %s, and the limit is %d".formatted(use, bytes, id, limitBytes));
+    }
+  }
+}

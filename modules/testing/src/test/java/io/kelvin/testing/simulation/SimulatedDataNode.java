@@ -1,0 +1,98 @@
+package io.kelvin.testing.simulation;
+
+import io.kelvin.cluster.HeartbeatSender;
+import io.kelvin.cluster.LeaderClient;
+import io.kelvin.protocol.Leader;
+import io.kelvin.protocol.proto.BlobCopy;
+import io.kelvin.protocol.proto.BlobKind;
+import io.kelvin.protocol.proto.NodeInfo;
+import io.kelvin.protocol.proto.NodeRole;
+import io.kelvin.storage.BlobContext;
+import io.kelvin.storage.BlobKey;
+import io.kelvin.storage.BlobService;
+import io.kelvin.storage.BlobStore;
+import io.kelvin.testing.MemoryBlobStore;
+import java.util.List;
+import java.util.concurrent.Executor;
+
+/** A storage node, or the part of a compute node that it shares with one: disk and heartbeats. */
+sealed class SimulatedDataNode extends SimulatedNode permits SimulatedComputeNode {
+  static final long DISK_BYTES = 1L << 30;
+  private static final long SCRUB_BYTES_PER_SECOND = 1 << 20;
+
+  MemoryBlobStore disk = new MemoryBlobStore(DISK_BYTES);
+  NodeInfo info;
+  Leader leader;
+  BlobService blobs;
+
+  /** Whether threads make no progress, while the event loop goes on. */
+  boolean isStalled;
+
+  int slowdown = 1;
+
+  /** The incarnation whose writes a lost disk has undone, if it was the latest to be undone. */
+  long undoneIncarnation;
+
+  SimulatedDataNode(SimulatedCluster cluster, String id, NodeRole role) {
+    super(cluster, id);
+    info =
+        NodeInfo.newBuilder()
+            .setNodeId(id)
+            .setRole(role)
+            .setAddress(id)
+            .setHost(id)
+            .setCoreCount(1)
+            .build();
+  }
+
+  final boolean hasBlob(BlobKey key) {
+    return disk.verify(key) == BlobStore.Condition.INTACT;
+  }
+
+  final List<BlobKey> listBlobs(BlobKind kind) {
+    return disk.list(kind, 0).keys();
+  }
+
+  @Override
+  final void startServices() {
+    info = info.toBuilder().setIncarnation(cluster.random.nextLong() | 1).build();
+    leader =
+        new LeaderClient(
+            transport, process, cluster.coordinators.stream().map(node -> node.id).toList());
+    BlobCopy self =
+        BlobCopy.newBuilder().setNodeId(id).setIncarnation(info.getIncarnation()).build();
+    int diskMillis = cluster.configuration.maxLatencyMillis();
+    blobs =
+        new BlobService(
+            new BlobContext(
+                disk,
+                transport,
+                leader,
+                process,
+                self,
+                createThreads(4, diskMillis),
+                createThreads(2, diskMillis)));
+    startRole();
+  }
+
+  /** Fills the disk, and returns the action that frees it. */
+  Runnable fillDisk() {
+    MemoryBlobStore filled = disk;
+    filled.setFull(true);
+    return () -> filled.setFull(false);
+  }
+
+  void startRole() {
+    blobs.startScrub(SCRUB_BYTES_PER_SECOND);
+    new HeartbeatSender(leader, process, () -> blobs.createHeartbeat(info).build(), _ -> {})
+        .start();
+  }
+
+  final Executor createThreads(int threadCount, int maxJobMillis) {
+    return new SimulatedThreads(
+        process,
+        threadCount,
+        () -> (long) slowdown * cluster.random.nextInt(maxJobMillis + 1),
+        () -> isStalled);
+  }
+}

@@ -1,0 +1,188 @@
+package io.kelvin.testing.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.fail;
+
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
+import io.kelvin.fakes.FakeLoop;
+import io.kelvin.protocol.proto.BlobCopy;
+import io.kelvin.protocol.proto.BlobKind;
+import io.kelvin.protocol.proto.Command;
+import io.kelvin.protocol.proto.CommandResult;
+import io.kelvin.protocol.proto.QueryRecord;
+import io.kelvin.protocol.proto.SliceResult;
+import io.kelvin.storage.BlobKey;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+
+/** One seed: builds a cluster, puts it under load and faults, and checks the promises. */
+final class Simulation {
+  /** The bound on the time from the start of a permanent fault to the end of every query. */
+  private static final long QUERY_TIMEOUT_MILLIS = 600_000;
+
+  private static final long CLEANUP_TIMEOUT_MILLIS = 600_000;
+
+  /** Longer than any message is delayed, and than a node takes to register. */
+  private static final long SETTLING_MILLIS = 10_000;
+
+  private final SimulatedCluster cluster;
+  private final Configuration configuration;
+  private final FakeLoop clock;
+  private final Faults faults;
+  private final FaultSchedule schedule;
+  private final WriteLoad writes;
+  private final PathObserver pathObserver;
+  private final List<QueryClient> queries = new ArrayList<>();
+
+  Simulation(long seed, Path spillDirectory, boolean isTraced) {
+    cluster = new SimulatedCluster(seed, spillDirectory, isTraced);
+    configuration = cluster.configuration;
+    clock = cluster.clock;
+    faults = new Faults(cluster);
+    schedule = new FaultSchedule(cluster, faults);
+    writes = new WriteLoad(cluster, faults);
+    pathObserver = new PathObserver(cluster);
+    cluster.raft.addCommitListener(this::checkResultCopies);
+    if (configuration.scenario() == Scenario.HEALTHY
+        || configuration.scenario() == Scenario.NODE_LOSS) {
+      cluster.network.addObserver(new RedoChecker(cluster));
+    }
+  }
+
+  Configuration getConfiguration() {
+    return configuration;
+  }
+
+  Set<RecoveryPath> getPaths() {
+    return cluster.paths;
+  }
+
+  List<String> getTrace() {
+    return cluster.trace.getLines();
+  }
+
+  int getFaultCount() {
+    return schedule.getFaultCount();
+  }
+
+  /** Throws an AssertionError at the first broken promise. */
+  void run() {
+    ScopedValue.where(TraceLogProvider.LISTENER, this::acceptLogRecord)
+        .run(
+            () -> {
+              loadTiles();
+              runUnderFaults();
+              runAfterFaults();
+              checkCleanup();
+            });
+  }
+
+  private void loadTiles() {
+    cluster.trace.add(configuration::toString);
+    cluster.start();
+    clock.runFor(1_500);
+    int backupIndex = cluster.random.nextInt(configuration.tileCount());
+    for (int index = 0; index < configuration.tileCount(); index++) {
+      if (index == backupIndex) {
+        waitUntil(writes::isIdle, QUERY_TIMEOUT_MILLIS, "the first tiles are not acknowledged");
+        faults.backUpDisks();
+      }
+      writes.ingestNewTile();
+    }
+    waitUntil(writes::isIdle, QUERY_TIMEOUT_MILLIS, "the first tiles are not acknowledged");
+  }
+
+  private void runUnderFaults() {
+    long loadMillis = configuration.loadMillis();
+    for (int index = 0; index < configuration.queryCount(); index++) {
+      QueryClient query = addQuery();
+      clock.schedule(
+          cluster.random.nextLong(loadMillis),
+          () -> query.submit(configuration.scenario().isTolerated()));
+    }
+    for (int index = 0; index < configuration.writeCount(); index++) {
+      clock.schedule(cluster.random.nextLong(loadMillis), writes::startRandomWrite);
+    }
+    schedule.start();
+    clock.runFor(loadMillis);
+    // During an outage the leader can turn new queries away, and their clients keep trying.
+    waitUntil(
+        configuration.scenario() == Scenario.OUTAGE
+            ? () -> queries.stream().noneMatch(QueryClient::isActive)
+            : this::haveQueriesEnded,
+        QUERY_TIMEOUT_MILLIS,
+        "P4: a query has neither succeeded nor failed");
+    schedule.stop();
+  }
+
+  private void runAfterFaults() {
+    clock.runFor(SETTLING_MILLIS);
+    addQuery().submit(!schedule.hasDestroyedTiles());
+    waitUntil(
+        this::haveQueriesEnded, QUERY_TIMEOUT_MILLIS, "P4: a query does not end after the faults");
+    waitUntil(writes::isIdle, QUERY_TIMEOUT_MILLIS, "a write does not end after the faults");
+    queries.forEach(QueryClient::checkOutcome);
+    queries.forEach(QueryClient::checkResult);
+  }
+
+  private void checkCleanup() {
+    CleanupChecker checker = new CleanupChecker(cluster, schedule.hasDestroyedTiles());
+    for (long millis = 0; checker.findProblem().isPresent(); millis += 2_000) {
+      if (millis > CLEANUP_TIMEOUT_MILLIS) {
+        fail(checker.findProblem().orElseThrow());
+      }
+      clock.runFor(2_000);
+    }
+  }
+
+  private QueryClient addQuery() {
+    queries.add(new QueryClient(cluster, writes, faults, "key-" + queries.size()));
+    return queries.getLast();
+  }
+
+  private boolean haveQueriesEnded() {
+    return queries.stream().allMatch(QueryClient::hasEnded);
+  }
+
+  private void waitUntil(BooleanSupplier condition, long timeoutMillis, String problem) {
+    for (long millis = 0; !condition.getAsBoolean(); millis += 100) {
+      assertTrue(millis < timeoutMillis, problem);
+      clock.runFor(100);
+    }
+  }
+
+  /** Checks that a result, as it is published, is on two nodes. */
+  private void checkResultCopies(Command command, CommandResult result) {
+    QueryRecord query = result.getQuery();
+    for (SliceResult slice :
+        command.hasFinishQuery() ? query.getSlicesList() : List.<SliceResult>of()) {
+      BlobKey key =
+          new BlobKey(BlobKind.BLOB_KIND_RESULT, query.getShape().getPlanHash(), slice.getSlice());
+      long copyCount =
+          slice.getCopiesList().stream()
+              .map(BlobCopy::getNodeId)
+              .distinct()
+              .filter(
+                  id ->
+                      faults.hasLostResults(id)
+                          || ((SimulatedDataNode) cluster.getNode(id)).hasBlob(key))
+              .count();
+      if (slice.getLength() > 0 && copyCount < 2) {
+        cluster.reportFailure("a published slice is on " + copyCount + " nodes: " + key);
+      }
+    }
+  }
+
+  private void acceptLogRecord(String message, Throwable failure) {
+    cluster.trace.add(
+        () -> "LOG " + message + (failure == null ? "" : ": " + failure.getMessage()));
+    pathObserver.onLogRecord(message);
+    if (failure != null && KelvinException.from(failure).getCode() == ErrorCode.INTERNAL) {
+      clock.reportFailure("internal error: " + failure.getMessage(), failure);
+    }
+  }
+}

@@ -1,0 +1,207 @@
+package io.kelvin.testing.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
+import io.kelvin.fakes.PayloadTracker;
+import io.kelvin.protocol.proto.Command;
+import io.kelvin.protocol.proto.CommandResult;
+import io.kelvin.protocol.proto.DeleteTile;
+import io.kelvin.protocol.proto.TileAcknowledgement;
+import io.kelvin.protocol.proto.TileRecord;
+import io.kelvin.protocol.proto.TileUpload;
+import io.kelvin.storage.BlobKey;
+import io.kelvin.transport.PayloadSource;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/** Clients that ingest, replace and delete tiles, and the history of their acknowledgements. */
+final class WriteLoad {
+  /** What one version did; a deletion has a null tile. */
+  private record Change(String tileId, TestTile tile) {}
+
+  private final SimulatedCluster cluster;
+  private final Faults faults;
+  private final NavigableMap<Long, Change> changes = new TreeMap<>();
+  private final List<String> idleTileIds = new ArrayList<>();
+  private final Map<Long, TileRecord> deletionsByBlobId = new HashMap<>();
+  private final Map<String, Long> purgedDeletions = new HashMap<>();
+  private int requestCount;
+  private int pendingCount;
+  private long greatestSnapshotVersion;
+  private long lastCommittedVersion;
+
+  WriteLoad(SimulatedCluster cluster, Faults faults) {
+    this.cluster = cluster;
+    this.faults = faults;
+    cluster.raft.addCommitListener(this::checkCommit);
+    cluster.raft.addCommitListener(this::trackDeletions);
+  }
+
+  boolean isIdle() {
+    return pendingCount == 0;
+  }
+
+  long getAcknowledgedVersion() {
+    return changes.isEmpty() ? 0 : changes.lastKey();
+  }
+
+  /** Notes a query's snapshot, which no write that starts later may be in. */
+  void recordSnapshot(long version) {
+    greatestSnapshotVersion = Math.max(greatestSnapshotVersion, version);
+  }
+
+  /** Returns the tiles of a snapshot, from the acknowledgements alone. No write may be pending. */
+  Collection<TestTile> getSnapshot(long version) {
+    assertEquals(
+        cluster.catalog.getVersion(),
+        changes.size(),
+        "P3: the catalog has a version that no request was acknowledged with");
+    Map<String, TestTile> tiles = new TreeMap<>();
+    changes
+        .headMap(version, true)
+        .values()
+        .forEach(change -> tiles.compute(change.tileId(), (_, _) -> change.tile()));
+    return tiles.values();
+  }
+
+  void ingestNewTile() {
+    uploadTile("tile-" + requestCount, false);
+  }
+
+  void startRandomWrite() {
+    int draw = cluster.random.nextInt(4);
+    if (draw < 2 || idleTileIds.size() < 2) {
+      ingestNewTile();
+      return;
+    }
+    String tileId = idleTileIds.remove(cluster.random.nextInt(idleTileIds.size()));
+    if (draw == 2) {
+      uploadTile(tileId, true);
+    } else {
+      deleteTile(tileId);
+    }
+  }
+
+  private void uploadTile(String tileId, boolean replaces) {
+    TestTile tile = TestTile.draw(cluster.random, cluster.configuration.hotTileShare());
+    TileUpload upload =
+        TileUpload.newBuilder()
+            .setDataset(TestQuery.DATASET)
+            .setTileId(tileId)
+            .setContentHash(Integer.toHexString(tile.index()))
+            .setReplace(replaces)
+            .setBaseVersion(getAcknowledgedVersion())
+            .setRequestId("request-" + requestCount++)
+            .build();
+    recordWrite(
+        new Change(tileId, tile),
+        sendUpload(upload, tile.bytes()).thenApply(TileAcknowledgement::getVersion));
+  }
+
+  /** The catalog may reject a base version that is past the retention, and then gets a new one. */
+  private CompletableFuture<TileAcknowledgement> sendUpload(TileUpload upload, byte[] bytes) {
+    return cluster
+        .callNode(
+            () -> cluster.computeNodes,
+            node -> node.uploader.upload(upload, bytes.length, createBody(node, bytes)))
+        .exceptionallyCompose(
+            failure ->
+                KelvinException.from(failure).getCode() == ErrorCode.CONFLICT
+                        && upload.getBaseVersion() < cluster.catalog.getOldestVersion()
+                    ? sendUpload(
+                        upload.toBuilder().setBaseVersion(cluster.catalog.getVersion()).build(),
+                        bytes)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  private void deleteTile(String tileId) {
+    DeleteTile command =
+        DeleteTile.newBuilder()
+            .setDataset(TestQuery.DATASET)
+            .setTileId(tileId)
+            .setBaseVersion(getAcknowledgedVersion())
+            .setRequestId("request-" + requestCount++)
+            .build();
+    recordWrite(
+        new Change(tileId, null),
+        cluster
+            .callLeader(leader -> leader.term().submit(Command.newBuilder().setDeleteTile(command)))
+            .thenApply(result -> result.getTile().getEndVersion())
+            // A retry that comes after the tile has been purged is NOT_FOUND.
+            .exceptionallyCompose(
+                failure ->
+                    purgedDeletions.containsKey(tileId)
+                        ? CompletableFuture.completedFuture(purgedDeletions.get(tileId))
+                        : CompletableFuture.failedFuture(failure)));
+  }
+
+  private static PayloadSource createBody(SimulatedComputeNode node, byte[] bytes) {
+    Queue<byte[]> pieces = new ArrayDeque<>(List.of(bytes, new byte[0]));
+    PayloadTracker payloads = node.transport.getPayloads();
+    return () ->
+        CompletableFuture.completedFuture(
+            payloads.createPayload(pieces.remove().clone(), "an upload"));
+  }
+
+  private void recordWrite(Change change, CompletableFuture<Long> acknowledgement) {
+    long earlierSnapshotVersion = greatestSnapshotVersion;
+    pendingCount++;
+    acknowledgement.whenComplete(
+        (version, failure) -> {
+          pendingCount--;
+          if (failure != null) {
+            cluster.clock.reportFailure("the write of " + change.tileId() + " failed", failure);
+            return;
+          }
+          Change earlier = changes.putIfAbsent(version, change);
+          if (earlier == null ? version <= earlierSnapshotVersion : !earlier.equals(change)) {
+            cluster.reportFailure(
+                "P3: version %d of %s is in an earlier snapshot, or not unique"
+                    .formatted(version, change.tileId()));
+          }
+          if (change.tile() != null) {
+            idleTileIds.add(change.tileId());
+          }
+        });
+  }
+
+  private void trackDeletions(Command command, CommandResult result) {
+    if (command.hasDeleteTile()) {
+      deletionsByBlobId.put(result.getTile().getBlobId(), result.getTile());
+    }
+    result.getPurgedTilesList().stream()
+        .map(purged -> deletionsByBlobId.get(purged.getBlobId()))
+        .filter(Objects::nonNull)
+        .forEach(tile -> purgedDeletions.put(tile.getTileId(), tile.getEndVersion()));
+  }
+
+  /** Checks P2 at the instant of a commit: two disks have made the tile durable. */
+  private void checkCommit(Command command, CommandResult result) {
+    if (!command.hasCommitTile() || result.getTile().getVersion() <= lastCommittedVersion) {
+      return;
+    }
+    lastCommittedVersion = result.getTile().getVersion();
+    BlobKey key = SimulatedCluster.getKey(result.getTile());
+    List<SimulatedDataNode> holders =
+        cluster.getReplicas(result.getTile()).stream()
+            .filter(
+                node ->
+                    node.disk.copyDurableBlobs().getInfo(key) != null || faults.isLossUnknown(node))
+            .toList();
+    if (holders.size() < 2) {
+      cluster.reportFailure(
+          "P2: " + result.getTile().getTileId() + " is acknowledged, and only on " + holders);
+    }
+  }
+}
