@@ -15,11 +15,10 @@ final class FailureLimits {
   /** How long one task or slice may keep failing before the query does. */
   private static final long FAILURE_TIMEOUT_MILLIS = 30_000;
 
-  private static final int MIN_FAILURE_COUNT = 3;
   private static final int MAX_FULL_DISK_COUNT = 5;
   private static final int MAX_NAMED_NODE_COUNT = 20;
 
-  private record Streak(long startMillis, int count) {}
+  private record Streak(long startMillis, long endMillis, int count) {}
 
   private final QueryScope scope;
   private final Members members;
@@ -57,16 +56,13 @@ final class FailureLimits {
   /** Returns how often the subject has failed in a row; throws {@code error} after too long. */
   int recordFailure(String subject, Supplier<KelvinException> error) {
     long nowMillis = scope.getMillis();
-    Streak streak =
-        streaks.merge(
-            subject,
-            new Streak(nowMillis, 1),
-            (old, added) -> new Streak(old.startMillis(), old.count() + 1));
-    if (streak.count() >= MIN_FAILURE_COUNT
-        && nowMillis - streak.startMillis() > FAILURE_TIMEOUT_MILLIS) {
+    Streak streak = streaks.getOrDefault(subject, new Streak(nowMillis, nowMillis, 0));
+    // Only an attempt that started after the timeout counts, since one can take that long itself.
+    if (streak.endMillis() - streak.startMillis() > FAILURE_TIMEOUT_MILLIS) {
       throw error.get();
     }
-    return streak.count();
+    streaks.put(subject, new Streak(streak.startMillis(), nowMillis, streak.count() + 1));
+    return streak.count() + 1;
   }
 
   /** Throws if node after node has been evicted while no work has completed. */

@@ -21,7 +21,7 @@ final class Participant {
   /** The tasks whose tiles it could not read since its last successful task. */
   final Set<Integer> unreadableTasks = new HashSet<>();
 
-  /** The memory for slices that is not in use. Adopted partials can make it negative. */
+  /** The memory for slices that is not in use. */
   long freeBytes;
 
   Participant(NodeInfo node, int group, ExecutorChannel channel, long denseBytes) {

@@ -22,6 +22,9 @@ final class QueryDriver implements Execution.Listener {
   private static final long RETRY_DELAY_MILLIS = 100;
   private static final long PLANNING_TIMEOUT_MILLIS = 60_000;
 
+  /** A driver whose reports arrive, and get no response for this long, is to be replaced. */
+  private static final long MAX_UNANSWERED_MILLIS = 10_000;
+
   /** After this long without a leader the driver stops; a leader that returns starts another. */
   private static final long MAX_LEADER_SILENCE_MILLIS = 600_000;
 
@@ -158,6 +161,7 @@ final class QueryDriver implements Execution.Listener {
         ReportProgressRequest.newBuilder()
             .setQueryId(request.getSpec().getQueryId())
             .setEpoch(request.getEpoch())
+            .setMissesResponses(reporting.getMillis() - lastLeaderMillis > MAX_UNANSWERED_MILLIS)
             .setStatsJson(statsJson);
     if (planner == null || execution == null) {
       return report.build();

@@ -1,6 +1,7 @@
 package io.kelvin.driver;
 
 import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
 import io.kelvin.core.Strategy;
 import io.kelvin.planner.HomeAssigner;
 import io.kelvin.planner.Plan;
@@ -23,6 +24,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,10 +35,14 @@ final class Roster {
   private static final long LEADER_TIMEOUT_MILLIS = 5_000;
   private static final long RETRY_DELAY_MILLIS = 100;
   private static final long REFUSAL_RETRY_MILLIS = 25;
-  private static final int MAX_REFUSAL_RETRIES = 4;
+  private static final int MAX_REFUSAL_RETRIES = 12;
   private static final long EXCLUSION_MILLIS = 2_000;
   private static final long STALL_MILLIS = 3_000;
   private static final long MAX_STALL_MILLIS = 120_000;
+
+  /** How long every granted node may fail to open a session before the query does. */
+  private static final long NO_SESSION_TIMEOUT_MILLIS = 120_000;
+
   private static final int MAX_DOUBLINGS = 5;
 
   /** The events of a roster. */
@@ -69,6 +75,10 @@ final class Roster {
   private final Map<String, History> histories = new HashMap<>();
   private int targetCount;
   private int openingCount;
+
+  /** When the first of the grants came that have led to no session, or null. */
+  private @Nullable Long firstUnusedGrantMillis;
+
   private boolean isReserving;
   private boolean hasSettled;
 
@@ -88,7 +98,11 @@ final class Roster {
     planner
         .getDecomposition()
         .slices()
-        .forEach(slice -> openRequest.addSliceStarts(slice.firstBlock() + slice.blockCount()));
+        .forEach(
+            slice ->
+                openRequest
+                    .addSliceStarts(slice.firstBlock() + slice.blockCount())
+                    .addSliceDenseBytes(slice.denseBytes()));
   }
 
   List<Participant> getParticipants() {
@@ -172,10 +186,14 @@ final class Roster {
 
   private void acceptGrant(ReserveMemoryResponse grant) {
     if (grant.getNodesCount() == 0) {
+      firstUnusedGrantMillis = null;
       reserveMemory();
       return;
     }
     isReserving = false;
+    if (firstUnusedGrantMillis == null) {
+      firstUnusedGrantMillis = scope.getMillis();
+    }
     long bytes = Math.clamp(grant.getBytesPerNode(), plan.minBytes(), plan.getReservationBytes());
     openRequest.setReservationBytes(bytes).setDenseBytes(Math.min(bytes, plan.denseBytes()));
     targetCount = Math.max(plan.nodeCount(), grant.getNodesCount());
@@ -258,8 +276,22 @@ final class Roster {
           scope.logInfo("cannot use " + node.getNodeId() + ": " + failure.getMessage());
           channel.close();
           excludeNode(node, !isRefused);
+          checkSessionTimeout(failure);
           endOpening();
         });
+  }
+
+  private void checkSessionTimeout(KelvinException failure) {
+    if (firstUnusedGrantMillis != null
+        && scope.getMillis() - firstUnusedGrantMillis > NO_SESSION_TIMEOUT_MILLIS) {
+      throw new KelvinException(
+          ErrorCode.INSUFFICIENT_NODES,
+          "none of the compute nodes %s has accepted the query for over %d ms; the last because %s"
+              .formatted(
+                  new TreeSet<>(histories.keySet()),
+                  NO_SESSION_TIMEOUT_MILLIS,
+                  failure.getMessage()));
+    }
   }
 
   private void addParticipant(Participant participant, OpenQueryResponse response) {
@@ -268,6 +300,7 @@ final class Roster {
       history.isSuspected = false;
     }
     participants.add(participant);
+    firstUnusedGrantMillis = null;
     participant.channel.start(
         (reports, sync) -> listener.onReports(participant, reports, sync),
         reason -> evict(participant, reason));

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Where a query's tiles are, as repair and rebalancing move them. */
 final class TileLocations {
@@ -92,14 +93,18 @@ final class TileLocations {
 
   private String describeTile(long blobId) {
     TileLocation tile = relocatedTiles.get(blobId);
-    if (tile == null) {
-      return "blob " + Long.toHexString(blobId);
-    }
-    List<String> nodeIds =
-        findMembers(tile.getReplicaNodeNumbersList()).stream()
-            .map(member -> member.getInfo().getNodeId())
-            .toList();
-    return tile.getTileId() + " (replicas " + nodeIds + ")";
+    List<Integer> replicas =
+        tile != null
+            ? tile.getReplicaNodeNumbersList()
+            : IntStream.range(0, sections.getTileCount())
+                .filter(index -> sections.getBlobId(index) == blobId)
+                .mapToObj(sections::getReplicas)
+                .findFirst()
+                .orElse(List.of());
+    return "%s (replicas %s)"
+        .formatted(
+            tile == null ? "blob " + Long.toHexString(blobId) : tile.getTileId(),
+            findMembers(replicas).stream().map(member -> member.getInfo().getNodeId()).toList());
   }
 
   private List<Member> findMembers(List<Integer> nodeNumbers) {

@@ -38,6 +38,7 @@ final class AccumulatorPool {
   final class Account implements PartialContext {
     private final long denseBytes;
     private final long growthBytes;
+    private long committedBytes;
     private long usedDenseBytes;
     private long usedGrowthBytes;
     private long peakBytes;
@@ -56,8 +57,23 @@ final class AccumulatorPool {
     long getReservedBytes() {
       synchronized (AccumulatorPool.this) {
         return isClosed
-            ? usedDenseBytes + usedGrowthBytes
+            ? Math.max(committedBytes, usedDenseBytes) + usedGrowthBytes
             : Math.max(denseBytes, usedDenseBytes) + Math.max(growthBytes, usedGrowthBytes);
+      }
+    }
+
+    boolean canCommit(long bytes) {
+      synchronized (AccumulatorPool.this) {
+        return bytes == 0 || committedBytes + bytes <= denseBytes;
+      }
+    }
+
+    /** Sets bytes aside for a partial's blocks, even past {@link #close}; negative ones return. */
+    void commitBytes(long bytes) {
+      synchronized (AccumulatorPool.this) {
+        reservedBytes -= getReservedBytes();
+        committedBytes += bytes;
+        reservedBytes += getReservedBytes();
       }
     }
 

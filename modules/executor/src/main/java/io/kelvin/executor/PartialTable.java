@@ -31,9 +31,11 @@ final class PartialTable {
   private final Map<Integer, Long> greatestIds = new HashMap<>();
   private final Map<Integer, RoaringBitmap> untouchedTasks = new TreeMap<>();
   private final List<Waiter> waiters = new ArrayList<>();
+  private final List<Long> sliceDenseBytes;
   private long minNewPartialId;
 
-  PartialTable(QueryLayout layout, AccumulatorPool.Account account) {
+  PartialTable(QueryLayout layout, AccumulatorPool.Account account, List<Long> sliceDenseBytes) {
+    this.sliceDenseBytes = sliceDenseBytes;
     this.layout = layout;
     this.account = account;
   }
@@ -49,6 +51,12 @@ final class PartialTable {
   /** Refuses to create partials that earlier sessions named, and describes the existing ones. */
   OpenQueryResponse beginSession(long sessionId) {
     minNewPartialId = sessionId;
+    // An empty partial has no memory yet, and the last driver may have counted on a lost release.
+    partials.values().stream()
+        .filter(partial -> partial.committedBytes == 0)
+        .toList()
+        .forEach(partial -> removePartial(partial.slice, partial.id));
+    runWaiters();
     return describePartials();
   }
 
@@ -61,7 +69,7 @@ final class PartialTable {
     if (id <= Math.max(minNewPartialId, greatestIds.getOrDefault(slice, 0L))) {
       return null;
     }
-    releasePartial(slice, id);
+    removePartial(slice, id);
     partial = new SlicePartial(slice, id, layout, account);
     partials.put(slice, partial);
     return partial;
@@ -69,6 +77,11 @@ final class PartialTable {
 
   /** Releases the slice's partial with this id, or any earlier one. */
   void releasePartial(int slice, long id) {
+    removePartial(slice, id);
+    runWaiters();
+  }
+
+  private void removePartial(int slice, long id) {
     greatestIds.merge(slice, id, Math::max);
     SlicePartial partial = partials.get(slice);
     if (partial != null && partial.id <= id) {
@@ -84,7 +97,8 @@ final class PartialTable {
 
   /**
    * Begins the task's update of those targets that do not contain it yet, and returns them. The
-   * caller then calls {@link #endWrite}.
+   * caller then calls {@link #endWrite}. The first update of a partial waits for its memory, which
+   * the driver can assign while an earlier partial is still being released.
    *
    * @param checkSession throws if the task's session has been fenced
    */
@@ -93,7 +107,9 @@ final class PartialTable {
     return runWhen(
         () ->
             targets.stream()
-                .allMatch(target -> target.readerCount == 0 && !target.writingTasks.contains(task)),
+                    .allMatch(
+                        target -> target.readerCount == 0 && !target.writingTasks.contains(task))
+                && account.canCommit(targets.stream().mapToLong(this::getUncommittedBytes).sum()),
         () -> {
           checkSession.run();
           targets.forEach(PartialTable::checkIntact);
@@ -101,7 +117,10 @@ final class PartialTable {
               targets.stream()
                   .filter(target -> !target.isReleased && !target.coverage.contains(task))
                   .toList();
-          writable.forEach(target -> target.writingTasks.add(task));
+          for (SlicePartial target : writable) {
+            target.commitBytes(getUncommittedBytes(target));
+            target.writingTasks.add(task);
+          }
           return writable;
         });
   }
@@ -150,7 +169,7 @@ final class PartialTable {
 
   void close() {
     minNewPartialId = Long.MAX_VALUE;
-    List.copyOf(partials.keySet()).forEach(slice -> releasePartial(slice, Long.MAX_VALUE));
+    List.copyOf(partials.keySet()).forEach(slice -> removePartial(slice, Long.MAX_VALUE));
     account.close();
     runWaiters();
   }
@@ -158,6 +177,10 @@ final class PartialTable {
   static KelvinException createReleasedError(int slice) {
     return new KelvinException(
         ErrorCode.FENCED, "the partial of slice " + slice + " has been released");
+  }
+
+  private long getUncommittedBytes(SlicePartial partial) {
+    return partial.isReleased ? 0 : sliceDenseBytes.get(partial.slice) - partial.committedBytes;
   }
 
   private static void checkIntact(SlicePartial partial) {

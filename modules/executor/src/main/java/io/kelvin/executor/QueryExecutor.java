@@ -122,7 +122,8 @@ public final class QueryExecutor {
       partials =
           new PartialTable(
               QueryLayout.create(request),
-              accumulatorPool.openAccount(request.getReservationBytes(), request.getDenseBytes()));
+              accumulatorPool.openAccount(request.getReservationBytes(), request.getDenseBytes()),
+              request.getSliceDenseBytesList());
     }
     DriverChannel channel =
         new DriverChannel(new QuerySession(resources, request, partials), contributions);

@@ -22,6 +22,9 @@ final class SlicePartial {
   int readerCount;
   boolean isReleased;
 
+  /** The part of the account that is set aside for the blocks, from the first update on. */
+  long committedBytes;
+
   /** Set if an update failed midway, so that the state no longer matches the coverage. */
   @Nullable KelvinException failure;
 
@@ -49,11 +52,17 @@ final class SlicePartial {
     return new TreeMap<>(blocks);
   }
 
+  void commitBytes(long bytes) {
+    committedBytes += bytes;
+    account.commitBytes(bytes);
+  }
+
   /** Frees the blocks if the partial has been released and no job uses it. */
   void freeIfUnused() {
     if (isReleased && readerCount == 0 && writingTasks.isEmpty()) {
       blocks.values().forEach(SharedBlock::close);
       blocks.clear();
+      commitBytes(-committedBytes);
     }
   }
 }

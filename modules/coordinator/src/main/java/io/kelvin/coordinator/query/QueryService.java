@@ -137,7 +137,6 @@ public final class QueryService {
     if (query == null || query.epoch != request.getEpoch() || query.isEnding) {
       return rejectDriver(request.getQueryId(), request.getEpoch());
     }
-    query.lastReportMillis = getObservedMillis();
     return admission
         .reserveMemory(request, query.spec.getUser(), query.driver.getNodeId())
         .thenApply(
@@ -152,7 +151,9 @@ public final class QueryService {
     if (query == null || query.epoch != report.getEpoch()) {
       return rejectDriver(report.getQueryId(), report.getEpoch());
     }
-    query.lastReportMillis = getObservedMillis();
+    if (!report.getMissesResponses()) {
+      query.lastReportMillis = getObservedMillis();
+    }
     query.applyReport(report);
     return CompletableFuture.completedFuture(
         ReportProgressResponse.newBuilder().setNeedsFullReport(!query.hasFullReport).build());

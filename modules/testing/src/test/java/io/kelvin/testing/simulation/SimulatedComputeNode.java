@@ -11,6 +11,7 @@ import io.kelvin.executor.QueryExecutor;
 import io.kelvin.protocol.MemoryBudget;
 import io.kelvin.protocol.proto.HeartbeatRequest;
 import io.kelvin.protocol.proto.NodeRole;
+import io.kelvin.transport.Transport;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -66,12 +67,13 @@ final class SimulatedComputeNode extends SimulatedDataNode {
     DataDirectory.createEmptyDirectory(spillDirectory);
     RandomGenerator random = cluster.random.split();
     int jobMillis = cluster.configuration.maxJobMillis();
+    Transport shrinking = new ShrinkingTransport(transport, random);
     drivers =
         new DriverService(
             new DriverContext(
                 info,
                 process,
-                new ShapeInjector(transport, random),
+                shrinking,
                 leader,
                 createThreads(info.getCoreCount(), jobMillis),
                 random));
@@ -81,7 +83,7 @@ final class SimulatedComputeNode extends SimulatedDataNode {
             new ExecutorContext(
                 info,
                 process,
-                transport,
+                shrinking,
                 job -> workers.execute(() -> runJob(job)),
                 random,
                 spillDirectory));

@@ -52,7 +52,7 @@ record TestTile(
     RandomGenerator random = new SplittableRandom(index);
     Shape shape =
         switch (index % 20) {
-          case 0 -> Shape.ofRows(8, 528);
+          case 0 -> Shape.ofRows(index % 40 == 0 ? 8 : 16, 528);
           case 1, 2, 3, 4 -> Shape.ofPoints(random.nextInt(1, 60));
           default -> Shape.ofRows(8, 8 * random.nextInt(1, 5));
         };

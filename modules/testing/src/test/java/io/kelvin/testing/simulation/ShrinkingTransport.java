@@ -5,6 +5,7 @@ import io.kelvin.core.BlockLayout;
 import io.kelvin.core.Grid;
 import io.kelvin.planner.QueryModel;
 import io.kelvin.protocol.BlockLayouts;
+import io.kelvin.protocol.proto.FetchPartialRequest;
 import io.kelvin.protocol.proto.PlanShape;
 import io.kelvin.protocol.proto.StartDriverRequest;
 import io.kelvin.transport.Envelope;
@@ -15,10 +16,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 
 /**
- * Gives most new drivers a plan shape with tiny blocks, slices and tasks, as if an earlier driver
- * had fixed it. A few thousand readings then exercise what billions otherwise would.
+ * Shrinks the sizes in the requests that a node receives, so that a few thousand readings exercise
+ * what billions otherwise would. Most new drivers get a plan shape with tiny blocks, slices and
+ * tasks, as if an earlier driver had fixed it, and some merges get tiny responses.
  */
-record ShapeInjector(Transport delegate, RandomGenerator random) implements Transport {
+record ShrinkingTransport(Transport delegate, RandomGenerator random) implements Transport {
   private static final long MAX_SLICE_BYTES = 64 << 10;
   private static final int MAX_BLOCK_COUNT = 300;
 
@@ -29,16 +31,23 @@ record ShapeInjector(Transport delegate, RandomGenerator random) implements Tran
   }
 
   @Override
-  @SuppressWarnings("unchecked") // Q is StartDriverRequest where the message is one.
+  @SuppressWarnings("unchecked") // Shrinking keeps the type of a message.
   public <Q extends MessageLite, R extends MessageLite> void register(
       Method<Q, R> method, Handler<Q, R> handler) {
     delegate.register(
         method,
         request ->
             handler.handle(
-                request.message() instanceof StartDriverRequest start && !start.hasShape()
-                    ? Envelope.of((Q) addShape(start))
-                    : request));
+                new Envelope<>((Q) shrinkRequest(request.message()), request.payload())));
+  }
+
+  private MessageLite shrinkRequest(MessageLite request) {
+    return switch (request) {
+      case StartDriverRequest start when !start.hasShape() -> addShape(start);
+      case FetchPartialRequest fetch when random.nextBoolean() ->
+          fetch.toBuilder().setMaxBytes(1).build();
+      default -> request;
+    };
   }
 
   private StartDriverRequest addShape(StartDriverRequest request) {
