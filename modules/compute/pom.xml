@@ -40,7 +40,6 @@
       <groupId>io.kelvin</groupId>
       <artifactId>kelvin-synthetic</artifactId>
       <version>${project.version}</version>
-      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

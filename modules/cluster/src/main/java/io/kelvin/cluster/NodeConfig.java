@@ -6,6 +6,7 @@ import io.kelvin.transport.HostPort;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -16,6 +17,8 @@ import java.util.regex.Pattern;
  * @param host the name or address that other nodes and clients use
  * @param port the transport's port; 0 selects a free one, as it does for {@code httpPort}
  * @param memoryBudgetBytes a compute node's budget for accumulators and buffers
+ * @param warmupTimeout the longest time that a compute process spends compiling its kernels before
+ *     it joins the cluster
  * @param isMissingMembersAllowed lets a restarted coordinator vote although a peer is absent, which
  *     can lose commits if its disk is older than it was
  */
@@ -30,12 +33,19 @@ public record NodeConfig(
     int httpPort,
     long memoryBudgetBytes,
     int coreCount,
+    Duration warmupTimeout,
     boolean isMissingMembersAllowed) {
 
   private static final Pattern NODE_ID = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,63}");
   private static final long MIN_MEMORY_BYTES = 8 << 20;
   private static final long DEFAULT_MEMORY_BYTES = 256 << 20;
   private static final int MAX_PORT = 65_535;
+  private static final long DEFAULT_WARMUP_SECONDS = 8;
+
+  /**
+   * Smaller nodes exist to run by the hundred on one machine, whose start a warm-up would delay.
+   */
+  private static final long MIN_WARMUP_MEMORY_BYTES = 64 << 20;
 
   /**
    * Reads a properties file, then applies {@code overrides}, each of the form {@code key=value}.
@@ -70,6 +80,9 @@ public record NodeConfig(
       httpPort = self.httpPort();
     }
     String host = values.getString("node.host", address.host());
+    long memoryBytes =
+        values.getNumber("node.memory", DEFAULT_MEMORY_BYTES, MIN_MEMORY_BYTES, Long.MAX_VALUE);
+    long warmupSeconds = memoryBytes < MIN_WARMUP_MEMORY_BYTES ? 0 : DEFAULT_WARMUP_SECONDS;
     NodeConfig config =
         new NodeConfig(
             cluster,
@@ -80,10 +93,11 @@ public record NodeConfig(
             values.getString("node.bind_host", host),
             (int) values.getNumber("node.port", address.port(), 0, MAX_PORT),
             (int) values.getNumber("node.http_port", httpPort, 0, MAX_PORT),
-            values.getNumber("node.memory", DEFAULT_MEMORY_BYTES, MIN_MEMORY_BYTES, Long.MAX_VALUE),
+            memoryBytes,
             (int)
                 values.getNumber(
                     "node.core_count", Runtime.getRuntime().availableProcessors(), 1, 4096),
+            Duration.ofSeconds(values.getNumber("node.warmup_seconds", warmupSeconds, 0, 120)),
             values.getBoolean("node.allow_missing_members"));
     values.rejectUnknownKeys();
     config.checkAddresses();

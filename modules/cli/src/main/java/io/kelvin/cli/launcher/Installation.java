@@ -32,6 +32,12 @@ public final class Installation {
         : Path.of(home, "lib", "io.kelvin.kelvin-server.jar").toString();
   }
 
+  /** Returns the JIT compiler directives of compute nodes, or null if no start script was used. */
+  static @Nullable Path getCompilerDirectives() {
+    String home = System.getProperty(HOME_PROPERTY);
+    return home == null ? null : Path.of(home, "conf", "compiler-directives.json");
+  }
+
   /** Returns where the AOT cache of a role belongs, or null if no start script was used. */
   public static @Nullable Path getNodeCache(Role role) {
     String directory = System.getProperty("kelvin.cache");

@@ -3,6 +3,7 @@ package io.kelvin.cli.launcher;
 import static io.kelvin.cli.console.ByteSize.MIB;
 
 import io.kelvin.protocol.MemoryBudget;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -101,12 +102,38 @@ public record JvmSizing(Role role, long memoryBytes, int coreCount) {
                 "-Xms" + heapSize,
                 "-Xmx" + heapSize,
                 "-XX:MaxDirectMemorySize=" + formatSize(budget.getBufferBytes() * 3 + 24 * MIB)));
+    options.addAll(getCompilerOptions());
     if (System.getProperty("os.name").equals("Linux")) {
       // The compiler frees tens of MiB, which glibc would otherwise keep.
       options.add("-XX:TrimNativeHeapInterval=5000");
       if (memoryBytes >= 256 * MIB) {
         options.add("-XX:+UseTransparentHugePages");
       }
+    }
+    return options;
+  }
+
+  /**
+   * Gets the kernels optimized early, and each by itself; see journal/jit-warm-up.md. Their vector
+   * accesses are to padded scratch arrays at validated lengths, and are bounds-checked only in
+   * tests, which saves 8% (journal/scan-passes.md).
+   */
+  private static List<String> getCompilerOptions() {
+    List<String> options =
+        new ArrayList<>(
+            List.of(
+                "-Djdk.incubator.vector.VECTOR_ACCESS_OOB_CHECK=0",
+                "-XX:FreqInlineSize=100",
+                "-XX:Tier4BackEdgeThreshold=2000000",
+                "-XX:CompileCommand=quiet"));
+    for (String module : List.of("format", "scan", "aggregate", "result")) {
+      options.add("-XX:CompileCommand=CompileThresholdScaling,io.kelvin." + module + ".*::*,0.1");
+    }
+    // The directives keep the Vector API's fallback methods, which are hot only until the kernels
+    // are optimized, from delaying the kernels in the compiler's queue.
+    if (Installation.getCompilerDirectives() instanceof Path directives) {
+      options.add("-XX:+UnlockDiagnosticVMOptions");
+      options.add("-XX:CompilerDirectivesFile=" + directives);
     }
     return options;
   }
