@@ -27,6 +27,9 @@ public final class ColumnDecoder {
   private boolean isAllMissing;
   private int pageLength;
   private int unreadCount;
+  private int currentLength;
+  private int[] keys = {};
+  private int[] highKeys = {};
 
   /**
    * Starts on the remaining bytes of {@code bytes}, which the caller has checked with {@link
@@ -53,17 +56,49 @@ public final class ColumnDecoder {
 
   /** Decodes the next page and returns its length, or 0 at the end of the chunk. */
   public int read(double[] output) {
-    int length = advancePage();
+    int length = readKeys();
+    convertPage(output);
+    return length;
+  }
+
+  /** As {@link #read(double[])}, but leaves the page as keys, which the methods below convert. */
+  public int readKeys() {
+    currentLength = advancePage();
+    if (!isAllMissing && currentLength > 0) {
+      keys = lowPlane.readKeys(validity, currentLength);
+      highKeys = hasOnePlane() ? keys : getHighPlane().readKeys(validity, currentLength);
+    }
+    return currentLength;
+  }
+
+  /** Returns whether a value is a function of its key in {@link #getKeys} alone. */
+  public boolean hasOnePlane() {
+    return converter.type().getPlaneCount() == 1;
+  }
+
+  /** Returns the page's keys, which the caller may not change. A missing value has any key. */
+  public int[] getKeys() {
+    return keys;
+  }
+
+  /** Writes the values of the page that {@link #readKeys} read. */
+  public void convertPage(double[] output) {
     if (isAllMissing) {
-      Arrays.fill(output, 0, length, Double.NaN);
-    } else if (length > 0) {
-      int[] keys = lowPlane.readKeys(validity, length);
-      int[] highKeys =
-          converter.type().getPlaneCount() == 2 ? getHighPlane().readKeys(validity, length) : keys;
-      converter.convertKeys(keys, highKeys, length, output);
+      Arrays.fill(output, 0, currentLength, Double.NaN);
+    } else if (currentLength > 0) {
+      converter.convertKeys(keys, highKeys, currentLength, output);
       validity.markMissing(output);
     }
-    return length;
+  }
+
+  /** Converts keys of present values; requires {@link #hasOnePlane}. */
+  public void convertKeys(int[] presentKeys, int count, double[] output) {
+    converter.convertKeys(presentKeys, presentKeys, count, output);
+  }
+
+  /** Sets bit i of the words if reading i of the page has a value; later bits are undefined. */
+  public void selectPresent(long[] words) {
+    validity.selectPresent(words);
   }
 
   /** As {@link #read(double[])} but faster, if {@link TileIndex#isFloat32} holds for the column. */

@@ -8,6 +8,7 @@ import static io.kelvin.format.Simd.INT_LANES;
 import static io.kelvin.format.Simd.INT_LANE_BITS;
 import static io.kelvin.format.Simd.LONG_LANE_BITS;
 
+import java.util.Arrays;
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
@@ -79,6 +80,16 @@ final class ValidityReader {
 
   int getPagePresentCount() {
     return pagePresentCount;
+  }
+
+  void selectPresent(long[] words) {
+    if (encodedCount == 0) {
+      Arrays.fill(words, pagePresentCount == 0 ? 0 : -1L);
+      return;
+    }
+    for (int k = 0; k < PAGE_WORD_COUNT / 2; k++) {
+      words[k] = Integer.toUnsignedLong(pageWords[2 * k]) | ((long) pageWords[2 * k + 1] << 32);
+    }
   }
 
   /** Spreads the present readings' residuals over the page, with 0 for each missing reading. */

@@ -1,5 +1,6 @@
 package io.kelvin.scan;
 
+import static io.kelvin.scan.QuantumAxis.QUANTA_PER_TURN;
 import static io.kelvin.scan.Species.FLOATS;
 import static io.kelvin.scan.Species.INTS;
 import static io.kelvin.scan.Species.INT_LANES;
@@ -21,6 +22,11 @@ final class CellMapper {
   /** Correcting more readings one by one takes longer than mapping the whole page in float64. */
   private static final int MAX_CORRECTION_COUNT = 32;
 
+  /** Adding this to a number of small magnitude leaves the nearest integer in the low bits. */
+  private static final float INTEGER_BIAS = 0x1.8p23f;
+
+  private static final int INTEGER_BIAS_BITS = Float.floatToRawIntBits(INTEGER_BIAS);
+
   /** The index of each reading's cell within its block. */
   final int[] cells = new int[Page.LENGTH];
 
@@ -29,6 +35,7 @@ final class CellMapper {
   private final int[] columns = new int[Page.LENGTH];
   private final int[] rows = new int[Page.LENGTH];
   private final long[] uncertain = new long[Page.WORD_COUNT];
+  private final long[] inside = new long[Page.WORD_COUNT];
   private final BlockLayout layout;
   private final Grid grid;
   private final double columnScale;
@@ -49,6 +56,76 @@ final class CellMapper {
     combineIndices(step, count);
   }
 
+  /** Maps readings that are all in the cell of the given coordinates. */
+  void mapConstant(double latitude, double longitude, int step, int count) {
+    setCell(0, step, grid.findRow(latitude), grid.findColumn(longitude));
+    Arrays.fill(cells, 0, count, cells[0]);
+    Arrays.fill(blockKeys, 0, count, blockKeys[0]);
+  }
+
+  /** Maps the keys of coarse coordinates, and removes those outside the grid from the selection. */
+  void mapQuanta(
+      int[] latitudes,
+      int[] longitudes,
+      ChunkPlan.QuantumAxes axes,
+      int step,
+      long[] selection,
+      int count) {
+    int south = axes.rows().origin();
+    int west = axes.columns().origin();
+    int lastRowOffset = axes.rows().extent() - 1;
+    int lastColumnOffset = axes.columns().extent() - 1;
+    float rowBias = axes.rows().getBias();
+    float rowScale = axes.rows().getScale();
+    float columnBias = axes.columns().getBias();
+    float columnScale = axes.columns().getScale();
+    int widthLog2 = layout.widthLog2();
+    int heightLog2 = layout.heightLog2();
+    int columnMask = (1 << widthLog2) - 1;
+    int rowMask = (1 << heightLog2) - 1;
+    int blockColumnCount = layout.getBlockColumnCount();
+    int firstCell = layout.getCellInBlock(step, 0, 0);
+    int firstKey = getFirstKey(step);
+    int length = Page.getWordCount(count) * Long.SIZE;
+    long bits = 0;
+    for (int index = 0; index < length; index += INT_LANES) {
+      IntVector x = IntVector.fromArray(INTS, longitudes, index).sub(west);
+      x = x.blend(x.sub(QUANTA_PER_TURN), x.compare(VectorOperators.GE, QUANTA_PER_TURN));
+      IntVector y = IntVector.fromArray(INTS, latitudes, index).sub(south);
+      IntVector column =
+          ((FloatVector) x.convert(VectorOperators.I2F, 0))
+              .add(columnBias)
+              .mul(columnScale)
+              .add(INTEGER_BIAS)
+              .reinterpretAsInts()
+              .sub(INTEGER_BIAS_BITS);
+      IntVector row =
+          ((FloatVector) y.convert(VectorOperators.I2F, 0))
+              .add(rowBias)
+              .mul(rowScale)
+              .add(INTEGER_BIAS)
+              .reinterpretAsInts()
+              .sub(INTEGER_BIAS_BITS);
+      row.and(rowMask)
+          .lanewise(VectorOperators.LSHL, widthLog2)
+          .or(column.and(columnMask))
+          .or(firstCell)
+          .intoArray(cells, index);
+      row.lanewise(VectorOperators.LSHR, heightLog2)
+          .mul(blockColumnCount)
+          .add(column.lanewise(VectorOperators.LSHR, widthLog2))
+          .add(firstKey)
+          .intoArray(blockKeys, index);
+      long lanes =
+          x.compare(VectorOperators.ULE, lastColumnOffset)
+              .and(y.compare(VectorOperators.ULE, lastRowOffset))
+              .toLong();
+      bits = (bits >>> INT_LANES) | (lanes << (Long.SIZE - INT_LANES));
+      inside[index >>> 6] = bits;
+    }
+    Page.intersect(selection, inside, selection);
+  }
+
   /** As {@link #mapInterior}, in float32 wherever that is certain to give the same cell. */
   void mapFloat32(
       float[] latitudes,
@@ -67,14 +144,16 @@ final class CellMapper {
     for (int index = Page.findSelected(uncertain, 0);
         index >= 0 && index < count;
         index = Page.findSelected(uncertain, index + 1)) {
-      int row = grid.findRow(latitudes[index]);
-      int column = grid.findColumn(longitudes[index]);
-      cells[index] = layout.getCellInBlock(step, row, column);
-      blockKeys[index] =
-          getFirstKey(step)
-              + (row >> layout.heightLog2()) * layout.getBlockColumnCount()
-              + (column >> layout.widthLog2());
+      setCell(index, step, grid.findRow(latitudes[index]), grid.findColumn(longitudes[index]));
     }
+  }
+
+  private void setCell(int index, int step, int row, int column) {
+    cells[index] = layout.getCellInBlock(step, row, column);
+    blockKeys[index] =
+        getFirstKey(step)
+            + (row >> layout.heightLog2()) * layout.getBlockColumnCount()
+            + (column >> layout.widthLog2());
   }
 
   /** Maps any readings, and removes those outside the grid from {@code selection}. */

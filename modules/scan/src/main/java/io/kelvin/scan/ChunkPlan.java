@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param constants that value for each of {@code constantColumns}
  * @param longitudeShift if all readings are in the grid's box, the multiple of 360 that each adds
  *     to {@code longitude - west}; otherwise NaN
+ * @param quantumAxes present if lat and lon are mapped from the keys of their coarse columns
  * @param float32Axes present if lat and lon are decoded as float32, for the mapping alone
  * @param step the time step of all readings, or -1 if it must be found per reading
  * @param dropsMissing whether some reading may lack every primary input
@@ -21,6 +22,7 @@ record ChunkPlan(
     int[] constantColumns,
     double[] constants,
     double longitudeShift,
+    @Nullable QuantumAxes quantumAxes,
     @Nullable Float32Axes float32Axes,
     int step,
     boolean needsMask,
@@ -30,7 +32,9 @@ record ChunkPlan(
   /** The plan of a chunk that cannot affect the result. */
   static final ChunkPlan SKIPPED =
       new ChunkPlan(
-          new int[0], new int[0], new int[0], new double[0], 0, null, 0, false, false, false);
+          new int[0], new int[0], new int[0], new double[0], 0, null, null, 0, false, false, false);
+
+  record QuantumAxes(QuantumAxis rows, QuantumAxis columns) {}
 
   record Float32Axes(Float32Axis rows, Float32Axis columns) {}
 

@@ -47,6 +47,14 @@ final class Page {
     }
   }
 
+  static boolean containsAll(long[] selection, long[] subset) {
+    long absentBits = 0;
+    for (int word = 0; word < WORD_COUNT; word++) {
+      absentBits |= subset[word] & ~selection[word];
+    }
+    return absentBits == 0;
+  }
+
   static int countSelected(long[] selection) {
     int count = 0;
     for (int word = 0; word < WORD_COUNT; word++) {

@@ -6,6 +6,7 @@ import io.kelvin.core.CoarseCoordinates;
 import io.kelvin.core.Expression;
 import io.kelvin.core.Query;
 import io.kelvin.format.TileIndex;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,9 @@ public final class ScanPlan {
    */
   final int[] primaryInputs;
 
+  /** The columns of {@link #primaryInputs} if all of them are bare columns; otherwise empty. */
+  final int[] primaryColumns;
+
   /** By LAT_COLUMN and LON_COLUMN, whether quanta suffice for the mapping to cells. */
   final boolean[] canUseCoarse = new boolean[2];
 
@@ -37,6 +41,10 @@ public final class ScanPlan {
     inputProgram = ProgramCompiler.compileValues(graph, inputNodes);
     mask = query.mask() == null ? null : new MaskIndex(query.mask());
     primaryInputs = findPrimaryInputs(query.aggregates(), inputs);
+    int[] registers = Arrays.stream(primaryInputs).map(i -> inputProgram.outputs()[i]).toArray();
+    int columnCount = graph.getColumnNames().size();
+    boolean areColumns = Arrays.stream(registers).allMatch(register -> register < columnCount);
+    primaryColumns = areColumns ? registers : new int[0];
     canUseCoarse[TileIndex.LAT_COLUMN] = CoarseCoordinates.canMapRows(layout.grid());
     canUseCoarse[TileIndex.LON_COLUMN] = CoarseCoordinates.canMapColumns(layout.grid());
   }
@@ -53,9 +61,9 @@ public final class ScanPlan {
 
   /** Returns the approximate heap size of one scanner. */
   public long getScannerBytes() {
-    int registerCount = Math.max(whereProgram.registerCount(), inputProgram.registerCount());
+    int registerCount = whereProgram.registerCount() + inputProgram.registerCount();
     int decoderPageCount = 3 * graph.getColumnNames().size();
-    return (registerCount + decoderPageCount + inputNodes.size() + 5L) * Page.LENGTH * Double.BYTES;
+    return (registerCount + decoderPageCount + 5L) * Page.LENGTH * Double.BYTES;
   }
 
   private static int[] findPrimaryInputs(List<Aggregate> aggregates, List<Expression> inputs) {

@@ -5,6 +5,7 @@ import static io.kelvin.scan.Species.DOUBLE_LANES;
 import static io.kelvin.scan.Species.INTS;
 import static io.kelvin.scan.Species.INT_LANES;
 
+import java.util.Arrays;
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorMask;
@@ -59,6 +60,7 @@ final class SelectionKernels {
       output[word] = bits;
       selectedCount += Long.bitCount(bits);
     }
+    Arrays.fill(output, Page.getWordCount(count), Page.WORD_COUNT, 0);
     return selectedCount;
   }
 

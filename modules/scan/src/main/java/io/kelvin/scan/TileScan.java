@@ -134,12 +134,17 @@ public final class TileScan {
     boolean needsFloat64 = needsMask || !isInterior;
     boolean spansRows = grid.findRow(latitudes.min()) != grid.findRow(latitudes.max());
     boolean spansColumns = grid.findColumn(longitudes.min()) != grid.findColumn(longitudes.max());
+    boolean decodesLatitudes = (needsFloat64 || spansRows) && !latitudes.isConstant();
+    boolean decodesLongitudes = (needsFloat64 || spansColumns) && !longitudes.isConstant();
+    ChunkPlan.QuantumAxes quantumAxes =
+        decodesLatitudes && decodesLongitudes ? createQuantumAxes(sourceColumns, longitudes) : null;
+    boolean isExpressionInput = isNeeded[LAT_COLUMN] || isNeeded[LON_COLUMN];
     ChunkPlan.Float32Axes axes =
-        needsFloat64 || isNeeded[LAT_COLUMN] || isNeeded[LON_COLUMN] || !spansRows || !spansColumns
+        quantumAxes != null || needsFloat64 || isExpressionInput || !spansRows || !spansColumns
             ? null
             : createFloat32Axes(sourceColumns, latitudes, longitudes, shift);
-    isNeeded[LAT_COLUMN] |= needsFloat64 || spansRows;
-    isNeeded[LON_COLUMN] |= needsFloat64 || spansColumns;
+    isNeeded[LAT_COLUMN] |= decodesLatitudes;
+    isNeeded[LON_COLUMN] |= decodesLongitudes;
     isNeeded[TIME_COLUMN] |= step < 0;
     int[] decodedColumns = new int[ranges.length];
     int[] decodedTileColumns = new int[ranges.length];
@@ -163,11 +168,24 @@ public final class TileScan {
         Arrays.copyOf(constantColumns, constantCount),
         constants,
         shift,
+        quantumAxes,
         axes,
         step,
         needsMask,
         needsWhere,
         dropsMissing);
+  }
+
+  private ChunkPlan.@Nullable QuantumAxes createQuantumAxes(
+      int[] sourceColumns, ValueRange longitudes) {
+    if (sourceColumns[LAT_COLUMN] != TileIndex.COARSE_LAT_COLUMN
+        || sourceColumns[LON_COLUMN] != TileIndex.COARSE_LON_COLUMN) {
+      return null;
+    }
+    QuantumAxis rows = QuantumAxis.create(grid.south(), grid.north() - grid.south(), grid.height());
+    QuantumAxis columns =
+        QuantumAxis.create(grid.west(), grid.span(), grid.width()).alignWithLongitudes(longitudes);
+    return columns == null ? null : new ChunkPlan.QuantumAxes(rows, columns);
   }
 
   private ChunkPlan.@Nullable Float32Axes createFloat32Axes(
