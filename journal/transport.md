@@ -82,3 +82,10 @@ Without epoll (NIO, so no cork, low watermark or Reno) the cost is 1.04 to 1.07.
   times out with nothing received sends later calls to a new connection; pending long polls keep the old one.
 - **Finding the leader by duplication.** A short timeout would abandon calls that the leader holds on purpose. `LeaderClient` instead
   keeps the call open, and every 400 ms also asks the other coordinators, which refuse at once unless one of them leads.
+
+## C2 on storage nodes
+
+With coarse coordinates a request has fewer bytes, and a storage node's own code is over half of its time, so C2 was tried again. Two
+of four storage nodes had it, during six rounds of the 12 queries on a loaded machine. A round then cost 1.7 s of CPU on each, against
+2.2 s with C1 alone, but the first two rounds cost 3 s more, and resident memory rose from 82 to 105 MiB, of the 128 allowed. It
+breaks even after about nine rounds. Storage nodes stay with C1.
