@@ -18,7 +18,7 @@ final class FailureLimits {
   private static final int MAX_FULL_DISK_COUNT = 5;
   private static final int MAX_NAMED_NODE_COUNT = 20;
 
-  private record Streak(long startMillis, long endMillis, int count) {}
+  private record Streak(long startMillis, int count) {}
 
   private final QueryScope scope;
   private final Members members;
@@ -53,15 +53,16 @@ final class FailureLimits {
     streaks.remove(subject);
   }
 
-  /** Returns how often the subject has failed in a row; throws {@code error} after too long. */
-  int recordFailure(String subject, Supplier<KelvinException> error) {
-    long nowMillis = scope.getMillis();
-    Streak streak = streaks.getOrDefault(subject, new Streak(nowMillis, nowMillis, 0));
-    // Only an attempt that started after the timeout counts, since one can take that long itself.
-    if (streak.endMillis() - streak.startMillis() > FAILURE_TIMEOUT_MILLIS) {
+  /**
+   * Returns how often the subject has failed in a row. Throws {@code error} if the attempt started
+   * after the timeout; its end would not do, since one attempt can take that long.
+   */
+  int recordFailure(String subject, Attempt attempt, Supplier<KelvinException> error) {
+    Streak streak = streaks.getOrDefault(subject, new Streak(scope.getMillis(), 0));
+    if (attempt.startMillis() - streak.startMillis() > FAILURE_TIMEOUT_MILLIS) {
       throw error.get();
     }
-    streaks.put(subject, new Streak(streak.startMillis(), nowMillis, streak.count() + 1));
+    streaks.put(subject, new Streak(streak.startMillis(), streak.count() + 1));
     return streak.count() + 1;
   }
 

@@ -115,7 +115,7 @@ final class SliceCompletion {
                 !slice.untouchedTasks.contains(partial.boundTasks)
                     || !model.query().isEnabled(Optimization.SPARSE_REPLICAS))
         .forEach(partial -> command.addSources(partial.createRef(owner)));
-    slice.finishAttempt = new Attempt.OfSlice(slice, command.getAttemptId());
+    slice.finishAttempt = new Attempt.OfSlice(slice, command.getAttemptId(), scope.getMillis());
     owner.attempts.put(command.getAttemptId(), slice.finishAttempt);
     owner.channel.send(ExecutorCommand.newBuilder().setFinishSlice(command).build());
   }
@@ -135,6 +135,7 @@ final class SliceCompletion {
       slice.finishFailureCount =
           limits.recordFailure(
               "slice " + slice.index,
+              attempt,
               () -> error != null ? error : limits.createUnreachableError(report));
       if (slice.finishFailureCount == ATTEMPTS_PER_OWNER) {
         roster.requireSecondNode();

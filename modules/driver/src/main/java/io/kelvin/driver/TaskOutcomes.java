@@ -41,10 +41,10 @@ record TaskOutcomes(
     } else if (ledger.findSlicesNeeding(task).isEmpty()) {
       limits.forgetFailures("task " + task);
     } else if (report.getUnreadableBlobIdsCount() == 0) {
-      limits.recordFailure("task " + task, () -> limits.createUnreachableError(report));
+      limits.recordFailure("task " + task, attempt, () -> limits.createUnreachableError(report));
       retryLater(task, null);
     } else {
-      retryReading(task, runner, report.getUnreadableBlobIdsList());
+      retryReading(attempt, runner, report.getUnreadableBlobIdsList());
     }
   }
 
@@ -82,9 +82,12 @@ record TaskOutcomes(
   }
 
   /** The tiles may have moved, or the runner alone may be unable to reach them. */
-  private void retryReading(int task, Participant runner, List<Long> blobIds) {
+  private void retryReading(Attempt.OfTask attempt, Participant runner, List<Long> blobIds) {
+    int task = attempt.task();
     runner.unreadableTasks.add(task);
-    if (limits.recordFailure("task " + task, () -> locations.createUnavailableError(blobIds)) > 1) {
+    if (limits.recordFailure(
+            "task " + task, attempt, () -> locations.createUnavailableError(blobIds))
+        > 1) {
       roster.requireSecondNode();
     }
     dispatcher.holdTask(task);

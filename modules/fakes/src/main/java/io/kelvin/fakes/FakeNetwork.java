@@ -45,6 +45,9 @@ public final class FakeNetwork {
   /** Whether a request is delivered a second time, with a delay of its own. */
   public Predicate<Call> isDuplicated = _ -> false;
 
+  /** Whether a request fails at once, as if a firewall had rejected the connection. */
+  public Predicate<Call> isRejected = _ -> false;
+
   private final FakeLoop clock;
   private final Map<String, Endpoint> endpoints = new HashMap<>();
   private final List<Observer> observers = new ArrayList<>();
@@ -160,7 +163,7 @@ public final class FakeNetwork {
       Endpoint receiver = endpoints.get(call.to());
       Transport.Handler<?, ?> handler =
           receiver == null ? null : receiver.handlers.get(call.method().id());
-      if (receiver == null || handler == null) {
+      if (receiver == null || handler == null || isRejected.test(call)) {
         refuse();
         return;
       }

@@ -12,11 +12,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
@@ -132,9 +130,10 @@ public final class FakeRaftGroup<C, R> {
     final RaftMember self;
     final ReplicatedState<C, R> state;
     final EventLoop loop;
-    final Set<CompletableFuture<?>> pendingFutures = new LinkedHashSet<>();
+    final Map<Long, CompletableFuture<?>> pendingFutures = new LinkedHashMap<>();
     Optional<Listener> listener = Optional.empty();
     int appliedCount = entries.size();
+    long futureCount;
     long lastCommitMillis;
 
     /** The term in which this member believes that it leads, or 0. */
@@ -169,7 +168,6 @@ public final class FakeRaftGroup<C, R> {
       Runnable completion =
           () -> {
             applyEntries();
-            pendingFutures.remove(barrier);
             barrier.complete(null);
           };
       runIfConfirmed(barrier, 1, () -> loop.execute(completion));
@@ -203,7 +201,9 @@ public final class FakeRaftGroup<C, R> {
         future.completeExceptionally(createNotLeaderError());
         return;
       }
-      pendingFutures.add(future);
+      long futureId = futureCount++;
+      pendingFutures.put(futureId, future);
+      future.whenComplete((_, _) -> pendingFutures.remove(futureId));
       clock.schedule(
           delayMillis,
           () -> {
@@ -218,7 +218,6 @@ public final class FakeRaftGroup<C, R> {
         Entry<C, R> entry = entries.get(appliedCount++);
         CompletableFuture<R> result =
             equals(entry.submitter()) ? entry.result() : new CompletableFuture<>();
-        pendingFutures.remove(result);
         try {
           result.complete(state.apply(entry.command()));
         } catch (KelvinException rejection) {
@@ -233,8 +232,7 @@ public final class FakeRaftGroup<C, R> {
       }
       leadingTerm = 0;
       listener.ifPresent(Listener::onLeadershipLost);
-      List<CompletableFuture<?>> failed = List.copyOf(pendingFutures);
-      pendingFutures.clear();
+      List<CompletableFuture<?>> failed = List.copyOf(pendingFutures.values());
       failed.forEach(future -> future.completeExceptionally(createNotLeaderError()));
     }
   }
