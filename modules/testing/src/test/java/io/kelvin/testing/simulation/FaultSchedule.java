@@ -58,6 +58,7 @@ final class FaultSchedule implements FakeNetwork.Observer {
   private boolean isStopped;
   private boolean hasDestroyedTiles;
   private int faultCount;
+  private int queryFaultCount;
 
   FaultSchedule(SimulatedCluster cluster, Faults faults) {
     this.cluster = cluster;
@@ -68,6 +69,11 @@ final class FaultSchedule implements FakeNetwork.Observer {
 
   int getFaultCount() {
     return faultCount;
+  }
+
+  /** Returns the number of faults that started while a query was queued or running. */
+  int getQueryFaultCount() {
+    return queryFaultCount;
   }
 
   /** Returns whether an outage has wiped more disks than the cluster tolerates. */
@@ -171,6 +177,7 @@ final class FaultSchedule implements FakeNetwork.Observer {
 
   private void addFault(Runnable undo, long durationMillis) {
     faultCount++;
+    queryFaultCount += cluster.catalog.getActiveQueries().isEmpty() ? 0 : 1;
     // Lambdas that capture nothing are one object, so each fault gets its own.
     Runnable fault = undo::run;
     activeFaults.add(fault);

@@ -141,9 +141,12 @@ final class Faults {
   }
 
   private Runnable addCuts(List<NetworkConditions.Cut> cuts) {
-    cluster.trace.add(cuts::toString);
-    conditions.cuts.addAll(cuts);
-    return () -> cuts.forEach(conditions.cuts::remove);
+    boolean areCallsRejected = random.nextInt(3) == 0;
+    cluster.trace.add(() -> cuts + (areCallsRejected ? " rejects calls" : " drops messages"));
+    List<NetworkConditions.Cut> activeCuts =
+        areCallsRejected ? conditions.rejections : conditions.cuts;
+    activeCuts.addAll(cuts);
+    return () -> cuts.forEach(activeCuts::remove);
   }
 
   /** The node falls silent without resetting its connections, and loses unsynced blobs. */

@@ -5,6 +5,7 @@ import io.kelvin.protocol.BlobMethods;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** The latencies, losses and partitions of the simulated network. */
 final class NetworkConditions {
@@ -20,6 +21,9 @@ final class NetworkConditions {
   }
 
   final List<Cut> cuts = new ArrayList<>();
+
+  /** Cuts that fail a call at once, where the others leave it unanswered. */
+  final List<Cut> rejections = new ArrayList<>();
 
   /** Storage nodes that answer everything but reads. */
   final List<String> stalledReaders = new ArrayList<>();
@@ -41,13 +45,18 @@ final class NetworkConditions {
                 ? -1
                 : drawDelayMillis(call.from(), call.to(), false);
     network.responseDelayMillis = call -> drawDelayMillis(call.to(), call.from(), true);
+    network.isRejected =
+        call ->
+            !rejections.isEmpty()
+                && !call.from().equals(call.to())
+                && rejections.stream().anyMatch(cut -> cut.matches(call.from(), call.to()));
     network.isDuplicated =
         call -> !call.from().equals(call.to()) && random.nextDouble() < duplicateProbability;
   }
 
   /** Returns whether the node is cut off from all others, in at least one direction. */
   boolean isIsolated(String nodeId) {
-    return cuts.stream()
+    return Stream.concat(cuts.stream(), rejections.stream())
         .anyMatch(
             cut ->
                 cut.from() == null

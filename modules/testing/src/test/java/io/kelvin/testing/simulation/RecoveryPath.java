@@ -21,6 +21,7 @@ enum RecoveryPath {
   EVICTED_FOR_REFUSAL("evicting", "no connection"),
   EVICTED_FOR_RESTART("evicting", "not open on this node"),
   EVICTED_FOR_LINK("evicting", "cannot reach"),
+  EVICTED_FOR_READS("evicting", "cannot read"),
   EVICTED_FOR_FULL_DISK("evicting", "cannot be written"),
   PLANNING_ABANDONED("giving up planning", ""),
   SESSION_NOT_OPENED("cannot use", ""),

@@ -65,8 +65,16 @@ final class Simulation {
     return cluster.trace.getLines();
   }
 
-  int getFaultCount() {
-    return schedule.getFaultCount();
+  FaultSchedule getSchedule() {
+    return schedule;
+  }
+
+  /** Returns the longest time from a query's acceptance to its end. */
+  long getMaxQueryMillis() {
+    return cluster.catalog.getQueries().stream()
+        .mapToLong(query -> query.getEndTimeMillis() - query.getAcceptTimeMillis())
+        .max()
+        .orElse(0);
   }
 
   /** Throws an AssertionError at the first broken promise. */

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assertions.fail;
 
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BinaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -26,11 +28,15 @@ class SimulationTest {
   /** With fewer seeds than this, a rare path can be missed by chance. */
   private static final int MIN_SEEDS_FOR_ALL_PATHS = 1_500;
 
+  private record SlowestSeed(long seed, long queryMillis) {}
+
   @TempDir Path directory;
 
   private final Map<Long, Throwable> failures = new ConcurrentSkipListMap<>();
   private final Map<RecoveryPath, Integer> pathCounts = new ConcurrentSkipListMap<>();
   private final AtomicLong faultCount = new AtomicLong();
+  private final AtomicLong queryFaultCount = new AtomicLong();
+  private final Map<Scenario, SlowestSeed> slowestSeeds = new ConcurrentSkipListMap<>();
 
   @Test
   void promisesHoldForEverySeed() {
@@ -47,7 +53,8 @@ class SimulationTest {
       }
     }
     System.out.printf(
-        "%d seeds, %d faults; seeds per path: %s%n", SEED_COUNT, faultCount.get(), pathCounts);
+        "%d seeds, %d faults, %d during a query%nSeeds per path: %s%nSlowest queries: %s%n",
+        SEED_COUNT, faultCount.get(), queryFaultCount.get(), pathCounts, slowestSeeds);
     if (!failures.isEmpty()) {
       long seed = failures.keySet().iterator().next();
       fail(
@@ -95,6 +102,11 @@ class SimulationTest {
     }
     simulation.getTrace().forEach(System.out::println);
     simulation.getPaths().forEach(path -> pathCounts.merge(path, 1, Integer::sum));
-    faultCount.addAndGet(simulation.getFaultCount());
+    faultCount.addAndGet(simulation.getSchedule().getFaultCount());
+    queryFaultCount.addAndGet(simulation.getSchedule().getQueryFaultCount());
+    slowestSeeds.merge(
+        simulation.getConfiguration().scenario(),
+        new SlowestSeed(seed, simulation.getMaxQueryMillis()),
+        BinaryOperator.maxBy(Comparator.comparingLong(SlowestSeed::queryMillis)));
   }
 }
