@@ -99,15 +99,15 @@ class Benchmark:
         return Run({run.name: run.reply for run in runs}, hashes, cpu_seconds)
 
     def calibrate_queries(self, seconds: float) -> tuple[dict[str, JsonObject], Run]:
-        """Return queries of which even the fastest takes the given time, and a healthy run of them."""
+        """Return queries of which three quarters take at least the given time, and a healthy run of them."""
         term_count = CALIBRATION_TERM_COUNT
         self.run_queries(create_queries(term_count))
         while True:
             run = self.run_queries(queries := create_queries(term_count))
-            least_seconds = min(map(run.get_wait_seconds, queries))
-            if least_seconds >= seconds:
+            quartile_seconds = statistics.quantiles(map(run.get_wait_seconds, queries))[0]
+            if quartile_seconds >= seconds:
                 return queries, run
-            term_count = int(term_count * 1.15 * seconds / least_seconds) + 1
+            term_count = int(term_count * 1.15 * seconds / quartile_seconds) + 1
 
     def run_case(self, case: str, queries: dict[str, JsonObject], delay_seconds: float) -> tuple[Run, dict[str, str]]:
         """Return a run with the fault, and the victim's role for each query. The cluster then recovers."""
@@ -212,7 +212,7 @@ def main() -> None:
     parser.add_argument("--cases", nargs="+", choices=CASES, default=CASES, metavar="KIND:VICTIM")
     parser.add_argument("--compute", type=int, default=8, help="compute nodes, and so cores")
     parser.add_argument("--tiles", type=int, default=288, help="synthetic tiles of 512 x 512 readings")
-    parser.add_argument("--seconds", type=float, default=30, help="the least healthy wait")
+    parser.add_argument("--seconds", type=float, default=30, help="the lower quartile of the healthy waits")
     parser.add_argument("--cases-per-healthy-run", type=int, default=3)
     parser.add_argument("--logs", type=Path, help="a new directory that keeps the nodes' logs")
     parser.add_argument("--summarize", type=Path, nargs="+", metavar="FILE")
