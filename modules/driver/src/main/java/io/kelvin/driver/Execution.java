@@ -38,6 +38,7 @@ final class Execution implements Roster.Listener {
   private final TaskOutcomes taskOutcomes;
   private final SliceCompletion completion;
   private final LinkFaults linkFaults;
+  private final StorageFaults storageFaults = new StorageFaults();
   private long tickCount;
   private long lastTickMillis;
   private long awakeSinceMillis;
@@ -105,6 +106,9 @@ final class Execution implements Roster.Listener {
   @Override
   public void onReports(Participant runner, List<AttemptReport> reports, SyncResponse response) {
     stats.updateTotals(runner.node.getNodeId(), response);
+    if (storageFaults.recordState(runner, response.getReadState(), scope.getMillis())) {
+      scope.execute(() -> roster.evict(runner, "it is cut off from the storage nodes"));
+    }
     for (AttemptReport report : reports) {
       stats.addWork(runner.node.getNodeId(), report.getStats());
       switch (Objects.requireNonNull(runner.attempts.remove(report.getAttemptId()))) {
@@ -130,6 +134,7 @@ final class Execution implements Roster.Listener {
     stats.lostNodeCount++;
     limits.recordEviction(nodeId, reason);
     linkFaults.removeLinks(participant);
+    storageFaults.removeParticipant(participant);
     List<Integer> reclaimedTasks = dispatcher.reclaimTasks(participant);
     List<Partial> dropped = ledger.dropPartials(participant);
     dropped.forEach(partial -> stats.redoneReadingCount += partial.readingCount);

@@ -127,6 +127,7 @@ final class DriverChannel {
         .setFirstReportIndex(firstReportIndex)
         .addAllReports(reports)
         .setStalledMillis(session.resources.workers().getStalledMillis())
+        .setReadState(session.resources.replicaReader().getMonitor().getState())
         .setReceivedBytes(session.receivedBytes.sum())
         .setApplyNanos(session.applyNanos.sum())
         .setPeakAccumulatorBytes(session.partials.getAccount().getPeakBytes())

@@ -41,11 +41,17 @@ final class ReplicaReader {
 
   private final ExecutorContext context;
   private final Peers peers;
+  private final ReadMonitor monitor;
   private final Map<String, Long> pendingBytes = new HashMap<>();
 
   ReplicaReader(ExecutorContext context, Peers peers) {
     this.context = context;
     this.peers = peers;
+    monitor = new ReadMonitor(context.loop());
+  }
+
+  ReadMonitor getMonitor() {
+    return monitor;
   }
 
   /** The reads of one attempt at a task. The bytes are valid until it is closed. */
@@ -147,9 +153,11 @@ final class ReplicaReader {
     private void acceptResponse(
         String address, List<TileRange> ranges, @Nullable Envelope<ReadBlobsResponse> response) {
       if (response == null) {
+        monitor.recordFailure(address);
         ranges.forEach(range -> range.source.failedAddresses.add(address));
         return;
       }
+      monitor.recordSuccess();
       payloads.add(response.payload());
       ByteBuffer buffer = response.payload().getBuffer();
       byteCount += buffer.remaining();
