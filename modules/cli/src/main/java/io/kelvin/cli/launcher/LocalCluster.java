@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Starts and stops the nodes of a cluster on this machine. They outlive this process. */
 public final class LocalCluster {
@@ -83,7 +84,7 @@ public final class LocalCluster {
     try (var _ = directory.acquireLock()) {
       ProcessHandle process = processes.findProcesses().get(nodeId);
       monitor.addNode(
-          node, process == null ? startProcess(Machine.detect(), layout, node) : process);
+          node, process == null ? startProcess(Machine.detect(), layout, node, null) : process);
     }
     monitor.awaitNodes(0);
   }
@@ -169,12 +170,22 @@ public final class LocalCluster {
         Math.max(MIN_STARTING_NODES, STARTING_NODES_PER_CORE * machine.coreCount());
     var monitor = new StartupMonitor(directory, layout, layout.nodes().size(), terminal);
     List<ProcessHandle> started = new ArrayList<>();
+    List<SharedSession> sessions = new ArrayList<>();
     try {
+      while (sessions.size() < machine.getSharedSessionCount(layout)) {
+        sessions.add(processes.openSharedSession());
+      }
       for (Node node : layout.nodes()) {
         ProcessHandle process = running.get(node.id());
         if (process == null) {
           monitor.awaitNodes(maxStartingCount - 1);
-          process = startProcess(machine, layout, node);
+          boolean isShared = node.role() == Role.COMPUTE && !sessions.isEmpty();
+          process =
+              startProcess(
+                  machine,
+                  layout,
+                  node,
+                  isShared ? sessions.get(started.size() % sessions.size()) : null);
           started.add(process);
         }
         monitor.addNode(node, process);
@@ -183,12 +194,20 @@ public final class LocalCluster {
     } catch (IOException | RuntimeException failure) {
       NodeProcesses.stopProcesses(started);
       throw failure;
+    } finally {
+      for (SharedSession session : sessions) {
+        session.close();
+      }
     }
   }
 
-  private ProcessHandle startProcess(Machine machine, ClusterLayout layout, Node node)
+  private ProcessHandle startProcess(
+      Machine machine, ClusterLayout layout, Node node, @Nullable SharedSession session)
       throws IOException {
-    return processes.startProcess(
-        node, machine.getSizing(layout, node.role()), jvmOptions.apply(node));
+    List<String> options = new ArrayList<>(jvmOptions.apply(node));
+    if (node.role() == Role.COMPUTE) {
+      options.addAll(machine.getCompilerOptions(layout));
+    }
+    return processes.startProcess(node, machine.getSizing(layout, node.role()), options, session);
   }
 }

@@ -9,11 +9,15 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.StringJoiner;
 
 /** The resources that this process may use, within its CPU affinity and its control group. */
 public record Machine(int coreCount, long memoryBytes, long maxThreadCount) {
+  private static final int MAX_COMPUTE_NODES_PER_CORE = 4;
+  private static final long MIN_OPTIMIZED_MEMORY_BYTES = 64 * ByteSize.MIB;
+
   public static Machine detect() {
     return new Machine(
         Runtime.getRuntime().availableProcessors(),
@@ -57,6 +61,31 @@ public record Machine(int coreCount, long memoryBytes, long maxThreadCount) {
           "the cluster needs %d threads, but kernel.pid_max and kernel.threads-max allow %d"
               .formatted(threadCount, maxThreadCount));
     }
+  }
+
+  /** Returns how many sessions the compute nodes share, or 0 if each has its own. */
+  int getSharedSessionCount(ClusterLayout layout) {
+    return isOversubscribed(layout) ? Math.ceilDiv(coreCount, 2) : 0;
+  }
+
+  /**
+   * Returns options that delay the optimizing compiler of many small compute nodes. Each would
+   * spend seconds in it, on code that it runs too little to gain them back; see journal/scaling.md.
+   */
+  List<String> getCompilerOptions(ClusterLayout layout) {
+    return isOversubscribed(layout) && layout.computeMemoryBytes() < MIN_OPTIMIZED_MEMORY_BYTES
+        ? List.of(
+            "-XX:+UnlockDiagnosticVMOptions",
+            "-XX:-AOTReplayTraining",
+            "-XX:Tier4InvocationThreshold=2000000",
+            "-XX:Tier4MinInvocationThreshold=240000",
+            "-XX:Tier4CompileThreshold=6000000",
+            "-XX:Tier4BackEdgeThreshold=16000000")
+        : List.of();
+  }
+
+  private boolean isOversubscribed(ClusterLayout layout) {
+    return layout.getNodes(Role.COMPUTE).size() > MAX_COMPUTE_NODES_PER_CORE * coreCount;
   }
 
   /** The compute nodes divide the cores among them. */

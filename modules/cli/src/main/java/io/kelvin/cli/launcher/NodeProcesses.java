@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The processes of one local cluster.
@@ -58,7 +59,16 @@ final class NodeProcesses {
     return processes;
   }
 
-  ProcessHandle startProcess(ClusterLayout.Node node, JvmSizing sizing, List<String> jvmOptions)
+  SharedSession openSharedSession() throws IOException {
+    return new SharedSession(createDetachedProcess(List.of("/bin/sh")));
+  }
+
+  /** Starts a node in {@code session}, or in a session of its own if that is null. */
+  ProcessHandle startProcess(
+      ClusterLayout.Node node,
+      JvmSizing sizing,
+      List<String> jvmOptions,
+      @Nullable SharedSession session)
       throws IOException {
     // Nodes other than coordinators announce their addresses, so any port will do for them.
     boolean hasPorts = awaitPorts(node);
@@ -76,18 +86,26 @@ final class NodeProcesses {
             "node.port=" + (hasPorts ? node.port() : 0),
             "node.http_port=" + (hasPorts ? node.getHttpPort() : 0),
             "node.memory=" + sizing.memoryBytes());
-    List<String> command = new ArrayList<>(DETACH_COMMAND);
-    command.addAll(
-        Installation.createNodeCommand(sizing, jvmOptions, directory.getConfigFile(), overrides));
-    ProcessBuilder builder =
-        new ProcessBuilder(command)
-            .directory(directory.getPath().toFile())
+    List<String> command =
+        Installation.createNodeCommand(sizing, jvmOptions, directory.getConfigFile(), overrides);
+    Path logFile = directory.getLogFile(node.id());
+    return session != null
+        ? session.startProcess(command, logFile)
+        : createDetachedProcess(command)
             .redirectInput(new File("/dev/null"))
-            .redirectOutput(Redirect.appendTo(directory.getLogFile(node.id()).toFile()))
-            .redirectErrorStream(true);
+            .redirectOutput(Redirect.appendTo(logFile.toFile()))
+            .redirectErrorStream(true)
+            .start()
+            .toHandle();
+  }
+
+  private ProcessBuilder createDetachedProcess(List<String> command) {
+    var builder =
+        new ProcessBuilder(new ArrayList<>(DETACH_COMMAND)).directory(directory.getPath().toFile());
+    builder.command().addAll(command);
     builder.environment().remove("KELVIN_TOKEN");
     builder.environment().putAll(Installation.getNodeEnvironment());
-    return builder.start().toHandle();
+    return builder;
   }
 
   /** Asks the processes to end, kills those that are paused or slow, and waits for all. */
