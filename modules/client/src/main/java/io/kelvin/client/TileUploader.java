@@ -7,12 +7,12 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.SocketTimeoutException;
+import java.net.URL;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** Uploads encoded tiles of one dataset through the compute nodes. Thread-safe. */
@@ -23,6 +23,9 @@ public final class TileUploader {
   private static final int TIMEOUT_FACTOR = 3;
 
   private static final int MIN_BYTES_PER_MILLI = 5000;
+
+  /** How often an attempt's timeout is extended while its compute node answers health checks. */
+  private static final int MAX_EXTENSION_COUNT = 15;
 
   /** The upload URLs, and the catalog version at which they were issued. */
   private record Session(long baseVersion, List<String> urls, long creationNanos) {}
@@ -81,26 +84,59 @@ public final class TileUploader {
   private Map<String, Object> putTile(String url, byte[] tile, int timeoutMillis)
       throws IOException {
     HttpURLConnection request = coordinators.getSender().createRequest("PUT", url, timeoutMillis);
+    request.setReadTimeout(
+        Math.clamp((MAX_EXTENSION_COUNT + 1L) * timeoutMillis, 1, Integer.MAX_VALUE));
     request.setRequestProperty("Content-Type", "application/octet-stream");
     request.setFixedLengthStreamingMode(tile.length);
-    // Socket writes have no timeout, and block for as long as the peer is paused.
-    var watchdog = new CompletableFuture<Boolean>().orTimeout(timeoutMillis, TimeUnit.MILLISECONDS);
-    watchdog.whenCompleteAsync(
-        (result, expiry) -> {
-          if (expiry instanceof TimeoutException) {
-            request.disconnect();
-          }
-        });
+    var isExpired = new AtomicBoolean();
+    Thread watchdog =
+        Thread.startVirtualThread(() -> watchUpload(request, timeoutMillis, isExpired));
     try {
       HttpSender.writeBody(request, tile);
+      if (!isExpired.get()) {
+        try (InputStream input = HttpSender.send(request, null)) {
+          return HttpSender.readJson(request, input);
+        }
+      }
+    } catch (IOException failure) {
+      if (!isExpired.get()) {
+        throw failure;
+      }
     } finally {
-      watchdog.complete(true);
+      watchdog.interrupt();
     }
-    if (watchdog.isCompletedExceptionally()) {
-      throw new SocketTimeoutException("the tile was not sent within " + timeoutMillis + " ms");
+    throw new SocketTimeoutException(
+        "the tile was not acknowledged within " + timeoutMillis + " ms");
+  }
+
+  /**
+   * Disconnects an overdue upload, unless its node is healthy: then the storage nodes are busy, and
+   * a retry would only add to their load. Socket writes have no timeout of their own.
+   */
+  private void watchUpload(HttpURLConnection request, int timeoutMillis, AtomicBoolean isExpired) {
+    try {
+      int extensionCount = 0;
+      do {
+        Thread.sleep(timeoutMillis);
+      } while (extensionCount++ < MAX_EXTENSION_COUNT
+          && isHealthy(request.getURL(), timeoutMillis / TIMEOUT_FACTOR));
+    } catch (InterruptedException uploadEnded) {
+      return;
     }
-    try (InputStream input = HttpSender.send(request, null)) {
-      return HttpSender.readJson(request, input);
+    if (!Thread.interrupted()) {
+      isExpired.set(true);
+      request.disconnect();
+    }
+  }
+
+  private boolean isHealthy(URL uploadUrl, int timeoutMillis) {
+    String url = uploadUrl.getProtocol() + "://" + uploadUrl.getAuthority() + "/health";
+    try {
+      HttpURLConnection request = coordinators.getSender().createRequest("GET", url, timeoutMillis);
+      HttpSender.send(request, null).close();
+      return true;
+    } catch (IOException | KelvinException failure) {
+      return false;
     }
   }
 

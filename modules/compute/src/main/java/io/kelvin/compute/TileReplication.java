@@ -4,6 +4,7 @@ import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.format.TileIndex;
 import io.kelvin.format.TileSummary;
+import io.kelvin.protocol.BlobMethods;
 import io.kelvin.protocol.BlobWriter;
 import io.kelvin.protocol.LeaderMethods;
 import io.kelvin.protocol.PackedBox;
@@ -12,6 +13,7 @@ import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.BlobId;
 import io.kelvin.protocol.proto.BlobKind;
 import io.kelvin.protocol.proto.CommitUploadRequest;
+import io.kelvin.protocol.proto.Empty;
 import io.kelvin.protocol.proto.NodeInfo;
 import io.kelvin.protocol.proto.PlaceTileRequest;
 import io.kelvin.protocol.proto.PlaceTileResponse;
@@ -33,7 +35,9 @@ final class TileReplication {
   private static final int MAX_ATTEMPT_COUNT = 5;
   private static final long LEADER_TIMEOUT_MILLIS = 10_000;
   private static final long EXCLUDING_PLACEMENT_TIMEOUT_MILLIS = 1500;
-  private static final long PIECE_TIMEOUT_MILLIS = 3000;
+  private static final long PIECE_TIMEOUT_MILLIS = 20_000;
+  private static final long PROBE_INTERVAL_MILLIS = 1000;
+  private static final long PROBE_TIMEOUT_MILLIS = 2000;
 
   private final BlobContext context;
   private final TileUpload upload;
@@ -90,9 +94,11 @@ final class TileReplication {
     long timeoutMillis = PIECE_TIMEOUT_MILLIS * attempt;
     CompletableFuture<List<BlobCopy>> copies = index.thenApply(_ -> new ArrayList<>());
     for (NodeInfo target : placement.getTargetsList()) {
+      CompletableFuture<BlobCopy> copy =
+          BlobWriter.write(context.transport(), target.getAddress(), blob, source, timeoutMillis);
+      probeTarget(target.getAddress(), copy, PROBE_TIMEOUT_MILLIS * attempt);
       CompletableFuture<List<BlobCopy>> outcome =
-          BlobWriter.write(context.transport(), target.getAddress(), blob, source, timeoutMillis)
-              .thenApply(List::of)
+          copy.thenApply(List::of)
               .exceptionally(
                   failure -> {
                     failuresByNodeId.put(target.getNodeId(), KelvinException.from(failure));
@@ -107,6 +113,33 @@ final class TileReplication {
               });
     }
     return copies;
+  }
+
+  /**
+   * Fails {@code copy} if its target stops answering pings. A short timeout on the pieces would
+   * also fail a busy target, and the retries would multiply the load; see journal/scaling.md.
+   */
+  private void probeTarget(String address, CompletableFuture<BlobCopy> copy, long timeoutMillis) {
+    context
+        .loop()
+        .schedule(
+            PROBE_INTERVAL_MILLIS,
+            () -> {
+              if (copy.isDone()) {
+                return;
+              }
+              context
+                  .transport()
+                  .call(address, BlobMethods.PING, Empty.getDefaultInstance(), timeoutMillis)
+                  .whenComplete(
+                      (_, failure) -> {
+                        if (failure == null) {
+                          probeTarget(address, copy, timeoutMillis);
+                        } else {
+                          copy.completeExceptionally(failure);
+                        }
+                      });
+            });
   }
 
   private CompletableFuture<TileAcknowledgement> commitOrRetry(
