@@ -23,6 +23,7 @@ final class Members {
   private final DriverContext context;
   private final Map<Integer, Member> byNumber = new HashMap<>();
   private final Map<String, Member> byId = new HashMap<>();
+  private final Map<String, Integer> nodeCountsByHost = new HashMap<>();
   private List<Member> members = List.of();
   private List<Member> availableStorage = List.of();
   private ClusterState state = ClusterState.getDefaultInstance();
@@ -74,6 +75,10 @@ final class Members {
     return byId.get(nodeId);
   }
 
+  int countNodesOnHost(String host) {
+    return nodeCountsByHost.getOrDefault(host, 0);
+  }
+
   private List<Member> filterAvailable(NodeRole role) {
     return members.stream().filter(member -> ClusterProfile.isAvailable(member, role)).toList();
   }
@@ -89,8 +94,10 @@ final class Members {
     availableStorage = filterAvailable(NodeRole.NODE_ROLE_STORAGE);
     byNumber.clear();
     byId.clear();
+    nodeCountsByHost.clear();
     for (Member member : members) {
       byNumber.put(member.getNodeNumber(), member);
+      nodeCountsByHost.merge(member.getInfo().getHost(), 1, Integer::sum);
       byId.put(member.getInfo().getNodeId(), member);
     }
   }

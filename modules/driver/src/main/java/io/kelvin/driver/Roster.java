@@ -43,6 +43,8 @@ final class Roster {
   /** How long every granted node may fail to open a session before the query does. */
   private static final long NO_SESSION_TIMEOUT_MILLIS = 120_000;
 
+  private static final long STALL_MILLIS_PER_HOST_NODE = 80;
+  private static final int MAX_UNSTARVED_HOST_NODES = 32;
   private static final int MAX_DOUBLINGS = 5;
 
   /** The events of a roster. */
@@ -329,15 +331,23 @@ final class Roster {
     history.evictionCount += isSuspected ? 1 : 0;
   }
 
-  /** Timeouts grow with the node count, because many nodes can share a starved machine. */
+  /**
+   * Timeouts grow with the node count, and most with the nodes that share a machine; see
+   * journal/scaling.md.
+   */
   private ExecutorChannel.Timeouts getTimeouts(NodeInfo node) {
     History history = histories.get(node.getNodeId());
     int doublings = history == null ? 0 : Math.min(history.evictionCount, MAX_DOUBLINGS);
     int memberCount = members.getAll().size();
-    int silenceMillis = 1_200 + 8 * memberCount;
+    int hostNodeCount = members.countNodesOnHost(node.getHost());
+    int silenceMillis = 1_200 + 4 * memberCount + 5 * hostNodeCount;
+    long stallMillis =
+        STALL_MILLIS
+            + silenceMillis
+            + STALL_MILLIS_PER_HOST_NODE * Math.max(0, hostNodeCount - MAX_UNSTARVED_HOST_NODES);
     return new ExecutorChannel.Timeouts(
         300 + 2 * memberCount,
         silenceMillis << Math.min(doublings, 2),
-        Math.min(MAX_STALL_MILLIS, (STALL_MILLIS + silenceMillis) << (2 * doublings)));
+        Math.min(MAX_STALL_MILLIS, stallMillis << (2 * doublings)));
   }
 }
