@@ -6,7 +6,10 @@ import io.kelvin.consensus.ReplicatedState;
 import io.kelvin.consensus.SnapshotStore;
 import io.kelvin.core.Bounds;
 import io.kelvin.protocol.proto.CommitTile;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -22,7 +25,8 @@ import java.util.function.Supplier;
  * Measures a catalog of synthetic swath granules with 16 sections each, one every 30 s.
  *
  * <p>Arguments: the tile count, {@code ordered} or {@code shuffled} (the order of ingest), and
- * optionally an empty directory, for the measurements of restart and catch-up.
+ * optionally an empty directory, for the measurements of restart and catch-up. With the arguments
+ * {@code TILE_COUNT backup FILE} it only writes a backup, for benchmarks/large_catalog.py.
  */
 public final class CatalogBenchmark {
   private static final int STORAGE_NODE_COUNT = 166;
@@ -43,6 +47,13 @@ public final class CatalogBenchmark {
   public static void main(String[] arguments) throws IOException {
     CatalogBenchmark benchmark = new CatalogBenchmark(Integer.parseInt(arguments[0]));
     benchmark.commitTiles(arguments[1].equals("shuffled"));
+    if (arguments[1].equals("backup")) {
+      try (OutputStream output =
+          new BufferedOutputStream(Files.newOutputStream(Path.of(arguments[2])))) {
+        benchmark.catalog.state.captureSnapshot().writeTo(output);
+      }
+      return;
+    }
     benchmark.measureQueries();
     benchmark.measureRepairScan();
     if (arguments.length > 2) {
