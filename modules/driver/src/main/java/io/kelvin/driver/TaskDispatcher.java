@@ -19,6 +19,9 @@ final class TaskDispatcher {
   /** Enough to keep the node's task slots full for one round trip. */
   private static final int WINDOW_PER_CORE = 3;
 
+  /** A task in a window cannot be stolen, so the windows shrink for the last tasks. */
+  private static final int FINAL_WINDOW_PER_CORE = 2;
+
   private static final long MIN_STRAGGLER_MILLIS = 500;
   private static final double STRAGGLER_LATENCY_RATIO = 4;
 
@@ -119,7 +122,7 @@ final class TaskDispatcher {
   }
 
   void fillWindow(Participant runner, boolean maySteal) {
-    while (runner.runningTaskCount < WINDOW_PER_CORE * runner.node.getCoreCount()
+    while (runner.runningTaskCount < getWindow(runner)
         && (!runner.queuedTasks.isEmpty() || (maySteal && stealTasks(runner)))) {
       int task = runner.queuedTasks.removeFirst();
       unmarkQueued(task);
@@ -150,6 +153,12 @@ final class TaskDispatcher {
         }
       }
     }
+  }
+
+  private int getWindow(Participant runner) {
+    int coreCount = runner.node.getCoreCount();
+    boolean isEnding = queuedCount < FINAL_WINDOW_PER_CORE * coreCount * participants.size();
+    return (isEnding ? FINAL_WINDOW_PER_CORE : WINDOW_PER_CORE) * coreCount;
   }
 
   private @Nullable Participant findHome(int task) {
