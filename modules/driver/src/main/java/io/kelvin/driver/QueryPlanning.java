@@ -3,10 +3,12 @@ package io.kelvin.driver;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.planner.ClusterProfile;
+import io.kelvin.planner.Feasibility;
 import io.kelvin.planner.Planner;
 import io.kelvin.planner.QueryModel;
 import io.kelvin.planner.SectionTable;
 import io.kelvin.protocol.LeaderMethods;
+import io.kelvin.protocol.MemoryBudget;
 import io.kelvin.protocol.proto.ListTilesRequest;
 import io.kelvin.protocol.proto.NodeRole;
 import io.kelvin.protocol.proto.PlanShape;
@@ -85,6 +87,10 @@ final class QueryPlanning {
   private CompletableFuture<List<TilePage>> fetchOtherPages(TilePage firstPage) {
     TilePage[] pages = new TilePage[Math.max(1, firstPage.getPageCount())];
     pages[0] = firstPage;
+    Feasibility.checkPlanSize(
+        (long) firstPage.getBoxesCount() * Math.max(1, pages.length - 1),
+        0,
+        new MemoryBudget(context.node().getMemoryBudgetBytes()));
     return CompletableFuture.allOf(
             IntStream.rangeClosed(1, PARALLEL_PAGE_COUNT)
                 .mapToObj(page -> fetchPagesFrom(page, pages))

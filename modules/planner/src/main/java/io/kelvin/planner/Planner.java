@@ -26,13 +26,15 @@ public final class Planner {
       @Nullable PlanShape earlierShape) {
     this.model = model;
     this.cluster = cluster;
-    decomposition =
-        Decomposition.create(
-            model,
-            sections,
-            earlierShape != null
-                ? earlierShape
-                : ShapeChooser.chooseShape(model, sections.getReadingCount(), cluster));
+    PlanShape shape =
+        earlierShape != null
+            ? earlierShape
+            : ShapeChooser.chooseShape(model, sections.getReadingCount(), cluster);
+    Feasibility.checkPlanSize(
+        sections.getSectionCount(),
+        sections.getReadingCount() / shape.getTaskReadingCount(),
+        cluster.budget);
+    decomposition = Decomposition.create(model, sections, shape);
     CostModel costModel = new CostModel(model, decomposition, cluster);
     Explanation explained = new Explanation(model, decomposition, cluster);
     Query query = model.query();

@@ -3,6 +3,7 @@ package io.kelvin.planner;
 import io.kelvin.core.Optimization;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Estimates a plan's memory and traffic by placing its slices and tasks as the driver would, with
@@ -16,6 +17,10 @@ final class TrafficEstimator {
   private static final double REPLICA_FILL_RATIO = 0.5;
 
   private static final int CACHE_LINE_BYTES = 64;
+
+  // Of more tasks than this, only an even sample is placed.
+  private static final int MIN_SAMPLE_COUNT = 8192;
+  private static final int MIN_SAMPLES_PER_SLICE = 8;
 
   /**
    * The choices that an estimate is made for.
@@ -48,6 +53,11 @@ final class TrafficEstimator {
   private final List<Slice> slices;
   private final List<Task> tasks;
   private final Distribution distribution;
+  private final boolean combines;
+
+  /** How many tasks each of {@link #tasks} stands for. */
+  private final double taskWeight;
+
   private final double blockBytes;
   private final int[] groups;
 
@@ -55,7 +65,18 @@ final class TrafficEstimator {
     this.model = model;
     this.distribution = distribution;
     slices = decomposition.slices();
-    tasks = decomposition.tasks();
+    List<Task> allTasks = decomposition.tasks();
+    int stride =
+        Math.max(
+            1, allTasks.size() / Math.max(MIN_SAMPLE_COUNT, MIN_SAMPLES_PER_SLICE * slices.size()));
+    tasks =
+        stride == 1
+            ? allTasks
+            : IntStream.range(0, allTasks.size() / stride)
+                .mapToObj(index -> allTasks.get(index * stride))
+                .toList();
+    taskWeight = stride;
+    combines = model.isCombinable();
     blockBytes = (double) decomposition.blockBytes();
     int nodeCount = distribution.nodeCount();
     groups = new int[nodeCount];
@@ -123,7 +144,7 @@ final class TrafficEstimator {
           node = thief;
           queuedCounts[thief] += readingCount;
         }
-        scannedReadingCount += readingCount;
+        scannedReadingCount += taskWeight * readingCount;
         placeTask(tasks.get(index), node);
       }
       for (int offset = 0; offset < homes.length; offset++) {
@@ -167,10 +188,9 @@ final class TrafficEstimator {
     }
 
     private void placeTask(Task task, int node) {
-      taskCount++;
-      rangeCount += task.ranges().size();
+      taskCount += taskWeight;
+      rangeCount += taskWeight * task.ranges().size();
       int rowBytes = model.accumulator().getRowBytes();
-      boolean combines = model.isCombinable();
       int lastReceiver = node;
       for (int index = 0; index < task.slices().length; index++) {
         if (!isInPass(task.slices()[index])) {
@@ -179,20 +199,21 @@ final class TrafficEstimator {
         int offset = task.slices()[index] - firstSlice;
         double readingCount = task.sliceReadingCounts()[index];
         double bytes = task.sliceBlockCounts()[index] * blockBytes;
-        bindingCount++;
-        touchedBytes += Math.min(bytes, readingCount * CACHE_LINE_BYTES);
+        bindingCount += taskWeight;
+        touchedBytes += taskWeight * Math.min(bytes, readingCount * CACHE_LINE_BYTES);
         if (homes[offset] == node) {
           continue;
         }
         if (latestHolders[offset] == node || tryOpenReplica(offset, node)) {
           latestTouchedBytes[offset] = Math.max(latestTouchedBytes[offset], bytes);
-          latestReadingCounts[offset] += readingCount;
+          latestReadingCounts[offset] += taskWeight * readingCount;
         } else {
           double sentBytes =
-              combines ? Math.min(readingCount * rowBytes, bytes) : readingCount * rowBytes;
+              taskWeight
+                  * (combines ? Math.min(readingCount * rowBytes, bytes) : readingCount * rowBytes);
           shuffledBytes += sentBytes;
           nodeShuffledBytes[homes[offset]] += sentBytes / (replicaCounts[offset] + 1);
-          messageCount += homes[offset] == lastReceiver ? 0 : 1;
+          messageCount += homes[offset] == lastReceiver ? 0 : taskWeight;
           lastReceiver = homes[offset];
         }
       }

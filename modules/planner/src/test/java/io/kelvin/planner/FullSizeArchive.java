@@ -1,0 +1,99 @@
+package io.kelvin.planner;
+
+import io.kelvin.core.Bounds;
+import io.kelvin.protocol.PackedBox;
+import io.kelvin.protocol.proto.ClusterState;
+import io.kelvin.protocol.proto.Member;
+import io.kelvin.protocol.proto.NodeInfo;
+import io.kelvin.protocol.proto.NodeRole;
+import io.kelvin.protocol.proto.QuerySpec;
+import io.kelvin.protocol.proto.TilePage;
+import io.kelvin.protocol.proto.VariableInfo;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/**
+ * The planner's input for 10 million tiles of 60 MB on 40 storage nodes with 10 Gbit/s links, and
+ * 200 compute nodes of 8 cores and 16 GB.
+ */
+final class FullSizeArchive {
+  static final long READINGS_PER_TILE = 6_000_000;
+
+  private static final long ARCHIVE_READING_COUNT = 10_000_000 * READINGS_PER_TILE;
+  private static final int CHUNKS_PER_TILE = 368;
+  private static final int STORAGE_NODE_COUNT = 40;
+  private static final int COMPUTE_NODE_COUNT = 200;
+  private static final double TILE_DEGREES = 20;
+
+  private FullSizeArchive() {}
+
+  /** Plans a global mean over tiles at random positions, with one section each. */
+  static Planner planMean(int tileCount, int gridWidth) {
+    QuerySpec.Builder spec =
+        QuerySpec.newBuilder()
+            .setDatasetReadingCount(ARCHIVE_READING_COUNT)
+            .setQueryJson(
+                """
+        {"dataset": "swath", "bbox": [-180, -90, 180, 90], "grid": {"width": %d, "height": %d},
+         "aggregates": {"sst": {"op": "mean", "value": "sst"}}}
+        """
+                    .formatted(gridWidth, gridWidth / 2));
+    spec.addVariables(createVariable("lat", 1.4))
+        .addVariables(createVariable("lon", 1.4))
+        .addVariables(createVariable("sst", 1.2));
+    return new Planner(
+        QueryModel.create(spec.build()), createSections(tileCount), createCluster(), null);
+  }
+
+  private static VariableInfo createVariable(String name, double bytesPerReading) {
+    return VariableInfo.newBuilder()
+        .setName(name)
+        .setMin(270)
+        .setMax(310)
+        .setLowestBitExponent(-15)
+        .setIsFloat32(true)
+        .setStoredBytes((long) (bytesPerReading * ARCHIVE_READING_COUNT))
+        .build();
+  }
+
+  private static SectionTable createSections(int tileCount) {
+    var random = new SplittableRandom(1);
+    TilePage.Builder page = TilePage.newBuilder();
+    for (int tile = 0; tile < tileCount; tile++) {
+      double west = random.nextDouble(-180, 180);
+      double south = random.nextDouble(-90, 90 - TILE_DEGREES);
+      page.addBlobIds(tile)
+          .addIndexLengths(100_000)
+          .addReplicaCounts(2)
+          .addReplicaNodeNumbers(tile % STORAGE_NODE_COUNT)
+          .addReplicaNodeNumbers((tile + 1) % STORAGE_NODE_COUNT)
+          .addSectionCounts(1)
+          .addFirstChunks(0)
+          .addChunkCounts(CHUNKS_PER_TILE)
+          .addReadingCounts(READINGS_PER_TILE)
+          .addBoxes(
+              PackedBox.pack(
+                  new Bounds(west, south, west + TILE_DEGREES, south + TILE_DEGREES, 0, 0)))
+          .addMinTimeMillis(0)
+          .addMaxTimeMillis(0);
+    }
+    return new SectionTable(List.of(page.build()));
+  }
+
+  private static ClusterProfile createCluster() {
+    List<Member> members = new ArrayList<>();
+    for (int number = 0; number < STORAGE_NODE_COUNT + COMPUTE_NODE_COUNT; number++) {
+      NodeInfo.Builder info =
+          NodeInfo.newBuilder()
+              .setRole(
+                  number < STORAGE_NODE_COUNT
+                      ? NodeRole.NODE_ROLE_STORAGE
+                      : NodeRole.NODE_ROLE_COMPUTE)
+              .setCoreCount(8)
+              .setMemoryBudgetBytes(16_000_000_000L);
+      members.add(Member.newBuilder().setInfo(info).setNodeNumber(number).setIsLive(true).build());
+    }
+    return new ClusterProfile(members, ClusterState.getDefaultInstance());
+  }
+}
