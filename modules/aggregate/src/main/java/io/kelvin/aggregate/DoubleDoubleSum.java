@@ -108,10 +108,25 @@ final class DoubleDoubleSum extends SumAccumulator {
     return residueBits.reduceLanes(VectorOperators.OR) << 1 == 0;
   }
 
+  /** Repeats the common case of {@link #addToElement}, which is too long to be inlined. */
   private void addTerms(int[] cells, double[] terms, int length) {
+    double[] pairs = this.pairs;
     for (int first = 0; first < SCATTER_STRIDE; first++) {
       for (int index = first; index < length; index += SCATTER_STRIDE) {
-        addToElement(cells[index], terms[index]);
+        int offset = 2 * cells[index];
+        double oldSum = pairs[offset];
+        double oldError = pairs[offset + 1];
+        double sum = oldSum + terms[index];
+        double sumError = getSumError(oldSum, terms[index], sum);
+        double error = oldError + sumError;
+        // The difference from the operand of greater magnitude is exact, so both tests hold only
+        // if the error was not rounded. An overflow makes them fail.
+        if (error - oldError == sumError && error - sumError == oldError) {
+          pairs[offset] = sum;
+          pairs[offset + 1] = error;
+        } else {
+          addToElement(cells[index], terms[index]);
+        }
       }
     }
   }

@@ -23,7 +23,11 @@ record ExactNumber(BigInteger mantissa, int exponent) {
 
   /** Returns {@code value} as a multiple of its unit in the last place. */
   static long getMantissa(double value) {
-    return (long) Math.scalb(value, -getUlpExponent(value));
+    long bits = Double.doubleToRawLongBits(value);
+    long implicitBit = Math.getExponent(value) < Double.MIN_EXPONENT ? 0 : 1L << SIGNIFICAND_BITS;
+    long magnitude = (bits & ((1L << SIGNIFICAND_BITS) - 1)) | implicitBit;
+    long sign = bits >> (Long.SIZE - 1);
+    return (magnitude ^ sign) - sign;
   }
 
   ExactNumber add(ExactNumber other) {

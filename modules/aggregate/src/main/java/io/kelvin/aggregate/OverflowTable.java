@@ -8,10 +8,11 @@ import java.util.function.IntConsumer;
 /**
  * Sparse exact sums, by element index, of whatever does not fit in an accumulator's elements.
  *
- * <p>An entry is one limb of one element's sum: a signed 64-bit multiple of {@code 2^(32 * limb)}.
- * The hash table is chained by element, so one chain has all limbs of a sum. Slot i holds entry i
- * and the head of chain i; entries count from 1, so that a new table is all zeros. A piece is a
- * sequence of entries (int32 element, int32 limb, int64 value).
+ * <p>A limb is a signed 64-bit multiple of {@code 2^(32 * limb)}, and an entry is 8 consecutive
+ * limbs of one element's sum, so that an addition usually takes one lookup. The hash table is
+ * chained by element, so one chain has all limbs of a sum. Slot i holds entry i and the head of
+ * chain i; entries count from 1, so that a new table is all zeros. A piece is a sequence of the
+ * limbs that are not zero (int32 element, int32 limb, int64 value).
  */
 final class OverflowTable implements VariableState {
   private static final int LIMB_BITS = 32;
@@ -21,18 +22,18 @@ final class OverflowTable implements VariableState {
   /** A shifted mantissa of at most this many bits is added to one limb. */
   private static final int MAX_UNSPLIT_BITS = 56;
 
+  private static final int LIMBS_PER_ENTRY = 8;
   private static final int ELEMENT_OFFSET = 0;
-  private static final int LIMB_OFFSET = 4;
-  private static final int VALUE_OFFSET = 8;
-  private static final int ENTRY_BYTES = 16;
-  private static final int NEXT_OFFSET = 16;
-  private static final int HEAD_OFFSET = 20;
-  private static final int SLOT_BYTES = 24;
-
+  private static final int FIRST_LIMB_OFFSET = 4;
+  private static final int NEXT_OFFSET = 8;
+  private static final int HEAD_OFFSET = 12;
+  private static final int VALUES_OFFSET = 16;
+  private static final int SLOT_BYTES = VALUES_OFFSET + LIMBS_PER_ENTRY * Long.BYTES;
   private static final int NO_ENTRY = 0;
-  private static final int ENTRIES_PER_PIECE = 60_000;
-  private static final int INITIAL_CAPACITY = 16;
-  private static final int MAX_CAPACITY = 1 << 26;
+  private static final int EXPORTED_LIMB_BYTES = 16;
+  private static final int ENTRIES_PER_PIECE = 7_500;
+  private static final int INITIAL_CAPACITY = 4;
+  private static final int MAX_CAPACITY = 1 << 24;
 
   private final PartialContext context;
   private SpillableBuffer storage = SpillableBuffer.EMPTY;
@@ -58,29 +59,43 @@ final class OverflowTable implements VariableState {
       return;
     }
     long upper = mantissa >> (LIMB_BITS - shift);
-    addToLimb(element, limb, (mantissa << shift) & LIMB_MASK);
-    addToLimb(element, limb + 1, upper & LIMB_MASK);
-    addToLimb(element, limb + 2, upper >> LIMB_BITS);
+    long low = (mantissa << shift) & LIMB_MASK;
+    if ((limb & (LIMBS_PER_ENTRY - 1)) < LIMBS_PER_ENTRY - 2) {
+      int entry = findOrInsertEntry(element, limb);
+      addToEntry(entry, element, limb, low);
+      addToEntry(entry, element, limb + 1, upper & LIMB_MASK);
+      addToEntry(entry, element, limb + 2, upper >> LIMB_BITS);
+    } else {
+      addToLimb(element, limb, low);
+      addToLimb(element, limb + 1, upper & LIMB_MASK);
+      addToLimb(element, limb + 2, upper >> LIMB_BITS);
+    }
   }
 
   /** Adds {@code value}, whose magnitude is at most {@link #MAX_LIMB_VALUE}. */
   private void addToLimb(int element, int limb, long value) {
-    if (value == 0) {
-      return;
+    if (value != 0) {
+      addToEntry(findOrInsertEntry(element, limb), element, limb, value);
     }
-    int entry = findFirstEntry(element);
-    while (entry != NO_ENTRY && getField(entry, LIMB_OFFSET) != limb) {
-      entry = findEntry(element, getField(entry, NEXT_OFFSET));
-    }
-    if (entry == NO_ENTRY) {
-      entry = insertEntry(element, limb);
-    }
-    long sum = getValue(entry) + value;
+  }
+
+  private void addToEntry(int entry, int element, int limb, long value) {
+    int offset = getValueOffset(entry, limb);
+    long sum = slots.getLong(offset) + value;
     boolean hasCarry = Math.abs(sum) > MAX_LIMB_VALUE;
-    slots.putLong(entry * SLOT_BYTES + VALUE_OFFSET, hasCarry ? sum & LIMB_MASK : sum);
+    slots.putLong(offset, hasCarry ? sum & LIMB_MASK : sum);
     if (hasCarry) {
       addToLimb(element, limb + 1, sum >> LIMB_BITS);
     }
+  }
+
+  private int findOrInsertEntry(int element, int limb) {
+    int firstLimb = limb & -LIMBS_PER_ENTRY;
+    int entry = findFirstEntry(element);
+    while (entry != NO_ENTRY && getField(entry, FIRST_LIMB_OFFSET) != firstLimb) {
+      entry = findEntry(element, getField(entry, NEXT_OFFSET));
+    }
+    return entry == NO_ENTRY ? insertEntry(element, firstLimb) : entry;
   }
 
   boolean containsElement(int element) {
@@ -91,7 +106,13 @@ final class OverflowTable implements VariableState {
     ExactNumber sum = ExactNumber.ZERO;
     int entry = findFirstEntry(element);
     for (; entry != NO_ENTRY; entry = findEntry(element, getField(entry, NEXT_OFFSET))) {
-      sum = sum.add(ExactNumber.valueOf(getValue(entry), getField(entry, LIMB_OFFSET) * LIMB_BITS));
+      int firstLimb = getField(entry, FIRST_LIMB_OFFSET);
+      for (int limb = firstLimb; limb < firstLimb + LIMBS_PER_ENTRY; limb++) {
+        long value = slots.getLong(getValueOffset(entry, limb));
+        if (value != 0) {
+          sum = sum.add(ExactNumber.valueOf(value, limb * LIMB_BITS));
+        }
+      }
     }
     return sum;
   }
@@ -120,8 +141,8 @@ final class OverflowTable implements VariableState {
     slots.putInt(slot * SLOT_BYTES + offset, value);
   }
 
-  private long getValue(int entry) {
-    return slots.getLong(entry * SLOT_BYTES + VALUE_OFFSET);
+  private static int getValueOffset(int entry, int limb) {
+    return entry * SLOT_BYTES + VALUES_OFFSET + (limb & (LIMBS_PER_ENTRY - 1)) * Long.BYTES;
   }
 
   private int findFirstEntry(int element) {
@@ -142,13 +163,13 @@ final class OverflowTable implements VariableState {
     return (element * 0x9E3779B9) >>> Integer.numberOfLeadingZeros(capacity - 1);
   }
 
-  private int insertEntry(int element, int limb) {
+  private int insertEntry(int element, int firstLimb) {
     if (entryCount + 1 >= capacity) {
       growCapacity();
     }
     entryCount++;
     setField(entryCount, ELEMENT_OFFSET, element);
-    setField(entryCount, LIMB_OFFSET, limb);
+    setField(entryCount, FIRST_LIMB_OFFSET, firstLimb);
     linkEntry(entryCount);
     return entryCount;
   }
@@ -164,13 +185,14 @@ final class OverflowTable implements VariableState {
       throw new KelvinException(
           ErrorCode.REFUSED,
           "the exact sums of one block need more than "
-              + MAX_CAPACITY
+              + MAX_CAPACITY * LIMBS_PER_ENTRY
               + " 32-bit limbs; reduce the range of magnitudes of the summed values");
     }
     int newCapacity = Math.max(INITIAL_CAPACITY, 2 * capacity);
     SpillableBuffer grown = SpillableBuffer.allocate(newCapacity * SLOT_BYTES, context);
     for (int entry = 1; entry <= entryCount; entry++) {
-      grown.getBytes().put(entry * SLOT_BYTES, slots, entry * SLOT_BYTES, ENTRY_BYTES);
+      int start = entry * SLOT_BYTES;
+      grown.getBytes().put(start, slots, start, SLOT_BYTES).putInt(start + HEAD_OFFSET, NO_ENTRY);
     }
     storage.close();
     storage = grown;
@@ -190,12 +212,19 @@ final class OverflowTable implements VariableState {
   public ByteBuffer exportPiece(int pieceIndex, int headerBytes) {
     int skippedCount = pieceIndex * ENTRIES_PER_PIECE;
     int count = Math.min(ENTRIES_PER_PIECE, entryCount - skippedCount);
-    ByteBuffer piece = Buffers.allocate(headerBytes + (long) count * ENTRY_BYTES);
-    for (int index = 0; index < count; index++) {
-      int entry = 1 + skippedCount + index;
-      piece.put(headerBytes + index * ENTRY_BYTES, slots, entry * SLOT_BYTES, ENTRY_BYTES);
+    ByteBuffer piece =
+        Buffers.allocate(headerBytes + (long) count * LIMBS_PER_ENTRY * EXPORTED_LIMB_BYTES);
+    piece.position(headerBytes);
+    for (int entry = 1 + skippedCount; entry <= skippedCount + count; entry++) {
+      int firstLimb = getField(entry, FIRST_LIMB_OFFSET);
+      for (int limb = firstLimb; limb < firstLimb + LIMBS_PER_ENTRY; limb++) {
+        long value = slots.getLong(getValueOffset(entry, limb));
+        if (value != 0) {
+          piece.putInt(getField(entry, ELEMENT_OFFSET)).putInt(limb).putLong(value);
+        }
+      }
     }
-    return piece;
+    return piece.flip();
   }
 
   @Override

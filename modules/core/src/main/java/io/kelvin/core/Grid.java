@@ -152,8 +152,18 @@ public final class Grid {
   }
 
   public int getNearestStep(long timeMillis) {
-    int index = Arrays.binarySearch(stepEdges, timeMillis);
-    return Math.clamp(index >= 0 ? index : -index - 2, 0, getStepCount() - 1);
+    // Steps are equally long, but for calendar units and the last one, so the estimate is close.
+    int lastStep = getStepCount() - 1;
+    double fraction =
+        ((double) timeMillis - (double) startMillis()) / (double) (endMillis() - startMillis());
+    int step = Math.max(0, Math.min((int) (fraction * getStepCount()), lastStep));
+    while (step > 0 && timeMillis < stepEdges[step]) {
+      step--;
+    }
+    while (step < lastStep && timeMillis >= stepEdges[step + 1]) {
+      step++;
+    }
+    return step;
   }
 
   /** Returns false only if no reading within the bounds is selected. */

@@ -14,6 +14,18 @@ package io.kelvin.format;
 record Predictor(PlaneKind kind, int memory, int shift, int base, float jumpThreshold) {
   static final int MAX_MEMORY = 31;
 
+  /** By the number of rows fitted. */
+  private static final int[] RAMP_LEVEL_GAINS = new int[MAX_MEMORY + 1];
+
+  private static final int[] RAMP_SLOPE_GAINS = new int[MAX_MEMORY + 1];
+
+  static {
+    for (int k = 0; k <= MAX_MEMORY; k++) {
+      RAMP_LEVEL_GAINS[k] = k < 2 ? 256 : 512 * (2 * k - 1) / (k * (k + 1));
+      RAMP_SLOPE_GAINS[k] = k < 2 ? 0 : 1536 / (k * (k + 1));
+    }
+  }
+
   /** Returns the number of bits by which AVERAGE shifts a residual to update the level. */
   int getAverageShift(int row) {
     return Math.min(memory, 31 - Integer.numberOfLeadingZeros(row + 1));
@@ -26,14 +38,12 @@ record Predictor(PlaneKind kind, int memory, int shift, int base, float jumpThre
 
   /** Returns 256 alpha of the filter that fits a least-squares line through the rows above. */
   int getRampLevelGain(int row) {
-    int k = Math.clamp(row + 1, 1, Math.max(1, memory));
-    return 512 * (2 * k - 1) / (k * (k + 1));
+    return RAMP_LEVEL_GAINS[Math.min(row + 1, memory)];
   }
 
   /** Returns 256 beta of that filter. */
   int getRampSlopeGain(int row) {
-    int k = Math.min(row + 1, memory);
-    return k < 2 ? 0 : 1536 / (k * (k + 1));
+    return RAMP_SLOPE_GAINS[Math.min(row + 1, memory)];
   }
 
   void writeTo(ByteWriter output) {
