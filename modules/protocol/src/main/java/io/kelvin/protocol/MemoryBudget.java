@@ -9,9 +9,18 @@ package io.kelvin.protocol;
 public record MemoryBudget(long totalBytes) {
   private static final long AMPLE_BUFFER_BYTES = 128L << 20;
 
+  /**
+   * Either the heap or direct memory can hold three quarters of the buffers, so a node provides for
+   * them one and a half times. Up to this size of the buffers, the JVM's allowance pays for that.
+   */
+  private static final long SMALL_BUFFER_BYTES = 64L << 20;
+
   /** Returns what queries can reserve for accumulators, which are on the heap. */
   public long getAccumulatorBytes() {
-    return totalBytes - getBufferBytes();
+    long bufferBytes = getBufferBytes();
+    return totalBytes
+        - bufferBytes
+        - Math.clamp(bufferBytes - SMALL_BUFFER_BYTES, 0, bufferBytes / 2);
   }
 
   /** Returns the size of all pools together. About half is on the heap and half is direct. */
