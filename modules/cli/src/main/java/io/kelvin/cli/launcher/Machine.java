@@ -88,6 +88,14 @@ public record Machine(int coreCount, long memoryBytes, long maxThreadCount) {
     return layout.getNodes(Role.COMPUTE).size() > MAX_COMPUTE_NODES_PER_CORE * coreCount;
   }
 
+  /**
+   * Returns whether compute nodes should touch their heaps as they start. Otherwise the page faults
+   * fall in the collector's pauses during the first queries; see journal/jit-warm-up.md.
+   */
+  boolean canTouchComputeHeaps(ClusterLayout layout) {
+    return layout.getNodes(Role.COMPUTE).size() * layout.computeMemoryBytes() <= memoryBytes / 8;
+  }
+
   /** The compute nodes divide the cores among them. */
   JvmSizing getSizing(ClusterLayout layout, Role role) {
     return role == Role.COMPUTE
