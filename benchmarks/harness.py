@@ -116,6 +116,19 @@ def read_cpu_seconds(nodes: Sequence[JsonObject]) -> Counter[str]:
     return Counter(seconds)
 
 
+def read_compute_thread_seconds(nodes: Sequence[JsonObject]) -> Counter[str]:
+    """Return the CPU time so far of the compute nodes' worker, JIT compiler and collector threads."""
+    kinds = {"worker": "workers", "C1 Compiler": "jit", "C2 Compiler": "jit", "VM Thread": "gc", "GC Thread": "gc"}
+    seconds: Any = Counter()
+    for node in nodes:
+        for path in Path(f"/proc/{node['pid']}/task").glob("*/stat") if node["role"] == "compute" else ():
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                name, _, rest = path.read_text().partition("(")[2].rpartition(")")
+                for kind in (kind for prefix, kind in kinds.items() if name.startswith(prefix)):
+                    seconds[kind] += sum(map(int, rest.split()[11:13])) / os.sysconf("SC_CLK_TCK")
+    return Counter(seconds)
+
+
 def read_peak_memory_mib(nodes: Sequence[JsonObject]) -> dict[str, int]:
     """Return the greatest peak resident memory of a node of each role."""
     peaks: dict[str, int] = {}

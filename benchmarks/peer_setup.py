@@ -20,6 +20,7 @@ from harness import (
     hash_result,
     limit_cores,
     print_measurement,
+    read_compute_thread_seconds,
     read_cpu_seconds,
     read_peak_memory_mib,
     start_cluster,
@@ -55,9 +56,10 @@ class PeerBenchmark:
         print_measurement("warmup", seconds=[round(seconds, 2) for seconds in runs])
 
     def time_queries(self, queries: dict[str, JsonObject]) -> JsonObject:
-        before = read_cpu_seconds(self.nodes)
+        before, threads_before = read_cpu_seconds(self.nodes), read_compute_thread_seconds(self.nodes)
         seconds, runs = self.cluster.run_queries(queries, self.output_directory)
         cpu_seconds = read_cpu_seconds(self.nodes) - before
+        thread_seconds = read_compute_thread_seconds(self.nodes) - threads_before
         with ThreadPoolExecutor() as pool:
             for run, digest in zip(runs, pool.map(hash_result, [run.output for run in runs]), strict=True):
                 if self.hashes.setdefault(run.name, digest) != digest:
@@ -66,6 +68,7 @@ class PeerBenchmark:
             "seconds": seconds,
             "engine_seconds": max(run.reply["client"]["engine_millis"] for run in runs) / 1000,
             "cpu_seconds": {role: round(value, 1) for role, value in cpu_seconds.items()},
+            "compute_thread_seconds": {kind: round(value, 1) for kind, value in thread_seconds.items()},
             "bytes_read": sum(run.reply["stats"]["bytes_read"] for run in runs),
         }
 
