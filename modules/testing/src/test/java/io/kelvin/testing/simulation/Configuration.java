@@ -8,6 +8,7 @@ import java.util.random.RandomGenerator;
  *
  * @param hasUnequalBudgets whether some compute nodes have twice {@code memoryBudgetBytes}
  * @param hotTileShare the share of tiles that lie in one small region
+ * @param largeQueryShare the share of queries whose accumulators are about as large as a budget
  * @param maxJobMillis the longest time that a job takes on a healthy node
  * @param loadMillis the period in which queries, writes and faults start
  */
@@ -22,6 +23,7 @@ record Configuration(
     int tileCount,
     double hotTileShare,
     int queryCount,
+    double largeQueryShare,
     int writeCount,
     int maxLatencyMillis,
     int maxJobMillis,
@@ -32,17 +34,19 @@ record Configuration(
     boolean hasPermanentFault =
         scenario == Scenario.NODE_LOSS || scenario == Scenario.PERMANENT_FAULT;
     int storageCount = random.nextInt(hasPermanentFault ? 3 : 2, 6);
+    boolean isMemoryScarce = random.nextInt(8) == 0;
     return new Configuration(
         scenario,
         storageCount,
         random.nextInt(hasPermanentFault ? 2 : 1, random.nextInt(8) == 0 ? 10 : 6),
         storageCount > 2 && random.nextInt(4) == 0 ? 3 : 2,
         random.nextInt(1, 4),
-        choose(random, List.of(4L, 5L, 8L, 16L)) << 20,
+        (isMemoryScarce ? 5 : choose(random, List.of(4L, 6L, 16L))) << 20,
         random.nextInt(5) == 0,
         random.nextInt(3, 32),
         choose(random, List.of(0.0, 0.3, 0.9)),
-        random.nextInt(1, 6),
+        isMemoryScarce ? random.nextInt(4, 8) : random.nextInt(1, 6),
+        isMemoryScarce ? 0.6 : 0.05,
         random.nextInt(10),
         choose(random, List.of(1, 3, 20)),
         choose(random, List.of(2, 30, 300)),

@@ -7,6 +7,7 @@ import io.kelvin.storage.BlobKey;
 import io.kelvin.testing.MemoryBlobStore;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -37,6 +38,7 @@ final class Faults {
   private final NetworkConditions conditions;
   private final Map<String, MemoryBlobStore> backups = new HashMap<>();
   private final Set<String> resultLossNodeIds = new TreeSet<>();
+  private final Set<Long> undoneIncarnations = new HashSet<>();
   private int resultLossCount;
   private boolean hasFullDisk;
 
@@ -95,7 +97,7 @@ final class Faults {
         isOld
             ? backups.get(node.id).copyDurableBlobs()
             : new MemoryBlobStore(SimulatedDataNode.DISK_BYTES);
-    node.undoneIncarnation = node.info.getIncarnation();
+    undoneIncarnations.addAll(node.incarnations);
     node.kill();
     if (random.nextBoolean()) {
       return node::start;
@@ -224,10 +226,8 @@ final class Faults {
 
   /** Returns whether the catalog would still accept copies that the node has lost. */
   boolean isLossUnknown(SimulatedDataNode node) {
-    return node.undoneIncarnation != 0
-            && cluster.catalog.findNode(node.id).orElseThrow().getInfo().getIncarnation()
-                != node.info.getIncarnation()
-        || (!node.isAlive() && node.undoneIncarnation == node.info.getIncarnation());
+    return undoneIncarnations.contains(
+        cluster.catalog.findNode(node.id).orElseThrow().getInfo().getIncarnation());
   }
 
   private boolean isFullyReplicated(TileRecord tile) {

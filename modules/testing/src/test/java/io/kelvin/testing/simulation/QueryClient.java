@@ -45,7 +45,7 @@ final class QueryClient {
     this.writes = writes;
     this.faults = faults;
     this.key = key;
-    query = TestQuery.draw(cluster.random);
+    query = TestQuery.draw(cluster.random, cluster.configuration.largeQueryShare());
   }
 
   void submit(boolean isSuccessRequired) {

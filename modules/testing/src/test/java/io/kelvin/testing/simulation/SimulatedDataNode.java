@@ -12,6 +12,7 @@ import io.kelvin.storage.BlobKey;
 import io.kelvin.storage.BlobService;
 import io.kelvin.storage.BlobStore;
 import io.kelvin.testing.MemoryBlobStore;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 
@@ -30,8 +31,7 @@ sealed class SimulatedDataNode extends SimulatedNode permits SimulatedComputeNod
 
   int slowdown = 1;
 
-  /** The incarnation whose writes a lost disk has undone, if it was the latest to be undone. */
-  long undoneIncarnation;
+  final List<Long> incarnations = new ArrayList<>();
 
   SimulatedDataNode(SimulatedCluster cluster, String id, NodeRole role) {
     super(cluster, id);
@@ -56,6 +56,7 @@ sealed class SimulatedDataNode extends SimulatedNode permits SimulatedComputeNod
   @Override
   final void startServices() {
     info = info.toBuilder().setIncarnation(cluster.random.nextLong() | 1).build();
+    incarnations.add(info.getIncarnation());
     leader =
         new LeaderClient(
             transport, process, cluster.coordinators.stream().map(node -> node.id).toList());

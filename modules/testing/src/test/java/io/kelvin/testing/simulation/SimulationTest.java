@@ -23,10 +23,10 @@ import org.junit.jupiter.api.io.TempDir;
 class SimulationTest {
   private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
   private static final long FIRST_SEED = Long.getLong("kelvin.first_seed", 0);
-  private static final int SEED_COUNT = Integer.getInteger("kelvin.seed_count", 100 * CORE_COUNT);
+  private static final int SEED_COUNT = Integer.getInteger("kelvin.seed_count", 200 * CORE_COUNT);
 
   /** With fewer seeds than this, a rare path can be missed by chance. */
-  private static final int MIN_SEEDS_FOR_ALL_PATHS = 1_500;
+  private static final int MIN_SEEDS_FOR_ALL_PATHS = 6_000;
 
   private record SlowestSeed(long seed, long queryMillis) {}
 

@@ -33,11 +33,11 @@ record TestQuery(
 
   private record Cell(int step, int row, int column) {}
 
-  static TestQuery draw(RandomGenerator random) {
+  static TestQuery draw(RandomGenerator random, double largeShare) {
     List<TestAggregate> aggregates = new ArrayList<>(TestAggregate.ALL);
     Collections.shuffle(aggregates, random);
     boolean isWholeRegion = random.nextInt(3) > 0;
-    boolean isLarge = random.nextInt(6) == 0;
+    boolean isLarge = random.nextDouble() < largeShare;
     int maxSide = isLarge ? 500 : Configuration.choose(random, List.of(4, 24, 100));
     int minSide = isLarge ? 200 : 1;
     return new TestQuery(
