@@ -35,7 +35,7 @@ FAULT_KINDS = ("kill", "pause", "cut")
 VICTIMS = (*(f"driver-{strategy}" for strategy in STRATEGIES), "storage", "leader")
 CASES = [f"{kind}:{victim}" for victim in VICTIMS for kind in FAULT_KINDS]
 QUERIES_PER_STRATEGY = 3
-CALIBRATION_TERM_COUNT = 2
+CALIBRATION_TERM_COUNT = 8
 
 
 class EndpointClient(harness.Cluster):
@@ -57,6 +57,13 @@ class Run:
 
     def get_wait_seconds(self, name: str) -> float:
         return float(self.replies[name]["client"]["wait_millis"]) / 1000
+
+    def sort_waits(self) -> list[float]:
+        return sorted(map(self.get_wait_seconds, self.replies))
+
+    def get_reading_count(self, name: str) -> int:
+        """Return the readings scanned under the last driver, repetitions included."""
+        return int(self.replies[name]["stats"]["reading_count"])
 
 
 def create_queries(term_count: int) -> dict[str, JsonObject]:
@@ -101,13 +108,13 @@ class Benchmark:
     def calibrate_queries(self, seconds: float) -> tuple[dict[str, JsonObject], Run]:
         """Return queries of which three quarters take at least the given time, and a healthy run of them."""
         term_count = CALIBRATION_TERM_COUNT
-        self.run_queries(create_queries(term_count))
+        self.run_queries(create_queries(1))  # warms up the JVMs
         while True:
             run = self.run_queries(queries := create_queries(term_count))
-            quartile_seconds = statistics.quantiles(map(run.get_wait_seconds, queries))[0]
+            quartile_seconds = statistics.quantiles(run.sort_waits())[0]
             if quartile_seconds >= seconds:
                 return queries, run
-            term_count = int(term_count * 1.15 * seconds / quartile_seconds) + 1
+            term_count = int(term_count * 1.25 * seconds / quartile_seconds) + 1
 
     def run_case(self, case: str, queries: dict[str, JsonObject], delay_seconds: float) -> tuple[Run, dict[str, str]]:
         """Return a run with the fault, and the victim's role for each query. The cluster then recovers."""
@@ -164,21 +171,26 @@ class Benchmark:
 
 
 def run_cases(benchmark: Benchmark, cases: list[str], seconds: float, cases_per_healthy_run: int) -> None:
-    """Compare each fault with the mean of the healthy runs before and after it."""
+    """Compare each fault with the healthy runs before and after it.
+
+    The queries cost the same, and which of them ends first varies between runs, so waits are paired by rank.
+    """
     queries, previous_run = benchmark.calibrate_queries(seconds)
     for batch in itertools.batched(cases, cases_per_healthy_run):
-        delay_seconds = statistics.median(map(previous_run.get_wait_seconds, queries)) / 2
+        delay_seconds = statistics.median(previous_run.sort_waits()) / 2
         results = [(case, *benchmark.run_case(case, queries, delay_seconds)) for case in batch]
         healthy_runs = [previous_run, previous_run := benchmark.run_queries(queries)]
         for case, run, roles in results:
             if not run.hashes == healthy_runs[0].hashes == healthy_runs[1].hashes:
                 raise SystemExit(f"a result under {case} differs from the healthy one")
+            ranks = {name: rank for rank, name in enumerate(sorted(queries, key=run.get_wait_seconds))}
             waits = [
                 {
                     "role": role,
                     "strategy": queries[name]["strategy"],
                     "seconds": run.get_wait_seconds(name),
-                    "healthy_seconds": [healthy_run.get_wait_seconds(name) for healthy_run in healthy_runs],
+                    "reading_ratio": run.get_reading_count(name) / previous_run.get_reading_count(name),
+                    "healthy_seconds": [healthy.sort_waits()[ranks[name]] for healthy in healthy_runs],
                 }
                 for name, role in roles.items()
             ]
@@ -203,6 +215,11 @@ def print_summary(paths: list[Path]) -> None:
         cells.append(f"{sum(wait['seconds'] <= 1.15 * wait['healthy'] + 3 for wait in group)} of {len(group)}")
         cells.append(f"{statistics.median(wait['redone_share'] for wait in group):.1%}")
         print(f"| {' | '.join(cells)} |")
+    print("\nReadings scanned again by queries that lost a compute node but not their driver, median:")
+    for strategy in STRATEGIES:
+        compute_waits = (wait for kind in FAULT_KINDS for wait in waits["compute", kind])
+        if ratios := [wait["reading_ratio"] for wait in compute_waits if wait["strategy"] == strategy]:
+            print(f"  {strategy}: {statistics.median(ratios) - 1:.1%}")
     healthy_seconds = sorted(wait["healthy"] for group in waits.values() for wait in group)
     print(f"\nHealthy waits: {healthy_seconds[0]:.1f} to {healthy_seconds[-1]:.1f} s")
 
