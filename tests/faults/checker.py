@@ -220,9 +220,12 @@ class Checker:
                 yield from self._check_error(submit)
 
     def _check_outcomes(self) -> Iterator[Violation]:
+        """A result that is lost after its query succeeded keeps its metadata; only its error is checked."""
+        replies = (request.get("reply", {}) for request in self._events["request"])
+        succeeded_ids = {reply["query_id"] for reply in replies if reply.get("state") == "succeeded"}
         for outcome in self._events["outcome"]:
             if "error" in outcome:
-                if outcome["has_output"]:
+                if outcome["has_output"] and outcome["query_id"] not in succeeded_ids:
                     yield Violation("P4", "a query that did not succeed has output", outcome)
                 is_cancellation = outcome["is_cancelled"] and outcome["error"]["code"] in ("cancelled", "conflict")
                 if not (is_cancellation or _is_refusal(outcome)):

@@ -230,6 +230,28 @@ def restart_whole_cluster(testbed: Testbed) -> None:
 
 
 @register_scenario
+def lose_unsynced_results(testbed: Testbed) -> None:
+    """As after a power loss everywhere: running queries recompute their slices, and older results are errors."""
+    session = testbed.session
+    finished = session.submit_query("coarse", "auto")
+    session.fetch_outcome(finished)
+    running = session.submit_query("passes", "auto")
+    path = f"/v1/queries/{running['query_id']}/slices?wait_millis=500"
+    assert wait_until(lambda: session.transport.request_json("GET", path)["slices"], 60)
+    with testbed.record_fault("power_loss_all", is_tolerated=False):
+        for node in testbed.cluster.nodes.values():
+            node.kill_process()
+        for node in testbed.cluster.nodes.values():
+            for index, file in enumerate(node.list_files("results")):
+                file.write_bytes(bytes(file.stat().st_size * (index % 2)))
+        testbed.cluster.start_stopped_nodes()
+        assert "digests" in session.fetch_outcome(running)
+        assert session.fetch_outcome(finished)["error"]["code"] == "data_unavailable"
+        for submit in (finished, running):
+            session.release_query(submit["query_id"])
+
+
+@register_scenario
 def restart_without_one_coordinator(testbed: Testbed) -> None:
     """The other two wait for the operator's node.allow_missing_members."""
     _, followers = split_coordinators(testbed)
