@@ -17,6 +17,9 @@ final class ShapeChooser {
   /** Slices with few holders must be fine enough to spread the load. */
   private static final long MIN_PARTITIONED_BLOCK_BYTES = 4 << 10;
 
+  /** A slice costs a merge, two stores and a download, about as much as these readings' scan. */
+  private static final long MIN_SLICE_READINGS = 1 << 19;
+
   private static final long MAX_SLICE_BYTES = 4 << 20;
   private static final long MIN_TASK_READINGS = 1 << 15;
   private static final long MAX_TASK_READINGS = 1 << 21;
@@ -54,6 +57,9 @@ final class ShapeChooser {
     long cellsPerBlock = getCellsPerBlock(shape);
     long sliceBlockCount = maxSliceBytes / (cellsPerBlock * cellBytes);
     long sliceReadingCount = readingCount / (SLICES_PER_NODE * nodeCount);
+    if (strategy == Strategy.AUTO) {
+      sliceReadingCount = Math.max(sliceReadingCount, MIN_SLICE_READINGS);
+    }
     if (!model.query().isEnabled(Optimization.EQUAL_WORK_SLICES)) {
       long blockCount = model.query().grid().getCellCount() / cellsPerBlock;
       sliceBlockCount = Math.min(sliceBlockCount, blockCount / (SLICES_PER_NODE * nodeCount));
