@@ -119,7 +119,7 @@ def test_damaged_pack_is_detected(client: kelvin.Client) -> None:
     query = client.submit(QUERY)
     query.wait()
     pack = client._transport.request("GET", f"/v1/queries/{query.id}/metadata").data
-    assert json.loads(parse_pack(pack)["zarr.json"])["node_type"] == "group"
+    assert json.loads(bytes(parse_pack(pack)["zarr.json"]))["node_type"] == "group"
     for offset in [*range(40), len(pack) - 1]:
         for damaged in (pack[:offset], pack[:offset] + bytes([pack[offset] ^ 1]) + pack[offset + 1 :]):
             with pytest.raises(kelvin.KelvinError, match="slice pack"):

@@ -7,10 +7,10 @@ from dataclasses import dataclass
 from typing import Generic, Protocol, TypeVar
 
 from kelvin.errors import KelvinError, create_error
-from kelvin.packs import parse_pack
+from kelvin.packs import Content, parse_pack
 from kelvin.transport import JsonObject, Retry, Transport
 
-_CONNECTION_COUNT = 4
+_CONNECTION_COUNT = 8
 
 
 class ChunkSink(Protocol):
@@ -19,11 +19,11 @@ class ChunkSink(Protocol):
     needs_chunks: bool
     """If false, no slice is downloaded."""
 
-    def add_chunks(self, objects: Mapping[str, bytes]) -> None: ...
+    def add_chunks(self, objects: Mapping[str, Content]) -> None: ...
 
 
 Sink = TypeVar("Sink", bound=ChunkSink)
-SinkFactory = Callable[[Mapping[str, bytes]], Sink]
+SinkFactory = Callable[[Mapping[str, Content]], Sink]
 
 
 @dataclass(frozen=True)
@@ -63,7 +63,7 @@ class SliceDownloader(Generic[Sink]):
                 continue
             if status["plan_hash"] != plan_hash:
                 response = self._transport.request("GET", f"{self._query_path}/metadata")
-                plan_hash, transfers = response.headers["Kelvin-Plan-Hash"], {}
+                plan_hash, transfers = response.headers["kelvin-plan-hash"], {}
                 sink = self._create_sink(parse_pack(response.data))
                 if status["plan_hash"] != plan_hash:
                     cursor = ""

@@ -64,7 +64,7 @@ class RemoteQuery:
         try:
             result = self.download_slices(partial(ResultArrays, max_eager_bytes=max_eager_bytes), progress).sink
             is_lazy = not result.needs_chunks
-            return self._open_store(result) if is_lazy else result.create_dataset()
+            return self._open_store(result) if is_lazy else result.finish_dataset()
         finally:
             if release and not is_lazy:
                 # The caller need not wait for this, and the interpreter does before it exits.

@@ -12,13 +12,13 @@ from urllib.parse import urlsplit
 
 import urllib3
 
+from kelvin.connections import MAX_IDLE_COUNT_PER_HOST, PlainConnectionPool, Response
 from kelvin.errors import KelvinError, create_error, parse_error
 
 JsonObject = dict[str, Any]
 
 _TRANSIENT_CODES = {"unavailable", "not_leader", "timeout"}
 _FIRST_CONNECT_TIMEOUT_SECONDS = 2.0
-_CONNECTIONS_PER_HOST = 16
 
 
 class Retry:
@@ -61,8 +61,9 @@ class Transport:
         self.allow_plaintext = allow_plaintext
         self.retry_timeout_seconds = retry_timeout_seconds
         self._pool = urllib3.PoolManager(
-            num_pools=256, maxsize=_CONNECTIONS_PER_HOST, ca_certs=str(ca_file) if ca_file else None
+            num_pools=256, maxsize=MAX_IDLE_COUNT_PER_HOST, ca_certs=str(ca_file) if ca_file else None
         )
+        self._plain_pool = PlainConnectionPool()
         self._preferred_index = 0
         self._has_connected = False
 
@@ -70,7 +71,7 @@ class Transport:
         return Retry(self.retry_timeout_seconds)
 
     def request_json(self, method: str, path: str, body: bytes | None = None, wait_seconds: float = 0) -> JsonObject:
-        reply: JsonObject = self.request(method, path, body, wait_seconds).json()
+        reply: JsonObject = json.loads(self.request(method, path, body, wait_seconds).data)
         return reply
 
     def request(
@@ -80,7 +81,7 @@ class Transport:
         body: bytes | None = None,
         wait_seconds: float = 0,
         retry: Retry | None = None,
-    ) -> urllib3.BaseHTTPResponse:
+    ) -> Response:
         """Send a request until it gets a definite reply. The server may hold it for `wait_seconds`."""
         headers = {"Authorization": f"Bearer {self.token}"}
         if method != "GET":
@@ -92,7 +93,7 @@ class Transport:
             try:
                 timeout_seconds = wait_seconds + retry.attempt_timeout_seconds
                 response = self.send_once(method, self.endpoints[index] + path, timeout_seconds, headers, body)
-                if location := response.get_redirect_location():
+                if response.status // 100 == 3 and (location := response.headers.get("location")):
                     response = self.send_once("GET", location, timeout_seconds)
                 self._has_connected = True
                 return response
@@ -113,10 +114,24 @@ class Transport:
         timeout_seconds: float,
         headers: dict[str, str] | None = None,
         body: bytes | None = None,
-    ) -> urllib3.BaseHTTPResponse:
+    ) -> Response:
         """Make one attempt. Errors name only the host, since a URL can hold a ticket."""
+        response = self._exchange(method, url, timeout_seconds, headers or {}, body)
+        if response.status < 400:
+            return response
+        try:
+            raise parse_error(json.loads(response.data)["error"])
+        except (ValueError, KeyError, TypeError):
+            code = "unavailable" if response.status in (502, 503, 504) else "internal"
+            raise create_error(code, f"{urlsplit(url).netloc} replied with HTTP status {response.status}") from None
+
+    def _exchange(
+        self, method: str, url: str, timeout_seconds: float, headers: dict[str, str], body: bytes | None
+    ) -> Response:
         host = urlsplit(url).netloc
         try:
+            if plain := self._plain_pool.try_request(method, url, headers, body or b"", timeout_seconds):
+                return plain
             response = self._pool.request(
                 method,
                 url,
@@ -128,20 +143,16 @@ class Transport:
             )
         except urllib3.exceptions.NewConnectionError as failure:
             raise create_error("unavailable", f"cannot connect to {host}") from failure
-        except urllib3.exceptions.TimeoutError as failure:
+        except (urllib3.exceptions.TimeoutError, TimeoutError) as failure:
             raise create_error("timeout", f"{host} did not reply within {timeout_seconds} s") from failure
         except urllib3.exceptions.HTTPError as failure:
             if failure.args and isinstance(failure.args[0], ssl.SSLCertVerificationError | FileNotFoundError):
                 message = f"untrusted TLS certificate at {host} (see ca_file): {failure}"
                 raise create_error("unauthenticated", message) from failure
             raise create_error("unavailable", f"{host}: {failure}") from failure
-        if response.status < 400:
-            return response
-        try:
-            raise parse_error(json.loads(response.data)["error"])
-        except (ValueError, KeyError, TypeError):
-            code = "unavailable" if response.status in (502, 503, 504) else "internal"
-            raise create_error(code, f"{host} replied with HTTP status {response.status}") from None
+        return Response(
+            response.status, {name.lower(): value for name, value in response.headers.items()}, response.data
+        )
 
 
 def _check_endpoint(endpoint: str, allow_plaintext: bool) -> str:
