@@ -244,7 +244,8 @@ def main() -> None:
         limit_cores(options.core_count)
     options.work_directory.mkdir(parents=True, exist_ok=True)
     worker_count = math.ceil(WORKER_COUNT / options.client_count)
-    with ProcessPoolExecutor(worker_count, multiprocessing.get_context("fork")) as workers:
+    # Linux shares the CPU between sessions, so in one session all clients together would count as one node.
+    with ProcessPoolExecutor(worker_count, multiprocessing.get_context("fork"), os.setsid) as workers:
         workers.submit(os.getpid).result()  # forks all workers before this process has threads or sockets
         with select_cluster(options) as cluster:
             DayMix(options, workers, cluster).run_modes()

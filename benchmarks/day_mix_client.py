@@ -18,6 +18,7 @@ from harness import REPOSITORY, JsonObject
 
 sys.path.insert(0, str(REPOSITORY / "python" / "src"))
 import kelvin
+from kelvin.packs import Content
 
 
 class DirectorySink:
@@ -25,14 +26,14 @@ class DirectorySink:
 
     needs_chunks = True
 
-    def __init__(self, parent_directory: Path, metadata_objects: Mapping[str, bytes]) -> None:
+    def __init__(self, parent_directory: Path, metadata_objects: Mapping[str, Content]) -> None:
         self.directory = parent_directory / uuid.uuid4().hex
         self.checksums: dict[str, tuple[int, int]] = {}
         for key in metadata_objects:
             (self.directory / key).parent.mkdir(parents=True, exist_ok=True)
         self.add_chunks(metadata_objects)
 
-    def add_chunks(self, objects: Mapping[str, bytes]) -> None:
+    def add_chunks(self, objects: Mapping[str, Content]) -> None:
         for key, content in objects.items():
             with open(f"{self.directory}/{key}", "wb") as file:
                 file.write(content)
