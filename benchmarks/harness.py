@@ -76,17 +76,6 @@ class Cluster:
         return seconds, [QueryRun(name, outputs[name], reply) for name, reply in replies.items()]
 
 
-class RemoteCluster(Cluster):
-    """A running cluster, driven through the command line that KELVIN_COMMAND names; KELVIN_TOKEN has the token."""
-
-    def __init__(self, endpoints: str) -> None:
-        self.endpoints = endpoints
-
-    def create_command(self, *arguments: str | Path | int) -> list[str]:
-        command = os.environ.get("KELVIN_COMMAND", str(KELVIN))
-        return [command, *map(str, arguments), "--endpoint", self.endpoints, "--allow-plaintext", "--json"]
-
-
 @contextlib.contextmanager
 def start_cluster(
     directory: Path, storage_count: int, compute_count: int, memory: str, kelvin: Path = KELVIN

@@ -40,8 +40,8 @@ class CatalogBenchmark:
         self.endpoint = ""
 
     def start_cluster(self) -> None:
-        memory = ("--compute-memory", self.options.compute_memory)
-        memory += ("--coordinator-memory", self.options.coordinator_memory)
+        memory = ["--compute-memory", self.options.compute_memory]
+        memory += ["--coordinator-memory", self.options.coordinator_memory]
         self.cluster.run_command("cluster", "start", "--storage", 2, "--compute", 4, *memory)
         self.endpoint = json.loads(self.cluster.run_command("cluster", "status"))["endpoints"][0]
 

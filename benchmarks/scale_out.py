@@ -2,7 +2,8 @@
 """Measure the throughput of a running cluster on global swaths from `kelvin generate`.
 
 Prints one JSON object per run. Every run of a query must give the same values, and the cells of a
-global query must count every reading of the dataset once.
+global query must count every reading of the dataset once. KELVIN_TOKEN has the token, and
+KELVIN_EXECUTABLE can name an installed command line.
 """
 
 import argparse
@@ -10,8 +11,9 @@ import json
 import time
 from pathlib import Path
 
+import numpy as np
 import zarr
-from harness import JsonObject, QueryRun, RemoteCluster, hash_result, print_measurement
+from harness import Cluster, JsonObject, QueryRun, hash_result, print_measurement
 
 GLOBE = [-180, -90, 180, 90]
 BOXES = {"globe": GLOBE, "tropics": [-180, -30, 180, 30], "pacific": [120, -60, -70, 60]}
@@ -38,7 +40,7 @@ def create_queries(dataset: str) -> dict[str, JsonObject]:
 
 class ScaleOutBenchmark:
     def __init__(self, options: argparse.Namespace) -> None:
-        self.cluster = RemoteCluster(options.endpoint)
+        self.cluster = Cluster(options.output_directory, options.endpoint)
         self.output_directory = options.output_directory
         self.queries = create_queries(options.dataset)
         self.reading_count = json.loads(self.cluster.run_command("dataset", "describe", options.dataset))[
@@ -51,7 +53,7 @@ class ScaleOutBenchmark:
         digest = hash_result(run.output)
         if self.hashes.setdefault(run.name, digest) != digest:
             raise RuntimeError(f"query {run.name} gave other values than in its first run")
-        selected_count = int(zarr.open_array(run.output / "selected", mode="r")[...].sum(dtype="int64"))
+        selected_count = int(np.sum(zarr.open_array(run.output / "selected", mode="r")[...], dtype=np.int64))
         if self.queries[run.name]["bbox"] == GLOBE and selected_count != self.reading_count:
             raise RuntimeError(f"query {run.name} counted {selected_count} of {self.reading_count} readings")
         return selected_count
