@@ -1,0 +1,68 @@
+package io.kelvin.planner;
+
+import static io.kelvin.planner.Fixtures.MIB;
+import static io.kelvin.planner.Fixtures.SPEED;
+import static io.kelvin.planner.Fixtures.createCluster;
+import static io.kelvin.planner.Fixtures.createGlobalSpec;
+import static io.kelvin.planner.Fixtures.createSections;
+import static io.kelvin.planner.Fixtures.drawUniformBoxes;
+import static io.kelvin.planner.Fixtures.planQuery;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.kelvin.protocol.proto.ClusterState;
+import io.kelvin.protocol.proto.QueryObservation;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class CalibratorTest {
+  private static final ClusterProfile CLUSTER = createCluster(16, 256 * MIB);
+
+  private final SplittableRandom random = new SplittableRandom(5);
+  private final Calibrator calibrator = new Calibrator();
+
+  @Test
+  void learnsRatesThatDifferFromTheInitialOnesDespiteOutliers() {
+    double[] trueRates = CLUSTER.initialRates.clone();
+    trueRates[CostTerm.BUSIEST_STORAGE_BYTE.getIndex()] *= 10;
+    trueRates[CostTerm.RESULT_BYTE.getIndex()] *= 4;
+    trueRates[CostTerm.QUERY.getIndex()] /= 2;
+    for (int index = 0; index < 60; index++) {
+      QueryObservation observation = drawObservation();
+      double slowdown = index < 3 || index % 9 == 0 ? 20 : random.nextDouble(0.9, 1.1);
+      double seconds = slowdown * predictSeconds(observation, trueRates);
+      calibrator.addObservation(observation.toBuilder().setSeconds(seconds).build(), 0);
+      calibrator.fitRates();
+    }
+
+    ClusterState state = ClusterState.newBuilder().addAllFittedRates(calibrator.getRates()).build();
+    double[] fittedRates = createCluster(16, 256 * MIB, SPEED, state).rates;
+    for (int index = 0; index < 20; index++) {
+      QueryObservation unseen = drawObservation();
+      assertEquals(1, predictSeconds(unseen, fittedRates) / predictSeconds(unseen, trueRates), 0.2);
+    }
+  }
+
+  @Test
+  void ignoresIncompleteObservations() {
+    calibrator.addObservation(QueryObservation.getDefaultInstance(), 0);
+    calibrator.addObservation(drawObservation().toBuilder().setScanCoreCount(0).build(), 0);
+    calibrator.addObservation(drawObservation().toBuilder().setSeconds(Double.NaN).build(), 0);
+    calibrator.fitRates();
+    assertEquals(List.of(), calibrator.getRates());
+  }
+
+  private QueryObservation drawObservation() {
+    double resolution = List.of(2.0, 0.5, 0.1, 0.04).get(random.nextInt(4));
+    SectionTable sections = createSections(1 << random.nextInt(4, 14), drawUniformBoxes());
+    return planQuery(createGlobalSpec(resolution, ""), sections, CLUSTER).createObservation(1);
+  }
+
+  private static double predictSeconds(QueryObservation observation, double[] rates) {
+    return new Workload(
+            Calibrator.toArray(observation.getAmountsList()),
+            observation.getScanCoreCount(),
+            observation.getFinishCoreCount())
+        .predictSeconds(rates);
+  }
+}

@@ -1,0 +1,162 @@
+package io.kelvin.planner;
+
+import static io.kelvin.planner.Fixtures.CHUNK_READINGS;
+import static io.kelvin.planner.Fixtures.DAY_MILLIS;
+import static io.kelvin.planner.Fixtures.MIB;
+import static io.kelvin.planner.Fixtures.START_MILLIS;
+import static io.kelvin.planner.Fixtures.createBox;
+import static io.kelvin.planner.Fixtures.createCluster;
+import static io.kelvin.planner.Fixtures.createSections;
+import static io.kelvin.planner.Fixtures.createSpec;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.kelvin.core.BlockLayout;
+import io.kelvin.core.Bounds;
+import io.kelvin.protocol.BlockLayouts;
+import io.kelvin.protocol.proto.PlanShape;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class DecompositionTest {
+  /** Edges are whole degrees, so that many coincide with those of the grid and its blocks. */
+  private record Example(QueryModel model, SectionTable sections, PlanShape shape) {
+    static Example draw(long seed) {
+      SplittableRandom random = new SplittableRandom(seed);
+      int west = random.nextInt(-180, 180);
+      int span = random.nextBoolean() ? 360 : random.nextInt(1, 360);
+      int south = random.nextInt(-90, 60);
+      int height = random.nextInt(1, 91 - south);
+      int cellsPerDegree = random.nextInt(0, 3);
+      String keys =
+          """
+          "bbox": [%d, %d, %d, %d], "time": ["2026-01-02T00:00:00Z", "2026-01-09T00:00:00Z"],
+          "grid": {"width": %d, "height": %d, "time_step": "%s"},
+          "strategy": "hybrid", "disabled_optimizations": [%s]"""
+              .formatted(
+                  span == 360 ? Math.min(west, 0) : west,
+                  south,
+                  span == 360
+                      ? Math.min(west, 0) + 360
+                      : west + span - (west + span > 360 ? 360 : 0),
+                  south + height,
+                  cellsPerDegree > 0 ? cellsPerDegree * span : random.nextInt(1, 300),
+                  cellsPerDegree > 0 ? cellsPerDegree * height : random.nextInt(1, 300),
+                  random.nextBoolean() ? "P1D" : "P7D",
+                  List.of("", "\"task_locality\"", "\"sparse_replicas\"").get(random.nextInt(3)));
+      SectionTable sections =
+          createSections(random.nextInt(120), random.nextInt(1, 9), 3, _ -> drawBounds(random));
+      PlanShape shape =
+          PlanShape.newBuilder()
+              .setBlockWidthLog2(random.nextInt(2, 8))
+              .setBlockHeightLog2(random.nextInt(2, 8))
+              .setStepsPerBlock(random.nextInt(1, 4))
+              .setTaskReadingCount(1L << random.nextInt(10, 21))
+              .setSliceReadingCount(1L << random.nextInt(10, 24))
+              .setSliceBlockCount(random.nextInt(1, 40))
+              .build();
+      return new Example(QueryModel.create(createSpec(keys)), sections, shape);
+    }
+
+    private static Bounds drawBounds(SplittableRandom random) {
+      int west = random.nextInt(-180, 180);
+      int south = random.nextInt(-90, 91);
+      long startMillis = START_MILLIS + random.nextInt(20) * DAY_MILLIS / 2;
+      return new Bounds(
+          west,
+          south,
+          west + (random.nextInt(8) == 0 ? 360 : random.nextInt(40)),
+          Math.min(90, south + random.nextInt(30)),
+          startMillis,
+          startMillis + random.nextInt(4) * DAY_MILLIS / 2);
+    }
+
+    Decomposition decompose() {
+      return Decomposition.create(model, sections, shape);
+    }
+  }
+
+  @Property(tries = 300)
+  void putsEverySelectedChunkInExactlyOneTask(@ForAll long seed) {
+    Example example = Example.draw(seed);
+    SectionTable sections = example.sections();
+    Set<List<Integer>> expected = new HashSet<>();
+    for (int tile = 0; tile < sections.getTileCount(); tile++) {
+      for (int chunk = 0; chunk < sections.getChunkCount(tile); chunk++) {
+        if (example.model().query().intersects(sections.getBounds(tile))) {
+          expected.add(List.of(tile, sections.getFirstChunk(tile) + chunk));
+        }
+      }
+    }
+    Set<List<Integer>> actual = new HashSet<>();
+    for (Task task : example.decompose().tasks()) {
+      for (Task.ChunkRange range : task.ranges()) {
+        for (int chunk = 0; chunk < range.chunkCount(); chunk++) {
+          assertTrue(actual.add(List.of(range.tile(), range.firstChunk() + chunk)));
+        }
+      }
+    }
+    assertEquals(expected, actual);
+  }
+
+  @Property(tries = 300)
+  void listsExactlyTheSlicesThatTheBoundsOfATaskReach(@ForAll long seed) {
+    Example example = Example.draw(seed);
+    Decomposition decomposition = example.decompose();
+    BlockLayout layout = BlockLayouts.create(example.model().query().grid(), example.shape());
+    int[] sliceOfBlock = new int[layout.getBlockCount()];
+    int endBlock = 0;
+    for (int index = 0; index < decomposition.slices().size(); index++) {
+      Slice slice = decomposition.slices().get(index);
+      assertEquals(endBlock, slice.firstBlock());
+      endBlock += slice.blockCount();
+      Arrays.fill(sliceOfBlock, slice.firstBlock(), endBlock, index);
+    }
+    assertEquals(layout.getBlockCount(), endBlock);
+
+    Set<Integer> touchedBlocks = new HashSet<>();
+    for (Task task : decomposition.tasks()) {
+      Set<Integer> expected = new TreeSet<>();
+      for (Task.ChunkRange range : task.ranges()) {
+        Bounds bounds = example.sections().getBounds(range.tile());
+        layout.forEachBlock(bounds, block -> expected.add(sliceOfBlock[block]));
+        layout.forEachBlock(bounds, touchedBlocks::add);
+      }
+      assertEquals(List.copyOf(expected), Arrays.stream(task.slices()).boxed().toList());
+      assertTrue(expected.contains(task.centerSlice()));
+    }
+    assertTrue(decomposition.getDenseBytes() >= touchedBlocks.size() * decomposition.blockBytes());
+  }
+
+  @Property(tries = 100)
+  void givesTheSameHashOnAnyClusterOnceTheShapeIsFixed(@ForAll long seed) {
+    Example example = Example.draw(seed);
+    PlanShape shape = example.decompose().shape();
+    for (int nodeCount : new int[] {1, 37}) {
+      Planner planner =
+          new Planner(
+              example.model(), example.sections(), createCluster(nodeCount, 256 * MIB), shape);
+      assertEquals(shape, planner.getDecomposition().shape());
+      assertTrue(planner.getPlan().prediction().seconds() > 0);
+    }
+  }
+
+  @Test
+  void spreadsReadingsByOverlapAndDropsThoseOutsideTheGrid() {
+    QueryModel model =
+        QueryModel.create(createSpec("\"bbox\": [0, 0, 16, 8], \"grid\": {\"resolution\": 1}"));
+    SectionTable sections = createSections(1, _ -> createBox(7, 6, 4));
+    double[] counts =
+        new SectionFootprints(sections, new BlockLayout(model.query().grid(), 3, 3, 1), true)
+            .getBlockReadingCounts();
+    assertArrayEquals(new double[] {CHUNK_READINGS / 8.0, CHUNK_READINGS * 3 / 8.0}, counts, 0.1);
+  }
+}

@@ -1,0 +1,189 @@
+package io.kelvin.planner;
+
+import static io.kelvin.planner.Fixtures.MIB;
+import static io.kelvin.planner.Fixtures.SPEED;
+import static io.kelvin.planner.Fixtures.createBox;
+import static io.kelvin.planner.Fixtures.createCluster;
+import static io.kelvin.planner.Fixtures.createComputeNode;
+import static io.kelvin.planner.Fixtures.createGlobalSpec;
+import static io.kelvin.planner.Fixtures.createSections;
+import static io.kelvin.planner.Fixtures.createSpec;
+import static io.kelvin.planner.Fixtures.drawUniformBoxes;
+import static io.kelvin.planner.Fixtures.planQuery;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.Json;
+import io.kelvin.core.KelvinException;
+import io.kelvin.core.Strategy;
+import io.kelvin.protocol.MemoryBudget;
+import io.kelvin.protocol.proto.ClusterState;
+import io.kelvin.protocol.proto.NodeSpeed;
+import io.kelvin.protocol.proto.QuerySpec;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class PlannerTest {
+  private static final long BUDGET_BYTES = 256 * MIB;
+  private static final long CAPACITY_BYTES = new MemoryBudget(BUDGET_BYTES).getAccumulatorBytes();
+  private static final SectionTable SECTIONS = createSections(70_000, drawUniformBoxes());
+  private static final ClusterProfile CLUSTER = createCluster(200, BUDGET_BYTES);
+
+  @Test
+  void usesFewNodesForASmallQueryAndManyForALargeOne() {
+    QuerySpec spec = createGlobalSpec(1, "");
+    assertEquals(
+        1, planQuery(spec, createSections(2, drawUniformBoxes()), CLUSTER).getPlan().nodeCount());
+    assertTrue(planQuery(spec, SECTIONS, CLUSTER).getPlan().nodeCount() >= 50);
+  }
+
+  @Test
+  void plansAQueryWithoutTiles() {
+    Planner planner =
+        planQuery(createGlobalSpec(1, ""), createSections(0, drawUniformBoxes()), CLUSTER);
+    assertEquals(List.of(), planner.getDecomposition().tasks());
+    assertEquals(1, planner.getPlan().nodeCount());
+  }
+
+  @Test
+  void leavesMemoryForADozenLargeAccumulators() {
+    Planner planner = planQuery(createGlobalSpec(0.05, ""), SECTIONS, CLUSTER);
+    assertTrue(planner.getModel().getDenseBytes() > 190e6);
+    assertEquals(1, planner.getPlan().prediction().passCount());
+    assertTrue(12 * planner.getPlan().getReservationBytes() <= CAPACITY_BYTES);
+  }
+
+  @Test
+  void runsAGridOfOverTwoBillionCellsInPasses() {
+    QuerySpec spec = createGlobalSpec(0.004, "");
+    checkFeasibility(spec, 8, BUDGET_BYTES);
+    Planner planner = planQuery(spec, SECTIONS, createCluster(8, BUDGET_BYTES));
+    assertTrue(planner.getModel().query().grid().getCellCount() > 1L << 31);
+    Plan plan = planner.getPlan();
+    assertTrue(plan.getReservationBytes() <= CAPACITY_BYTES);
+    assertTrue(
+        plan.denseBytes() * plan.nodeCount() * plan.prediction().passCount()
+            >= planner.getDecomposition().getDenseBytes());
+  }
+
+  @Test
+  void replicatesTheCellThatHasMostReadings() {
+    var uniform = drawUniformBoxes();
+    SectionTable sections =
+        createSections(20_000, tile -> tile % 10 == 0 ? uniform.apply(tile) : createBox(3, 3, 0));
+    Plan plan =
+        planQuery(createGlobalSpec(0.1, ""), sections, createCluster(16, BUDGET_BYTES)).getPlan();
+    assertTrue(plan.prediction().maxHolderCount() > 0.75 * plan.nodeCount());
+    assertTrue(plan.nodeCount() >= 8);
+  }
+
+  @Test
+  void avoidsDenseReplicasWhenNoTaskIsLocal() {
+    SectionTable sections = createSections(4_000, _ -> createBox(0, 0, 40));
+    QuerySpec spec = createSpec("\"bbox\": [0, 0, 40, 40], \"grid\": {\"resolution\": 0.005}");
+    Plan plan = planQuery(spec, sections, createCluster(16, 2048 * MIB)).getPlan();
+    assertNotEquals(Strategy.REPLICATED, plan.strategy());
+  }
+
+  @Test
+  void predictsMoreTimeForSlowNodesSlowLinksLoadAndConcentratedData() {
+    QuerySpec spec = createGlobalSpec(0.5, ", \"strategy\": \"replicated\"");
+    ClusterState idle = ClusterState.getDefaultInstance();
+    double seconds = predictSeconds(spec, SECTIONS, SPEED, idle);
+    NodeSpeed slowCpu = SPEED.toBuilder().setNanosPerCostUnit(1).build();
+    NodeSpeed slowLink = SPEED.toBuilder().setStorageBytesPerSecond(1e8).build();
+    ClusterState busy = ClusterState.newBuilder().setQueriesPerNode(5).build();
+    SectionTable concentrated = createSections(70_000, 1, 2, drawUniformBoxes());
+    assertTrue(predictSeconds(spec, SECTIONS, slowCpu, idle) > 2 * seconds);
+    assertTrue(predictSeconds(spec, SECTIONS, slowLink, idle) > 2 * seconds);
+    assertTrue(predictSeconds(spec, SECTIONS, SPEED, busy) > 2 * seconds);
+    assertTrue(predictSeconds(spec, concentrated, SPEED, idle) > 2 * seconds);
+  }
+
+  @Test
+  void givesAForcedStrategyEveryNodeAndItsGroupsShare() {
+    Planner planner =
+        planQuery(createGlobalSpec(0.05, ", \"strategy\": \"hybrid\""), SECTIONS, CLUSTER);
+    Plan plan = planner.getPlan();
+    assertEquals(List.of(200, 14), List.of(plan.nodeCount(), plan.groupCount()));
+    assertTrue((double) plan.minBytes() >= planner.getModel().getDenseBytes() / 14);
+  }
+
+  @Test
+  void explainsEachCandidateOrWhyItIsInfeasible() {
+    Planner planner = planQuery(createGlobalSpec(0.02, ""), SECTIONS, CLUSTER);
+    List<Object> candidates =
+        Json.getList(Json.parseObject(Json.write(planner.explain())), "candidates");
+    Map<String, Object> replicated = Json.asObject(candidates.getFirst(), "candidate");
+    assertTrue(
+        Json.getString(replicated, "infeasible_reason").startsWith("strategy replicated needs"));
+    assertTrue(candidates.size() > 4);
+    for (Object candidate : candidates.subList(1, candidates.size())) {
+      Map<String, Object> fields = Json.asObject(candidate, "candidate");
+      assertTrue(Json.getDouble(fields, "predicted_seconds") > 0);
+      assertTrue(Json.getLong(fields, "predicted_memory_bytes_per_node") <= CAPACITY_BYTES);
+    }
+  }
+
+  @Test
+  void refusesAForcedStrategyWithTheNeededAndAvailableBytes() {
+    QuerySpec spec = createGlobalSpec(0.02, ", \"strategy\": \"replicated\"");
+    String message = getRefusal(spec, BUDGET_BYTES);
+    assertTrue(
+        message.contains("needs " + (long) QueryModel.create(spec).getDenseBytes() + " bytes"),
+        message);
+    assertTrue(message.contains(CAPACITY_BYTES + " bytes"), message);
+    assertTrue(message.contains("strategy auto"), message);
+  }
+
+  @Test
+  void refusesAResultBeyondTheLimit() {
+    QuerySpec spec = createGlobalSpec(0.001, "");
+    String message = getRefusal(spec, BUDGET_BYTES);
+    assertTrue(
+        message.contains("needs " + (long) QueryModel.create(spec).getResultBytes() + " bytes"),
+        message);
+    assertTrue(message.contains((256L << 30) + " bytes"), message);
+  }
+
+  @Test
+  void refusesAGridOfTooManyBlocks() {
+    String message = getRefusal(createGlobalSpec(0.0015, ""), 8 * MIB);
+    assertTrue(message.contains("at most " + ShapeChooser.MAX_BLOCK_COUNT), message);
+  }
+
+  @Test
+  void rejectsDisabledOptimizationsThatAreUnknownOrUnderAuto() {
+    for (String keys :
+        List.of(
+            ", \"disabled_optimizations\": [\"combining\"]",
+            ", \"strategy\": \"hybrid\", \"disabled_optimizations\": [\"speed\"]")) {
+      KelvinException failure =
+          assertThrows(KelvinException.class, () -> QueryModel.create(createGlobalSpec(1, keys)));
+      assertEquals(ErrorCode.INVALID_QUERY, failure.getCode());
+    }
+  }
+
+  private static double predictSeconds(
+      QuerySpec spec, SectionTable sections, NodeSpeed speed, ClusterState state) {
+    ClusterProfile cluster = createCluster(64, BUDGET_BYTES, speed, state);
+    return planQuery(spec, sections, cluster).getPlan().prediction().seconds();
+  }
+
+  private static void checkFeasibility(QuerySpec spec, int nodeCount, long budgetBytes) {
+    Feasibility.check(
+        spec, Collections.nCopies(nodeCount, createComputeNode(budgetBytes)), 256L << 30);
+  }
+
+  private static String getRefusal(QuerySpec spec, long budgetBytes) {
+    KelvinException failure =
+        assertThrows(KelvinException.class, () -> checkFeasibility(spec, 200, budgetBytes));
+    assertEquals(ErrorCode.REFUSED, failure.getCode());
+    return String.valueOf(failure.getMessage());
+  }
+}
