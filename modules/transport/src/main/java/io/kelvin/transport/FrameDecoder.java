@@ -25,6 +25,10 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
   private static final int MIN_LOW_WATERMARK = 16 * 1024;
   private static final int MAX_LOW_WATERMARK = 1 << 20;
   private static final int READS_PER_EVENT = 16;
+
+  /** Once a peer hangs up, Netty reads all that it sent, even from a paused connection. */
+  private static final int MAX_PAUSED_INPUT_BYTES = 4 * HEAD_READ_LENGTH + MAX_MESSAGE_READ_LENGTH;
+
   private static final byte[] NO_BYTES = {};
 
   private enum State {
@@ -49,6 +53,9 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
   private int lowWatermark = 1;
   private long readCount;
 
+  /** No handler before this one, such as TLS, reads ahead. */
+  private boolean isDirect;
+
   FrameDecoder(PayloadPool pool, ByteBudget budget, int maxMessageLength, int maxPayloadLength) {
     this.pool = pool;
     this.budget = budget;
@@ -58,6 +65,7 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
 
   /** Returns the receive allocator for a channel whose bytes reach this decoder unchanged. */
   RecvByteBufAllocator createReceiveAllocator() {
+    isDirect = true;
     return new DefaultMaxMessagesRecvByteBufAllocator(READS_PER_EVENT) {
       @Override
       public ExtendedHandle newHandle() {
@@ -98,6 +106,12 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
       bytes.release();
     } else {
       input.add(bytes);
+    }
+    if (state == State.AWAITING_BUDGET
+        && isDirect
+        && input.stream().mapToInt(ByteBuf::readableBytes).sum() > MAX_PAUSED_INPUT_BYTES) {
+      discardInput();
+      context.close();
     }
     decode(context);
   }

@@ -106,6 +106,24 @@ class FrameDecoderTest {
     return output.toByteArray();
   }
 
+  @Test
+  void closesAPausedConnectionThatKeepsDelivering() {
+    ByteBudget budget = new ByteBudget(MAX_LENGTH);
+    assertTrue(budget.tryAcquire(MAX_LENGTH));
+    FrameDecoder decoder = new FrameDecoder(pool, budget, MAX_LENGTH, MAX_LENGTH);
+    EmbeddedChannel channel = new EmbeddedChannel(decoder);
+    channel.config().setRecvByteBufAllocator(decoder.createReceiveAllocator());
+    ByteBuf header = Unpooled.buffer().writeZero(Frame.HEADER_LENGTH);
+    channel.writeInbound(header.setByte(0, Frame.REQUEST).setInt(12, MAX_LENGTH));
+    channel.writeInbound(Unpooled.wrappedBuffer(new byte[64 << 10]));
+    assertTrue(channel.isOpen());
+
+    ByteBuf excess = Unpooled.wrappedBuffer(new byte[64 << 10]);
+    channel.writeInbound(excess);
+    assertFalse(channel.isOpen());
+    assertEquals(0, excess.refCnt());
+  }
+
   /** Returns how many frames decode, having checked them and that nothing leaks. */
   private int decode(byte[] bytes, List<Frame> expectedFrames, SplittableRandom random) {
     int capacity = 8 * MAX_LENGTH;
