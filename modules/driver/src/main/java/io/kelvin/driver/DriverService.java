@@ -79,10 +79,11 @@ public final class DriverService {
   private CompletableFuture<ExplainResponse> explainQuery(QuerySpec spec) {
     return new QueryPlanning(context, members, spec)
         .planQuery(null)
-        .thenApply(
+        .thenApplyAsync(
             planner ->
                 ExplainResponse.newBuilder()
-                    .setExplanationJson(Json.write(planner.explain()))
-                    .build());
+                    .setExplanationJson(Json.write(planner.explainWithForcedStrategies()))
+                    .build(),
+            context.planningThreads());
   }
 }

@@ -130,9 +130,11 @@ final class CostModel {
       case QUERY -> 1;
       case SECTION -> decomposition.sections().getSectionCount();
       case NODE -> nodeCount;
+      // A query on one node makes no calls between compute nodes.
       case ROUND_TRIP ->
           traffic.passCount
-              * (1 + Math.ceil((traffic.peakHolderCount - 1.0) / PARALLEL_FETCH_COUNT));
+              * ((nodeCount > 1 ? 3 : 1)
+                  + Math.ceil((traffic.peakHolderCount - 1.0) / PARALLEL_FETCH_COUNT));
       case DECODING_UNIT -> traffic.scannedReadingCount * model.decodingCost();
       case EXPRESSION_UNIT -> traffic.scannedReadingCount * model.expressionCost();
       case ACCUMULATION_UNIT -> selectedReadingCount * model.accumulator().getCostPerReading();

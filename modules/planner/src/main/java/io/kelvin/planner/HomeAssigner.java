@@ -81,7 +81,7 @@ public final class HomeAssigner {
       }
       excessWork = Math.max(work - nodeWork, -nodeWork / 2);
       // The slices fit only if the nodes also have room for the work of the last one.
-      if (count == homes.length && excessWork <= nodeWork * (freeBytes.length - node - 0.5)) {
+      if (count == homes.length && excessWork <= nodeWork * (freeBytes.length - node - 1)) {
         return count;
       }
     }

@@ -1,6 +1,5 @@
 package io.kelvin.planner;
 
-import io.kelvin.core.Query;
 import io.kelvin.core.Strategy;
 import io.kelvin.planner.CostModel.Candidate;
 import io.kelvin.protocol.proto.PlanShape;
@@ -16,7 +15,8 @@ public final class Planner {
   private final ClusterProfile cluster;
   private final Decomposition decomposition;
   private final Candidate chosen;
-  private final Map<String, Object> explanation;
+  private final CostModel costModel;
+  private final List<Candidate> autoCandidates;
 
   /** Plans with {@code earlierShape} if an earlier driver has fixed one. */
   public Planner(
@@ -35,25 +35,15 @@ public final class Planner {
         sections.getReadingCount() / shape.getTaskReadingCount(),
         cluster.budget);
     decomposition = Decomposition.create(model, sections, shape);
-    CostModel costModel = new CostModel(model, decomposition, cluster);
-    Explanation explained = new Explanation(model, decomposition, cluster);
-    Query query = model.query();
-    Candidate forced = null;
-    for (Strategy strategy : List.of(Strategy.REPLICATED, Strategy.HYBRID, Strategy.PARTITIONED)) {
-      int groupCount =
-          Feasibility.getGroupCount(strategy, query.groupCount(), cluster.computeNodeCount);
-      Candidate candidate = costModel.evaluateForced(strategy, groupCount);
-      explained.addForced(candidate.plan());
-      forced = strategy == query.strategy() ? candidate : forced;
-    }
-    if (forced != null) {
-      chosen = forced;
-    } else {
+    costModel = new CostModel(model, decomposition, cluster);
+    if (model.query().strategy() == Strategy.AUTO) {
       PlanSearch search = new PlanSearch(costModel, cluster);
       chosen = search.findBestCandidate();
-      search.getCandidates().forEach(candidate -> explained.addAuto(candidate.plan()));
+      autoCandidates = search.getCandidates();
+    } else {
+      chosen = evaluateForced(model.query().strategy());
+      autoCandidates = List.of();
     }
-    explanation = explained.describe(chosen.plan());
   }
 
   public QueryModel getModel() {
@@ -68,9 +58,27 @@ public final class Planner {
     return chosen.plan();
   }
 
-  /** Returns the chosen plan and its alternatives as a JSON object. */
+  /** Returns the chosen plan and the candidates of the search as a JSON object. */
   public Map<String, Object> explain() {
-    return explanation;
+    return explain(List.of());
+  }
+
+  /** Like {@link #explain()}, but also evaluates each forced strategy, which can take long. */
+  public Map<String, Object> explainWithForcedStrategies() {
+    return explain(List.of(Strategy.REPLICATED, Strategy.HYBRID, Strategy.PARTITIONED));
+  }
+
+  private Map<String, Object> explain(List<Strategy> forcedStrategies) {
+    Explanation explanation = new Explanation(model, decomposition, cluster);
+    forcedStrategies.forEach(strategy -> explanation.addForced(evaluateForced(strategy).plan()));
+    autoCandidates.forEach(candidate -> explanation.addAuto(candidate.plan()));
+    return explanation.describe(chosen.plan());
+  }
+
+  private Candidate evaluateForced(Strategy strategy) {
+    return costModel.evaluateForced(
+        strategy,
+        Feasibility.getGroupCount(strategy, model.query().groupCount(), cluster.computeNodeCount));
   }
 
   /**

@@ -38,6 +38,9 @@ final class SectionFootprints {
   private final double[] blockReadingCounts;
   private final int[] centerBlocks;
   private final int[] order;
+  private final Grid.LongitudeRangeVisitor addToExtent = this::addLongitudeRange;
+  private final double columnScale;
+  private final double rowScale;
 
   // The section being measured.
   private int extentOffset;
@@ -48,6 +51,8 @@ final class SectionFootprints {
     this.sections = sections;
     this.layout = layout;
     grid = layout.grid();
+    columnScale = grid.getColumnScale();
+    rowScale = grid.getRowScale();
     blockOfRaster = mapRasterToCurve(layout);
     extents = new float[Math.multiplyExact(FIELD_COUNT, sections.getSectionCount())];
     centerBlocks = new int[sections.getSectionCount()];
@@ -94,14 +99,24 @@ final class SectionFootprints {
   void visitBlocks(int section, double share, BlockVisitor visitor) {
     int offset = section * FIELD_COUNT;
     boolean isWrapped = extents[offset + WRAPPED_COLUMNS] != ABSENT;
+    double readingCount =
+        share * Math.max(1, (double) sections.getReadingCount(section) * getSelectedShare(section));
+    int lastGroup = (int) extents[offset + GROUPS + 1];
+    int lastRow = (int) extents[offset + ROWS + 1];
+    int lastColumn = (int) extents[offset + COLUMNS + 1];
+    int firstSum =
+        (int) extents[offset + GROUPS]
+            + (int) extents[offset + ROWS]
+            + (int) extents[offset + COLUMNS];
+    if (firstSum == lastGroup + lastRow + lastColumn && !isWrapped) {
+      visitor.visit(getRowStart(lastGroup, lastRow) + lastColumn, readingCount);
+      return;
+    }
     double volume =
         getLength(offset + GROUPS)
             * getLength(offset + ROWS)
             * (getLength(offset + COLUMNS) + (isWrapped ? getLength(offset + WRAPPED_COLUMNS) : 0));
-    double readingCount = (double) sections.getReadingCount(section) * getSelectedShare(section);
-    double density = share * Math.max(1, readingCount) / volume;
-    int lastGroup = (int) extents[offset + GROUPS + 1];
-    int lastRow = (int) extents[offset + ROWS + 1];
+    double density = readingCount / volume;
     for (int group = (int) extents[offset + GROUPS]; group <= lastGroup; group++) {
       double groupDensity = density * getOverlap(offset + GROUPS, group);
       for (int row = (int) extents[offset + ROWS]; row <= lastRow; row++) {
@@ -161,7 +176,7 @@ final class SectionFootprints {
     extents[extentOffset + COLUMNS] = ABSENT;
     extents[extentOffset + WRAPPED_COLUMNS] = ABSENT;
     selectedDegrees = 0;
-    grid.forEachLongitudeRange(bounds, this::addLongitudeRange);
+    grid.forEachLongitudeRange(bounds, addToExtent);
     if (extents[extentOffset + COLUMNS] == ABSENT) {
       return false;
     }
@@ -193,11 +208,11 @@ final class SectionFootprints {
   }
 
   private float toBlockColumns(double offset) {
-    return toBlocks(offset * grid.getColumnScale(), grid.width(), 1 << layout.widthLog2());
+    return toBlocks(offset * columnScale, grid.width(), 1 << layout.widthLog2());
   }
 
   private float toBlockRows(double latitude) {
-    double row = (latitude - grid.south()) * grid.getRowScale();
+    double row = (latitude - grid.south()) * rowScale;
     return toBlocks(row, grid.height(), 1 << layout.heightLog2());
   }
 

@@ -2,6 +2,7 @@ package io.kelvin.planner;
 
 import static io.kelvin.planner.Fixtures.MIB;
 import static io.kelvin.planner.Fixtures.SPEED;
+import static io.kelvin.planner.Fixtures.STORAGE_NODE_COUNT;
 import static io.kelvin.planner.Fixtures.createBox;
 import static io.kelvin.planner.Fixtures.createCluster;
 import static io.kelvin.planner.Fixtures.createComputeNode;
@@ -39,7 +40,7 @@ class PlannerTest {
     QuerySpec spec = createGlobalSpec(1, "");
     assertEquals(
         1, planQuery(spec, createSections(2, drawUniformBoxes()), CLUSTER).getPlan().nodeCount());
-    assertTrue(planQuery(spec, SECTIONS, CLUSTER).getPlan().nodeCount() >= 50);
+    assertTrue(planQuery(spec, SECTIONS, CLUSTER).getPlan().nodeCount() > STORAGE_NODE_COUNT);
   }
 
   @Test
@@ -118,7 +119,8 @@ class PlannerTest {
   void explainsEachCandidateOrWhyItIsInfeasible() {
     Planner planner = planQuery(createGlobalSpec(0.02, ""), SECTIONS, CLUSTER);
     List<Object> candidates =
-        Json.getList(Json.parseObject(Json.write(planner.explain())), "candidates");
+        Json.getList(
+            Json.parseObject(Json.write(planner.explainWithForcedStrategies())), "candidates");
     Map<String, Object> replicated = Json.asObject(candidates.getFirst(), "candidate");
     assertTrue(
         Json.getString(replicated, "infeasible_reason").startsWith("strategy replicated needs"));

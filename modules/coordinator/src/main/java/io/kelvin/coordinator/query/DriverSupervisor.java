@@ -74,7 +74,8 @@ final class DriverSupervisor {
                     (driverCounts.getOrDefault(node.getId(), 0)
                             + admission.getQueryCount(node.getId()))
                         / Math.max(1.0, node.getInfo().getCoreCount()))
-            .thenComparingLong(node -> lastChoiceByNode.getOrDefault(node.getId(), 0L));
+            // A node that drove recently has compiled the planner, and has its connections open.
+            .thenComparingLong(node -> -lastChoiceByNode.getOrDefault(node.getId(), 0L));
     Node chosen =
         membership.getNodes().stream()
             .filter(node -> !node.isStorage() && node.isLiveOrPresumed() && !node.isDraining())
