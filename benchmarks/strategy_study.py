@@ -22,6 +22,7 @@ from pathlib import Path
 
 from harness import Cluster, JsonObject, QueryRun, hash_result, read_peak_memory_mib, start_cluster
 from strategy_cases import (
+    AGGREGATES,
     DATASETS,
     F1_ACCUMULATOR_BYTES,
     LARGEST_RESULT_BYTES,
@@ -90,8 +91,7 @@ class StrategyStudy:
         """Run the queries in turn, check each against the first of its dataset, and record them."""
         expected_hashes: dict[str, str] = {}
         for repeat in range(self.options.repeat_count):
-            # Auto comes first, so that its first prediction precedes every run of the query.
-            variants = list(queries)[:: -1 if repeat % 2 else 1]
+            variants = list(itertools.islice(itertools.cycle(queries), repeat, repeat + len(queries)))
             runs = [self.run_query(queries[variant]) for variant in variants]
             with ThreadPoolExecutor() as pool:
                 digests = list(pool.map(hash_result, [run.output for run in runs]))
@@ -100,6 +100,11 @@ class StrategyStudy:
                 if expected_hashes.setdefault(key, digest) != digest:
                     raise RuntimeError(f"{case}: {variant} gave other values than the first run")
                 self.record_run(part, case, variant, run)
+
+    def compare_strategies(self, part: str, case: str, query: JsonObject, variants: dict[str, JsonObject]) -> None:
+        # The first run pays for compiling the query's code, and its prediction precedes every observation of it.
+        self.record_run(part, case, "first", self.run_query(query))
+        self.compare_variants(part, case, {name: query | keys for name, keys in variants.items()})
 
     def record_run(self, part: str, case: str, variant: str, run: QueryRun) -> None:
         stats = run.reply["stats"]
@@ -142,15 +147,13 @@ class StrategyStudy:
         variants = STRATEGIES | {"hybrid_2": {"strategy": "hybrid", "group_count": 2}}
         for dataset, megabytes, cost in SWEEP_CASES:
             query = self.size_query(create_query(dataset, cost), megabytes * MB)
-            queries = {name: query | keys for name, keys in variants.items()}
-            self.compare_variants("sweep", f"{dataset} {megabytes} {cost}", queries)
+            self.compare_strategies("sweep", f"{dataset} {megabytes} {cost}", query, variants)
 
     def run_held_out(self) -> None:
         generator = random.Random(self.options.seed)
         for index in range(self.options.held_out_count):
             query = self.size_query(*draw_held_out_query(generator))
-            queries = {name: query | keys for name, keys in STRATEGIES.items()}
-            self.compare_variants("held_out", f"{self.options.seed}.{index}", queries)
+            self.compare_strategies("held_out", f"{self.options.seed}.{index}", query, STRATEGIES)
 
     def run_textbook(self) -> None:
         """Run the textbook forms, then each with one remedy, and with all."""
@@ -167,15 +170,19 @@ class StrategyStudy:
             self.compare_variants("textbook", case, queries | {"all": query})
 
     def run_skew(self) -> None:
-        queries = {dataset: self.size_query(create_query(dataset), 12 * MB) for dataset in PART_DATASETS["skew"]}
+        for cost in self.options.skew_costs:
+            self.compare_skews(cost)
+
+    def compare_skews(self, cost: str) -> None:
+        queries = {name: self.size_query(create_query(name, cost), 12 * MB) for name in PART_DATASETS["skew"]}
         # The planner cannot see that the southern three quarters of the tasks have no work.
         queries["selective"] = queries["uniform"] | {"where": "lat > 20"}
-        self.compare_variants("skew", "auto", queries)
+        self.compare_variants("skew", cost, queries)
         if self.options.endpoint is None:
             with throttle_process(self.compute_nodes[0]["pid"]):
                 replicated = queries["uniform"] | {"strategy": "replicated"}
                 static = replicated | {"disabled_optimizations": ["work_stealing"]}
-                self.compare_variants("skew", "slow_node", {"auto": queries["uniform"], "no_stealing": static})
+                self.compare_variants("skew", f"{cost} slow_node", {"auto": queries["uniform"], "no_stealing": static})
 
     def run_memory(self) -> None:
         largest = self.size_query(create_query("uniform"), LARGEST_RESULT_BYTES, "result_bytes")
@@ -240,6 +247,7 @@ def main() -> None:
     parser.add_argument("--tile-count", type=int, default=1024, help="512 x 512 readings each, per dataset")
     parser.add_argument("--warmup-count", type=int, default=2, help="rounds of 9 untimed queries")
     parser.add_argument("--repeat-count", type=int, default=3)
+    parser.add_argument("--skew-costs", nargs="+", choices=AGGREGATES, default=list(AGGREGATES))
     parser.add_argument("--held-out-count", type=int, default=16)
     parser.add_argument("--seed", type=int, default=1, help="of the held-out queries")
     options = parser.parse_args()
