@@ -28,11 +28,16 @@ public final class QueryExecutor {
   /** How long partials wait for a replacement driver. */
   private static final long SESSION_LEASE_MILLIS = 60_000;
 
+  private static final int MAX_REMEMBERED_QUERY_COUNT = 10_000;
+
   private final ExecutorContext context;
   private final ExecutorResources resources;
   private final AccumulatorPool accumulatorPool;
   private final Contributions contributions;
   private final Map<Long, DriverChannel> channels = new LinkedHashMap<>();
+
+  /** By query, the latest session that has ended. A delayed request must not open it again. */
+  private final LinkedHashMap<Long, Long> endedSessionIds = new LinkedHashMap<>();
 
   /** Registers the {@link ExecutorMethods} with the context's transport. */
   public QueryExecutor(ExecutorContext context) {
@@ -70,8 +75,16 @@ public final class QueryExecutor {
   public void endQuery(long queryId) {
     DriverChannel channel = channels.remove(queryId);
     if (channel != null) {
+      recordEndedSession(queryId, channel.session.getId());
       channel.close();
       channel.session.partials.close();
+    }
+  }
+
+  private void recordEndedSession(long queryId, long sessionId) {
+    endedSessionIds.merge(queryId, sessionId, Math::max);
+    if (endedSessionIds.size() > MAX_REMEMBERED_QUERY_COUNT) {
+      endedSessionIds.pollFirstEntry();
     }
   }
 
@@ -107,6 +120,7 @@ public final class QueryExecutor {
       return CompletableFuture.completedFuture(earlier.openResponse);
     }
     if (request.getIncarnation() != context.node().getIncarnation()
+        || request.getSessionId() <= endedSessionIds.getOrDefault(queryId, 0L)
         || (earlier != null && earlier.session.getId() > request.getSessionId())) {
       throw new KelvinException(
           ErrorCode.FENCED, "session " + request.getSessionId() + " has been superseded");
@@ -161,6 +175,7 @@ public final class QueryExecutor {
   }
 
   private CompletableFuture<Empty> closeQuery(CloseQueryRequest request) {
+    recordEndedSession(request.getQueryId(), request.getSessionId());
     DriverChannel channel = channels.get(request.getQueryId());
     if (channel != null && channel.session.getId() <= request.getSessionId()) {
       endQuery(request.getQueryId());
