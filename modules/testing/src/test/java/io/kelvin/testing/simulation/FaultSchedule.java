@@ -8,6 +8,8 @@ import io.kelvin.protocol.LeaderMethods;
 import io.kelvin.transport.Method;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -54,7 +56,7 @@ final class FaultSchedule implements FakeNetwork.Observer {
   private final RandomGenerator random;
   private final Faults faults;
   private final List<Trigger> triggers = new ArrayList<>();
-  private final List<Runnable> activeFaults = new ArrayList<>();
+  private final Map<Integer, Runnable> activeFaults = new TreeMap<>();
   private boolean isStopped;
   private boolean hasDestroyedTiles;
   private int faultCount;
@@ -97,7 +99,7 @@ final class FaultSchedule implements FakeNetwork.Observer {
   void stop() {
     isStopped = true;
     triggers.clear();
-    List.copyOf(activeFaults).forEach(this::endFault);
+    List.copyOf(activeFaults.keySet()).forEach(this::endFault);
   }
 
   @Override
@@ -176,20 +178,19 @@ final class FaultSchedule implements FakeNetwork.Observer {
   }
 
   private void addFault(Runnable undo, long durationMillis) {
-    faultCount++;
+    int fault = faultCount++;
     queryFaultCount += cluster.catalog.getActiveQueries().isEmpty() ? 0 : 1;
-    // Lambdas that capture nothing are one object, so each fault gets its own.
-    Runnable fault = undo::run;
-    activeFaults.add(fault);
+    activeFaults.put(fault, undo);
     if (durationMillis != PERMANENT) {
       cluster.clock.schedule(durationMillis, () -> endFault(fault));
     }
   }
 
-  private void endFault(Runnable fault) {
-    if (activeFaults.remove(fault)) {
+  private void endFault(int fault) {
+    Runnable undo = activeFaults.remove(fault);
+    if (undo != null) {
       cluster.trace.add(() -> "FAULT ends");
-      fault.run();
+      undo.run();
     }
   }
 

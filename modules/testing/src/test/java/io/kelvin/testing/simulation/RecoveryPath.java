@@ -1,7 +1,5 @@
 package io.kelvin.testing.simulation;
 
-import java.util.List;
-
 /** What a seed can reach. The test fails if no seed reaches one of them. */
 enum RecoveryPath {
   RESULT_CHECKED,
@@ -49,14 +47,21 @@ enum RecoveryPath {
   COMMIT_FENCED,
   LEADER_CHANGED_DURING_QUERY;
 
-  private final List<String> logFragments;
+  private final String logEvent;
+  private final String logReason;
 
-  /** Creates a path that shows in a log record with all of {@code logFragments}, if any. */
-  RecoveryPath(String... logFragments) {
-    this.logFragments = List.of(logFragments);
+  /** Creates a path that {@link PathObserver} recognizes in messages or commits. */
+  RecoveryPath() {
+    this("", "");
+  }
+
+  /** Creates a path that shows in a log record which contains both texts. */
+  RecoveryPath(String logEvent, String logReason) {
+    this.logEvent = logEvent;
+    this.logReason = logReason;
   }
 
   boolean matchesLogRecord(String message) {
-    return !logFragments.isEmpty() && logFragments.stream().allMatch(message::contains);
+    return !logEvent.isEmpty() && message.contains(logEvent) && message.contains(logReason);
   }
 }
