@@ -26,6 +26,10 @@ final class BlobIds {
     return start;
   }
 
+  long getNextId() {
+    return nextId;
+  }
+
   long getWatermark() {
     return watermark;
   }

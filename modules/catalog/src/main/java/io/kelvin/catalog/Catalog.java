@@ -78,6 +78,9 @@ public interface Catalog {
   /** Returns the number of retained tiles of which the node is a replica. */
   long getReplicaCount(int nodeNumber);
 
+  /** Returns the first blob id that has not been reserved. */
+  long getNextBlobId();
+
   long getCollectionWatermark();
 
   /** Returns false from a restore until the EnableCollection command. */

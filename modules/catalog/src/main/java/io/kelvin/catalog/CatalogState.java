@@ -187,6 +187,11 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
   }
 
   @Override
+  public long getNextBlobId() {
+    return tables.blobIds.getNextId();
+  }
+
+  @Override
   public long getCollectionWatermark() {
     return tables.blobIds.getWatermark();
   }

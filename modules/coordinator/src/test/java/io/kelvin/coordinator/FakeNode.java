@@ -40,7 +40,9 @@ final class FakeNode {
   static final long MEMORY_BYTES = 64 << 20;
   private static final int PAGE_LENGTH = 16;
   private static final Comparator<Fence> FENCE_ORDER =
-      Comparator.comparingLong(Fence::getLeaderEpoch).thenComparingLong(Fence::getSequence);
+      Comparator.comparingLong(Fence::getNextBlobId)
+          .thenComparingLong(Fence::getLeaderEpoch)
+          .thenComparingLong(Fence::getSequence);
 
   final String id;
   final NavigableSet<Long> tiles = new TreeSet<>();

@@ -14,7 +14,9 @@ import java.util.Comparator;
 /** Lists and deletes blobs for the leader, under the fence that orders its requests. Blocking. */
 final class Inventory {
   private static final Comparator<Fence> FENCE_ORDER =
-      Comparator.comparingLong(Fence::getLeaderEpoch).thenComparingLong(Fence::getSequence);
+      Comparator.comparingLong(Fence::getNextBlobId)
+          .thenComparingLong(Fence::getLeaderEpoch)
+          .thenComparingLong(Fence::getSequence);
 
   private final BlobStore store;
   private final long incarnation;

@@ -39,6 +39,7 @@ final class BlobIdAllocator {
             result -> {
               nextBlobId = result.getFirstBlobId();
               endBlobId = nextBlobId + Catalog.BLOB_ID_RANGE_LENGTH;
+              term.recordReservation(endBlobId);
             });
   }
 }

@@ -36,11 +36,13 @@ public final class LeaderTerm {
   private final Environment environment;
   private final long number;
   private long fenceSequence;
+  private long nextBlobId;
   private boolean hasEnded;
 
   public LeaderTerm(Environment environment, long number) {
     this.environment = environment;
     this.number = number;
+    nextBlobId = environment.catalog().getNextBlobId();
   }
 
   public static KelvinException createNotLeaderError() {
@@ -79,9 +81,18 @@ public final class LeaderTerm {
     hasEnded = true;
   }
 
+  /** Raises later fences to a reservation of this term; a later term's must not raise them. */
+  public void recordReservation(long endBlobId) {
+    nextBlobId = endBlobId;
+  }
+
   /** Returns a fence above all earlier ones; the request that carries it must be sent at once. */
   public Fence createFence() {
-    return Fence.newBuilder().setLeaderEpoch(number).setSequence(++fenceSequence).build();
+    return Fence.newBuilder()
+        .setNextBlobId(nextBlobId)
+        .setLeaderEpoch(number)
+        .setSequence(++fenceSequence)
+        .build();
   }
 
   public CompletableFuture<CommandResult> submit(Command.Builder command) {
