@@ -30,11 +30,34 @@ public final class LeaderClient implements Leader {
   private final EventLoop loop;
   private final List<String> addresses;
   private int leaderIndex;
+  private boolean isLeaderUnknown;
 
   public LeaderClient(Transport transport, EventLoop loop, List<String> coordinatorAddresses) {
     this.transport = transport;
     this.loop = loop;
-    addresses = List.copyOf(coordinatorAddresses);
+    addresses = new ArrayList<>(coordinatorAddresses);
+  }
+
+  /** Makes every later round of calls try {@code address} too. Called on the event loop. */
+  void addAddress(String address) {
+    if (!addresses.contains(address)) {
+      addresses.add(address);
+    }
+  }
+
+  /** Returns the known addresses. Called on the event loop. */
+  List<String> getAddresses() {
+    return List.copyOf(addresses);
+  }
+
+  /** Returns the address of the coordinator that last answered. Called on the event loop. */
+  String getLeaderAddress() {
+    return addresses.get(leaderIndex);
+  }
+
+  /** Returns whether the latest response was a refusal or an error. Called on the event loop. */
+  boolean isLeaderUnknown() {
+    return isLeaderUnknown;
   }
 
   /** When the timeout passes, the future fails with UNAVAILABLE and each coordinator's reason. */
@@ -69,10 +92,10 @@ public final class LeaderClient implements Leader {
       this.request = request;
       this.timeoutMillis = timeoutMillis;
       deadlineMillis = loop.getMillis() + timeoutMillis;
-      addresses.forEach(_ -> targets.add(new Target()));
     }
 
     void start() {
+      addTargets();
       send(leaderIndex);
       // A short call leaves time for the others too.
       scheduleRound(Math.min(MAX_ROUND_MILLIS, timeoutMillis / 2));
@@ -86,6 +109,7 @@ public final class LeaderClient implements Leader {
         result.completeExceptionally(createDeadlineError());
         return;
       }
+      addTargets();
       for (int index = 0; index < targets.size(); index++) {
         if (loop.getMillis() >= targets.get(index).nextSendMillis) {
           send(index);
@@ -94,6 +118,12 @@ public final class LeaderClient implements Leader {
       // Short rounds pay off only once the known leader has refused, as during an election.
       scheduleRound(isSearching ? roundMillis : MAX_ROUND_MILLIS);
       roundMillis = Math.min(MAX_ROUND_MILLIS, roundMillis * 2);
+    }
+
+    private void addTargets() {
+      while (targets.size() < addresses.size()) {
+        targets.add(new Target());
+      }
     }
 
     private void scheduleRound(long delayMillis) {
@@ -115,7 +145,8 @@ public final class LeaderClient implements Leader {
         return;
       }
       KelvinException error = failure == null ? null : KelvinException.from(failure);
-      if (error == null || !isRetryable(error.getCode())) {
+      isLeaderUnknown = error != null && isRetryable(error.getCode());
+      if (error == null || !isLeaderUnknown) {
         leaderIndex = index;
         timer.cancel();
         if (error == null) {

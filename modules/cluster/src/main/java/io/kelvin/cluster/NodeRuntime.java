@@ -42,7 +42,7 @@ public final class NodeRuntime implements AutoCloseable {
   private final IoThreads threads;
   private final NettyTransport transport;
   private final ThreadEventLoop loop;
-  private final Leader leader;
+  private final LeaderClient leader;
   private volatile String httpUrl = "";
 
   public NodeRuntime(NodeConfig config) {
@@ -76,6 +76,9 @@ public final class NodeRuntime implements AutoCloseable {
     }
     loop = createEventLoop("node");
     leader = new LeaderClient(transport, loop, cluster.getCoordinatorAddresses());
+    if (config.role() != NodeRole.NODE_ROLE_COORDINATOR) {
+      loop.execute(new CoordinatorDiscovery(leader, transport, loop)::scheduleTick);
+    }
   }
 
   public NodeConfig getConfig() {

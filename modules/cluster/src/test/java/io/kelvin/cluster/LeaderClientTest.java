@@ -8,6 +8,7 @@ import com.google.protobuf.MessageLite;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.LeaderMethods;
+import io.kelvin.protocol.proto.GetCoordinatorsResponse;
 import io.kelvin.protocol.proto.HeartbeatRequest;
 import io.kelvin.protocol.proto.HeartbeatResponse;
 import io.kelvin.transport.Envelope;
@@ -38,6 +39,14 @@ class LeaderClientTest {
     coordinators.calledAddresses.clear();
     assertTrue(call(10_000, 5000).isDone());
     assertEquals(List.of("c"), coordinators.calledAddresses);
+  }
+
+  @Test
+  void findsALeaderThatJoinedAfterTheConfigurationWasRead() {
+    coordinators.leader = "d";
+    assertEquals(Future.State.FAILED, call(2000, 2001).state());
+    new CoordinatorDiscovery(client, coordinators, coordinators).scheduleTick();
+    assertEquals(Future.State.SUCCESS, call(2000, 2001).state());
   }
 
   @Test
@@ -146,6 +155,10 @@ class LeaderClientTest {
     public <Q extends MessageLite, R extends MessageLite> CompletableFuture<Envelope<R>> exchange(
         String address, Method<Q, R> method, Envelope<Q> request, long timeoutMillis) {
       calledAddresses.add(address);
+      if (method.equals(LeaderMethods.GET_COORDINATORS)) {
+        return CompletableFuture.completedFuture(
+            Envelope.of((R) GetCoordinatorsResponse.newBuilder().addAddresses(leader).build()));
+      }
       lastRequest = (HeartbeatRequest) request.message();
       CompletableFuture<Envelope<R>> result = new CompletableFuture<>();
       R response =

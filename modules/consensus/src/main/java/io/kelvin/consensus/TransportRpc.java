@@ -105,6 +105,9 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
         method,
         request -> {
           request.payload().close();
+          if (handlerThreads.isShutdown()) {
+            throw new KelvinException(ErrorCode.UNAVAILABLE, "the coordinator is stopping");
+          }
           return CompletableFuture.supplyAsync(
               () -> {
                 try {

@@ -3,6 +3,7 @@ package io.kelvin.protocol;
 import io.kelvin.protocol.proto.CommitUploadRequest;
 import io.kelvin.protocol.proto.Empty;
 import io.kelvin.protocol.proto.FinishQueryRequest;
+import io.kelvin.protocol.proto.GetCoordinatorsResponse;
 import io.kelvin.protocol.proto.GetMembersRequest;
 import io.kelvin.protocol.proto.GetMembersResponse;
 import io.kelvin.protocol.proto.HeartbeatRequest;
@@ -46,6 +47,10 @@ public final class LeaderMethods {
           211, "commit_upload", CommitUploadRequest.parser(), TileAcknowledgement.parser());
   public static final Method<ReportLostTilesRequest, Empty> REPORT_LOST_TILES =
       new Method<>(212, "report_lost_tiles", ReportLostTilesRequest.parser(), Empty.parser());
+
+  /** Unlike the others, this is served by followers too. */
+  public static final Method<Empty, GetCoordinatorsResponse> GET_COORDINATORS =
+      new Method<>(222, "get_coordinators", Empty.parser(), GetCoordinatorsResponse.parser());
 
   private LeaderMethods() {}
 }

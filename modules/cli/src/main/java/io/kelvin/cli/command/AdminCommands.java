@@ -112,6 +112,8 @@ final class AdminCommands {
       if (canStop && !ConnectionFlags.isRemote(arguments)) {
         new LocalCluster(ConnectionFlags.getClusterDirectory(arguments), terminal)
             .removeNode(client, nodeId, force);
+      } else if (canStop) {
+        LocalCluster.removeRegistration(client, nodeId, force);
       } else {
         client.getAdmin().removeNode(nodeId, force);
       }

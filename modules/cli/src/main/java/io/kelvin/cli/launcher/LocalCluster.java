@@ -136,7 +136,7 @@ public final class LocalCluster {
   }
 
   /** The leader removes a stopped node only after it has noticed that the node is dead. */
-  private static void removeRegistration(KelvinClient client, String nodeId, boolean force) {
+  public static void removeRegistration(KelvinClient client, String nodeId, boolean force) {
     long deadlineNanos = System.nanoTime() + DETECTION_TIMEOUT.toNanos();
     while (true) {
       Map<String, Object> report = ClusterStatus.indexNodes(client.getClusterStatus()).get(nodeId);

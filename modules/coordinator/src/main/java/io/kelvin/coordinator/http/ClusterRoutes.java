@@ -52,15 +52,22 @@ final class ClusterRoutes {
 
   private CompletableFuture<HttpResponse> getCluster(ApiCall call) {
     List<RaftMember> members = new ArrayList<>(log.getMembers());
+    List<String> votingIds = members.stream().map(RaftMember::id).toList();
     for (ClusterConfig.Coordinator coordinator : coordinators) {
-      if (members.stream().noneMatch(member -> member.id().equals(coordinator.id()))) {
+      if (!votingIds.contains(coordinator.id())) {
         members.add(new RaftMember(coordinator.id(), coordinator.address()));
       }
     }
     return probe
         .getStates(members)
         .thenApply(
-            states -> HttpResponse.json(200, describeCluster(call.leader(), members, states)));
+            states -> {
+              // A replaced coordinator stays in this node's configuration until the next start.
+              members.removeIf(
+                  member ->
+                      !votingIds.contains(member.id()) && "dead".equals(states.get(member.id())));
+              return HttpResponse.json(200, describeCluster(call.leader(), members, states));
+            });
   }
 
   private Map<String, Object> describeCluster(

@@ -3,9 +3,11 @@ package io.kelvin.coordinator.leader;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.MessageLite;
+import io.kelvin.consensus.RaftMember;
 import io.kelvin.consensus.ReplicatedLog;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.protocol.LeaderMethods;
+import io.kelvin.protocol.proto.GetCoordinatorsResponse;
 import io.kelvin.transport.Method;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -26,6 +28,19 @@ public final class Coordinator implements ReplicatedLog.Listener {
   /** Registers the methods; the caller then starts the log with this listener. */
   public Coordinator(LeaderTerm.Environment environment) {
     this.environment = environment;
+    environment
+        .transport()
+        .register(
+            LeaderMethods.GET_COORDINATORS,
+            environment.loop(),
+            _ ->
+                completedFuture(
+                    GetCoordinatorsResponse.newBuilder()
+                        .addAllAddresses(
+                            environment.log().getMembers().stream()
+                                .map(RaftMember::address)
+                                .toList())
+                        .build()));
     register(LeaderMethods.HEARTBEAT, LeaderServices::handleHeartbeat);
     register(
         LeaderMethods.GET_MEMBERS,
