@@ -11,6 +11,7 @@ import io.kelvin.driver.DriverContext;
 import io.kelvin.driver.DriverService;
 import io.kelvin.executor.ExecutorContext;
 import io.kelvin.executor.QueryExecutor;
+import io.kelvin.protocol.DriverMethods;
 import io.kelvin.storage.BlobService;
 import io.kelvin.transport.EventLoop;
 import io.kelvin.transport.http.HttpResponse;
@@ -78,11 +79,18 @@ public final class ComputeNode {
   private static HttpRouter createDataRouter(NodeRuntime runtime, BlobService blobs) {
     NodeConfig config = runtime.getConfig();
     long relayBytes = Math.min(MAX_RELAY_BYTES, config.memoryBudgetBytes() / RELAY_MEMORY_DIVISOR);
+    ResultDownloader downloader =
+        new ResultDownloader(blobs, runtime.getInfo().getAddress(), relayBytes);
+    ResultPreviewer previewer =
+        new ResultPreviewer(downloader, runtime.createThreadPool("preview", 1));
+    runtime
+        .getTransport()
+        .register(DriverMethods.PREVIEW_RESULT, runtime.getLoop(), previewer::previewResult);
     return new DataRoutes(
             new DataUrls(config.cluster().secret()),
             runtime.getLoop(),
             new TileUploader(blobs.getContext(), relayBytes),
-            new ResultDownloader(blobs, runtime.getInfo().getAddress(), relayBytes))
+            downloader)
         .createRouter();
   }
 

@@ -4,6 +4,7 @@ import io.kelvin.cluster.DataUrls;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.proto.BlobId;
 import io.kelvin.storage.BlobContext;
 import io.kelvin.storage.BlobKey;
 import io.kelvin.storage.BlobService;
@@ -88,9 +89,13 @@ public final class ResultDownloader {
   }
 
   private PackReader createReader(DataUrls.Download download) {
-    BlobKey key = BlobKey.of(download.blob());
+    return createReader(download.blob(), download.sourceAddresses());
+  }
+
+  PackReader createReader(BlobId blob, List<String> sourceAddresses) {
+    BlobKey key = BlobKey.of(blob);
     List<RemoteBlob> copies =
-        download.sourceAddresses().stream()
+        sourceAddresses.stream()
             .sorted(Comparator.comparing(address -> !address.equals(ownAddress)))
             .map(address -> new RemoteBlob(context.transport(), address, key))
             .toList();

@@ -66,7 +66,7 @@ public final class CoordinatorNode implements AutoCloseable {
                 new SplittableRandom(new SecureRandom().nextLong()),
                 createLeaderOptions(config.cluster())));
     HttpHandler handler =
-        HttpApi.createHandler(
+        new HttpApi(
             config, coordinator, catalog, runtime.createThreadPool("api", WORKER_THREAD_COUNT));
     CompletableFuture.runAsync(() -> log.start(coordinator), loop).join();
     runtime.startHttpServer(handler);

@@ -8,11 +8,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.kelvin.catalog.CatalogState;
 import io.kelvin.cluster.NodeConfig;
 import io.kelvin.coordinator.http.HttpApi;
-import io.kelvin.coordinator.query.QueryIds;
 import io.kelvin.core.Json;
+import io.kelvin.protocol.QueryIds;
 import io.kelvin.protocol.proto.SliceResult;
 import io.kelvin.transport.Payload;
-import io.kelvin.transport.http.HttpHandler;
 import io.kelvin.transport.http.HttpRequest;
 import io.kelvin.transport.http.HttpResponse;
 import java.io.ByteArrayInputStream;
@@ -24,11 +23,16 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.yaml.snakeyaml.Yaml;
 
 class HttpApiTest {
   private static final String ADMIN_TOKEN = "admin-token-0123456789";
@@ -36,7 +40,7 @@ class HttpApiTest {
   private final TestCluster cluster = new TestCluster(3, 2);
   private final FakeNode storage = cluster.storageNodes.getFirst();
   private final FakeNode compute = cluster.computeNodes.getLast();
-  private final List<HttpHandler> handlers = new ArrayList<>();
+  private final List<HttpApi> handlers = new ArrayList<>();
   private final Map<String, String> headers = new HashMap<>();
   @TempDir Path directory;
 
@@ -62,7 +66,7 @@ class HttpApiTest {
     for (int index = 0; index < 3; index++) {
       properties.put("node.id", "c" + index);
       handlers.add(
-          HttpApi.createHandler(
+          new HttpApi(
               NodeConfig.parse(properties, directory),
               cluster.coordinators.get(index),
               cluster.catalog,
@@ -73,7 +77,7 @@ class HttpApiTest {
   }
 
   @Test
-  void everyPathButHealthNeedsAValidToken() {
+  void apiPathsNeedAValidToken() {
     setToken("wrong");
     getJson(401, "GET", "/v1/cluster", "");
     headers.clear();
@@ -82,6 +86,64 @@ class HttpApiTest {
     setToken(ADMIN_TOKEN);
     getJson(404, "GET", "/v1/unknown", "");
     getJson(405, "PUT", "/v1/queries", "");
+  }
+
+  @Test
+  void openApiDescriptionHasEveryRouteWithItsRole() {
+    Map<String, String> rolesByRoute = new TreeMap<>();
+    Map<String, Object> description =
+        new Yaml().load(new ByteArrayInputStream(send("GET", "/openapi.yaml", "").getBodyBytes()));
+    Json.getObject(description, "paths")
+        .forEach(
+            (path, item) ->
+                Json.asObject(item, path)
+                    .forEach(
+                        (method, operation) -> {
+                          if (!method.equals("parameters")) {
+                            rolesByRoute.put(
+                                method.toUpperCase(Locale.ROOT) + " " + path,
+                                Json.getString(Json.asObject(operation, method), "x-role", "none"));
+                          }
+                        }));
+    assertEquals(
+        handlers.getFirst().listRoutes().stream()
+            .map(route -> route.replace("...}", "}"))
+            .collect(Collectors.toCollection(TreeSet::new)),
+        rolesByRoute.keySet());
+
+    List<String> roles = List.of("none", "query", "ingest", "admin");
+    for (String role : roles) {
+      setToken(ADMIN_TOKEN);
+      setToken(
+          role.equals("none")
+              ? "unknown"
+              : Json.getString(
+                  getJson(200, "PUT", "/v1/users/user", "{\"role\": \"" + role + "\"}"), "token"));
+      rolesByRoute.forEach(
+          (route, requiredRole) -> {
+            String[] methodAndPath = route.replaceAll("[{}]", "").split(" ", 2);
+            int status = send(methodAndPath[0], methodAndPath[1], "{}").status();
+            assertEquals(
+                roles.indexOf(role) < roles.indexOf(requiredRole),
+                status == 401 || status == 403,
+                route + " with role " + role + " got " + status);
+          });
+    }
+  }
+
+  @Test
+  void webPageServesOnlyItsOwnFiles() {
+    headers.clear();
+    assertTrue(
+        send("GET", "/", "")
+            .headers()
+            .getOrDefault("Content-Security-Policy", "")
+            .startsWith("default-src 'none'"));
+    assertEquals(200, send("GET", "/ui/main.js", "").status());
+    for (String name :
+        List.of("absent.js", "..%2Fopenapi.yaml", "..%2FHttpApi.class", "%2Fmain.js")) {
+      getJson(404, "GET", "/ui/" + name, "");
+    }
   }
 
   @Test

@@ -4,6 +4,8 @@ import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.DriverMethods;
+import io.kelvin.protocol.proto.DescribeSlicesRequest;
+import io.kelvin.protocol.proto.DescribeSlicesResponse;
 import io.kelvin.protocol.proto.Empty;
 import io.kelvin.protocol.proto.ExplainResponse;
 import io.kelvin.protocol.proto.QuerySpec;
@@ -34,6 +36,9 @@ public final class DriverService {
     context.transport().register(DriverMethods.START_DRIVER, context.loop(), this::startDriver);
     context.transport().register(DriverMethods.STOP_DRIVER, context.loop(), this::stopDriver);
     context.transport().register(DriverMethods.EXPLAIN, context.loop(), this::explainQuery);
+    context
+        .transport()
+        .register(DriverMethods.DESCRIBE_SLICES, context.loop(), this::describeSlices);
   }
 
   public int getDriverCount() {
@@ -63,6 +68,12 @@ public final class DriverService {
       fenceEpoch(request.getQueryId(), request.getEpoch());
     }
     return DONE;
+  }
+
+  private CompletableFuture<DescribeSlicesResponse> describeSlices(DescribeSlicesRequest request) {
+    QueryDriver driver = drivers.get(request.getQueryId());
+    return CompletableFuture.completedFuture(
+        driver == null ? DescribeSlicesResponse.getDefaultInstance() : driver.describeSlices());
   }
 
   private void fenceEpoch(long queryId, int epoch) {

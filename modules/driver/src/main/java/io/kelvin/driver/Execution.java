@@ -5,6 +5,7 @@ import io.kelvin.planner.Decomposition;
 import io.kelvin.planner.Planner;
 import io.kelvin.protocol.proto.AttemptReport;
 import io.kelvin.protocol.proto.OpenQueryResponse;
+import io.kelvin.protocol.proto.SliceProgress;
 import io.kelvin.protocol.proto.SliceResult;
 import io.kelvin.protocol.proto.SyncResponse;
 import java.util.List;
@@ -85,6 +86,10 @@ final class Execution implements Roster.Listener {
 
   List<SliceResult> getResults() {
     return ledger.getResults();
+  }
+
+  List<SliceProgress> describeSlices() {
+    return ledger.getSlices().stream().map(SliceState::describeProgress).toList();
   }
 
   void closeSessions() {

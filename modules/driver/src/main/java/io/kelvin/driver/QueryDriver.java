@@ -5,6 +5,7 @@ import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
 import io.kelvin.planner.Planner;
 import io.kelvin.protocol.LeaderMethods;
+import io.kelvin.protocol.proto.DescribeSlicesResponse;
 import io.kelvin.protocol.proto.FinishQueryRequest;
 import io.kelvin.protocol.proto.ReportProgressRequest;
 import io.kelvin.protocol.proto.SliceResult;
@@ -72,6 +73,16 @@ final class QueryDriver implements Execution.Listener {
     running.close();
     reporting.close();
     onStop.accept(this);
+  }
+
+  DescribeSlicesResponse describeSlices() {
+    DescribeSlicesResponse.Builder response = DescribeSlicesResponse.newBuilder();
+    if (planner != null && execution != null) {
+      response
+          .setShape(planner.getDecomposition().shape())
+          .addAllSlices(execution.describeSlices());
+    }
+    return response.build();
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.kelvin.driver;
 
 import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.QueryIds;
 import io.kelvin.protocol.proto.QuerySpec;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -63,7 +64,7 @@ final class QueryScope {
   }
 
   void logInfo(String message) {
-    LOG.info("query {} epoch {}: {}", Long.toHexString(spec.getQueryId()), epoch, message);
+    LOG.info("query {} epoch {}: {}", QueryIds.format(spec.getQueryId()), epoch, message);
   }
 
   private void run(Runnable action) {
@@ -73,7 +74,7 @@ final class QueryScope {
     try {
       action.run();
     } catch (RuntimeException failure) {
-      LOG.warn("query {} epoch {}: failed", Long.toHexString(spec.getQueryId()), epoch, failure);
+      LOG.warn("query {} epoch {}: failed", QueryIds.format(spec.getQueryId()), epoch, failure);
       onError.accept(KelvinException.from(failure));
     }
   }

@@ -1,6 +1,7 @@
 package io.kelvin.driver;
 
 import io.kelvin.planner.Slice;
+import io.kelvin.protocol.proto.SliceProgress;
 import io.kelvin.protocol.proto.SliceResult;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,6 +46,25 @@ final class SliceState {
   /** Returns whether the task should run for this slice now. */
   boolean needsTask(int task) {
     return isOpen() && missingTasks.contains(task);
+  }
+
+  SliceProgress describeProgress() {
+    SliceProgress.Builder progress =
+        SliceProgress.newBuilder().setBlockCount(definition.blockCount());
+    if (result != null) {
+      result.getCopiesList().stream()
+          .limit(1)
+          .forEach(copy -> progress.setNodeId(copy.getNodeId()));
+      progress.setIsFinished(true).setProgress(1);
+    } else if (isOpen()) {
+      progress
+          .setNodeId(getHome().node.getNodeId())
+          .setProgress(
+              1
+                  - (float) missingTasks.getCardinality()
+                      / Math.max(1, possibleTasks.getCardinality()));
+    }
+    return progress.build();
   }
 
   Participant getHome() {

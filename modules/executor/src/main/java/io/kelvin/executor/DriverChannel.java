@@ -1,6 +1,7 @@
 package io.kelvin.executor;
 
 import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.QueryIds;
 import io.kelvin.protocol.proto.AttemptReport;
 import io.kelvin.protocol.proto.ExecutorCommand;
 import io.kelvin.protocol.proto.OpenQueryResponse;
@@ -103,7 +104,7 @@ final class DriverChannel {
             // Only the driver knows whether invalid coverage is a bug or a superseded attempt.
             if (!(error.getCause() instanceof CoverageCheck.InvalidCoverageException)) {
               LOG.warn(
-                  "query {}: attempt failed", Long.toHexString(session.layout.queryId()), error);
+                  "query {}: attempt failed", QueryIds.format(session.layout.queryId()), error);
             }
             report.setErrorCode(error.getCode().getWireName()).setErrorMessage(error.getMessage());
           }

@@ -4,6 +4,7 @@ import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.ExecutorMethods;
 import io.kelvin.protocol.MemoryBudget;
+import io.kelvin.protocol.QueryIds;
 import io.kelvin.protocol.proto.CloseQueryRequest;
 import io.kelvin.protocol.proto.Empty;
 import io.kelvin.protocol.proto.NodeSpeed;
@@ -193,7 +194,7 @@ public final class QueryExecutor {
     DriverChannel channel = channels.get(queryId);
     if (channel == null) {
       throw new KelvinException(
-          ErrorCode.NOT_FOUND, "query " + Long.toHexString(queryId) + " is not open on this node");
+          ErrorCode.NOT_FOUND, "query " + QueryIds.format(queryId) + " is not open on this node");
     }
     return channel;
   }

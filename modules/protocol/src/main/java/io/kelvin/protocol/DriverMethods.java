@@ -1,7 +1,11 @@
 package io.kelvin.protocol;
 
+import io.kelvin.protocol.proto.DescribeSlicesRequest;
+import io.kelvin.protocol.proto.DescribeSlicesResponse;
 import io.kelvin.protocol.proto.Empty;
 import io.kelvin.protocol.proto.ExplainResponse;
+import io.kelvin.protocol.proto.PreviewResultRequest;
+import io.kelvin.protocol.proto.PreviewResultResponse;
 import io.kelvin.protocol.proto.QuerySpec;
 import io.kelvin.protocol.proto.StartDriverRequest;
 import io.kelvin.protocol.proto.StopDriverRequest;
@@ -15,6 +19,14 @@ public final class DriverMethods {
       new Method<>(301, "stop_driver", StopDriverRequest.parser(), Empty.parser());
   public static final Method<QuerySpec, ExplainResponse> EXPLAIN =
       new Method<>(302, "explain", QuerySpec.parser(), ExplainResponse.parser());
+
+  public static final Method<DescribeSlicesRequest, DescribeSlicesResponse> DESCRIBE_SLICES =
+      new Method<>(
+          310, "describe_slices", DescribeSlicesRequest.parser(), DescribeSlicesResponse.parser());
+  public static final Method<PreviewResultRequest, PreviewResultResponse> PREVIEW_RESULT =
+      new Method<>(
+              311, "preview_result", PreviewResultRequest.parser(), PreviewResultResponse.parser())
+          .asBulk();
 
   private DriverMethods() {}
 }

@@ -35,6 +35,10 @@ public final class ResultSchema {
     this.snapshotVersion = snapshotVersion;
   }
 
+  public Grid getGrid() {
+    return layout.grid();
+  }
+
   public List<ResultArray> getArrays() {
     return arrays;
   }

@@ -2,6 +2,7 @@ package io.kelvin.coordinator.http;
 
 import io.kelvin.coordinator.leader.LeaderServices;
 import io.kelvin.core.ErrorCode;
+import io.kelvin.core.Grid;
 import io.kelvin.core.KelvinException;
 import io.kelvin.core.QueryLimits;
 import io.kelvin.protocol.proto.UserRecord;
@@ -28,6 +29,17 @@ record ApiCall(HttpRequest request, UserRecord user, LeaderServices leader) {
 
   long getWaitMillis() {
     return Math.min(MAX_WAIT_MILLIS, request.getLongParameter("wait_millis", 0));
+  }
+
+  /** Returns the {@code step} parameter, which must be a time step of {@code grid}. */
+  int getStep(Grid grid) {
+    long step = request.getLongParameter("step", 0);
+    if (step >= grid.getStepCount()) {
+      throw new KelvinException(
+          ErrorCode.INVALID_INPUT,
+          "parameter step must be from 0 to %d, got %d".formatted(grid.getStepCount() - 1, step));
+    }
+    return (int) step;
   }
 
   /** Returns the body, which is already in memory. */

@@ -64,15 +64,7 @@ final class Authenticator {
 
   /** Returns the user of a forwarded request, who has {@code requiredRole} or a higher one. */
   UserRecord authorizeRequest(HttpRequest request, UserRole requiredRole) {
-    byte[] hash = getHash(request, TOKEN_HASH_HEADER).toByteArray();
-    UserRecord user =
-        Stream.concat(Stream.of(admin), catalog.getUsers().stream())
-            .filter(known -> MessageDigest.isEqual(hash, known.getTokenHash().toByteArray()))
-            .findFirst()
-            .orElseThrow(
-                () ->
-                    new KelvinException(
-                        ErrorCode.UNAUTHENTICATED, "the token is unknown or was revoked"));
+    UserRecord user = getUser(getHash(request, TOKEN_HASH_HEADER));
     if (user.getRoleValue() < requiredRole.getNumber()) {
       throw new KelvinException(
           ErrorCode.FORBIDDEN,
@@ -80,5 +72,21 @@ final class Authenticator {
               .formatted(getRoleName(requiredRole), user.getName(), getRoleName(user.getRole())));
     }
     return user;
+  }
+
+  /** Fails unless a client's request has a token that this coordinator's catalog knows. */
+  void authenticateClient(HttpRequest request) {
+    getUser(CatalogState.hashToken(getToken(request)));
+  }
+
+  private UserRecord getUser(ByteString tokenHash) {
+    byte[] hash = tokenHash.toByteArray();
+    return Stream.concat(Stream.of(admin), catalog.getUsers().stream())
+        .filter(known -> MessageDigest.isEqual(hash, known.getTokenHash().toByteArray()))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new KelvinException(
+                    ErrorCode.UNAUTHENTICATED, "the token is unknown or was revoked"));
   }
 }

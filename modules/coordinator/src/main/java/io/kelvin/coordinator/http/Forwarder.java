@@ -1,15 +1,20 @@
 package io.kelvin.coordinator.http;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.kelvin.cluster.NodeConfig;
 import io.kelvin.consensus.RaftMember;
 import io.kelvin.consensus.ReplicatedLog;
 import io.kelvin.coordinator.leader.Coordinator;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.proto.Empty;
 import io.kelvin.protocol.proto.ForwardHttpRequest;
 import io.kelvin.protocol.proto.ForwardHttpResponse;
 import io.kelvin.transport.Envelope;
 import io.kelvin.transport.EventLoop;
+import io.kelvin.transport.MessageCipher;
 import io.kelvin.transport.Method;
 import io.kelvin.transport.Payload;
 import io.kelvin.transport.Transport;
@@ -37,9 +42,8 @@ final class Forwarder {
   private static final long RETRY_DELAY_MILLIS = 50;
   private static final long LEADER_CHECK_INTERVAL_MILLIS = 100;
   private static final long CALL_TIMEOUT_MILLIS = 120_000;
-  private static final Method<ForwardHttpRequest, ForwardHttpResponse> FORWARD_HTTP =
-      new Method<>(220, "forward_http", ForwardHttpRequest.parser(), ForwardHttpResponse.parser())
-          .asBulk();
+  private static final Method<ForwardHttpRequest, Empty> FORWARD_HTTP =
+      new Method<>(220, "forward_http", ForwardHttpRequest.parser(), Empty.parser()).asBulk();
 
   private final String selfId;
   private final Coordinator coordinator;
@@ -48,9 +52,13 @@ final class Forwarder {
   private final Transport transport;
   private final ReplicatedLog<?, ?> log;
   private final RandomGenerator random;
+  private final MessageCipher cipher;
+  private final boolean encryptsResponses;
 
-  Forwarder(String selfId, Coordinator coordinator, LeaderRouter router) {
-    this.selfId = selfId;
+  Forwarder(NodeConfig config, Coordinator coordinator, LeaderRouter router) {
+    selfId = config.nodeId();
+    cipher = new MessageCipher(config.cluster().secret());
+    encryptsResponses = config.cluster().tls() != null;
     this.coordinator = coordinator;
     this.router = router;
     loop = coordinator.getEnvironment().loop();
@@ -72,6 +80,7 @@ final class Forwarder {
                   ForwardHttpRequest.newBuilder()
                       .setMethod(request.getMethod())
                       .setUri(request.getUri())
+                      .setEncryptsResponse(encryptsResponses)
                       .putAllHeaders(headers)
                       .putHeaders(Authenticator.TOKEN_HASH_HEADER, tokenHash)
                       .putHeaders(ApiCall.IDEMPOTENCY_KEY_HEADER, key == null ? createKey() : key)
@@ -120,10 +129,11 @@ final class Forwarder {
     CompletableFuture<HttpResponse> response = new CompletableFuture<>();
     transport
         .exchange(leader.address(), FORWARD_HTTP, request, CALL_TIMEOUT_MILLIS)
+        .thenApply(envelope -> decodeResponse(takeBytes(envelope.payload())))
         .whenComplete(
-            (envelope, failure) -> {
+            (decoded, failure) -> {
               if (failure == null) {
-                response.complete(toHttpResponse(envelope));
+                response.complete(decoded);
               } else {
                 KelvinException error = KelvinException.from(failure);
                 response.completeExceptionally(
@@ -170,29 +180,43 @@ final class Forwarder {
             });
   }
 
-  private CompletableFuture<Envelope<ForwardHttpResponse>> serveForwardedRequest(
+  private CompletableFuture<Envelope<Empty>> serveForwardedRequest(
       Envelope<ForwardHttpRequest> request) {
     byte[] body = takeBytes(request.payload());
     return CompletableFuture.completedFuture(request.message())
         .thenComposeAsync(message -> serveLocally(message, body), loop)
+        .thenApply(response -> encodeResponse(response, request.message().getEncryptsResponse()))
         .thenApply(
-            response ->
-                new Envelope<>(
-                    ForwardHttpResponse.newBuilder()
-                        .setStatus(response.status())
-                        .putAllHeaders(response.headers())
-                        .build(),
-                    response.body()));
+            bytes ->
+                new Envelope<>(Empty.getDefaultInstance(), Payload.wrap(ByteBuffer.wrap(bytes))));
   }
 
-  private static HttpResponse toHttpResponse(Envelope<ForwardHttpResponse> envelope) {
-    byte[] body = takeBytes(envelope.payload());
-    return new HttpResponse(
-        envelope.message().getStatus(),
-        envelope.message().getHeadersMap(),
-        body.length,
-        Payload.wrap(ByteBuffer.wrap(body)),
-        null);
+  private byte[] encodeResponse(HttpResponse response, boolean isEncrypted) {
+    byte[] bytes =
+        ForwardHttpResponse.newBuilder()
+            .setStatus(response.status())
+            .putAllHeaders(response.headers())
+            .setBody(ByteString.copyFrom(takeBytes(response.body())))
+            .build()
+            .toByteArray();
+    return isEncrypted ? cipher.encryptBytes(bytes) : bytes;
+  }
+
+  private HttpResponse decodeResponse(byte[] bytes) {
+    try {
+      ForwardHttpResponse response =
+          ForwardHttpResponse.parseFrom(encryptsResponses ? cipher.decryptBytes(bytes) : bytes);
+      ByteString body = response.getBody();
+      return new HttpResponse(
+          response.getStatus(),
+          response.getHeadersMap(),
+          body.size(),
+          Payload.wrap(ByteBuffer.wrap(body.toByteArray())),
+          null);
+    } catch (InvalidProtocolBufferException failure) {
+      throw new KelvinException(
+          ErrorCode.CORRUPT_DATA, "the leader's response is malformed", failure);
+    }
   }
 
   private static byte[] takeBytes(Payload payload) {

@@ -9,36 +9,40 @@ import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
 import io.kelvin.transport.http.HttpHandler;
+import io.kelvin.transport.http.HttpRequest;
 import io.kelvin.transport.http.HttpResponse;
 import io.kelvin.transport.http.HttpRouter;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /** Assembles the routes of one coordinator. docs/http-api.md describes them. */
-public final class HttpApi {
+public final class HttpApi implements HttpHandler {
+  private static final String FORWARDED_PATTERN = "/{path...}";
   private static final List<String> METHODS =
       List.of("GET", "POST", "PUT", "DELETE", "PATCH", "OPTIONS");
 
-  private HttpApi() {}
+  private final HttpRouter localRouter = new HttpRouter();
+  private final LeaderRouter leaderRouter;
 
   /**
-   * Returns the handler of every request; whatever it does not serve itself goes to the leader.
+   * Creates the handler of every request; whatever it does not serve itself goes to the leader.
    *
    * @param worker runs what would stall the event loop
    */
-  public static HttpHandler createHandler(
+  public HttpApi(
       NodeConfig config, Coordinator coordinator, CatalogState catalog, Executor worker) {
     LeaderTerm.Environment environment = coordinator.getEnvironment();
     NodeUrls urls = new NodeUrls(new DataUrls(config.cluster().secret()));
-    LeaderRouter leaderRouter =
-        new LeaderRouter(
-            coordinator, new Authenticator(config.cluster().readAdminToken(), catalog));
-    Forwarder forwarder = new Forwarder(config.nodeId(), coordinator, leaderRouter);
-    HttpRouter localRouter = new HttpRouter();
+    Authenticator authenticator = new Authenticator(config.cluster().readAdminToken(), catalog);
+    leaderRouter = new LeaderRouter(coordinator, authenticator);
+    Forwarder forwarder = new Forwarder(config, coordinator, leaderRouter);
 
     QueryRoutes.addTo(leaderRouter);
+    SliceMapRoute.addTo(leaderRouter, worker);
     new ResultRoutes(urls, worker).addTo(leaderRouter);
     DatasetRoutes.addTo(leaderRouter, urls);
     new ClusterRoutes(
@@ -50,6 +54,8 @@ public final class HttpApi {
     UserRoutes.addTo(localRouter, leaderRouter, forwarder);
     new BackupRoute(catalog, environment.loop(), worker, config.dataDirectory())
         .addTo(localRouter, leaderRouter, forwarder);
+    MetricsRoute.addTo(localRouter, coordinator, authenticator, worker);
+    StaticRoutes.addTo(localRouter, worker);
     localRouter.add(
         "GET",
         "/health",
@@ -57,9 +63,22 @@ public final class HttpApi {
             CompletableFuture.supplyAsync(
                 () -> getHealth(config.nodeId(), coordinator), environment.loop()));
     for (String method : METHODS) {
-      localRouter.add(method, "/{path...}", request -> forwarder.sendToLeader(request, Map.of()));
+      localRouter.add(
+          method, FORWARDED_PATTERN, request -> forwarder.sendToLeader(request, Map.of()));
     }
-    return localRouter;
+  }
+
+  @Override
+  public CompletableFuture<HttpResponse> handle(HttpRequest request) {
+    return localRouter.handle(request);
+  }
+
+  /** Returns each route as {@code METHOD PATTERN}. */
+  public Set<String> listRoutes() {
+    Set<String> routes = new TreeSet<>(leaderRouter.listRoutes());
+    routes.addAll(localRouter.listRoutes());
+    routes.removeIf(route -> route.endsWith(" " + FORWARDED_PATTERN));
+    return routes;
   }
 
   private static HttpResponse getHealth(String nodeId, Coordinator coordinator) {

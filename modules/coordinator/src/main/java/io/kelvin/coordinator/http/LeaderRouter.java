@@ -7,6 +7,7 @@ import io.kelvin.protocol.proto.UserRole;
 import io.kelvin.transport.http.HttpRequest;
 import io.kelvin.transport.http.HttpResponse;
 import io.kelvin.transport.http.HttpRouter;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -45,6 +46,10 @@ final class LeaderRouter {
         pattern,
         UserRole.USER_ROLE_QUERY,
         call -> CompletableFuture.completedFuture(HttpResponse.json(200, handler.apply(call))));
+  }
+
+  List<String> listRoutes() {
+    return router.listRoutes();
   }
 
   /** Serves a request whose body is in memory. Called on the event loop. */

@@ -1,9 +1,9 @@
 package io.kelvin.coordinator.http;
 
 import io.kelvin.coordinator.admission.Admission;
-import io.kelvin.coordinator.query.QueryIds;
 import io.kelvin.coordinator.query.QueryStatus;
 import io.kelvin.core.Json;
+import io.kelvin.protocol.QueryIds;
 import io.kelvin.protocol.proto.QueryRecord;
 import java.time.Instant;
 import java.util.LinkedHashMap;

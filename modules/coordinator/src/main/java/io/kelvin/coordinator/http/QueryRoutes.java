@@ -3,13 +3,13 @@ package io.kelvin.coordinator.http;
 import static io.kelvin.protocol.proto.UserRole.USER_ROLE_ADMIN;
 import static io.kelvin.protocol.proto.UserRole.USER_ROLE_QUERY;
 
-import io.kelvin.coordinator.query.QueryIds;
 import io.kelvin.coordinator.query.QueryStatus;
 import io.kelvin.coordinator.query.QueryTable;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
 import io.kelvin.core.QueryParser;
+import io.kelvin.protocol.QueryIds;
 import io.kelvin.protocol.proto.QueryRecord;
 import io.kelvin.transport.http.HttpResponse;
 import java.nio.charset.StandardCharsets;

@@ -3,7 +3,6 @@ package io.kelvin.coordinator.http;
 import static io.kelvin.protocol.proto.UserRole.USER_ROLE_QUERY;
 
 import io.kelvin.aggregate.AccumulatorLayout;
-import io.kelvin.coordinator.query.QueryIds;
 import io.kelvin.coordinator.query.QueryStatus;
 import io.kelvin.coordinator.query.QueryTable;
 import io.kelvin.core.ErrorCode;
@@ -12,6 +11,7 @@ import io.kelvin.core.KelvinException;
 import io.kelvin.core.Query;
 import io.kelvin.core.QueryParser;
 import io.kelvin.protocol.BlockLayouts;
+import io.kelvin.protocol.QueryIds;
 import io.kelvin.protocol.StatsMessages;
 import io.kelvin.protocol.proto.PlanShape;
 import io.kelvin.protocol.proto.QueryPhase;
@@ -57,6 +57,7 @@ final class ResultRoutes {
   void addTo(LeaderRouter router) {
     router.addRoute("GET", "/v1/queries/{id}/slices", USER_ROLE_QUERY, this::listSlices);
     router.addRoute("GET", "/v1/queries/{id}/metadata", USER_ROLE_QUERY, this::getMetadata);
+    router.addRoute("GET", "/v1/queries/{id}/preview", USER_ROLE_QUERY, this::getPreview);
     router.addRoute(
         "GET", "/v1/queries/{id}/result.zarr/{key...}", USER_ROLE_QUERY, this::getZarrObject);
   }
@@ -136,12 +137,7 @@ final class ResultRoutes {
         && call.leader().term().getCatalog().findQuery(queryId).isEmpty()) {
       throw createReleasedError(queryId);
     }
-    QueryStatus status = getStatus(call);
-    QueryRecord record = status.record();
-    if (status.state() != QueryStatus.State.SUCCEEDED) {
-      throw createStateError(status, "has no result");
-    }
-    checkNotReleased(record);
+    QueryRecord record = getRecordWithResult(call);
     return getSchema(record.getSpec(), record.getShape())
         .thenComposeAsync(
             schema -> {
@@ -151,6 +147,14 @@ final class ResultRoutes {
                       redirectToChunk(call, record, block.getAsInt(), key))
                   : CompletableFuture.supplyAsync(() -> getMetadataObject(schema, key), worker);
             },
+            call.leader().term().getLoop());
+  }
+
+  private CompletableFuture<HttpResponse> getPreview(ApiCall call) {
+    QueryRecord record = getRecordWithResult(call);
+    return getSchema(record.getSpec(), record.getShape())
+        .thenComposeAsync(
+            schema -> Previews.fetchPreview(call, record, schema, worker),
             call.leader().term().getLoop());
   }
 
@@ -219,6 +223,15 @@ final class ResultRoutes {
   private static QueryStatus getStatus(ApiCall call) {
     QueryTable table = call.leader().queries().getTable();
     return table.getStatus(table.getRecord(QueryRoutes.getQueryId(call)));
+  }
+
+  private static QueryRecord getRecordWithResult(ApiCall call) {
+    QueryStatus status = getStatus(call);
+    if (status.state() != QueryStatus.State.SUCCEEDED) {
+      throw createStateError(status, "has no result");
+    }
+    checkNotReleased(status.record());
+    return status.record();
   }
 
   private static void checkNotReleased(QueryRecord record) {

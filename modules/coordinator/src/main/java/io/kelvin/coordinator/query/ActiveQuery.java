@@ -1,5 +1,6 @@
 package io.kelvin.coordinator.query;
 
+import io.kelvin.protocol.QueryIds;
 import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.QueryRecord;
 import io.kelvin.protocol.proto.QuerySpec;

@@ -11,6 +11,7 @@ import io.kelvin.core.KelvinException;
 import io.kelvin.core.Query;
 import io.kelvin.planner.Feasibility;
 import io.kelvin.protocol.DriverMethods;
+import io.kelvin.protocol.QueryIds;
 import io.kelvin.protocol.proto.AcceptQuery;
 import io.kelvin.protocol.proto.CancelQuery;
 import io.kelvin.protocol.proto.CheckpointQuery;
@@ -101,10 +102,7 @@ public final class QueryService {
         membership.getComputeNodeInfos(node -> node.isLiveOrPresumed() && !node.isDraining()),
         term.getOptions().maxResultBytes());
     checkQueueLength(user);
-    Node node = drivers.chooseNode(List.of());
-    if (node == null) {
-      throw drivers.createNoNodeError();
-    }
+    Node node = chooseComputeNode();
     acceptingUsers.add(user);
     return term.submit(Command.newBuilder().setAcceptQuery(command.setDriver(node.toCopy())))
         .whenComplete((result, failure) -> acceptingUsers.remove(user))
@@ -115,6 +113,15 @@ public final class QueryService {
   public CompletableFuture<String> explainQuery(Query query, String user) {
     QuerySpec spec = term.getCatalog().createSpec(createAcceptance(query, user).build());
     return requestExplanation(spec, new ArrayList<>());
+  }
+
+  /** Returns a lightly loaded compute node, or fails with INSUFFICIENT_NODES. */
+  public Node chooseComputeNode() {
+    Node node = drivers.chooseNode(List.of());
+    if (node == null) {
+      throw drivers.createNoNodeError();
+    }
+    return node;
   }
 
   /** Cancels an active query, or releases the result of one that succeeded. */
@@ -296,7 +303,7 @@ public final class QueryService {
     } else {
       deleteReportedSlices(query);
     }
-    table.endQuery(query);
+    table.endQuery(query, record);
     releaseMemory(query, stopsDriver);
     if (stopsDriver) {
       drivers.stopDriver(query);

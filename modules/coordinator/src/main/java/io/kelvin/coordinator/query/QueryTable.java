@@ -2,6 +2,7 @@ package io.kelvin.coordinator.query;
 
 import io.kelvin.coordinator.admission.Admission;
 import io.kelvin.coordinator.term.LeaderTerm;
+import io.kelvin.protocol.QueryIds;
 import io.kelvin.protocol.proto.QueryPhase;
 import io.kelvin.protocol.proto.QueryRecord;
 import io.kelvin.protocol.proto.SliceResult;
@@ -11,6 +12,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -19,8 +21,11 @@ public final class QueryTable {
   /** The slice log outlives its query by this long, so that clients' cursors stay valid. */
   private static final long ENDED_RETENTION_MILLIS = 10_000;
 
+  /** The catalog forgets the slices of a released result, so those of recent ones are kept here. */
+  private static final int MAX_RECENT_RESULT_COUNT = 100;
+
   /**
-   * Slices that a client has not seen.
+   * * Slices that a client has not seen.
    *
    * @param cursor names the state that the client has after this page
    */
@@ -30,6 +35,8 @@ public final class QueryTable {
   private final Admission admission;
   private final Map<Long, ActiveQuery> activeQueries = new LinkedHashMap<>();
   private final Map<Long, SliceLog> endedSliceLogs = new HashMap<>();
+  private final SequencedMap<Long, List<SliceResult>> recentResults = new LinkedHashMap<>();
+  private final QueryTotals totals = new QueryTotals();
 
   QueryTable(LeaderTerm term, Admission admission) {
     this.term = term;
@@ -72,6 +79,15 @@ public final class QueryTable {
         .thenApply(_ -> listSlices(queryId, sequence));
   }
 
+  /** Returns all slices of a query that succeeded, or none if they are no longer known. */
+  public List<SliceResult> getResultSlices(QueryRecord record) {
+    return recentResults.getOrDefault(record.getSpec().getQueryId(), record.getSlicesList());
+  }
+
+  public QueryTotals getTotals() {
+    return totals;
+  }
+
   /** Returns whether the node runs the driver of a query. */
   public boolean hasDriver(String nodeId) {
     return getActiveQueries().stream().anyMatch(query -> query.driver.getNodeId().equals(nodeId));
@@ -90,7 +106,13 @@ public final class QueryTable {
     activeQueries.put(query.getId(), query);
   }
 
-  void endQuery(ActiveQuery query) {
+  void endQuery(ActiveQuery query, QueryRecord record) {
+    totals.addQuery(record);
+    recentResults.putLast(query.getId(), record.getSlicesList());
+    if (recentResults.size() > MAX_RECENT_RESULT_COUNT) {
+      recentResults.pollFirstEntry();
+    }
+
     query.hasEnded = true;
     activeQueries.remove(query.getId());
     endedSliceLogs.put(query.getId(), query.slices);

@@ -27,6 +27,13 @@ public final class HttpRouter implements HttpHandler {
     return this;
   }
 
+  /** Returns each route as {@code METHOD PATTERN}. */
+  public List<String> listRoutes() {
+    return routes.stream()
+        .map(route -> route.method() + " /" + String.join("/", route.pattern()))
+        .toList();
+  }
+
   @Override
   public CompletableFuture<HttpResponse> handle(HttpRequest request) {
     String method = request.getMethod().equals("HEAD") ? "GET" : request.getMethod();

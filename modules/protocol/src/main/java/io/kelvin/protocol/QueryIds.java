@@ -1,4 +1,4 @@
-package io.kelvin.coordinator.query;
+package io.kelvin.protocol;
 
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
@@ -22,7 +22,7 @@ public final class QueryIds {
     return HexFormat.fromHexDigitsToLong(text);
   }
 
-  static KelvinException createNotFoundError(String text) {
+  public static KelvinException createNotFoundError(String text) {
     return new KelvinException(ErrorCode.NOT_FOUND, "no query has the id " + Json.describe(text));
   }
 }

@@ -1,0 +1,185 @@
+package io.kelvin.coordinator.http;
+
+import io.kelvin.coordinator.leader.Coordinator;
+import io.kelvin.coordinator.leader.LeaderServices;
+import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.query.QueryStatus;
+import io.kelvin.coordinator.query.QueryTable;
+import io.kelvin.coordinator.query.QueryTotals;
+import io.kelvin.coordinator.replication.ReplicaSets;
+import io.kelvin.coordinator.term.LeaderTerm;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
+
+/** One coordinator's metrics, read on its event loop. docs/monitoring.md lists them. */
+final class ClusterMetrics {
+  private final List<MetricSnapshot> snapshots = new ArrayList<>();
+
+  ClusterMetrics(Coordinator coordinator) {
+    LeaderTerm.Environment environment = coordinator.getEnvironment();
+    addGauge("coordinator_leader", "1 if this coordinator leads", coordinator.isLeader() ? 1 : 0);
+    addGauge(
+        "coordinator_ready",
+        "1 if this coordinator has caught up and votes",
+        environment.log().isReady() ? 1 : 0);
+    addGauge(
+        "catalog_version",
+        "The version of this coordinator's catalog",
+        (double) environment.catalog().getVersion());
+    if (coordinator.isLeader()) {
+      addTileMetrics(coordinator.getServices());
+      addQueryMetrics(coordinator.getServices());
+      addNodeMetrics(coordinator.getServices());
+    }
+  }
+
+  List<MetricSnapshot> getSnapshots() {
+    return snapshots;
+  }
+
+  private void addTileMetrics(LeaderServices leader) {
+    ReplicaSets replicaSets = leader.replication().getReplicaSets();
+    addGauge(
+        "under_replicated_tiles",
+        "Tiles with fewer live replicas than replica_count",
+        (double) replicaSets.countUnderReplicatedTiles());
+    addGauge(
+        "unavailable_tiles",
+        "Tiles without a live replica",
+        (double) replicaSets.countUnavailableTiles());
+    addGauge(
+        "under_replicated_results",
+        "Results with a slice that lacks a copy",
+        (double) leader.replication().countUnderReplicatedResults());
+    addGauge(
+        "collection_enabled",
+        "0 from a restore until enable-collection",
+        leader.term().getCatalog().isCollectionEnabled() ? 1 : 0);
+  }
+
+  private void addQueryMetrics(LeaderServices leader) {
+    QueryTable table = leader.queries().getTable();
+    List<QueryStatus.State> activeStates =
+        leader.term().getCatalog().getActiveQueries().stream()
+            .map(record -> table.getStatus(record).state())
+            .toList();
+    addGauges(
+        "queries",
+        "Queries that have not ended",
+        List.of(QueryStatus.State.QUEUED, QueryStatus.State.RUNNING),
+        ClusterMetrics::createLabels,
+        state -> Collections.frequency(activeStates, state));
+
+    QueryTotals totals = table.getTotals();
+    CounterSnapshot.Builder ended =
+        CounterSnapshot.builder()
+            .name("kelvin_queries_ended")
+            .help("Queries that ended under this leader");
+    for (QueryStatus.State state :
+        List.of(
+            QueryStatus.State.SUCCEEDED, QueryStatus.State.FAILED, QueryStatus.State.CANCELLED)) {
+      ended.dataPoint(
+          CounterSnapshot.CounterDataPointSnapshot.builder()
+              .labels(createLabels(state))
+              .value((double) totals.getCount(state))
+              .build());
+    }
+    snapshots.add(ended.build());
+    snapshots.add(
+        HistogramSnapshot.builder()
+            .name("kelvin_query_duration_seconds")
+            .help("Time from acceptance to success")
+            .dataPoint(
+                HistogramSnapshot.HistogramDataPointSnapshot.builder()
+                    .classicHistogramBuckets(
+                        ClassicHistogramBuckets.of(
+                            QueryTotals.BUCKET_SECONDS, totals.getBucketCounts()))
+                    .sum(totals.getTotalSeconds())
+                    .build())
+            .build());
+  }
+
+  private void addNodeMetrics(LeaderServices leader) {
+    Collection<Node> nodes = leader.membership().getNodes();
+    addNodeGauges("live", "1 if the node serves", nodes, node -> node.isLive() ? 1 : 0);
+    addNodeGauges(
+        "draining", "1 if the node is draining", nodes, node -> node.isDraining() ? 1 : 0);
+    List<Node> liveNodes = leader.membership().getNodes(Node::isLive);
+    addNodeGauges(
+        "stored_bytes",
+        "Bytes of tiles and results",
+        liveNodes,
+        node -> (double) node.getHeartbeat().getStoredBytes());
+    addNodeGauges(
+        "free_disk_bytes",
+        "Bytes that can still be stored",
+        liveNodes,
+        node -> (double) node.getHeartbeat().getFreeDiskBytes());
+    addNodeGauges(
+        "tiles",
+        "Replicas on the node",
+        leader.membership().getNodes(Node::isStorage),
+        node -> (double) leader.term().getCatalog().getReplicaCount(node.getNumber()));
+    List<Node> computeNodes = leader.membership().getNodes(node -> !node.isStorage());
+    addNodeGauges(
+        "memory_budget_bytes",
+        "The value of node.memory",
+        computeNodes,
+        node -> (double) node.getInfo().getMemoryBudgetBytes());
+    addNodeGauges(
+        "memory_reserved_bytes",
+        "Memory granted to queries",
+        computeNodes,
+        node -> (double) leader.admission().getReservedBytes(node.getId()));
+    addNodeGauges(
+        "queries",
+        "Queries that hold memory on the node",
+        computeNodes,
+        node -> leader.admission().getQueryCount(node.getId()));
+  }
+
+  private static Labels createLabels(QueryStatus.State state) {
+    return Labels.of("state", state.getWireName());
+  }
+
+  private void addGauge(String name, String help, double value) {
+    addGauges(name, help, List.of(value), _ -> Labels.EMPTY, Double::doubleValue);
+  }
+
+  private void addNodeGauges(
+      String name, String help, Collection<Node> nodes, ToDoubleFunction<Node> value) {
+    addGauges(
+        "node_" + name,
+        help,
+        nodes,
+        node -> Labels.of("node", node.getId(), "role", node.isStorage() ? "storage" : "compute"),
+        value);
+  }
+
+  private <T> void addGauges(
+      String name,
+      String help,
+      Collection<T> subjects,
+      Function<T, Labels> labels,
+      ToDoubleFunction<T> value) {
+    GaugeSnapshot.Builder gauge = GaugeSnapshot.builder().name("kelvin_" + name).help(help);
+    for (T subject : subjects) {
+      gauge.dataPoint(
+          GaugeSnapshot.GaugeDataPointSnapshot.builder()
+              .labels(labels.apply(subject))
+              .value(value.applyAsDouble(subject))
+              .build());
+    }
+    snapshots.add(gauge.build());
+  }
+}

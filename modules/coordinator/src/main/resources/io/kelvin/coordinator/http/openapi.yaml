@@ -1,0 +1,546 @@
+openapi: 3.1.0
+info:
+  title: Kelvin
+  version: "1"
+  description: >-
+    Exact range-plus-aggregation queries over satellite tiles. Every coordinator serves every request.
+    `x-role` is the lowest role that may make it: query, then ingest, then admin.
+    Tiles and results travel through compute nodes, at URLs that these operations return.
+servers:
+  - url: /
+security:
+  - token: []
+paths:
+  /v1/queries:
+    post:
+      summary: Submit a query
+      description: 400 if it is invalid; 422 if it can never fit or the queue is full.
+      x-role: query
+      parameters: [$ref: "#/components/parameters/IdempotencyKey"]
+      requestBody: {$ref: "#/components/requestBodies/Query"}
+      responses:
+        "202":
+          description: Accepted, at this snapshot
+          content: {application/json: {schema: {$ref: "#/components/schemas/Acceptance"}}}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      summary: List queries, newest first
+      x-role: query
+      parameters:
+        - {name: state, in: query, schema: {$ref: "#/components/schemas/QueryState"}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 2000, default: 100}}
+      responses:
+        "200":
+          description: The queries
+          content:
+            application/json:
+              schema:
+                required: [queries]
+                properties:
+                  queries: {type: array, items: {$ref: "#/components/schemas/QueryStatus"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/queries/{id}:
+    parameters: [$ref: "#/components/parameters/QueryId"]
+    get:
+      summary: Get a query's status, text and plan, optionally waiting for its end
+      x-role: query
+      parameters: [$ref: "#/components/parameters/WaitMillis"]
+      responses:
+        "200": {$ref: "#/components/responses/QueryStatus"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      summary: Cancel a query, or release its result
+      description: Another user's query needs the role admin.
+      x-role: query
+      responses:
+        "200": {$ref: "#/components/responses/QueryStatus"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/queries/{id}/result.zarr/{key}:
+    get:
+      summary: Get one object of the result's Zarr store
+      description: A chunk gets 404 only if its cells are empty; 409 means that there is no result.
+      x-role: query
+      parameters:
+        - $ref: "#/components/parameters/QueryId"
+        - {name: key, in: path, required: true, description: May contain slashes, schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/Bytes"}
+        "307":
+          description: A chunk, which a compute node serves
+          headers: {Location: {schema: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/queries/{id}/metadata:
+    get:
+      summary: Get every Zarr object but the result chunks, as one slice pack
+      description: The header Kelvin-Plan-Hash names the plan. 409 until the query has one.
+      x-role: query
+      parameters: [$ref: "#/components/parameters/QueryId"]
+      responses:
+        "200": {$ref: "#/components/responses/Bytes"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/queries/{id}/slices:
+    get:
+      summary: List the finished slices past a cursor, with their download URLs
+      x-role: query
+      parameters:
+        - $ref: "#/components/parameters/QueryId"
+        - $ref: "#/components/parameters/WaitMillis"
+        - {name: cursor, in: query, description: From the previous response, schema: {type: string}}
+      responses:
+        "200":
+          description: The status and the slices
+          content:
+            application/json:
+              schema:
+                allOf: [$ref: "#/components/schemas/QueryStatus"]
+                required: [cursor, slices]
+                properties:
+                  cursor: {type: string}
+                  plan_hash: {type: string, description: "If it changes, discard earlier slices"}
+                  slice_count: {type: integer, description: Present once the query has succeeded}
+                  slices:
+                    type: array
+                    items:
+                      required: [slice, length, urls]
+                      properties:
+                        slice: {type: integer}
+                        length: {type: integer}
+                        urls: {$ref: "#/components/schemas/Strings"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/queries/{id}/slice-map:
+    get:
+      summary: Get the position, node and state of each slice
+      x-role: query
+      parameters: [$ref: "#/components/parameters/QueryId", $ref: "#/components/parameters/Step"]
+      responses:
+        "200":
+          description: The map
+          content: {application/json: {schema: {$ref: "#/components/schemas/SliceMap"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/queries/{id}/preview:
+    get:
+      summary: Get at most 360 x 360 cells of one array of the result
+      x-role: query
+      parameters:
+        - $ref: "#/components/parameters/QueryId"
+        - $ref: "#/components/parameters/Step"
+        - {name: array, in: query, description: By default the first, schema: {type: string}}
+      responses:
+        "200":
+          description: The sampled cells
+          content: {application/json: {schema: {$ref: "#/components/schemas/Preview"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/explain:
+    post:
+      summary: Get the plan that a query would have, and the other candidates
+      x-role: query
+      requestBody: {$ref: "#/components/requestBodies/Query"}
+      responses:
+        "200":
+          description: The plan
+          content: {application/json: {schema: {$ref: "#/components/schemas/Plan"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/datasets:
+    get:
+      summary: List the datasets
+      x-role: query
+      responses:
+        "200":
+          description: The datasets, and the bounds of snapshot_version
+          content:
+            application/json:
+              schema:
+                required: [datasets, version, oldest_version]
+                properties:
+                  datasets: {type: array, items: {$ref: "#/components/schemas/Dataset"}}
+                  version: {type: integer}
+                  oldest_version: {type: integer}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/datasets/{name}:
+    get:
+      summary: Describe a dataset
+      x-role: query
+      parameters: [$ref: "#/components/parameters/Name"]
+      responses:
+        "200":
+          description: The dataset
+          content: {application/json: {schema: {$ref: "#/components/schemas/Dataset"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/datasets/{name}/tiles:
+    get:
+      summary: List a dataset's tiles in order of version
+      x-role: query
+      parameters:
+        - $ref: "#/components/parameters/Name"
+        - {name: after, in: query, description: The next_after of the previous page, schema: {type: integer}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
+      responses:
+        "200":
+          description: One page
+          content:
+            application/json:
+              schema:
+                required: [tiles]
+                properties:
+                  tiles: {type: array, items: {$ref: "#/components/schemas/Tile"}}
+                  next_after: {type: integer, description: Absent from the last page}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/datasets/{name}/tiles/{tile_id}:
+    delete:
+      summary: Delete a tile from later snapshots
+      x-role: ingest
+      parameters:
+        - $ref: "#/components/parameters/Name"
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - {name: tile_id, in: path, required: true, schema: {type: string, maxLength: 1024}}
+        - {name: base_version, in: query, description: 409 if the tile is newer, schema: {type: integer}}
+      responses:
+        "200":
+          description: The version of the deletion
+          content:
+            application/json:
+              schema: {required: [tile_id, version], properties: {tile_id: {type: string}, version: {type: integer}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/datasets/{name}/uploads:
+    post:
+      summary: Get URLs to which encoded tiles can be PUT for 15 minutes
+      description: Append the parameters tile_id, content_hash, base_version, request_id and replace to a URL.
+      x-role: ingest
+      parameters: [$ref: "#/components/parameters/Name"]
+      responses:
+        "200":
+          description: Alternative URLs
+          content:
+            application/json:
+              schema:
+                required: [base_version, urls]
+                properties: {base_version: {type: integer}, urls: {$ref: "#/components/schemas/Strings"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/cluster:
+    get:
+      summary: Get the state of the nodes and of replication
+      x-role: query
+      responses:
+        "200":
+          description: The cluster
+          content: {application/json: {schema: {$ref: "#/components/schemas/Cluster"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/cluster/nodes/{id}:
+    delete:
+      summary: Forget a dead node
+      x-role: admin
+      parameters:
+        - $ref: "#/components/parameters/NodeId"
+        - {name: force, in: query, description: Although tiles lack two replicas elsewhere, schema: {type: boolean}}
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/cluster/nodes/{id}/drain:
+    parameters: [$ref: "#/components/parameters/NodeId"]
+    put:
+      summary: Move tiles and results off a node, and give it no new work
+      x-role: admin
+      responses:
+        "200": {$ref: "#/components/responses/Node"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      summary: Put a node back into service
+      x-role: admin
+      responses:
+        "200": {$ref: "#/components/responses/Node"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/cluster/coordinators:
+    put:
+      summary: Set the voting coordinators; new ones must be running
+      x-role: admin
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              required: [coordinators]
+              properties:
+                coordinators: {description: "HOST:PORT by node id", additionalProperties: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/cluster/backup:
+    get:
+      summary: Get the catalog as one file
+      x-role: admin
+      responses:
+        "200": {$ref: "#/components/responses/Bytes"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/cluster/collection:
+    put:
+      summary: Resume the deletion of unused files after a restore
+      x-role: admin
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/users:
+    get:
+      summary: List the users
+      x-role: admin
+      responses:
+        "200":
+          description: The users
+          content:
+            application/json:
+              schema: {required: [users], properties: {users: {type: array, items: {$ref: "#/components/schemas/User"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/users/{name}:
+    parameters: [$ref: "#/components/parameters/Name"]
+    put:
+      summary: Create a user, or replace the role and token
+      x-role: admin
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {required: [role], properties: {role: {enum: [query, ingest, admin]}}}
+      responses:
+        "200":
+          description: The user, with the token, which is shown only here
+          content: {application/json: {schema: {$ref: "#/components/schemas/User"}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      summary: Revoke a user's token
+      x-role: admin
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+  /metrics:
+    get:
+      summary: Get this coordinator's Prometheus metrics, and from the leader the cluster's too
+      x-role: query
+      responses:
+        "200": {description: The text exposition format, content: {text/plain: {}}}
+        default: {$ref: "#/components/responses/Error"}
+  /health:
+    get:
+      summary: Check that this coordinator has caught up and votes
+      security: []
+      responses:
+        "200":
+          description: Ready
+          content:
+            application/json:
+              schema: {required: [id, is_leader], properties: {id: {type: string}, is_leader: {type: boolean}}}
+        "503": {$ref: "#/components/responses/Error"}
+  /openapi.yaml:
+    get:
+      summary: Get this description
+      security: []
+      responses:
+        "200": {description: OpenAPI 3.1, content: {application/yaml: {}}}
+  /:
+    get:
+      summary: Get the web page
+      security: []
+      responses:
+        "200": {description: The page, content: {text/html: {}}}
+  /ui/{file}:
+    get:
+      summary: Get a script, style sheet or icon of the web page
+      security: []
+      parameters:
+        - {name: file, in: path, required: true, schema: {type: string}}
+      responses:
+        "200": {description: The file}
+        "404": {$ref: "#/components/responses/Error"}
+
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer}
+  parameters:
+    QueryId: {name: id, in: path, required: true, schema: {type: string, pattern: "^[0-9a-f]{16}$"}}
+    NodeId: {name: id, in: path, required: true, schema: {type: string, maxLength: 64}}
+    Name: {name: name, in: path, required: true, schema: {type: string, maxLength: 128}}
+    Step: {name: step, in: query, description: The index of a time step, schema: {type: integer, minimum: 0, default: 0}}
+    WaitMillis:
+      {name: wait_millis, in: query, description: "Larger values count as 30,000", schema: {type: integer, minimum: 0}}
+    IdempotencyKey:
+      name: Idempotency-Key
+      in: header
+      description: A user who repeats a key gets the first response.
+      schema: {type: string, minLength: 1, maxLength: 256}
+  requestBodies:
+    Query:
+      required: true
+      content: {application/json: {schema: {$ref: "#/components/schemas/Query"}}}
+  responses:
+    Bytes: {description: The bytes, content: {application/octet-stream: {}}}
+    Done: {description: The change has committed, content: {application/json: {schema: {type: object}}}}
+    Node: {description: The node, content: {application/json: {schema: {$ref: "#/components/schemas/Node"}}}}
+    QueryStatus:
+      description: The status
+      content: {application/json: {schema: {$ref: "#/components/schemas/QueryStatus"}}}
+    Error:
+      description: A failure. Retry after 503.
+      content:
+        application/json:
+          schema: {required: [error], properties: {error: {$ref: "#/components/schemas/Error"}}}
+  schemas:
+    Strings: {type: array, items: {type: string}}
+    Box: {description: "West, south, east, north", type: array, items: {type: number}, minItems: 4, maxItems: 4}
+    Error:
+      type: [object, "null"]
+      required: [code, message]
+      properties: {code: {type: string}, message: {type: string}}
+    Query:
+      description: docs/queries.md has the semantics and the limits.
+      required: [dataset, bbox, grid, aggregates]
+      properties:
+        dataset: {type: string}
+        bbox: {$ref: "#/components/schemas/Box"}
+        time: {description: "Start, and exclusive end", type: array, items: {type: string}, minItems: 2, maxItems: 2}
+        grid:
+          description: Either width and height, or resolution
+          properties:
+            width: {type: integer}
+            height: {type: integer}
+            resolution: {type: number}
+            time_step: {type: string, examples: [P7D]}
+        where: {type: string, examples: ["quality >= 3"]}
+        mask: {type: object, description: GeoJSON polygons}
+        aggregates: {additionalProperties: {$ref: "#/components/schemas/Aggregate"}}
+        strategy: {enum: [auto, replicated, partitioned, hybrid]}
+        group_count: {type: integer}
+        snapshot_version: {type: integer}
+        cache: {type: boolean}
+        disabled_optimizations: {$ref: "#/components/schemas/Strings"}
+    Aggregate:
+      required: [op]
+      properties:
+        op: {enum: [count, sum, mean, min, max, histogram, best, variance, std, percentile, median]}
+        value: {type: string}
+        range: {type: array, items: {type: number}, minItems: 2, maxItems: 2}
+        bins: {type: integer}
+        score: {type: string}
+        values: {$ref: "#/components/schemas/Strings"}
+        ddof: {type: integer}
+        q: {type: number, minimum: 0, maximum: 100}
+    QueryState: {enum: [queued, running, succeeded, failed, cancelled]}
+    Acceptance:
+      required: [query_id, snapshot_version, state]
+      properties:
+        query_id: {type: string}
+        snapshot_version: {type: integer}
+        state: {$ref: "#/components/schemas/QueryState"}
+    QueryStatus:
+      allOf: [$ref: "#/components/schemas/Acceptance"]
+      required: [reason, queue_position, progress, strategy, stats, error, user, accepted_at, ended_at, is_released]
+      properties:
+        reason: {type: [string, "null"], description: "Why the query waits, or why it failed"}
+        queue_position: {type: [integer, "null"], minimum: 1}
+        progress: {type: number, minimum: 0, maximum: 1}
+        strategy: {type: [string, "null"]}
+        stats: {type: object, description: "Bytes, readings, times and the load per node"}
+        error: {$ref: "#/components/schemas/Error"}
+        user: {type: string}
+        driver: {type: string}
+        epoch: {type: integer}
+        accepted_at: {type: string, format: date-time}
+        ended_at: {type: [string, "null"], format: date-time}
+        is_released: {type: boolean}
+        query: {$ref: "#/components/schemas/Query"}
+        plan: {$ref: "#/components/schemas/Plan"}
+    Candidate:
+      type: [object, "null"]
+      required: [strategy, node_count]
+      properties:
+        strategy: {type: string}
+        node_count: {type: integer}
+        pass_count: {type: integer}
+        predicted_seconds: {type: number}
+        predicted_memory_bytes_per_node: {type: integer}
+        infeasible_reason: {type: string}
+    Plan:
+      allOf: [$ref: "#/components/schemas/Candidate"]
+      required: [tile_count, task_count, slice_count, candidates]
+      properties:
+        tile_count: {type: integer}
+        task_count: {type: integer}
+        slice_count: {type: integer}
+        candidates: {type: array, items: {$ref: "#/components/schemas/Candidate"}}
+    SliceMap:
+      required: [bbox, width, height, step_count, slices]
+      properties:
+        bbox: {$ref: "#/components/schemas/Box"}
+        width: {type: integer}
+        height: {type: integer}
+        step_count: {type: integer}
+        slices:
+          description: Empty before the plan, after a failure, and some time after the result's release
+          type: array
+          items:
+            required: [state, node, progress]
+            properties:
+              state: {enum: [pending, running, finished, empty]}
+              node: {type: [string, "null"]}
+              progress: {type: number, minimum: 0, maximum: 1}
+        slice_indices:
+          description: At most 128 rows, from the south, of 128 indices into slices
+          type: array
+          items: {type: array, items: {type: integer}}
+        sample_width: {type: integer, description: Cells per column of slice_indices}
+        sample_height: {type: integer, description: Cells per row of slice_indices}
+    Preview:
+      required: [array, arrays, units, width, height, values]
+      properties:
+        array: {type: string}
+        arrays: {$ref: "#/components/schemas/Strings"}
+        units: {type: [string, "null"]}
+        width: {type: integer}
+        height: {type: integer}
+        values: {description: "By row, from the south; null if not finite", type: array, items: {type: [number, "null"]}}
+    Dataset:
+      required: [name, tile_count, reading_count, stored_bytes, extent, variables]
+      properties:
+        name: {type: string}
+        tile_count: {type: integer}
+        reading_count: {type: integer}
+        stored_bytes: {type: integer}
+        extent:
+          type: [object, "null"]
+          properties: {bbox: {$ref: "#/components/schemas/Box"}, time: {$ref: "#/components/schemas/Strings"}}
+        variables: {type: array, items: {required: [name, units, min, max]}}
+    Tile:
+      required: [tile_id, version, reading_count, stored_bytes, replicas, unavailable_replicas]
+      properties:
+        tile_id: {type: string}
+        version: {type: integer}
+        reading_count: {type: integer}
+        stored_bytes: {type: integer}
+        replicas: {$ref: "#/components/schemas/Strings"}
+        unavailable_replicas: {$ref: "#/components/schemas/Strings"}
+    Cluster:
+      required: [leader, endpoints, version, replica_count, under_replicated_tile_count, unavailable_tile_count, nodes]
+      properties:
+        leader: {type: string}
+        endpoints: {$ref: "#/components/schemas/Strings"}
+        version: {type: integer}
+        replica_count: {type: integer}
+        under_replicated_tile_count: {type: integer}
+        unavailable_tile_count: {type: integer}
+        under_replicated_result_count: {type: integer}
+        is_collection_enabled: {type: boolean}
+        nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
+    Node:
+      required: [id, role, state, address]
+      properties:
+        id: {type: string}
+        role: {enum: [coordinator, storage, compute]}
+        state: {enum: [starting, live, draining, dead]}
+        address: {type: string}
+        is_drained: {type: boolean}
+        stored_bytes: {type: integer}
+        free_disk_bytes: {type: integer}
+        tile_count: {type: integer}
+        memory_budget_bytes: {type: integer}
+        reserved_bytes: {type: integer}
+        query_count: {type: integer}
+    User:
+      required: [name, role]
+      properties: {name: {type: string}, role: {enum: [query, ingest, admin]}, token: {type: string}}

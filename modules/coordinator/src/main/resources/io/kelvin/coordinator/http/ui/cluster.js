@@ -1,0 +1,84 @@
+// The summary, and the lists of nodes and queries.
+
+import { createBadge, createBar, createElement, createNote, fillFacts, fillTable, findElement } from "./elements.js";
+import { formatBytes, formatCount, formatElapsedTime, formatReason } from "./format.js";
+
+const ROLES = ["coordinator", "compute", "storage"];
+
+export function showCluster(cluster, queries, selectedId) {
+  findElement("#leader").textContent = `leader ${cluster.leader} · catalog version ${cluster.version}`;
+  showSummary(cluster, queries);
+  showNodes(cluster);
+  showQueries(queries, selectedId);
+}
+
+function showSummary(cluster, queries) {
+  const createFigure = (text, isAlarm) => createElement("span", { className: isAlarm ? "alarm" : "" }, text);
+  const createDefectCount = (count) => createFigure(formatCount(count), count > 0);
+  const countQueries = (state) => formatCount(queries.filter((query) => query.state === state).length);
+  const servingNodes = cluster.nodes.filter((node) => node.state === "live" || node.state === "draining");
+  const sumNodes = (key) => servingNodes.reduce((total, node) => total + (node[key] ?? 0), 0);
+  const nodeCount = cluster.nodes.length;
+  fillFacts("#summary", {
+    "Live nodes": createFigure(`${servingNodes.length} of ${nodeCount}`, servingNodes.length < nodeCount),
+    "Running queries": countQueries("running"),
+    "Queued queries": countQueries("queued"),
+    "Reserved memory": formatBytes(sumNodes("reserved_bytes")),
+    Stored: formatBytes(sumNodes("stored_bytes")),
+    "Under-replicated tiles": createDefectCount(cluster.under_replicated_tile_count),
+    "Unavailable tiles": createDefectCount(cluster.unavailable_tile_count),
+  });
+}
+
+function showNodes(cluster) {
+  const nodes = cluster.nodes.toSorted(
+    (left, right) =>
+      (left.state === "live") - (right.state === "live") ||
+      ROLES.indexOf(left.role) - ROLES.indexOf(right.role) ||
+      left.id.localeCompare(right.id, "en", { numeric: true }),
+  );
+  const rows = nodes.map((node) => [node.id, createBadge(node.state), ...describeUsage(node, cluster.leader)]);
+  fillTable("#nodes", ["Node", "State", "Memory or disk", "Holds"], rows);
+}
+
+function describeUsage(node, leaderId) {
+  const createUsage = (used, total, noun) => createBar(used / total, `${formatBytes(used)} of ${formatBytes(total)} ${noun}`);
+  switch (node.role) {
+    case "compute":
+      return [createUsage(node.reserved_bytes, node.memory_budget_bytes, "memory"), `${node.query_count} queries`];
+    case "storage":
+      return [
+        createUsage(node.stored_bytes, node.stored_bytes + node.free_disk_bytes, "disk"),
+        `${formatCount(node.tile_count)} tiles`,
+      ];
+    default:
+      return ["", node.id === leaderId ? "catalog, leader" : "catalog"];
+  }
+}
+
+/** Shows the running queries, then the queue in order, then the ended queries, newest first. */
+function showQueries(queries, selectedId) {
+  const getRank = (query) => ({ running: 0, queued: query.queue_position ?? 1e9 })[query.state] ?? 2e9;
+  const rows = queries
+    .toSorted((left, right) => getRank(left) - getRank(right))
+    .map((query) => [
+      createElement(
+        "a",
+        { href: `#${query.query_id}`, ariaCurrent: query.query_id === selectedId ? "true" : null },
+        query.query_id,
+      ),
+      query.user,
+      createBadge(query.state),
+      formatElapsedTime(query),
+      describeProgress(query),
+    ]);
+  fillTable("#queries", ["Query", "User", "State", "Time", "Progress"], rows);
+}
+
+function describeProgress(query) {
+  if (query.state === "running") {
+    return createBar(query.progress, `${Math.floor(100 * query.progress)}%`);
+  }
+  const position = query.queue_position ? `#${query.queue_position}: ` : "";
+  return createNote(position + (formatReason(query.reason) ?? query.strategy ?? ""));
+}

@@ -1,0 +1,59 @@
+// One query's figures, load per node and plan.
+
+import { createBadge, createBar, createElement, createSwatch, fillFacts, fillTable, findElement, setChildren } from "./elements.js";
+import { formatBytes, formatCount, formatElapsedTime, formatReason, formatSeconds } from "./format.js";
+
+export function showQuery(query, nodeColors) {
+  const { stats, plan } = query;
+  setChildren(findElement("#query-title"), `Query ${query.query_id} `, createBadge(query.state));
+  setChildren(findElement("#query-reason"), formatReason(query.reason) ?? "");
+  setChildren(findElement("#query-text"), JSON.stringify(query.query, null, 2));
+  fillFacts("#query-facts", {
+    Progress: createBar(query.progress, `${Math.floor(100 * query.progress)}%`),
+    Time: formatElapsedTime(query),
+    Dataset: query.query.dataset,
+    Snapshot: query.snapshot_version,
+    Driver: query.driver,
+    Strategy: query.strategy,
+    Tiles: formatCount(plan?.tile_count),
+    Tasks: formatCount(plan?.task_count),
+    Slices: formatCount(plan?.slice_count),
+    Readings: formatCount(stats.reading_count),
+    Read: formatBytes(stats.bytes_read),
+    Shuffled: formatBytes(stats.bytes_shuffled),
+    Merged: formatBytes(stats.bytes_merged),
+    "Lost nodes": stats.lost_node_count || null,
+  });
+  showLoad(stats.nodes ?? [], nodeColors);
+  showPlan(plan);
+}
+
+function showLoad(nodes, nodeColors) {
+  const maxSeconds = Math.max(...nodes.map((node) => node.busy_seconds));
+  const rows = nodes.map((node) => [
+    createSwatch(nodeColors.get(node.id), node.id),
+    createBar(node.busy_seconds / maxSeconds, formatSeconds(node.busy_seconds)),
+    formatCount(node.reading_count),
+    formatBytes(node.received_bytes),
+  ]);
+  fillTable("#load", ["Node", "Busy", "Readings", "Received"], rows);
+}
+
+function showPlan(plan) {
+  const describeCandidate = (candidate, label) => [
+    label,
+    candidate.strategy,
+    candidate.node_count,
+    candidate.pass_count,
+    formatBytes(candidate.predicted_memory_bytes_per_node),
+    candidate.infeasible_reason
+      ? createElement("abbr", { title: candidate.infeasible_reason }, "infeasible")
+      : formatSeconds(candidate.predicted_seconds),
+  ];
+  const forcedCandidates = plan?.candidates.filter((candidate) => candidate.is_forced) ?? [];
+  const rows = forcedCandidates.map((candidate) => describeCandidate(candidate, "if forced"));
+  if (plan) {
+    rows.unshift(describeCandidate(plan, createBadge("chosen")));
+  }
+  fillTable("#plan", ["", "Strategy", "Nodes", "Passes", "Memory per node", "Predicted time"], rows);
+}
