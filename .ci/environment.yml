@@ -7,15 +7,19 @@ dependencies:
   - netcdf4
   - numcodecs
   - numpy
+  - openapi-spec-validator
   - pandas
   - pip
+  - prometheus_client
   - pytest
   - rasterio
   - ruff
+  - selenium
   - setuptools
   - shellcheck
   - sqlite>=3.50 # an older one overwrites the library that GDAL needs
   - tqdm
+  - types-pyyaml
   - urllib3
   - xarray
   - zarr

@@ -13,6 +13,21 @@
       <outputDirectory>conf</outputDirectory>
     </fileSet>
     <fileSet>
+      <directory>src/main/deploy</directory>
+      <outputDirectory>deploy</outputDirectory>
+      <excludes>
+        <exclude>create-credentials</exclude>
+      </excludes>
+    </fileSet>
+    <fileSet>
+      <directory>src/main/deploy</directory>
+      <outputDirectory>deploy</outputDirectory>
+      <includes>
+        <include>create-credentials</include>
+      </includes>
+      <fileMode>0755</fileMode>
+    </fileSet>
+    <fileSet>
       <directory>../..</directory>
       <outputDirectory>.</outputDirectory>
       <includes>

@@ -1,0 +1,1 @@
+"""Tests of what an operator does, on real processes with TLS."""
