@@ -17,8 +17,8 @@ while the kernels are interpreted, and queue ahead of them. The kernels themselv
 | Blocking compilation | 5.7, 6.2 s |
 | **`ScanWarmup` first (4 to 7 s)** | **0.3 to 1.3 s** |
 
-No flag was clearly better than the noise, so none is used. `ScanWarmup` scans a generated tile until a round stops allocating. What
-remains is probably recompilation for branches that its tile does not take.
+No flag was clearly better than the noise of that method. `ScanWarmup` scanned a generated tile until a round stopped allocating.
+[jit-warm-up.md](jit-warm-up.md) has its successor, and the flags that did help once there was a warm-up to measure them with.
 
 ## Boxing that persists
 

@@ -88,11 +88,13 @@ public final class ChunkScanner {
 
   private void mapReadings(ChunkPlan chunkPlan, int count) {
     int step = Math.max(chunkPlan.step(), 0);
-    if (chunkPlan.quantumAxes() instanceof ChunkPlan.QuantumAxes axes) {
+    ChunkPlan.QuantumAxes quantumAxes = chunkPlan.quantumAxes();
+    ChunkPlan.Float32Axes axes = chunkPlan.float32Axes();
+    if (quantumAxes != null) {
       mapper.mapQuanta(
-          page.getKeys(LAT_COLUMN), page.getKeys(LON_COLUMN), axes, step, selection, count);
+          page.getKeys(LAT_COLUMN), page.getKeys(LON_COLUMN), quantumAxes, step, selection, count);
       Page.intersect(selection, page.findPresent(LAT_COLUMN), selection);
-    } else if (chunkPlan.float32Axes() instanceof ChunkPlan.Float32Axes axes) {
+    } else if (axes != null) {
       mapper.mapFloat32(
           page.float32Coordinates[LAT_COLUMN],
           page.float32Coordinates[LON_COLUMN],

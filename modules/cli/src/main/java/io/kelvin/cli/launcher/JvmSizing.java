@@ -131,7 +131,8 @@ public record JvmSizing(Role role, long memoryBytes, int coreCount) {
     }
     // The directives keep the Vector API's fallback methods, which are hot only until the kernels
     // are optimized, from delaying the kernels in the compiler's queue.
-    if (Installation.getCompilerDirectives() instanceof Path directives) {
+    Path directives = Installation.getCompilerDirectives();
+    if (directives != null) {
       options.add("-XX:+UnlockDiagnosticVMOptions");
       options.add("-XX:CompilerDirectivesFile=" + directives);
     }
