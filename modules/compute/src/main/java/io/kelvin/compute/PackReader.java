@@ -8,6 +8,7 @@ import io.kelvin.transport.ByteBudget;
 import io.kelvin.transport.Payload;
 import io.kelvin.transport.PayloadSource;
 import java.nio.ByteBuffer;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -102,12 +103,9 @@ final class PackReader {
   }
 
   private <T> CompletableFuture<T> readFromAny(
-      int attemptCount, Map<String, String> reasons, Attempt<T> attempt) {
+      int attemptCount, Map<String, KelvinException> failures, Attempt<T> attempt) {
     if (attemptCount == copies.size() * TIMEOUTS_MILLIS.length) {
-      return CompletableFuture.failedFuture(
-          new KelvinException(
-              ErrorCode.DATA_UNAVAILABLE,
-              "no copy of the slice is readable: " + String.join("; ", reasons.values())));
+      return CompletableFuture.failedFuture(createUnreadableError(failures.values()));
     }
     RemoteBlob copy = copies.get(copyIndex);
     return attempt
@@ -116,10 +114,22 @@ final class PackReader {
             failure -> {
               KelvinException error = KelvinException.from(failure);
               copy.reportIfCorrupt(error);
-              reasons.put(copy.address(), error.getMessage());
+              failures.put(copy.address(), error);
               copyIndex = (copyIndex + 1) % copies.size();
-              return readFromAny(attemptCount + 1, reasons, attempt);
+              return readFromAny(attemptCount + 1, failures, attempt);
             });
+  }
+
+  /** A copy that cannot be reached may be back soon, so the client is then told to retry. */
+  private static KelvinException createUnreadableError(Collection<KelvinException> failures) {
+    boolean isTransient =
+        failures.stream()
+            .map(KelvinException::getCode)
+            .anyMatch(code -> code == ErrorCode.UNAVAILABLE || code == ErrorCode.TIMEOUT);
+    return new KelvinException(
+        isTransient ? ErrorCode.UNAVAILABLE : ErrorCode.DATA_UNAVAILABLE,
+        "no copy of the slice is readable: "
+            + String.join("; ", failures.stream().map(Throwable::getMessage).toList()));
   }
 
   private static int parseIndexLength(Payload header) {
