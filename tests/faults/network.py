@@ -61,11 +61,12 @@ class Network:
         run_tool("mount", "-t", "tmpfs", "run", "/run")
         with open("/proc/sys/net/ipv4/ip_forward", "w") as file:
             file.write("1")
-        commands = ["link set lo up", f"address add {CLIENT_ADDRESS} dev lo"]
+        commands = ["link set lo up"]
         for node_id, address in self.addresses.items():
             commands += [
                 f"netns add {node_id}",
                 f"link add name {node_id} up mtu 65000 type veth peer name uplink mtu 65000 netns {node_id}",
+                f"address add {CLIENT_ADDRESS} dev {node_id}",
                 f"route add {address} dev {node_id} src {CLIENT_ADDRESS}",
             ]
         run_tool("ip", "-batch", "-", standard_input="\n".join(commands))
