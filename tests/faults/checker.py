@@ -101,6 +101,8 @@ class Checker:
         for event_type in ("setup", "write", "outcome", "listing", "release"):
             if not self._events[event_type]:
                 yield Violation("completeness", f"the history has no {event_type} event", {})
+        if not any("state" in request.get("reply", {}) for request in self._events["request"]):
+            yield Violation("completeness", "the history has no reply with a query's state", {})
         for failure in self._events["failure"]:
             yield Violation(failure["rule"], failure["message"], {"start": failure["start"]})
         for release in self._events["release"]:

@@ -14,13 +14,13 @@ from random import Random
 from typing import Any
 from urllib.parse import urlencode, urlsplit
 
-import urllib3
 import xarray as xr
 
 from faults import model
 from faults.history import Event, History, describe_error, get_time
 from faults.tiles import Tile
 from kelvin.client import Client
+from kelvin.connections import Response
 from kelvin.errors import KelvinError, parse_error
 from kelvin.ingest import find_command
 from kelvin.transport import Transport
@@ -63,7 +63,7 @@ class RecordingTransport(Transport):
         timeout_seconds: float,
         headers: dict[str, str] | None = None,
         body: bytes | None = None,
-    ) -> urllib3.BaseHTTPResponse:
+    ) -> Response:
         start = get_time()
         if start > self.deadline:
             raise KelvinError(f"the operation has not ended in {OPERATION_TIMEOUT_SECONDS} s", "abandoned")
@@ -76,7 +76,8 @@ class RecordingTransport(Transport):
         except KelvinError as error:
             self._history.record_event("request", start, **fields, error=describe_error(error))
             raise
-        reply = response.json() if response.headers.get("Content-Type", "").startswith("application/json") else {}
+        is_json = response.headers.get("content-type", "").startswith("application/json")
+        reply = json.loads(response.data) if is_json else {}
         summary = {name: reply[name] for name in _REPLY_FIELDS if reply.get(name) is not None}
         self._history.record_event("request", start, **fields, status=response.status, reply=summary)
         return response
@@ -214,7 +215,8 @@ class Session:
             }
             url = f"{self.random.choice(uploads['urls'])}&{urlencode(parameters)}"
             try:
-                return self.transport.send_once("PUT", url, _UPLOAD_TIMEOUT_SECONDS, body=tile.encoded_bytes).json()
+                response = self.transport.send_once("PUT", url, _UPLOAD_TIMEOUT_SECONDS, body=tile.encoded_bytes)
+                return json.loads(response.data)
             except KelvinError as error:
                 if error.code not in _TRANSIENT_CODES or get_time() > retry_deadline:
                     raise
