@@ -27,6 +27,8 @@ The 12 public queries on a fifth of 1,492 tiles, in one thread: checksum, decode
 | Sum in two doubles: common case inlined, with a shorter test (costly index alone) | 15.4 | 14.7 | Yes |
 | Blocks 16 times as large (best of 4, separate cores) | 4.5 | 5.1 | No |
 
+All kept changes together: 4.92 to 4.42 with AVX-512, and 6.33 to 5.78 with `-XX:UseAVX=2`, with identical results.
+
 Wrong guess: that counting passes predicts the gain. The first row removes about a third of them, and was expected to gain 20%.
 
 Without bounds checks, a wrong index would corrupt memory instead of throwing. Vector accesses go only to padded arrays, at lengths that the
