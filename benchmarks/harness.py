@@ -59,7 +59,7 @@ class Cluster:
         shutil.rmtree(output_directory, ignore_errors=True)
         output_directory.mkdir(parents=True)
         for name, query in queries.items():
-            (output_directory / f"{name}.json").write_text(json.dumps(query | {"cache": False}))
+            (output_directory / f"{name}.json").write_text(json.dumps({"cache": False} | query))
         outputs = {name: output_directory / f"{name}.zarr" for name in queries}
         start = time.perf_counter()
         processes = {

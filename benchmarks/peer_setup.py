@@ -6,6 +6,7 @@ Every timed result must have the same values as the query's first one, and as th
 """
 
 import argparse
+import hashlib
 import json
 import subprocess
 import sys
@@ -13,10 +14,13 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import numpy as np
+import zarr
 from harness import (
     REPOSITORY,
     Cluster,
     JsonObject,
+    QueryRun,
     hash_result,
     limit_cores,
     print_measurement,
@@ -27,7 +31,7 @@ from harness import (
     summarize_seconds,
 )
 
-STEPS = ("concurrent", "alone", "python", "strategies")
+STEPS = ("concurrent", "alone", "python", "strategies", "cached")
 FORCED_STRATEGIES = ("replicated", "partitioned", "hybrid")
 
 
@@ -42,18 +46,26 @@ class PeerBenchmark:
     def ingest_granules(self) -> None:
         if "swath" in self.cluster.run_command("dataset", "list"):
             return
-        start = time.perf_counter()
+        before, start = read_cpu_seconds(self.nodes), time.perf_counter()
         self.cluster.run_command("ingest", "swath", self.options.granules)
         seconds = time.perf_counter() - start
+        cpu_seconds = read_cpu_seconds(self.nodes) - before
         stored_bytes = json.loads(self.cluster.run_command("dataset", "describe", "swath"))["stored_bytes"]
         source_bytes = sum(path.stat().st_size for path in self.options.granules.iterdir())
-        print_measurement("ingest", seconds=round(seconds, 1), size_ratio=round(stored_bytes / source_bytes, 3))
+        print_measurement(
+            "ingest",
+            seconds=round(seconds, 1),
+            size_ratio=round(stored_bytes / source_bytes, 3),
+            cpu_seconds={role: round(value, 1) for role, value in cpu_seconds.items()},
+        )
 
     def warm_up(self) -> None:
-        runs = [
-            self.cluster.run_queries(self.queries, self.output_directory)[0] for _ in range(self.options.warmup_count)
-        ]
+        runs = [self.time_queries(self.queries)["seconds"] for _ in range(self.options.warmup_count)]
         print_measurement("warmup", seconds=[round(seconds, 2) for seconds in runs])
+
+    def release_result(self, run: QueryRun) -> None:
+        """Free the cluster's copies, which would otherwise fill the disk over many runs."""
+        self.cluster.run_command("queries", "cancel", run.reply["query_id"])
 
     def time_queries(self, queries: dict[str, JsonObject]) -> JsonObject:
         before, threads_before = read_cpu_seconds(self.nodes), read_compute_thread_seconds(self.nodes)
@@ -61,6 +73,7 @@ class PeerBenchmark:
         cpu_seconds = read_cpu_seconds(self.nodes) - before
         thread_seconds = read_compute_thread_seconds(self.nodes) - threads_before
         with ThreadPoolExecutor() as pool:
+            list(pool.map(self.release_result, runs))
             for run, digest in zip(runs, pool.map(hash_result, [run.output for run in runs]), strict=True):
                 if self.hashes.setdefault(run.name, digest) != digest:
                     raise RuntimeError(f"query {run.name} gave other values than in its first run")
@@ -82,12 +95,18 @@ class PeerBenchmark:
         import kelvin
 
         client = kelvin.connect(cluster=self.cluster.directory)
+        self.time_queries(self.queries)
         for name, query in self.queries.items():
+            group = zarr.open_group(self.output_directory / f"{name}.zarr", mode="r")
+            expected_arrays = {array_name: array[...] for array_name, array in group.arrays()}
             runs = []
             for _ in range(self.options.repeat_count):
                 start = time.perf_counter()
-                client.query(query | {"cache": False}, lazy=False, progress=False)
+                result = client.query(query | {"cache": False}, lazy=False, progress=False)
                 runs.append(time.perf_counter() - start)
+                for array_name, array in result.data_vars.items():
+                    if not np.array_equal(array.values, expected_arrays[str(array_name)], equal_nan=True):
+                        raise RuntimeError(f"array {array_name} of query {name} differs from the command line's")
             print_measurement(f"python {name}", seconds=summarize_seconds(runs))
 
     def compare_with_reference(self) -> None:
@@ -113,6 +132,12 @@ class PeerBenchmark:
             self.measure_queries(f"concurrent {strategy}", forced)
         if "concurrent" in steps:
             self.measure_queries("concurrent auto", self.queries)
+        if "cached" in steps:
+            cached = {name: query | {"cache": True} for name, query in self.queries.items()}
+            self.time_queries(cached)
+            self.measure_queries("concurrent cached", cached)
+        digest = hashlib.sha256("".join(self.hashes[name] for name in sorted(self.hashes)).encode())
+        print_measurement("results", query_count=len(self.hashes), sha256=digest.hexdigest()[:16])
         print_measurement("peak_memory_mib", **read_peak_memory_mib(self.nodes))
         if self.options.reference:
             self.compare_with_reference()
@@ -124,7 +149,7 @@ def main() -> None:
     parser.add_argument("work_directory", type=Path, help="keeps the cluster's data for later runs")
     parser.add_argument("queries", type=Path, nargs="+")
     parser.add_argument("--core-count", type=int, default=16)
-    parser.add_argument("--warmup-count", type=int, default=5, help="untimed runs of all queries at once")
+    parser.add_argument("--warmup-count", type=int, default=5, help="first runs of all queries at once, reported apart")
     parser.add_argument("--repeat-count", type=int, default=3)
     parser.add_argument("--steps", nargs="*", choices=STEPS, default=STEPS)
     parser.add_argument("--reference", type=Path, help="a script that checks QUERY.json RESULT.zarr GRANULES")
