@@ -30,6 +30,19 @@ A query takes less memory or fewer nodes if the predicted slowdown is smaller th
 running query should end, or the wait so far if that is longer. The second term bounds the loss when predictions are
 wrong. The factor of two, and a pass's cost of 25%, are guesses that have not been tuned on a workload.
 
+## Headroom
+
+A query in passes asks for all of a node's memory, and an overdue one earmarks all of it. Backfill does not help once the running
+queries have overrun their predictions, as they do under load, since a prediction assumes an idle cluster. Every small query then
+waits for a large one to end. Two rules prevent that:
+
+- A query that can run in passes takes at most 7/8 of what is free. The price is a second pass for one that needs more than that.
+- A query that needs at most 1/8 of a node may use memory earmarked for one that is at least 10 times as long, until that one has
+  waited for 10 minutes.
+
+Both come from reading the policy, and a test shows the case. In the day mix on nodes of 1 GiB the most delayed small queries spent
+under 30 ms on admission with or without them.
+
 ## Latency
 
 The path has two commits, acceptance (which also names the driver) and the end, and no polling. For a 200 x 200 query of
