@@ -94,7 +94,7 @@ class Deployment:
         values |= {"/opt/kelvin": self.distribution, "/etc/kelvin": node.directory}
         for name, value in values.items():
             command = command.replace(name, shlex.quote(str(value)))
-        command = command.replace("$NODE_ARGUMENTS", "node.memory=64MiB node.core_count=1")
+        command = command.replace("$NODE_ARGUMENTS", "node.memory=64MiB node.core_count=1 node.warmup_seconds=0")
         with (self.directory / f"{node.id}.log").open("ab") as log:
             node.process = subprocess.Popen(shlex.split(command), stdin=subprocess.DEVNULL, stdout=log, stderr=log)
 

@@ -89,6 +89,7 @@ def test_leader_is_replaced(deployment: Deployment) -> None:
         try:
             new = deployment.add_host("coordinator")
             deployment.start_node(new)
+            wait_for(lambda: f"node {new.id} started" in deployment.read_logs(), "the new coordinator listens")
             members = [f"{node.id}={node.address}:7400" for node in deployment.get_nodes("coordinator")]
             deployment.run_command("cluster", "set-coordinators", *members)
         finally:
