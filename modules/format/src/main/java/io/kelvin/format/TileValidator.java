@@ -87,7 +87,7 @@ public final class TileValidator {
       values = new double[maxReadingCount + Simd.PADDING];
       validityChecksums = new int[index.getChunkCount()];
       quantumHashes = new Integer[2 * index.getChunkCount()];
-      quanta = new int[maxReadingCount];
+      quanta = new int[maxReadingCount + Simd.PADDING];
     }
 
     /** Returns 0 after the last column chunk. */
