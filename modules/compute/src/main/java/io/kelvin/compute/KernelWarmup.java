@@ -2,6 +2,7 @@ package io.kelvin.compute;
 
 import io.kelvin.core.DatasetStats;
 import io.kelvin.core.QueryParser;
+import io.kelvin.format.TileValidator;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
@@ -70,6 +71,8 @@ public final class KernelWarmup {
         queries.get(index).finishBlocks();
         tiles.forEach(queries.get(index)::addAsRows);
       }
+      // The validator of uploads has vector kernels of its own; see journal/ingest-speed.md.
+      TileValidator.validate(tiles.get(round % tiles.size()).bytes());
     }
     return false;
   }
