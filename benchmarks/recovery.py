@@ -140,8 +140,8 @@ class Benchmark:
         victims[0].send_signal(signal.SIGCONT)
         self.cluster.network.remove_blocks(self.cluster.network.create_isolation(victims[0].id))
         self.cluster.start_stopped_nodes()
-        if kind == "kill" and victims[0].role == "compute":
-            self.run_queries(create_queries(1))  # warms up the new JVM
+        # A new JVM is cold, and connections that were cut need seconds to resume.
+        self.run_queries(create_queries(1))
         return run, roles
 
     def _find_drivers(self, queries: dict[str, JsonObject]) -> dict[str, Node]:

@@ -15,6 +15,7 @@ from typing import Any
 from urllib.parse import urlencode, urlsplit
 
 import xarray as xr
+import zarr  # noqa: F401 (it fails if two threads import it at the same time)
 
 from faults import model
 from faults.history import Event, History, describe_error, get_time
