@@ -1,0 +1,55 @@
+# The cost model: physical terms, rates fitted on the cluster
+
+## Problem
+
+`auto` has to choose a strategy, a node count and a reservation, and say how long the query will take, on hardware that the
+author has never seen. The first version multiplied guessed constants by one measured scan speed. It tried one node count and three group
+counts, spread a section evenly over its blocks, and knew nothing of links, load or data placement.
+
+## What was chosen
+
+1. **Count the work by placing it.** `TrafficEstimator` assigns homes with the driver's own `HomeAssigner`, deals out the tasks as
+   stealing would, and counts readings, replicas, messages and bytes. Formulas in P and G, as in
+   [the predictions](strategy-predictions.md), assume that tasks are not local, and are off by two orders of magnitude once they are.
+2. **Time is a smooth maximum of pipelines** (cores, the busiest storage node, a node's link, the busiest holder), plus latency, plus
+   the finishing phase: 27 terms in `CostTerm`.
+3. **Nodes measure four speeds**, which give each term an initial rate. A query is one sample, and the estimate is a low quantile of
+   32, because cold code and overload only ever slow a sample down.
+4. **The leader fits the rates** to the last 96 finished queries (`Calibrator`): least squares of the logarithm of the time, with
+   linear tails, and a penalty for leaving the initial rates. One rate scales everything, so that a slow machine does not distort
+   the proportions that decide between plans.
+
+| Option | Verdict |
+|---|---|
+| The last second of scanning as the node's speed (first version) | Replaced. One cold or starved task overwrote it |
+| Node speeds alone | Kept for the first queries. They cannot see that storage nodes are shared, or that nodes share cores.  |
+| Each driver keeps its own corrections | Not built. With 200 drivers each would see few queries, and keep its cold ones for long |
+| Fit corrections to the node speeds instead of absolute rates | Not built. The speeds drift with the mix of queries, and the corrections would have to chase them |
+| Choose the fastest plan | Replaced by the least time plus delay to others, so that a storage-bound query leaves nodes and memory free |
+
+## What went wrong
+
+- **`auto` lost to the plan that it chose.** On 16 machines, queries for which it chose replicated on all nodes took 417 and 379 ms,
+  against 278 and 258 ms forced. Drivers rotated over the nodes, so the planner rarely got compiled, and the search ran in the
+  interpreter. On 200 machines planning took 300 to 750 ms of a 2 s query. Now the most recent driver wins a tie, and forced
+  strategies are evaluated for `explain` only. The study was at fault too: `auto` always ran first, and paid for compiling each query's
+  expressions. The two causes were fixed together, so their shares are unknown. On new queries (one machine) the ratio to the best
+  forced strategy was then 0.93 in geometric mean; before, on separate machines, it was 1.16.
+- **The last node got up to 1.5 shares.** The bisection over the work per node accepted an excess there. A unit test found it.
+- **A burst is mispredicted.** Twelve queries that are submitted at once all see an idle cluster: 2.8 s predicted, 7.7 s actual. The
+  leader gives such observations a low weight, from the load at their end.
+- **A slow link between two groups is invisible.** There is one peer bandwidth for the cluster. See [the study](strategy-study.md).
+
+## Planning time
+
+CPU time of one thread, compiled, for random sections, on a machine with a load of 170:
+
+| Sections | Nodes | Grid | First version of the new estimate | With a shortcut for sections within one block |
+|---|---|---|---|---|
+| 70,000 | 8 | 1° | 30 ms | 20 ms |
+| 70,000 | 8 | 0.05° | 30 ms | 21 ms |
+| 1,000,000 | 200 | 0.05° | 1.2 s | 1.1 s |
+| 1,000,000 | 1,000 | 0.004° (4 billion cells) | 6.7 s | not measured |
+
+Nine tenths of the 20 ms is the pass over sections, not the search. The aim of a few milliseconds is missed. The last row visits
+about 400 blocks per section, twice; a difference array would remove one of those passes.
