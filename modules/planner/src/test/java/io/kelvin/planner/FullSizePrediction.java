@@ -6,7 +6,7 @@ public final class FullSizePrediction {
 
   public static void main(String[] arguments) {
     for (int tileCount : new int[] {1_000, 10_000, 100_000, 1_000_000}) {
-      for (int gridWidth : new int[] {3_600, 16_000, 50_000, 140_000}) {
+      for (int gridWidth : new int[] {3_500, 16_000, 50_000, 140_000}) {
         long startNanos = System.nanoTime();
         Planner planner = FullSizeArchive.planMean(tileCount, gridWidth);
         double planningSeconds = (double) (System.nanoTime() - startNanos) / 1e9;
