@@ -27,6 +27,11 @@ public final class FailureDetector {
   /** The extension loses this fraction per tick, so that it outlasts a short overload. */
   private static final double EXTENSION_DECAY = 0.02;
 
+  /** A busy node among hundreds on one machine is late by itself, without moving the median. */
+  private static final long EXTENSION_MILLIS_PER_HOST_NODE = 25;
+
+  private static final int MAX_UNSTARVED_HOST_NODES = 32;
+
   /** With fewer nodes, the median says little about the machine. */
   private static final int MIN_SAMPLE_COUNT = 3;
 
@@ -85,13 +90,15 @@ public final class FailureDetector {
   }
 
   /** Advances the clock, and returns the nodes whose timeout has passed, once each. */
-  List<String> removeSilentNodes() {
+  List<String> removeSilentNodes(long maxHostNodeCount) {
     observedMillisAtTick = getObservedMillis();
     lastTickMillis = loop.getMillis();
     extensionMillis =
         Math.max(
             (long) (extensionMillis * (1 - EXTENSION_DECAY)),
-            Math.min(MAX_EXTENSION_MILLIS, LATENESS_FACTOR * getMedianLatenessMillis()));
+            Math.min(MAX_EXTENSION_MILLIS, LATENESS_FACTOR * getMedianLatenessMillis())
+                + EXTENSION_MILLIS_PER_HOST_NODE
+                    * Math.max(0, maxHostNodeCount - MAX_UNSTARVED_HOST_NODES));
     long timeoutMillis = 2 * getIntervalMillis() + TIMEOUT_MARGIN_MILLIS + extensionMillis;
     List<String> silentNodeIds = new ArrayList<>();
     arrivalsByNode.forEach(

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -272,7 +273,13 @@ public final class Membership implements Admission.ComputeNodes {
   }
 
   private void detectFailures() {
-    for (String nodeId : detector.removeSilentNodes()) {
+    Map<String, Integer> nodeCountsByHost = new HashMap<>();
+    int maxHostNodeCount = 0;
+    for (Node node : getNodes(Node::isLive)) {
+      int count = nodeCountsByHost.merge(node.getInfo().getHost(), 1, Integer::sum);
+      maxHostNodeCount = Math.max(maxHostNodeCount, count);
+    }
+    for (String nodeId : detector.removeSilentNodes(maxHostNodeCount)) {
       Node node = getNode(nodeId);
       setState(node, Node.State.DEAD);
       // A registration in flight decides the record's state.
