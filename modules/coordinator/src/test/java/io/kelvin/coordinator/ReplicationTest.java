@@ -25,6 +25,24 @@ class ReplicationTest {
   }
 
   @Test
+  void delayedLossReportOfTheLastCopyIsCorrectedAtOnce() {
+    TestCluster pair = new TestCluster(2, 0);
+    pair.ingestTiles(1);
+    pair.storageNodes.getLast().kill();
+    FakeNode survivor = pair.storageNodes.getFirst();
+    pair.await(
+        pair.callLeader(
+            LeaderMethods.REPORT_LOST_TILES,
+            ReportLostTilesRequest.newBuilder()
+                .setNodeId(survivor.id)
+                .setIncarnation(survivor.getInfo().getIncarnation())
+                .addAllBlobIds(survivor.tiles)
+                .build()));
+    pair.loop.runFor(2_000);
+    pair.assertReplication(1);
+  }
+
+  @Test
   void deadNodeIsRepairedAfterTheGraceByEverySurvivor() {
     node.kill();
     cluster.loop.runUntil(() -> cluster.getState(node) == Node.State.DEAD, 3_000);

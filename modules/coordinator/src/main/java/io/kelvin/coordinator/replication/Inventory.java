@@ -15,8 +15,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
@@ -44,6 +46,7 @@ final class Inventory {
   private final Map<Node, Reconciliation> running = new HashMap<>();
   private final Map<Node, Long> lastEndMillis = new HashMap<>();
   private final Map<Node, Long> lastFailureMillis = new HashMap<>();
+  private final Set<String> requestedNodeIds = new HashSet<>();
 
   Inventory(
       LeaderTerm term,
@@ -63,6 +66,11 @@ final class Inventory {
   /** While this is true, no replica may be trimmed from the node: its listing could add it back. */
   boolean isReconciling(Node node) {
     return running.containsKey(node);
+  }
+
+  /** Makes the node's next periodic inventory due now. */
+  void requestReconciliation(String nodeId) {
+    requestedNodeIds.add(nodeId);
   }
 
   private void onNodeChanged(Node node) {
@@ -87,7 +95,10 @@ final class Inventory {
           node.getState() == Node.State.STARTING
               ? running.size() < MAX_CONCURRENT_COUNT
                   && (failureMillis == null || nowMillis - failureMillis >= RETRY_DELAY_MILLIS)
-              : node.isLive() && running.isEmpty() && nowMillis - endMillis >= periodMillis;
+              : node.isLive()
+                  && running.isEmpty()
+                  && (nowMillis - endMillis >= periodMillis
+                      || requestedNodeIds.contains(node.getId()));
       if (isDue && !running.containsKey(node)) {
         startReconciliation(node);
       }
@@ -97,6 +108,7 @@ final class Inventory {
   private void startReconciliation(Node node) {
     Reconciliation reconciliation = new Reconciliation(node);
     running.put(node, reconciliation);
+    requestedNodeIds.remove(node.getId());
     CompletableFuture<Void> completion = reconciliation.run();
     term.logFailure(completion, "the inventory of node " + node.getId());
     completion.whenCompleteAsync(

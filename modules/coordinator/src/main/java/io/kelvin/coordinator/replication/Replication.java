@@ -32,6 +32,7 @@ public final class Replication {
   private final ReplicaSets replicaSets;
   private final TileIngest ingest;
   private final Repair repair;
+  private final Inventory inventory;
   private final Trimmer trimmer;
   private final Rebalancer rebalancer;
   private final ResultRepair resultRepair;
@@ -47,8 +48,7 @@ public final class Replication {
     ingest = new TileIngest(term, membership, placement, blobIds);
     TileCopier copier = new TileCopier(term, membership, replicaSets, blobs);
     repair = new Repair(term, membership, placement, replicaSets, copier);
-    Inventory inventory =
-        new Inventory(term, membership, replicaSets, blobs, repair::checkReplicas);
+    inventory = new Inventory(term, membership, replicaSets, blobs, repair::checkReplicas);
     trimmer = new Trimmer(term, membership, replicaSets, copier, inventory, blobs);
     rebalancer = new Rebalancer(term, membership, placement, replicaSets, copier);
     resultRepair = new ResultRepair(term, membership, placement, blobs);
@@ -86,6 +86,8 @@ public final class Replication {
             removedIds -> {
               if (!removedIds.isEmpty()) {
                 LOG.warn("node {} lost {} tiles", request.getNodeId(), removedIds.size());
+                // A delayed report can name a copy that has been repaired since.
+                inventory.requestReconciliation(request.getNodeId());
                 repair.checkReplicas();
               }
               return Empty.getDefaultInstance();
