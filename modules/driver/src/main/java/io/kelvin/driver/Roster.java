@@ -45,6 +45,7 @@ final class Roster {
 
   private static final long STALL_MILLIS_PER_HOST_NODE = 80;
   private static final int MAX_UNSTARVED_HOST_NODES = 32;
+  private static final int MIN_FAILED_OPEN_COUNT = 5;
   private static final int MAX_DOUBLINGS = 5;
 
   /** The events of a roster. */
@@ -62,6 +63,7 @@ final class Roster {
   /** A node that has failed in this query. Each failure doubles its timeouts and its exclusion. */
   private static final class History {
     int evictionCount;
+    int failedOpenCount;
     long excludedUntilMillis;
     boolean isSuspected;
   }
@@ -188,7 +190,6 @@ final class Roster {
 
   private void acceptGrant(ReserveMemoryResponse grant) {
     if (grant.getNodesCount() == 0) {
-      firstUnusedGrantMillis = null;
       reserveMemory();
       return;
     }
@@ -245,6 +246,8 @@ final class Roster {
             .setSessionId(scope.createId())
             .setIncarnation(node.getIncarnation())
             .setAdoptsPartials(!hasSettled && !histories.containsKey(node.getNodeId()))
+            // A node that returns has longer timeouts, so it must have recovered first.
+            .setMaxStalledMillis(isSuspected(node.getNodeId()) ? STALL_MILLIS : 0)
             .setPeerTimeoutMillis(getTimeouts(node).silenceMillis())
             .build();
     sendOpen(node, group, request, MAX_REFUSAL_RETRIES);
@@ -278,13 +281,15 @@ final class Roster {
           scope.logInfo("cannot use " + node.getNodeId() + ": " + failure.getMessage());
           channel.close();
           excludeNode(node, !isRefused);
-          checkSessionTimeout(failure);
+          recordFailedOpen(node, failure);
           endOpening();
         });
   }
 
-  private void checkSessionTimeout(KelvinException failure) {
-    if (firstUnusedGrantMillis != null
+  /** Time alone does not end the query, because it may have waited in the leader's queue. */
+  private void recordFailedOpen(NodeInfo node, KelvinException failure) {
+    if (++getHistory(node).failedOpenCount >= MIN_FAILED_OPEN_COUNT
+        && firstUnusedGrantMillis != null
         && scope.getMillis() - firstUnusedGrantMillis > NO_SESSION_TIMEOUT_MILLIS) {
       throw new KelvinException(
           ErrorCode.INSUFFICIENT_NODES,
@@ -300,6 +305,7 @@ final class Roster {
     History history = histories.get(participant.node.getNodeId());
     if (history != null) {
       history.isSuspected = false;
+      history.failedOpenCount = 0;
     }
     participants.add(participant);
     firstUnusedGrantMillis = null;
@@ -322,9 +328,13 @@ final class Roster {
     }
   }
 
+  private History getHistory(NodeInfo node) {
+    return histories.computeIfAbsent(node.getNodeId(), key -> new History());
+  }
+
   private void excludeNode(NodeInfo node, boolean isSuspected) {
     usedNodeIds.remove(node.getNodeId());
-    History history = histories.computeIfAbsent(node.getNodeId(), key -> new History());
+    History history = getHistory(node);
     history.isSuspected = isSuspected;
     history.excludedUntilMillis =
         scope.getMillis() + (EXCLUSION_MILLIS << Math.min(history.evictionCount, MAX_DOUBLINGS));

@@ -126,6 +126,12 @@ public final class QueryExecutor {
       throw new KelvinException(
           ErrorCode.FENCED, "session " + request.getSessionId() + " has been superseded");
     }
+    long stalledMillis = resources.workers().getStalledMillis();
+    if (request.getMaxStalledMillis() > 0 && stalledMillis > request.getMaxStalledMillis()) {
+      throw new KelvinException(
+          ErrorCode.UNAVAILABLE,
+          "the node's workers have been stalled for " + stalledMillis + " ms");
+    }
     PartialTable partials;
     if (earlier != null
         && request.getAdoptsPartials()

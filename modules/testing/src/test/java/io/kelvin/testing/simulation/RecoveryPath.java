@@ -24,6 +24,7 @@ enum RecoveryPath {
   PLANNING_ABANDONED("giving up planning", ""),
   SESSION_NOT_OPENED("cannot use", ""),
   SESSION_REFUSED,
+  STALLED_NODE_KEPT_OUT("cannot use", "stalled"),
   DRIVER_DIED("moving the driver", "died or restarted"),
   DRIVER_SILENT("moving the driver", "no report"),
   DRIVER_FENCED,

@@ -7,6 +7,7 @@ import io.kelvin.protocol.proto.AttemptReport;
 import io.kelvin.protocol.proto.ExecutorCommand;
 import io.kelvin.protocol.proto.OpenQueryRequest;
 import io.kelvin.protocol.proto.PartialRef;
+import io.kelvin.protocol.proto.QueryPhase;
 import io.kelvin.protocol.proto.RunTask;
 import io.kelvin.protocol.proto.StartDriverRequest;
 import io.kelvin.protocol.proto.SyncRequest;
@@ -46,7 +47,7 @@ final class RedoChecker implements FakeNetwork.Observer {
           open.getShape().getPlanHash());
     } else if (call.request() instanceof StartDriverRequest start) {
       forgetUnreportedSlices(start);
-    } else if (call.request() instanceof SyncRequest sync) {
+    } else if (call.request() instanceof SyncRequest sync && isActive(sync.getQueryId())) {
       for (ExecutorCommand command : sync.getCommandsList()) {
         RunTask task = command.getRunTask();
         if (command.hasRunTask()
@@ -103,6 +104,12 @@ final class RedoChecker implements FakeNetwork.Observer {
           .getFinishedSlicesList()
           .forEach(slice -> finishMillis.put(new SliceKey(planHash, slice.getSlice()), 0L));
     }
+  }
+
+  /** The holders of a cancelled query free its partials before its driver stops. */
+  private boolean isActive(long queryId) {
+    return cluster.catalog.findQuery(queryId).orElseThrow().getPhase()
+        == QueryPhase.QUERY_PHASE_ACTIVE;
   }
 
   private long getPlanHash(SyncRequest sync) {
