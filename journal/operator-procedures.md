@@ -10,6 +10,7 @@ Backup, restore, drain and the change of coordinators had unit tests on a fake n
 | A follower received the leader's responses, with their download tickets, in clear text although clients used TLS | Listing where each secret travels | Forwarded responses use AES-GCM whenever HTTP uses TLS |
 | `remove-node` failed on a remote cluster right after the node's stop, because the leader had not yet counted it as dead | The test | It waits for the failure detector, as it already did in a local cluster |
 | A replaced coordinator stayed in the status as `dead` until the others restarted | The test | One that is neither a member nor running is left out |
+| A command gave up with "no coordinator accepts connections" although one was up: on a starved machine its first attempt outlasted the 2 s timeout | 1 of 47 queries during restarts in network namespaces, at a load average above 200 | The clients try every endpoint first |
 | Drivers logged query ids without leading zeros, so a search missed one query in eight | Reading | One formatter |
 
 ## Options that were not built
@@ -26,3 +27,10 @@ Backup, restore, drain and the change of coordinators had unit tests on a fake n
 After a restore the disks held one file more than two per tile, which looked like a lost deletion. Its only other copy was on a node that
 had been drained before the backup, so it was in no catalog: most likely an upload that was repeated under load, whose files stay until
 `upload_timeout_seconds`. The test now checks that no file has more than two copies and that none disappears.
+
+## On five network namespaces
+
+The archive was also installed once as the manual says: read-only, with an unprivileged user, host names, and the unit's command, though
+not under a running systemd. All eight nodes were restarted in turn, a killed coordinator was replaced, and the new one became the leader
+of nodes that had the old file. A capture of four hosts' interfaces (171 MB) had no occurrence of the token, the secret or `ticket=`,
+and 645 lines with a query's array name, as expected without `tls.between_nodes`.

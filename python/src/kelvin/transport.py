@@ -89,6 +89,7 @@ class Transport:
         retry = retry or self.create_retry()
         connect_deadline = time.monotonic() + _FIRST_CONNECT_TIMEOUT_SECONDS
         index = self._preferred_index
+        attempt_count = 0
         while True:
             try:
                 timeout_seconds = wait_seconds + retry.attempt_timeout_seconds
@@ -101,7 +102,9 @@ class Transport:
                 self._has_connected |= not isinstance(error.__cause__, urllib3.exceptions.NewConnectionError)
                 if error.code not in _TRANSIENT_CODES:
                     raise
-                if not self._has_connected and time.monotonic() >= connect_deadline:
+                attempt_count += 1
+                has_tried_all = attempt_count >= len(self.endpoints)
+                if not self._has_connected and has_tried_all and time.monotonic() >= connect_deadline:
                     message = f"no coordinator accepts connections at {self.endpoints}; is the cluster running?"
                     raise create_error("unavailable", message) from error
                 index = self._preferred_index = (index + 1) % len(self.endpoints)

@@ -82,6 +82,7 @@ final class Coordinators {
       ReplyReader<T> reader) {
     String idempotencyKey = method.equals("GET") ? null : createRequestId();
     int endpointCount = options.endpoints().size();
+    int attemptCount = 0;
     for (int index = preferredIndex; ; index = (index + 1) % endpointCount) {
       String url = options.endpoints().get(index) + path;
       KelvinException failure;
@@ -106,7 +107,10 @@ final class Coordinators {
         throw failure;
       }
       preferredIndex = (index + 1) % endpointCount;
-      if (!hasConnected && retry.getElapsedMillis() >= FIRST_CONNECT_TIMEOUT_MILLIS) {
+      attemptCount++;
+      if (!hasConnected
+          && attemptCount >= endpointCount
+          && retry.getElapsedMillis() >= FIRST_CONNECT_TIMEOUT_MILLIS) {
         throw new KelvinException(
             ErrorCode.UNAVAILABLE,
             "no coordinator accepts connections at " + options + "; is the cluster running?",

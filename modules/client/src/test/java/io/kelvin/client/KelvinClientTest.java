@@ -46,6 +46,21 @@ class KelvinClientTest {
   }
 
   @Test
+  void triesEveryEndpointAfterASlowStart() throws IOException, InterruptedException {
+    server.addReplies("/", Reply.ofJson("version", 7));
+    String closedUrl;
+    try (ServerSocket socket = FakeServer.createPausedSocket()) {
+      closedUrl = FakeServer.getUrl(socket);
+    }
+    var coordinators =
+        new Coordinators(new ConnectionOptions(List.of(closedUrl, server.getUrl()), "token"));
+    Retry retry = coordinators.createRetry();
+    Thread.sleep(2100);
+    var reply = coordinators.send("GET", "/v1/datasets", null, 0, retry, HttpSender::readJson);
+    assertEquals(7L, reply.get("version"));
+  }
+
+  @Test
   void retriesTruncatedReply() {
     byte[] prefix = "{\"vers".getBytes(StandardCharsets.UTF_8);
     server.addReplies("/", new Reply(200, prefix, 100, ""), Reply.ofJson("version", 7));
