@@ -89,3 +89,19 @@ With coarse coordinates a request has fewer bytes, and a storage node's own code
 of four storage nodes had it, during six rounds of the 12 queries on a loaded machine. A round then cost 1.7 s of CPU on each, against
 2.2 s with C1 alone, but the first two rounds cost 3 s more, and resident memory rose from 82 to 105 MiB, of the 128 allowed. It
 breaks even after about nine rounds. Storage nodes stay with C1.
+
+## Fewer requests, longer ranges
+
+After coarse coordinates, everything outside the worker threads cost more CPU than the workers did. Two ways to make reads larger were
+tried on the 12 queries (6 compute nodes on 12 shared vCPUs; core-seconds per round). Neither was kept.
+
+| Change | Storage | Compute, all threads | Merged, MB |
+|---|---|---|---|
+| Requests of 1 MiB (two rounds) | 8.4, 8.0 | 44.6, 41.9 | 150, 154 |
+| Requests of 2 MiB | 8.2, 8.3 | 45.3, 42.8 | 166, 170 |
+| Sections ordered by block, then tile (three alternating rounds) | 8.9, 9.4, 8.7 | 50.1, 49.0, 43.1 | 146 to 166 |
+| By group of 4 blocks, then tile | 8.7, 8.6, 8.4 | 52.0, 48.5, 46.2 | 174 to 250 |
+| By group of 16 blocks, then tile | 8.4, 8.1, 8.1 | 49.1, 47.9, 48.3 | 248 to 310 |
+
+The guess was that the fixed cost of a request or a range dominates. Longer ranges save under a tenth on storage nodes, and the workers
+lose that again, because a task then touches more cells than its core's cache holds.
