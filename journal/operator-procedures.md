@@ -33,4 +33,5 @@ had been drained before the backup, so it was in no catalog: most likely an uplo
 The archive was also installed once as the manual says: read-only, with an unprivileged user, host names, and the unit's command, though
 not under a running systemd. All eight nodes were restarted in turn, a killed coordinator was replaced, and the new one became the leader
 of nodes that had the old file. A capture of four hosts' interfaces (171 MB) had no occurrence of the token, the secret or `ticket=`,
-and 645 lines with a query's array name, as expected without `tls.between_nodes`.
+and 645 lines with a query's array name, as expected without `tls.between_nodes`. After a restore, the 8 files of
+later tiles stayed until `enable-collection`, and were then deleted.
