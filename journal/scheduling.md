@@ -60,4 +60,4 @@ The largest third pays, as it must when throughput is unchanged. The constants a
 - **Storage nodes answer in order of arrival.** On one machine their queues are short. Where they are the bottleneck, a small
   query's two reads will each wait as long as a large one's; this has not been measured.
 - **The benchmark's client**, in these runs, was one session. Linux shares the CPU between sessions, and each node has its own, so
-  all clients together had one node's share. Each now has a session.
+  all clients together had one node's share. Each now has a session; on an overloaded machine the ratio was then 4.8 and 3.4.

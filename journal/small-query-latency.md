@@ -44,3 +44,5 @@ and 12 slices to 3 and 1 (256 x 256 tiles). Its time was not measured by itself.
 **Fewer tasks, which failed.** A minimum of 2^18 readings per task instead of 2^15 cut query 12 from 32 tasks to 5, so that one
 round would do. The tenth percentile of 150 runs was 56 and 50 ms before, and 59 and 47 ms after; for query 11, 97 and 77 against 97 and
 85 ms. That is noise, so the minimum stayed.
+
+The end-to-end times have not been measured again on a quiet machine with these changes.
