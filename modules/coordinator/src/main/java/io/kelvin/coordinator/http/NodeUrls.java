@@ -30,13 +30,15 @@ final class NodeUrls {
     if (relays.isEmpty()) {
       throw createNoRelayError(leader.membership());
     }
-    List<Node> withSpace =
-        relays.stream()
-            .filter(node -> !node.isLive() || node.getHeartbeat().getFreeDiskBytes() > 0)
-            .toList();
+    List<Node> withSpace = relays.stream().filter(node -> !isFull(node)).toList();
     if (withSpace.isEmpty()) {
+      // A node that is late or restarting is no relay now, but may have space.
+      Membership membership = leader.membership();
+      boolean isLasting =
+          membership.getNodes(node -> !node.isStorage()).stream()
+              .allMatch(node -> isFull(node) || membership.isLastinglyUnavailable(node));
       throw new KelvinException(
-          ErrorCode.DISK_FULL,
+          isLasting ? ErrorCode.DISK_FULL : ErrorCode.UNAVAILABLE,
           "an upload passes through a compute node's disk, and all %d are full, such as that of %s"
               .formatted(relays.size(), relays.getFirst().getId()));
     }
@@ -135,6 +137,10 @@ final class NodeUrls {
     List<Node> relays = new ArrayList<>(healthy.isEmpty() ? possible : healthy);
     Collections.shuffle(relays, leader.term().getRandom());
     return relays;
+  }
+
+  private static boolean isFull(Node node) {
+    return node.isLive() && node.getHeartbeat().getFreeDiskBytes() <= 0;
   }
 
   private static KelvinException createNoRelayError(Membership membership) {
