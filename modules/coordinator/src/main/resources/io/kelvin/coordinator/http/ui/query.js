@@ -50,8 +50,7 @@ function showPlan(plan) {
       ? createElement("abbr", { title: candidate.infeasible_reason }, "infeasible")
       : formatSeconds(candidate.predicted_seconds),
   ];
-  const forcedCandidates = plan?.candidates.filter((candidate) => candidate.is_forced) ?? [];
-  const rows = forcedCandidates.map((candidate) => describeCandidate(candidate, "if forced"));
+  const rows = (plan?.candidates ?? []).map((other) => describeCandidate(other, other.is_forced ? "if forced" : "candidate"));
   if (plan) {
     rows.unshift(describeCandidate(plan, createBadge("chosen")));
   }
