@@ -4,8 +4,10 @@ import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.proto.AttemptReport;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,7 @@ final class FailureLimits {
   private final int maxEvictionsWithoutProgress;
   private final Map<String, Streak> streaks = new HashMap<>();
   private final Map<String, Integer> fullDiskCounts = new HashMap<>();
+  private final Set<String> restartedSubjects = new HashSet<>();
   private final TreeSet<String> nodesLostWithoutProgress = new TreeSet<>();
   private int evictionsWithoutProgress;
 
@@ -47,6 +50,15 @@ final class FailureLimits {
     forgetFailures(subject);
     evictionsWithoutProgress = 0;
     nodesLostWithoutProgress.clear();
+  }
+
+  /** Starts a new period if the attempt would end the query; true at most once per subject. */
+  boolean tryRestartPeriod(String subject, Attempt attempt) {
+    Streak streak = streaks.get(subject);
+    return streak != null
+        && attempt.startMillis() - streak.startMillis() > FAILURE_TIMEOUT_MILLIS
+        && restartedSubjects.add(subject)
+        && streaks.remove(subject, streak);
   }
 
   void forgetFailures(String subject) {

@@ -41,11 +41,25 @@ record TaskOutcomes(
     } else if (ledger.findSlicesNeeding(task).isEmpty()) {
       limits.forgetFailures("task " + task);
     } else if (report.getUnreadableBlobIdsCount() == 0) {
-      limits.recordFailure("task " + task, attempt, () -> limits.createUnreachableError(report));
-      retryLater(task, null);
+      retryContributions(attempt, report);
     } else {
       retryReading(attempt, runner, report.getUnreadableBlobIdsList());
     }
+  }
+
+  /** A holder can advance too slowly to answer in time. Its eviction is the last resort. */
+  private void retryContributions(Attempt.OfTask attempt, AttemptReport report) {
+    String subject = "task " + attempt.task();
+    if (limits.tryRestartPeriod(subject, attempt)) {
+      for (String address : report.getFailedAddressesList()) {
+        Participant holder = roster.findByAddress(address);
+        if (holder != null) {
+          scope.execute(() -> roster.evict(holder, "it takes no contribution of " + subject));
+        }
+      }
+    }
+    limits.recordFailure(subject, attempt, () -> limits.createUnreachableError(report));
+    retryLater(attempt.task(), null);
   }
 
   /** A node that cannot spill has broken partials, but another node may have room for them. */

@@ -9,10 +9,12 @@ import io.kelvin.fakes.FakeNetwork;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 
 /** The events of one seed. It keeps their text only if asked to, since that is slow. */
 final class Trace implements FakeNetwork.Observer {
   private static final int MAX_MESSAGE_LENGTH = 600;
+  private static final Pattern SPILL_FILE_SUFFIX = Pattern.compile("-\\d+\\.spill");
 
   private final FakeLoop clock;
   private final boolean isRecording;
@@ -29,7 +31,7 @@ final class Trace implements FakeNetwork.Observer {
 
   void add(Supplier<String> event) {
     if (isRecording) {
-      lines.add(clock.getMillis() + " " + event.get());
+      lines.add(clock.getMillis() + " " + removeFileNames(event.get()));
     }
   }
 
@@ -48,13 +50,21 @@ final class Trace implements FakeNetwork.Observer {
     add(() -> describe(call, "<-") + failure.getCode() + " " + failure.getMessage());
   }
 
+  /** The JDK names temporary files at random. */
+  private static String removeFileNames(String text) {
+    return SPILL_FILE_SUFFIX.matcher(text).replaceAll(".spill");
+  }
+
   private static String describe(FakeNetwork.Call call, String arrow) {
     return call.from() + " " + arrow + " " + call.to() + " " + call.method().name() + " ";
   }
 
   private static String describe(MessageLite message) {
     String text =
-        TextFormat.printer().emittingSingleLine(true).printToString((MessageOrBuilder) message);
+        removeFileNames(
+            TextFormat.printer()
+                .emittingSingleLine(true)
+                .printToString((MessageOrBuilder) message));
     return text.length() <= MAX_MESSAGE_LENGTH
         ? text
         : text.substring(0, MAX_MESSAGE_LENGTH) + "... " + text.hashCode();
