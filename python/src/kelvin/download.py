@@ -1,10 +1,12 @@
 """Downloads the slices of a result in parallel while the query runs."""
 
+import math
 import time
 from collections.abc import Callable, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass
 from typing import Generic, Protocol, TypeVar
+from urllib.parse import urlsplit
 
 from kelvin.errors import KelvinError, create_error
 from kelvin.packs import Content, parse_pack
@@ -43,6 +45,7 @@ class SliceDownloader(Generic[Sink]):
         self._query_path = query_path
         self._create_sink = create_sink
         self._retry: Retry | None = None  # its deadline counts from the first failure
+        self._failure_times: dict[str, float] = {}
         self._workers = ThreadPoolExecutor(_CONNECTION_COUNT)
 
     def run(self, poll_slices: Callable[[dict[str, str]], JsonObject]) -> Download[Sink]:
@@ -85,11 +88,13 @@ class SliceDownloader(Generic[Sink]):
     def _download_slice(self, urls: list[str], sink: Sink) -> None:
         timeout_seconds = (self._retry or Retry(0)).attempt_timeout_seconds
         error = create_error("data_unavailable", "no compute node is live")
-        for url in urls:
+        # A silent host would otherwise cost a timeout for each of its slices.
+        for url in sorted(urls, key=lambda url: self._failure_times.get(urlsplit(url).netloc, -math.inf)):
             try:
                 sink.add_chunks(parse_pack(self._transport.send_once("GET", url, timeout_seconds).data))
                 return
             except KelvinError as failure:
+                self._failure_times[urlsplit(url).netloc] = time.monotonic()
                 error = failure
         raise error
 

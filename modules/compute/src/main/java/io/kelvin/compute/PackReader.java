@@ -30,9 +30,11 @@ final class PackReader {
 
   private final List<RemoteBlob> copies;
   private final ByteBudget budget;
+  private final Consumer<String> onTimeout;
   private int copyIndex;
 
-  PackReader(List<RemoteBlob> copies, ByteBudget budget) {
+  PackReader(List<RemoteBlob> copies, ByteBudget budget, Consumer<String> onTimeout) {
+    this.onTimeout = onTimeout;
     this.copies = copies;
     this.budget = budget;
   }
@@ -114,6 +116,9 @@ final class PackReader {
             failure -> {
               KelvinException error = KelvinException.from(failure);
               copy.reportIfCorrupt(error);
+              if (error.getCode() == ErrorCode.TIMEOUT) {
+                onTimeout.accept(copy.address());
+              }
               failures.put(copy.address(), error);
               copyIndex = (copyIndex + 1) % copies.size();
               return readFromAny(attemptCount + 1, failures, attempt);

@@ -15,14 +15,24 @@ import io.kelvin.transport.Payload;
 import io.kelvin.transport.http.HttpResponse;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Serves slice packs and their Zarr chunks. It sends only bytes whose checksum it has verified. */
 public final class ResultDownloader {
+  private static final long SUSPICION_MILLIS = 20_000;
+
   private final BlobService blobs;
   private final BlobContext context;
   private final String ownAddress;
   private final ByteBudget budget;
+
+  /**
+   * Until when each node is read last, so that a silent one costs one timeout, not one per slice.
+   */
+  private final Map<String, Long> suspectedUntilMillis = new ConcurrentHashMap<>();
 
   /** Creates a downloader whose relayed bytes take at most about {@code memoryBytes}. */
   public ResultDownloader(BlobService blobs, String ownAddress, long memoryBytes) {
@@ -94,11 +104,20 @@ public final class ResultDownloader {
 
   PackReader createReader(BlobId blob, List<String> sourceAddresses) {
     BlobKey key = BlobKey.of(blob);
+    long nowMillis = context.loop().getMillis();
+    suspectedUntilMillis.values().removeIf(millis -> millis <= nowMillis);
+    Set<String> suspects = Set.copyOf(suspectedUntilMillis.keySet());
     List<RemoteBlob> copies =
         sourceAddresses.stream()
-            .sorted(Comparator.comparing(address -> !address.equals(ownAddress)))
+            .sorted(
+                Comparator.<String, Boolean>comparing(suspects::contains)
+                    .thenComparing(address -> !address.equals(ownAddress)))
             .map(address -> new RemoteBlob(context.transport(), address, key))
             .toList();
-    return new PackReader(copies, budget);
+    return new PackReader(
+        copies,
+        budget,
+        address ->
+            suspectedUntilMillis.put(address, context.loop().getMillis() + SUSPICION_MILLIS));
   }
 }
