@@ -114,7 +114,7 @@ class CatalogBenchmark:
         self.start_cluster()
         self.measure_small_query("small_query_small_catalog")
         self.restore_backup()
-        measure_step("cluster_start", self.start_cluster)
+        measure_step("first_start", self.start_cluster)
         self.measure_small_query("small_query_large_catalog")
         for repetition in range(8):
             self.measure_large_query(first_entry=1000 * repetition)
