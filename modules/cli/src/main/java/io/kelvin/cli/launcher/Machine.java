@@ -93,7 +93,8 @@ public record Machine(int coreCount, long memoryBytes, long maxThreadCount) {
    * fall in the collector's pauses during the first queries; see journal/jit-warm-up.md.
    */
   boolean canTouchComputeHeaps(ClusterLayout layout) {
-    return layout.getNodes(Role.COMPUTE).size() * layout.computeMemoryBytes() <= memoryBytes / 8;
+    return !isOversubscribed(layout)
+        && layout.getNodes(Role.COMPUTE).size() * layout.computeMemoryBytes() <= memoryBytes / 8;
   }
 
   /** The compute nodes divide the cores among them. */
