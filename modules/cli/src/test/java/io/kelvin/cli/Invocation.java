@@ -13,23 +13,27 @@ import java.util.List;
 import java.util.Map;
 
 /** The outcome of one command, run in this JVM with --json. */
-record Invocation(int exitStatus, List<Map<String, Object>> lines) {
+record Invocation(int exitStatus, List<Map<String, Object>> lines, String errorOutput) {
   /** Splits {@code words} at spaces, and appends {@code values} unsplit. */
   static Invocation runCommand(String words, Object... values) {
     List<String> arguments = new ArrayList<>(List.of(words.split(" ")));
     Arrays.stream(values).map(String::valueOf).forEach(arguments::add);
     arguments.add("--json");
     var output = new ByteArrayOutputStream();
+    var errorOutput = new ByteArrayOutputStream();
     int exitStatus =
         Main.runCommandLine(
-            arguments, new PrintStream(output, true, StandardCharsets.UTF_8), System.err);
+            arguments,
+            new PrintStream(output, true, StandardCharsets.UTF_8),
+            new PrintStream(errorOutput, true, StandardCharsets.UTF_8));
     return new Invocation(
         exitStatus,
-        output.toString(StandardCharsets.UTF_8).lines().map(Json::parseObject).toList());
+        output.toString(StandardCharsets.UTF_8).lines().map(Json::parseObject).toList(),
+        errorOutput.toString(StandardCharsets.UTF_8));
   }
 
   Map<String, Object> getResult() {
-    assertEquals(0, exitStatus, lines::toString);
+    assertEquals(0, exitStatus, this::toString);
     return lines.getLast();
   }
 

@@ -1,6 +1,7 @@
 package io.kelvin.cli;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.kelvin.core.Json;
@@ -67,6 +68,17 @@ class LocalClusterTest {
     runCommand(COUNT_QUERY, output, "--where", "stt > 0").assertFailure(2, "stt");
     assertTrue(Files.exists(output.resolve("count/zarr.json")));
     assertEquals(List.of("out.zarr"), List.of(directory.toFile().list()));
+  }
+
+  @Test
+  void emptySelectionSucceedsWithWarning(@TempDir Path directory) {
+    Path output = directory.resolve("out.zarr");
+    Invocation empty = runCommand(COUNT_QUERY, output, "--time", "1999-01-01,1999-01-02");
+    assertEquals(0, empty.exitStatus(), empty::toString);
+    assertTrue(empty.errorOutput().contains("selected no readings"), empty::toString);
+    Invocation nonEmpty = runCommand(COUNT_QUERY, output);
+    assertEquals(0, nonEmpty.exitStatus(), nonEmpty::toString);
+    assertFalse(nonEmpty.errorOutput().contains("selected no readings"), nonEmpty::toString);
   }
 
   @ParameterizedTest

@@ -60,6 +60,12 @@ public final class QueryRunner {
       output.publish(format.convertResult(download.zarrDirectory(), output.getStagingDirectory()));
       long endNanos = System.nanoTime();
       Map<String, Object> status = download.status();
+      if (download.byteCount() == 0
+          && Json.getLong(Json.getObject(status, "stats"), "reading_count") == 0) {
+        terminal.printNote(
+            "warning: the query selected no readings; compare its bbox, time and where with the"
+                + " output of `kelvin dataset describe`");
+      }
       return Json.createObject(
           "query_id", query.getId(),
           "snapshot_version", status.get("snapshot_version"),
