@@ -56,19 +56,6 @@ public record Query(
     return names;
   }
 
-  /** Throws {@link ErrorCode#INVALID_QUERY} if the query reads a variable outside the given set. */
-  public void checkVariables(Set<String> datasetVariableNames) {
-    for (String name : getVariableNames()) {
-      if (!datasetVariableNames.contains(name)) {
-        Set<String> knownNames = new TreeSet<>(datasetVariableNames);
-        knownNames.addAll(COORDINATE_NAMES);
-        throw QueryFields.createError(
-            "dataset %s has no variable %s; its variables are %s",
-            Json.describe(dataset), Json.describe(name), String.join(", ", knownNames));
-      }
-    }
-  }
-
   /** Returns false only if the grid and the mask select no reading within the bounds. */
   public boolean intersects(Bounds bounds) {
     return grid.intersects(bounds) && (mask == null || mask.intersects(bounds));

@@ -76,15 +76,6 @@ class QueryParserTest {
     }
   }
 
-  @Test
-  void misspelledVariableListsTheDatasetVariables() {
-    Query query = parseQuery("'aggregates': {'a': {'op': 'max', 'value': 'stt'}}");
-    assertFails(
-        ErrorCode.INVALID_QUERY,
-        "no variable \"stt\"; its variables are lat, lon, red, sst, time",
-        () -> query.checkVariables(Set.of("sst", "red")));
-  }
-
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

@@ -6,7 +6,6 @@ package io.kelvin.format;
  */
 public record Strides(int offset, int layer, int row, int column) {
   public static final Strides PER_TILE = new Strides(0, 0, 0, 0);
-  public static final Strides PER_LAYER = new Strides(0, 1, 0, 0);
   public static final Strides PER_ROW = new Strides(0, 0, 1, 0);
   public static final Strides PER_COLUMN = new Strides(0, 0, 0, 1);
 

@@ -59,13 +59,6 @@ public final class ScanPlan {
     return new ChunkScanner(this);
   }
 
-  /** Returns the approximate heap size of one scanner. */
-  public long getScannerBytes() {
-    int registerCount = whereProgram.registerCount() + inputProgram.registerCount();
-    int decoderPageCount = 3 * graph.getColumnNames().size();
-    return (registerCount + decoderPageCount + 5L) * Page.LENGTH * Double.BYTES;
-  }
-
   private static int[] findPrimaryInputs(List<Aggregate> aggregates, List<Expression> inputs) {
     if (aggregates.stream().anyMatch(aggregate -> aggregate.getInputs().isEmpty())) {
       return new int[0];

@@ -105,7 +105,6 @@ public record LeaderServices(
         .addAllEndedQueryIds(endedQueryIds)
         .setIsLive(node.isLive() && node.getIncarnation() == request.getInfo().getIncarnation())
         .setIntervalMillis((int) membership.getDetector().getIntervalMillis())
-        .setMembersVersion(membership.getVersion())
         .build();
   }
 }

@@ -119,11 +119,6 @@ public final class HttpRequest {
     return headers.get(name);
   }
 
-  /** Returns the first value of each header, by case-insensitive name. */
-  public Map<String, String> getHeaders() {
-    return headers;
-  }
-
   /** Returns the declared length of the body, or -1. */
   public long getContentLength() {
     String value = getHeader("Content-Length");
