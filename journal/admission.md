@@ -17,11 +17,11 @@ heartbeat, because that is when the node learns of it.
 | Policy | Fault |
 |---|---|
 | First come, first served | A small query waits behind every large one (by argument; not built) |
-| Shortest first, or whatever fits | Starves: with earmarking removed, a stream of half-size queries kept a full-size one waiting until the test gave up |
-| **Deadlines, with earmarking and backfill** | In the same test more than 30 small queries pass, and the large one starts within 5 s of its 20 s deadline |
+| Shortest first, or whatever fits | Starves: with pre-reservation removed, a stream of half-size queries kept a full-size one waiting until the test gave up |
+| **Deadlines, with pre-reservation and backfill** | In the same test more than 30 small queries pass, and the large one starts within 5 s of its 20 s deadline |
 
 A query's deadline is its arrival plus twice the predicted duration of itself and of its user's work ahead of it, and at
-most 10 minutes. One number thus gives shortest-first, fairness and ageing. Past its deadline a query earmarks its memory.
+most 10 minutes. One number thus gives shortest-first, fairness and ageing. Past its deadline a query pre-reserves its memory.
 A later query may still use that memory if it is predicted to end before those that were running at the deadline;
 otherwise one overdue query behind an hour-long one would block every small query for the hour. That horizon is fixed
 once, so wrong predictions cannot postpone it for ever.
@@ -32,12 +32,12 @@ wrong. The factor of two, and a pass's cost of 25%, are guesses that have not be
 
 ## Headroom
 
-A query in passes asks for all of a node's memory, and an overdue one earmarks all of it. Backfill does not help once the running
+A query in passes asks for all of a node's memory, and an overdue one pre-reserves all of it. Backfill does not help once the running
 queries have overrun their predictions, as they do under load, since a prediction assumes an idle cluster. Every small query then
 waits for a large one to end. Two rules prevent that:
 
 - A query that can run in passes takes at most 7/8 of what is free. The price is a second pass for one that needs more than that.
-- A query that needs at most 1/8 of a node may use memory earmarked for one that is at least 10 times as long, until that one has
+- A query that needs at most 1/8 of a node may use memory pre-reserved for one that is at least 10 times as long, until that one has
   waited for 10 minutes.
 
 Both come from reading the policy, and a test shows the case. In the day mix on nodes of 1 GiB the most delayed small queries spent

@@ -32,7 +32,7 @@ costs less than Q = 100 did. Tiles grew from 76.0 to 79.4 bits a reading, or fro
 
 ## Exactness
 
-The contract maps in float64, with rounding: -1e-30 + 90 is 90, so that latitude belongs to the row above its quantum. Two rules
+The mapping to cells is defined in float64, with rounding: -1e-30 + 90 is 90, so that latitude belongs to the row above its quantum. Two rules
 close the gap (`CoarseCoordinates`). A chunk stores no quanta if a coordinate is within 1e-11° of a boundary without being exactly on
 one. Only multiples of 1/8° can be exactly on one, so each query compares the cells of those 5,760 values with their quanta's. An
 upload is refused if its quanta do not follow from its coordinates.

@@ -23,7 +23,7 @@ No flag was clearly better than the noise of that method. `ScanWarmup` scanned a
 ## Boxing that persists
 
 In about half of all JVM starts, the decoder kept allocating 12 to 30 bytes a reading after C2, at half the speed, until an
-unrelated deoptimization. An allocation profile traced it to a one-line helper that returned a vector and had not been inlined.
+unrelated deoptimization. An allocation profile traced it to a one-line method that returned a vector and had not been inlined.
 No vector or mask crosses a method boundary in the scan, which is why some kernels repeat a few lines.
 
 After 6,600 random queries in one JVM, the benchmark queries allocated 0.1 to 0.2 bytes a reading (three JVMs; AVX-512 and AVX2): that

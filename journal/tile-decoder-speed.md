@@ -36,7 +36,7 @@ to 20% faster; they stay on, since the decoder reads uploaded bytes.
 
 ## Surprises
 
-- **Boxing in some runs only.** Small helpers that took or returned a vector were sometimes compiled alone first, and then
+- **Boxing in some runs only.** Small methods that took or returned a vector were sometimes compiled alone first, and then
   not inlined. Decoding allocated 12 bytes per value and took 1.2 to 1.5 ns. Now no vector crosses a method boundary.
 - **A branch between two stores** (`int[]` or `float[]` output) in the trend kernel allocated 6 bytes per value in an AVX2
   run. The kernel now always writes floats. One of eight later runs, with AVX2, still allocated 0.4 bytes per value.

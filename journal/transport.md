@@ -11,7 +11,7 @@ byte, for sender and receiver together.
 `ReadBenchmark` (storage module, test classes) reads random ranges of 400 cached files of 2 MiB over loopback, 1 MiB a request and 8
 requests in flight, and divides the CPU time of both network threads by the bytes. The machine was a 32-core AMD EPYC virtual machine
 with Linux 7.3 and a load average of 13 to 50 from other work, so the same build varied from 0.61 to 0.79 ns a byte between
-sessions. Each table is one session, and gives the range of three rounds. The switches for these runs were not kept.
+series of runs. Each table is one series, and gives the range of three rounds. The switches for these runs were not kept.
 
 ## The first version was slower than the naive one
 
@@ -53,7 +53,7 @@ so that slow readers cannot fill a storage node; beyond it, `sendfile` is used.
 
 ## The roofline
 
-The same transfers from a C program with blocking sockets, in a session in which the Java code took 0.75 to 0.79:
+The same transfers from a C program with blocking sockets, in a series in which the Java code took 0.75 to 0.79:
 
 | System calls | Sender | Receiver | Sum |
 |---|---|---|---|

@@ -87,14 +87,14 @@ final class OverflowTest {
         Fixtures.createLayout(
             "'h': {'op': 'histogram', 'value': 'x', 'range': [0, 3], 'bins': 3}", 1 << 30, 0, 1, 2);
     // Cell 1365 has counters in two pages, and the last counter has a word to itself.
-    int[] busyCells = {0, 1365, 1366, cellCount - 1};
+    int[] hotCells = {0, 1365, 1366, cellCount - 1};
     double[] expected = new double[cellCount * binCount];
     Random random = new Random(3);
     BudgetContext context = createContext(0);
     try (BlockPartial total = layout.newPartial(cellCount, context)) {
       for (int round = 0; round < 40; round++) {
         try (BlockPartial part = layout.newPartial(cellCount, context)) {
-          int cell = busyCells[random.nextInt(busyCells.length)];
+          int cell = hotCells[random.nextInt(hotCells.length)];
           int favouredBin = random.nextInt(binCount);
           for (int batch = random.nextInt(120); batch > 0; batch--) {
             double[] bins = new double[random.nextInt(1500, Batch.CAPACITY + 1)];

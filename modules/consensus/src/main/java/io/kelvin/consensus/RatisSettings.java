@@ -57,7 +57,7 @@ final class RatisSettings {
     // A leader that lost its majority may stand again after this long; the default is 10 s.
     RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(
         properties, toDuration(2L * timeoutMillis));
-    // A follower whose own timer ran this late was starved, and does not blame the leader.
+    // A follower whose own timer ran this late was starved, and does not suspect the leader.
     RaftServerConfigKeys.setSleepDeviationThreshold(properties, timeoutMillis / 5);
     // A member must survive a pause of any length.
     RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(3650, TimeUnit.DAYS));

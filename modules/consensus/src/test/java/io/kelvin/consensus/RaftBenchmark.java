@@ -97,16 +97,16 @@ public final class RaftBenchmark {
       for (Integer next; (next = leaders.poll()) != null; leader = next) {
         System.out.println("an election without a fault");
       }
-      int victim = leader;
-      sendSignal(victim, signal);
+      int formerLeader = leader;
+      sendSignal(formerLeader, signal);
       long start = System.nanoTime();
       leader = leaders.take();
       millis[round] = (System.nanoTime() - start) / 1_000_000;
       if (signal.equals("KILL")) {
-        processes[victim].waitFor();
-        startMember(victim);
+        processes[formerLeader].waitFor();
+        startMember(formerLeader);
       } else {
-        sendSignal(victim, "CONT");
+        sendSignal(formerLeader, "CONT");
       }
     }
     Arrays.sort(millis);

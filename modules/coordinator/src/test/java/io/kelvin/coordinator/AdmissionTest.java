@@ -144,7 +144,7 @@ class AdmissionTest {
   }
 
   @Test
-  void shortQueryBackfillsEarmarkedMemory() {
+  void shortQueryBackfillsPreReservedMemory() {
     reserve(createRequest(1, 0, CAPACITY / 2, 4_000), "a");
     reserve(createRequest(2, 0, CAPACITY, 4), "b");
     loop.runFor(10_000);

@@ -29,14 +29,14 @@ class ReplicationTest {
     TestCluster pair = new TestCluster(2, 0);
     pair.ingestTiles(1);
     pair.storageNodes.getLast().kill();
-    FakeNode survivor = pair.storageNodes.getFirst();
+    FakeNode remainingNode = pair.storageNodes.getFirst();
     pair.await(
         pair.callLeader(
             LeaderMethods.REPORT_LOST_TILES,
             ReportLostTilesRequest.newBuilder()
-                .setNodeId(survivor.id)
-                .setIncarnation(survivor.getInfo().getIncarnation())
-                .addAllBlobIds(survivor.tiles)
+                .setNodeId(remainingNode.id)
+                .setIncarnation(remainingNode.getInfo().getIncarnation())
+                .addAllBlobIds(remainingNode.tiles)
                 .build()));
     pair.loop.runFor(2_000);
     pair.assertReplication(1);

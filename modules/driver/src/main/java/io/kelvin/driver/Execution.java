@@ -128,7 +128,8 @@ final class Execution implements Roster.Listener {
     openPassIfDue();
     reports.stream()
         .filter(report -> !report.hasResult() && report.getErrorCode().isEmpty())
-        .forEach(report -> report.getFailedAddressesList().forEach(to -> blameLink(runner, to)));
+        .forEach(
+            report -> report.getFailedAddressesList().forEach(to -> recordLinkFailure(runner, to)));
     finishIfDone();
   }
 
@@ -216,12 +217,12 @@ final class Execution implements Roster.Listener {
     }
   }
 
-  private void blameLink(Participant from, String address) {
+  private void recordLinkFailure(Participant from, String address) {
     Participant to = roster.findByAddress(address);
     if (to != null && to != from && roster.getParticipants().contains(from)) {
-      Participant culprit = linkFaults.recordFailure(from, to, scope.getMillis());
-      if (culprit != null) {
-        roster.evict(culprit, from.node.getNodeId() + " cannot reach " + to.node.getNodeId());
+      Participant faultyEnd = linkFaults.recordFailure(from, to, scope.getMillis());
+      if (faultyEnd != null) {
+        roster.evict(faultyEnd, from.node.getNodeId() + " cannot reach " + to.node.getNodeId());
       }
     }
   }

@@ -96,7 +96,9 @@ final class FailureLimits {
     }
   }
 
-  /** Names the nodes that the report blames or, if there are none, those that are not live. */
+  /**
+   * Names the nodes that the report lists as failed or, if there are none, those that are not live.
+   */
   KelvinException createUnreachableError(AttemptReport report) {
     List<String> addresses = report.getFailedAddressesList();
     List<String> nodeIds =

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** Finds the node to evict when two participants reach the driver but not each other. */
 final class LinkFaults {
   /** A failure older than this says nothing about the link now. */
-  private static final long MEMORY_MILLIS = 60_000;
+  private static final long FAILURE_EXPIRY_MILLIS = 60_000;
 
   private record Link(Participant from, Participant to) {}
 
@@ -21,9 +21,9 @@ final class LinkFaults {
 
   /** Records a failed call, and returns the end to evict if the link has failed before. */
   @Nullable Participant recordFailure(Participant from, Participant to, long nowMillis) {
-    firstFailureMillis.values().removeIf(millis -> nowMillis - millis > MEMORY_MILLIS);
+    firstFailureMillis.values().removeIf(millis -> nowMillis - millis > FAILURE_EXPIRY_MILLIS);
     Long earlierMillis = firstFailureMillis.putIfAbsent(new Link(from, to), nowMillis);
-    // A node that has died since is evicted for its silence, and its peer is not to blame.
+    // A node that has died since is evicted for its silence, and its peer is not faulty.
     if (earlierMillis == null || to.channel.getLastResponseMillis() <= earlierMillis + 100) {
       return null;
     }

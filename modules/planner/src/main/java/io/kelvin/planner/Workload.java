@@ -31,14 +31,17 @@ record Workload(double[] amounts, double scanCoreCount, double finishCoreCount) 
   double predictSeconds(double[] rates) {
     double sharedRate = rates[SHARED_CORE.getIndex()];
     double scanSeconds =
-        overlap(
-            sumSeconds(DECODING_UNIT, MESSAGE, rates) * overlap(1 / scanCoreCount, sharedRate),
-            overlap(getSeconds(DRIVER_BINDING, rates), getSeconds(BUSIEST_HOLDER_BYTE, rates)),
+        computeSmoothMaximum(
+            sumSeconds(DECODING_UNIT, MESSAGE, rates)
+                * computeSmoothMaximum(1 / scanCoreCount, sharedRate),
+            computeSmoothMaximum(
+                getSeconds(DRIVER_BINDING, rates), getSeconds(BUSIEST_HOLDER_BYTE, rates)),
             getSeconds(BUSIEST_STORAGE_BYTE, rates),
             sumSeconds(NODE_READ_BYTE, NODE_SHUFFLED_BYTE, rates));
     double finishSeconds =
-        overlap(
-            sumSeconds(MERGED_BYTE, SLICE, rates) * overlap(1 / finishCoreCount, sharedRate),
+        computeSmoothMaximum(
+            sumSeconds(MERGED_BYTE, SLICE, rates)
+                * computeSmoothMaximum(1 / finishCoreCount, sharedRate),
             sumSeconds(NODE_MERGED_BYTE, STORED_RESULT_BYTE, rates));
     return (sumSeconds(QUERY, ROUND_TRIP, rates) + scanSeconds + finishSeconds)
         * (1 + getSeconds(LOAD, rates))
@@ -63,12 +66,14 @@ record Workload(double[] amounts, double scanCoreCount, double finishCoreCount) 
     return seconds;
   }
 
-  private static double overlap(double first, double second, double third, double fourth) {
-    return overlap(overlap(first, second), overlap(third, fourth));
+  private static double computeSmoothMaximum(
+      double first, double second, double third, double fourth) {
+    return computeSmoothMaximum(
+        computeSmoothMaximum(first, second), computeSmoothMaximum(third, fourth));
   }
 
   /** A smooth maximum, since the stages of a pipeline overlap, but not perfectly. */
-  private static double overlap(double first, double second) {
+  private static double computeSmoothMaximum(double first, double second) {
     return Math.sqrt(Math.sqrt(first * first * first * first + second * second * second * second));
   }
 }

@@ -59,7 +59,7 @@ public final class BlobService {
     register(
         BlobMethods.VERIFY_BLOB,
         request -> verify(BlobKey.of(request.getBlob())).thenApply(_ -> empty));
-    registerBlocking(BlobMethods.STAT_BLOB, BlobId::getKind, this::stat);
+    registerBlocking(BlobMethods.STAT_BLOB, BlobId::getKind, this::statBlob);
     registerBlocking(BlobMethods.LIST_BLOBS, request -> request.getKind(), inventory::list);
     registerBlocking(
         BlobMethods.DELETE_BLOBS,
@@ -185,7 +185,7 @@ public final class BlobService {
         .thenApply(_ -> context.self());
   }
 
-  private StatBlobResponse stat(BlobId blob) {
+  private StatBlobResponse statBlob(BlobId blob) {
     BlobKey key = BlobKey.of(blob);
     BlobStore.Info info = context.store().getInfo(key);
     if (info == null) {

@@ -21,14 +21,15 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The queue is ordered by deadline: the arrival time, plus a multiple of the predicted duration
  * of the query and of its user's work ahead of it. Any request that fits may pass one that does
- * not, until that one's deadline; from then on its memory is earmarked. See journal/admission.md.
+ * not, until that one's deadline; from then on its memory is pre-reserved. See
+ * journal/admission.md.
  */
 public final class Admission {
   static final long HOLD_MILLIS = 1_000;
   static final long MAX_DEFERRAL_MILLIS = 600_000;
   private static final double DEFERRAL_PER_DURATION = 2;
 
-  /** A small query may use memory earmarked for one that is at least this many times as long. */
+  /** A small query may use memory pre-reserved for one that is at least this many times as long. */
   private static final double OVERTAKING_RATIO = 10;
 
   /** A pass examines this many requests from the head of the queue. */
@@ -63,7 +64,9 @@ public final class Admission {
     CompletableFuture<ReserveMemoryResponse> response = new CompletableFuture<>();
     long deadlineMillis;
 
-    /** Queries predicted to end before this time may use the earmarked memory; null until then. */
+    /**
+     * Queries predicted to end before this time may use the pre-reserved memory; null until then.
+     */
     @Nullable Long backfillHorizonMillis;
 
     QueueStatus status = new QueueStatus(1, "waiting for the compute nodes' heartbeats");
@@ -228,7 +231,7 @@ public final class Admission {
       }
       if (waiter.backfillHorizonMillis != null) {
         backfillHorizonMillis = Math.min(backfillHorizonMillis, waiter.backfillHorizonMillis);
-        pool.earmarkMemory(request);
+        pool.preReserveMemory(request);
         boolean mayBeOvertaken = nowMillis - waiter.arrivalMillis < MAX_DEFERRAL_MILLIS;
         maxOvertakingCoreSeconds =
             Math.min(

@@ -27,7 +27,7 @@ final class MemoryPool {
     final NodeInfo info;
     private final long capacityBytes;
     private long freeBytes;
-    private long earmarkedBytes;
+    private long preReservedBytes;
     private int queryCount;
 
     private Node(NodeInfo info, ReservationTable reservations) {
@@ -38,7 +38,7 @@ final class MemoryPool {
     }
 
     private long getAvailableBytes(boolean mayBackfill) {
-      return Math.max(0, mayBackfill ? freeBytes : freeBytes - earmarkedBytes);
+      return Math.max(0, mayBackfill ? freeBytes : freeBytes - preReservedBytes);
     }
 
     private double getLoad() {
@@ -151,12 +151,12 @@ final class MemoryPool {
   }
 
   /** Withholds a full grant's memory from the requests that follow in the queue. */
-  void earmarkMemory(ReserveMemoryRequest request) {
+  void preReserveMemory(ReserveMemoryRequest request) {
     long bytes = getFullBytes(request);
     sortByAvailableBytes(false).stream()
         .filter(node -> node.capacityBytes >= bytes)
         .limit(getFullNodeCount(request))
-        .forEach(node -> node.earmarkedBytes += bytes);
+        .forEach(node -> node.preReservedBytes += bytes);
   }
 
   private List<Node> sortByAvailableBytes(boolean mayBackfill) {

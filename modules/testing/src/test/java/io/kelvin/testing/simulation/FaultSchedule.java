@@ -157,12 +157,12 @@ final class FaultSchedule implements FakeNetwork.Observer {
 
   private void runAction(
       long delayMillis, BiConsumer<SimulatedNode, SimulatedNode> action, List<SimulatedNode> ends) {
-    int victim = random.nextInt(2);
+    int endIndex = random.nextInt(2);
     cluster.clock.schedule(
         delayMillis,
         () -> {
           if (!isStopped) {
-            action.accept(ends.get(victim), ends.get(1 - victim));
+            action.accept(ends.get(endIndex), ends.get(1 - endIndex));
           }
         });
   }
