@@ -58,6 +58,9 @@ final class LoopStateMachine<C extends MessageLite, R> extends BaseStateMachine 
   private final long snapshotThresholdBytes;
   private final Callbacks callbacks;
 
+  /** Keeps a snapshot writer from starting once {@link #stop} has looked for one. */
+  private final Object writerLock = new Object();
+
   private volatile LifeCycle.State lifeCycleState = LifeCycle.State.NEW;
   private volatile boolean isStopping;
   private volatile @Nullable Thread snapshotWriter;
@@ -191,15 +194,19 @@ final class LoopStateMachine<C extends MessageLite, R> extends BaseStateMachine 
       callbacks.requestSnapshot();
       return;
     }
-    runOnLoop(
-        () -> {
-          ReplicatedState.Snapshot snapshot = state.captureSnapshot();
-          snapshotWriter =
-              Thread.ofPlatform()
-                  .name("raft-snapshot")
-                  .daemon()
-                  .start(() -> writeSnapshot(snapshot, position));
-        });
+    runOnLoop(() -> startWriter(state.captureSnapshot(), position));
+  }
+
+  private void startWriter(ReplicatedState.Snapshot snapshot, TermIndex position) {
+    synchronized (writerLock) {
+      if (!isStopping) {
+        snapshotWriter =
+            Thread.ofPlatform()
+                .name("raft-snapshot")
+                .daemon()
+                .start(() -> writeSnapshot(snapshot, position));
+      }
+    }
   }
 
   private void writeSnapshot(ReplicatedState.Snapshot snapshot, TermIndex position) {
@@ -246,7 +253,9 @@ final class LoopStateMachine<C extends MessageLite, R> extends BaseStateMachine 
    * Stops applying entries and taking snapshots, and waits for a snapshot that is being written.
    */
   void stop() throws InterruptedException {
-    isStopping = true;
+    synchronized (writerLock) {
+      isStopping = true;
+    }
     Thread writer = snapshotWriter;
     if (writer != null) {
       writer.join();
