@@ -15,6 +15,7 @@ import io.kelvin.protocol.proto.QueryPhase;
 import io.kelvin.protocol.proto.QueryRecord;
 import io.kelvin.protocol.proto.StartDriverRequest;
 import io.kelvin.protocol.proto.StopDriverRequest;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -32,6 +33,10 @@ final class DriverSupervisor {
   static final long NO_NODE_TIMEOUT_MILLIS = 15_000;
   static final int MAX_FAILED_DRIVER_COUNT = 10;
   private static final long CALL_TIMEOUT_MILLIS = 30_000;
+  private static final long PENDING_CHOICE_TIMEOUT_MILLIS = 2_000;
+
+  /** A choice whose commit is under way. Without these, a burst's queries would share one node. */
+  private record PendingChoice(String nodeId, long millis) {}
 
   private final LeaderTerm term;
   private final Membership membership;
@@ -42,6 +47,7 @@ final class DriverSupervisor {
   /** When a driver last failed on each node; such a node is avoided until its next heartbeat. */
   private final Map<String, Long> failureMillisByNode = new HashMap<>();
 
+  private final List<PendingChoice> pendingChoices = new ArrayList<>();
   private final Map<String, Long> lastChoiceByNode = new HashMap<>();
   private long choiceCount;
 
@@ -66,6 +72,9 @@ final class DriverSupervisor {
   @Nullable Node chooseNode(List<String> avoidedNodeIds) {
     Map<String, Integer> driverCounts = new HashMap<>();
     queries.forEach(query -> driverCounts.merge(query.driver.getNodeId(), 1, Integer::sum));
+    long nowMillis = term.getMillis();
+    pendingChoices.removeIf(choice -> nowMillis - choice.millis() > PENDING_CHOICE_TIMEOUT_MILLIS);
+    pendingChoices.forEach(choice -> driverCounts.merge(choice.nodeId(), 1, Integer::sum));
     Comparator<Node> order =
         Comparator.comparing((Node node) -> !node.isLive() || isSuspect(node))
             .thenComparingInt(node -> avoidedNodeIds.lastIndexOf(node.getId()))
@@ -83,6 +92,7 @@ final class DriverSupervisor {
             .orElse(null);
     if (chosen != null) {
       lastChoiceByNode.put(chosen.getId(), ++choiceCount);
+      pendingChoices.add(new PendingChoice(chosen.getId(), nowMillis));
     }
     return chosen;
   }
@@ -95,6 +105,10 @@ final class DriverSupervisor {
 
   /** Sends the committed epoch to its process. If that is lost, the driver's silence shows it. */
   void startDriver(ActiveQuery query) {
+    pendingChoices.stream()
+        .filter(choice -> choice.nodeId().equals(query.driver.getNodeId()))
+        .findFirst()
+        .ifPresent(pendingChoices::remove);
     Node node = findDriverNode(query);
     if (node == null) {
       return;
