@@ -33,6 +33,10 @@ of a core, so there were 215 and 701 evictions in the two failed runs, each of w
 size, which also made separate machines wait too long: 3.9 s for a silent node among 243. Now most of the growth depends on the number
 of nodes on the node's own host, which gives 3.0 s there, and a stall timeout of 91 s among 1,000 nodes on one machine.
 
+The leader had the same fault. Among 243 nodes on a machine at load 500, the busy drivers were late without moving the median: there
+were 75 false deaths, and 2 of the 12 queries failed after using up their drivers. Its timeout now grows by 25 ms for each node on a host
+beyond 32. That run was not repeated; the later one of 1,000 nodes on a quiet machine had no false death.
+
 ## Upload timeouts multiplied the load
 
 Twenty machines uploaded 160 tiles of 40 MB to four 1-core storage nodes, which took about 80 MB/s each. The client's timeout (12 s) and
@@ -50,3 +54,18 @@ third of that was one loop-invariant call. The estimator now places an even samp
 
 The plan is not hierarchical: the driver holds every task, at about 350 bytes each. That heap is not reserved. A plan larger than the
 heap would end its driver and then each replacement, so it is now refused. Several large plans on one node can still end that node.
+
+## One node drove a whole burst
+
+On 1,000 machines, 12 queries at once ran no faster than on 231: 1,201 million readings a second, with planning times of up to 14 s. One
+compute node was at 100%, and the leader's log showed 11 of the 12 drivers on it. The leader counted a driver only once its query had
+committed, so a burst saw every node as idle, and the preference for the latest driver's node chose the same one each time. With pending
+choices counted, the run took 59 s instead of 154 s; its JVMs were also warmer.
+
+## Not solved
+
+- One driver on one core dispatched about 1,900 tasks a second, and the query with 106,000 tasks took 55 s. Whether the driver was the
+  limit was not profiled. Larger tasks, or drivers of drivers, are the options.
+- `auto` gave a query 52 to 208 of the 831 compute nodes. Forced strategies were not run at that size.
+- With capped links and cold caches, storage reached 59 to 81% of the cap. Cold reads that block the sending thread, and the tail of
+  the busiest node, are the guesses; neither was tested.
