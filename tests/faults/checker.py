@@ -229,6 +229,8 @@ class Checker:
             if "error" in outcome:
                 if outcome["has_output"] and outcome["query_id"] not in succeeded_ids:
                     yield Violation("P4", "a query that did not succeed has output", outcome)
+                elif outcome["has_output"] and outcome["is_cancelled"]:
+                    yield Violation("release", "a query has output after its release", outcome)
                 is_cancellation = outcome["is_cancelled"] and outcome["error"]["code"] in ("cancelled", "conflict")
                 if not (is_cancellation or _is_refusal(outcome)):
                     yield from self._check_error(outcome)

@@ -142,6 +142,11 @@ DOCTORED_EVENTS: dict[str, tuple[str, Event, str]] = {
     "result lost": ("reread", {"error": UNAVAILABLE, "has_output": False}, "availability"),
     "memory held": ("release", {"held": ["compute-1 has reserved_bytes 1"]}, "release"),
     "result after cancellation": ("reread", {"is_cancelled": True}, "release"),
+    "output after release": (
+        "reread",
+        {"is_cancelled": True, "error": {"code": "conflict", "message": "released"}, "has_output": True},
+        "release",
+    ),
     "query without outcome": ("failure", {"query_id": "q9"}, "completeness"),
     "truncated history": ("release", {"type": "unknown"}, "completeness"),
 }
