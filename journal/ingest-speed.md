@@ -8,7 +8,7 @@ the peers take to prepare their Parquet. The run did not look CPU-bound, so the 
 The figures here are from 6 shared cores, with 2 storage and 2 compute nodes whose data is on tmpfs. They are CPU seconds, because wall
 times on that machine mean little. [Benchmarks](../docs/benchmarks.md) has the runs on a quiet one.
 
-## The disk is not the limit
+## The disk, on the shared machine
 
 640 files of 2.5 MiB from 32 threads, each written, synced and renamed, and its directory synced. Two runs each:
 
@@ -64,6 +64,13 @@ tiles to win that back. The warm-up with the scalar loop was not measured. The t
 | The nodes' compiler directives | 31.0, 35.6, 34.1 | |
 | Those and `-XX:FreqInlineSize=100` | 26.4, 30.0, 28.6 | 51.3, 57.0 |
 | `-XX:FreqInlineSize=100` alone (chosen) | | 52.7, 53.4 |
+
+## Result
+
+On the quiet machine, two ingests took 32.7 and 39.7 s, and one of `baseline` 31.2 s: no gain in wall time was shown. The first, on
+memory that had never been touched, was CPU-bound, and its storage nodes used 119 s against 40 to 47 s later, as the cost of first
+touches predicts. The second used 328 s of CPU against 414 s for `baseline`, but left half of the cores idle. It followed the deletion of 22 GB on a
+disk mounted with `discard`, so the disk may have been the limit there; that was not measured.
 
 ## Not built
 
