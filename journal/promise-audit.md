@@ -80,3 +80,34 @@ recomputed from its snapshot, so this is documented; the cost of an fsync per sl
 - Paused storage nodes of two separate clusters once resumed and exited within the same two seconds, one pair before the harness resumed it. That
   points to a signal from outside. It did not recur; nodes now run in their own sessions, and an exit is reported with its status.
 - `GET /v1/cluster` gained `under_replicated_result_count`: without it, nobody can tell when the next disk may be lost.
+
+## Final check
+
+A second auditor, who wrote neither the engine nor the harness, repeated the check after the last fixes. Each run was made once. The
+local runs shared 32 vCPUs with other work. The scenarios were not repeated at `3343ee5`.
+
+| Run | Commit | Faults | Hit a query | Requests | Results checked | Tile commits | Operations in violation |
+|---|---|---|---|---|---|---|---|
+| The 20 directed scenarios; 19 passed | `09c767e` | 32 | not counted | 38,599 | 344 | 811 | 3 (finding 11) |
+| Seeds 21 to 23, 330 s each | `3343ee5` | 616 | 599 | 175,433 | 2,614 | 2,994 | 0 |
+| 12 virtual machines: 9 power losses, 10 partitions, 1 destroyed storage node | `3343ee5` | 20 | not counted | 84,960 | 1,050 | 1,116 | 0 |
+
+The virtual machines had one fault at a time. The power loss of all nodes was not repeated.
+
+**Verdict: no run violated P1 to P5. One availability failure is not fixed.**
+
+**Finding 11, not fixed: `block_incoming_connections` fails.** Three queries succeeded just before `compute-1`, `storage-1` and the
+leader stopped accepting connections. Their downloads ended with `timeout` after 65 to 73 s. A slice has two copies, on one compute node
+and one storage node, and nothing recomputes it once its query has succeeded. For two of the downloads, the relay named exactly the
+two blocked nodes; the third had only timeouts, and is presumed to have the same cause. The documented tolerance allowed both nodes to
+fail at once, so it promised more than two copies can give. The random runs do not show this, because their faults end within a client's
+retry timeout. `docs/guarantees.md` now states the limit. The scenario is unchanged, and fails whenever a finished slice is on that pair. A second
+copy on storage, or recomputing the slice, would fix it; neither was tried.
+
+### Review of the changes to the checkers
+
+| Change | Verdict | Evidence |
+|---|---|---|
+| The rule on output applies only to queries that never succeeded | As strict on P1 to P5, but it lost one check: output that is still served after `DELETE` released a result. `3343ee5` restores it | A doctored history with such output passed. No history of this check, or of the earlier runs on virtual machines, has any. Files left by the command line, a lost result, and a success that turns into a failure were still rejected |
+| `check --outage` | It waives only availability, but for every operation in its window, including writes and running queries. A pass with it does not show that those continued | With an outage over the whole history, 32 of the 35 doctored histories are still rejected; the other three test availability. In the history of the power loss of all nodes, the 13 failures are all downloads of succeeded queries, and no write failed for an outage. This check passed no `--outage` |
+| The simulation's redo check skips queries that are not active | As strict for every queued or running query; the skipped phases are terminal | With the planted bug "a new driver adopts no partials", it fails 7 of 400 seeds at `3343ee5` |
