@@ -31,7 +31,7 @@ final class Peers {
   /** A peer is stalled once it has answered no call for this many probe timeouts. */
   private static final int PROBE_TIMEOUTS_PER_STALL = 3;
 
-  private record Call(CompletableFuture<?> result, boolean hasAlternative) {}
+  private record Call(CompletableFuture<?> result, boolean hasAlternative, long startMillis) {}
 
   private static final class Peer {
     final Map<Long, Call> calls = new LinkedHashMap<>();
@@ -84,7 +84,7 @@ final class Peers {
     }
     CompletableFuture<Envelope<R>> result = new CompletableFuture<>();
     long callId = callCount++;
-    peer.calls.put(callId, new Call(result, hasAlternative));
+    peer.calls.put(callId, new Call(result, hasAlternative, loop.getMillis()));
     peer.probeTimeoutMillis = probeTimeoutMillis;
     if (!peer.isWatched) {
       peer.isWatched = true;
@@ -126,9 +126,13 @@ final class Peers {
     long stalledMillis = startMillis - peer.lastProgressMillis;
     if (stalledMillis > PROBE_TIMEOUTS_PER_STALL * peer.probeTimeoutMillis) {
       String message = address + " has answered no call for " + stalledMillis + " ms";
+      // The older calls may have been lost in a partition, so a last resort gets time to answer.
       failCalls(
           peer,
-          call -> call.hasAlternative() || peer.hasTimedOut,
+          call ->
+              call.hasAlternative()
+                  || (peer.hasTimedOut
+                      && startMillis - call.startMillis() > peer.probeTimeoutMillis),
           new KelvinException(ErrorCode.TIMEOUT, message));
     }
     if (peer.calls.isEmpty()) {
