@@ -28,7 +28,17 @@ import java.util.function.Predicate;
 
 /** The catalog's state machine. Its state is a function of the applied commands alone. */
 public final class CatalogState implements Catalog, ReplicatedState<Command, CommandResult> {
+  private final int pageTileCount;
   private CatalogTables tables = new CatalogTables();
+
+  public CatalogState() {
+    this(TileSelector.DEFAULT_PAGE_TILE_COUNT);
+  }
+
+  /** Every member of a cluster must have the same {@code pageTileCount}. */
+  public CatalogState(int pageTileCount) {
+    this.pageTileCount = pageTileCount;
+  }
 
   /** Returns the value of {@code UserRecord.token_hash} for {@code token}. */
   public static ByteString hashToken(String token) {
@@ -168,7 +178,7 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
 
   @Override
   public TilePage listTiles(ListTilesRequest request) {
-    return tables.tileSelector.listTiles(request);
+    return tables.tileSelector.listTiles(request, pageTileCount);
   }
 
   @Override

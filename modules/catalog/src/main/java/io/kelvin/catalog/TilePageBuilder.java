@@ -8,13 +8,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds one page from the sections of tiles that intersect a grid. */
 final class TilePageBuilder implements TileDetails.SectionVisitor {
+  static final long MAX_MERGED_READING_COUNT = 1 << 19;
+
   private final TilePage.Builder page = TilePage.newBuilder();
   private final Grid grid;
   private final boolean isMerged;
 
-  // The selected sections of the current tile, when they are merged.
+  // The selected sections of the current tile that are not yet in the page.
   private @Nullable Bounds mergedBounds;
-  private boolean isWholeTile;
   private int mergedFirstChunk;
   private int mergedEndChunk;
   private long mergedReadingCount;
@@ -27,16 +28,8 @@ final class TilePageBuilder implements TileDetails.SectionVisitor {
   /** Adds {@code tile}, unless none of its sections intersects the grid. */
   void addTile(Tile tile, int[] replicaNodeNumbers) {
     int previousSectionCount = page.getBoxesCount();
-    mergedFirstChunk = -1;
-    mergedReadingCount = 0;
-    Bounds tileBounds = tile.getSegment().getBounds(tile.row());
-    isWholeTile = isMerged && tileBounds != null && isInsideGrid(tileBounds);
-    mergedBounds = isWholeTile ? tileBounds : null;
     int indexLength = tile.getSegment().visitSections(tile.row(), this);
-    if (mergedBounds != null) {
-      addSection(
-          mergedFirstChunk, mergedEndChunk - mergedFirstChunk, mergedReadingCount, mergedBounds);
-    }
+    flushSections();
     if (page.getBoxesCount() > previousSectionCount) {
       page.addBlobIds(tile.getBlobId())
           .addIndexLengths(indexLength)
@@ -56,42 +49,32 @@ final class TilePageBuilder implements TileDetails.SectionVisitor {
       long box,
       long minTimeMillis,
       long maxTimeMillis) {
-    if (!isWholeTile) {
-      Bounds bounds = PackedBox.unpack(box, minTimeMillis, maxTimeMillis);
-      if (!grid.intersects(bounds)) {
-        return;
-      }
-      if (!isMerged) {
-        addSection(firstChunk, chunkCount, readingCount, bounds);
-        return;
-      }
-      mergedBounds = mergedBounds == null ? bounds : mergedBounds.union(bounds);
+    Bounds bounds = PackedBox.unpack(box, minTimeMillis, maxTimeMillis);
+    if (!grid.intersects(bounds)) {
+      return;
     }
-    if (mergedFirstChunk < 0) {
+    if (!isMerged || mergedReadingCount + readingCount > MAX_MERGED_READING_COUNT) {
+      flushSections();
+    }
+    if (mergedBounds == null) {
       mergedFirstChunk = firstChunk;
     }
+    mergedBounds = mergedBounds == null ? bounds : mergedBounds.union(bounds);
     mergedEndChunk = firstChunk + chunkCount;
     mergedReadingCount += readingCount;
   }
 
-  /** Returns whether the sections within {@code bounds} need no test. An error is harmless. */
-  private boolean isInsideGrid(Bounds bounds) {
-    double offset = bounds.west() - grid.west();
-    double eastOffset = offset - 360 * Math.floor(offset / 360) + bounds.east() - bounds.west();
-    return (grid.span() == 360 || eastOffset < grid.span())
-        && bounds.south() >= grid.south()
-        && bounds.north() < grid.getLatitudeLimit()
-        && bounds.minTimeMillis() >= grid.startMillis()
-        && bounds.maxTimeMillis() < grid.endMillis();
-  }
-
-  private void addSection(int firstChunk, int chunkCount, long readingCount, Bounds bounds) {
-    page.addBoxes(PackedBox.pack(bounds))
-        .addMinTimeMillis(bounds.minTimeMillis())
-        .addMaxTimeMillis(bounds.maxTimeMillis())
-        .addFirstChunks(firstChunk)
-        .addChunkCounts(chunkCount)
-        .addReadingCounts(readingCount);
+  private void flushSections() {
+    if (mergedBounds != null) {
+      page.addBoxes(PackedBox.pack(mergedBounds))
+          .addMinTimeMillis(mergedBounds.minTimeMillis())
+          .addMaxTimeMillis(mergedBounds.maxTimeMillis())
+          .addFirstChunks(mergedFirstChunk)
+          .addChunkCounts(mergedEndChunk - mergedFirstChunk)
+          .addReadingCounts(mergedReadingCount);
+      mergedBounds = null;
+      mergedReadingCount = 0;
+    }
   }
 
   TilePage build(int pageCount) {

@@ -13,30 +13,23 @@ import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.stream.IntStream;
 
-/** Selects the tiles of a query, and cuts them into pages in order of version. */
+/**
+ * Selects the tiles of a query, and deals them into pages. Each run of as many tiles as there are
+ * pages, in order of version, gives one tile to every page. Any page is therefore an even sample,
+ * from which a query can be planned before the others are listed.
+ */
 final class TileSelector {
-  /** A query that selects more tiles than this gets one merged section per tile. */
-  static final int MAX_DETAILED_TILE_COUNT = 65_536;
+  static final int DEFAULT_PAGE_TILE_COUNT = 2048;
 
-  private static final int DETAILED_PAGE_SIZE = 2048;
-  private static final int MERGED_PAGE_SIZE = 16_384;
-  private static final int MAX_CACHED_SELECTION_COUNT = 16;
+  /** A selection of more pages than this has its small sections merged. */
+  static final int MAX_DETAILED_PAGE_COUNT = 8;
+
+  private static final int MAX_CACHED_SELECTION_COUNT = 64;
+  private static final long MAX_CACHED_HANDLE_COUNT = 32 << 20;
 
   private record SelectionKey(String queryJson, long snapshotVersion, long compactionCount) {}
 
-  private record Selection(Grid grid, int[] handles) {
-    boolean isMerged() {
-      return handles.length > MAX_DETAILED_TILE_COUNT;
-    }
-
-    int getPageSize() {
-      return isMerged() ? MERGED_PAGE_SIZE : DETAILED_PAGE_SIZE;
-    }
-
-    int getPageCount() {
-      return Math.max(1, Math.ceilDiv(handles.length, getPageSize()));
-    }
-  }
+  private record Selection(Grid grid, int[] handles, int pageCount) {}
 
   private final TileTable tiles;
   private final VersionHistory history;
@@ -44,28 +37,36 @@ final class TileSelector {
   /** Selections of several pages, in order of access. */
   private final SequencedMap<SelectionKey, Selection> cache = new LinkedHashMap<>(32, 0.75f, true);
 
+  private long cachedHandleCount;
+
   TileSelector(TileTable tiles, VersionHistory history) {
     this.tiles = tiles;
     this.history = history;
   }
 
-  TilePage listTiles(ListTilesRequest request) {
-    Selection selection = getSelection(request.getSpec());
+  TilePage listTiles(ListTilesRequest request, int pageTileCount) {
+    Selection selection = getSelection(request.getSpec(), pageTileCount);
     int page = request.getPage();
-    if (page < 0 || page >= selection.getPageCount()) {
+    int pageCount = selection.pageCount();
+    if (page < 0 || page >= pageCount) {
       throw Rejections.create(
-          ErrorCode.INVALID_INPUT, "page must be below %d, got %d", selection.getPageCount(), page);
+          ErrorCode.INVALID_INPUT, "page must be below %d, got %d", pageCount, page);
     }
-    TilePageBuilder builder = new TilePageBuilder(selection.grid(), selection.isMerged());
-    int end = Math.min(selection.handles().length, (page + 1) * selection.getPageSize());
-    for (int index = page * selection.getPageSize(); index < end; index++) {
-      Tile tile = tiles.getTile(selection.handles()[index]);
-      builder.addTile(tile, tiles.getReplicas(tile));
+    TilePageBuilder builder =
+        new TilePageBuilder(selection.grid(), pageCount > MAX_DETAILED_PAGE_COUNT);
+    int[] handles = selection.handles();
+    for (long start = 0; start < handles.length; start += pageCount) {
+      // A pseudorandom rotation keeps a page from resonating with the period of an orbit.
+      long index = start + (page + ((start * 0x9e3779b97f4a7c15L) >>> 33)) % pageCount;
+      if (index < handles.length) {
+        Tile tile = tiles.getTile(handles[(int) index]);
+        builder.addTile(tile, tiles.getReplicas(tile));
+      }
     }
-    return builder.build(selection.getPageCount());
+    return builder.build(pageCount);
   }
 
-  private Selection getSelection(QuerySpec spec) {
+  private Selection getSelection(QuerySpec spec, int pageTileCount) {
     long version = spec.getSnapshotVersion();
     if (version > history.getVersion()) {
       throw Rejections.create(
@@ -81,18 +82,25 @@ final class TileSelector {
     SelectionKey key = new SelectionKey(spec.getQueryJson(), version, tiles.getCompactionCount());
     Selection selection = cache.get(key);
     if (selection == null) {
-      selection = selectTiles(QueryParser.parse(spec.getQueryJson()), version);
-      if (selection.getPageCount() > 1) {
-        cache.put(key, selection);
-        if (cache.size() > MAX_CACHED_SELECTION_COUNT) {
-          cache.pollFirstEntry();
-        }
+      selection = selectTiles(QueryParser.parse(spec.getQueryJson()), version, pageTileCount);
+      if (selection.pageCount() > 1) {
+        cacheSelection(key, selection);
       }
     }
     return selection;
   }
 
-  private Selection selectTiles(Query query, long version) {
+  private void cacheSelection(SelectionKey key, Selection selection) {
+    cachedHandleCount += selection.handles().length;
+    while (!cache.isEmpty()
+        && (cache.size() >= MAX_CACHED_SELECTION_COUNT
+            || cachedHandleCount > MAX_CACHED_HANDLE_COUNT)) {
+      cachedHandleCount -= cache.pollFirstEntry().getValue().handles().length;
+    }
+    cache.put(key, selection);
+  }
+
+  private Selection selectTiles(Query query, long version, int pageTileCount) {
     IntStream.Builder handles = IntStream.builder();
     Dataset dataset = tiles.getDatasets().get(query.dataset());
     if (dataset != null) {
@@ -105,6 +113,8 @@ final class TileSelector {
         }
       }
     }
-    return new Selection(query.grid(), handles.build().toArray());
+    int[] selected = handles.build().toArray();
+    return new Selection(
+        query.grid(), selected, Math.max(1, Math.ceilDiv(selected.length, pageTileCount)));
   }
 }

@@ -2,6 +2,7 @@ package io.kelvin.catalog;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
 
 import io.kelvin.consensus.ReplicatedState;
 import io.kelvin.core.Bounds;
@@ -166,48 +167,78 @@ class CatalogModelTest {
         TestCatalog.createQueryJson(
             random.nextDouble(0, 360), south, random.nextDouble(0, 360), south + 30, time);
     Grid grid = QueryParser.parse(json).grid();
-    List<TileSection> expectedSections = new ArrayList<>();
-    List<Long> expectedIds = new ArrayList<>();
+    Map<Long, List<TileSection>> expected = new HashMap<>();
     for (ModelTile tile : retained.values()) {
-      if (tile.version <= version
-          && version < tile.endVersion
-          && expectedSections.addAll(selectSections(tile, grid))) {
-        expectedIds.add(tile.commit.getBlobId());
+      List<TileSection> sections = selectSections(tile, grid);
+      if (tile.version <= version && version < tile.endVersion && !sections.isEmpty()) {
+        expected.put(tile.commit.getBlobId(), sections);
       }
     }
-    List<TilePage> pages = catalog.listPages(json, version);
-    assertEquals(
-        expectedIds, pages.stream().flatMap(page -> page.getBlobIdsList().stream()).toList());
-    assertEquals(expectedSections, pages.stream().flatMap(CatalogModelTest::getSections).toList());
+    assertEquals(expected, listSections(json, version));
+  }
+
+  /** Returns the sections of all pages by blob id, and fails if a tile is listed twice. */
+  private Map<Long, List<TileSection>> listSections(String json, long version) {
+    Map<Long, List<TileSection>> sectionsByBlobId = new HashMap<>();
+    for (TilePage page : catalog.listPages(json, version)) {
+      List<TileSection> sections = getSections(page).toList();
+      for (int tile = 0, start = 0; tile < page.getBlobIdsCount(); tile++) {
+        int end = start + page.getSectionCounts(tile);
+        assertNull(sectionsByBlobId.put(page.getBlobIds(tile), sections.subList(start, end)));
+        start = end;
+      }
+    }
+    return sectionsByBlobId;
   }
 
   @Test
-  void veryLargeSelectionHasOneSectionPerTile() {
-    for (int index = 0; index < 90_000; index++) {
+  void largeSelectionHasSmallSectionsMerged() {
+    for (int index = 0; index < 30_000; index++) {
       commitRandomTile("tile-" + index);
     }
     String json = TestCatalog.createQueryJson(-170, -85, 175, 85, "");
     Grid grid = QueryParser.parse(json).grid();
-    List<TileSection> expected = new ArrayList<>();
+    Map<Long, List<TileSection>> expected = new HashMap<>();
     for (ModelTile tile : retained.values()) {
       List<TileSection> sections = selectSections(tile, grid);
       if (!sections.isEmpty()) {
         Bounds union =
             sections.stream().map(DatasetSummary::getBounds).reduce(Bounds::union).orElseThrow();
         int firstChunk = sections.getFirst().getFirstChunk();
-        expected.add(
-            TestCatalog.createSection(0, union).toBuilder()
-                .setFirstChunk(firstChunk)
-                .setChunkCount(sections.getLast().getFirstChunk() + 2 - firstChunk)
-                .setReadingCount(16_384L * sections.size())
-                .build());
+        expected.put(
+            tile.commit.getBlobId(),
+            List.of(
+                TestCatalog.createSection(0, union).toBuilder()
+                    .setFirstChunk(firstChunk)
+                    .setChunkCount(sections.getLast().getFirstChunk() + 2 - firstChunk)
+                    .setReadingCount(16_384L * sections.size())
+                    .build()));
       }
     }
-    assertEquals(
-        expected,
-        catalog.listPages(json, catalog.state.getVersion()).stream()
-            .flatMap(CatalogModelTest::getSections)
-            .toList());
+    assertEquals(expected, listSections(json, catalog.state.getVersion()));
+  }
+
+  @Test
+  void everyPageIsAnEvenSampleOfPeriodicTiles() {
+    int period = 10;
+    for (int index = 0; index < period * TileSelector.DEFAULT_PAGE_TILE_COUNT; index++) {
+      Bounds bounds = new Bounds(index % period, 0, index % period + 1, 1, index, index);
+      catalog.commitTile(
+          catalog
+              .createCommit("tile-" + index, "00")
+              .clearSections()
+              .addSections(TestCatalog.createSection(0, bounds)));
+    }
+    String json = TestCatalog.createQueryJson(-180, -90, 180, 90, "");
+    List<TilePage> pages = catalog.listPages(json, catalog.state.getVersion());
+    assertEquals(period, pages.size());
+    for (TilePage page : pages) {
+      Map<Long, Integer> countsByBox = new HashMap<>();
+      page.getBoxesList().forEach(box -> countsByBox.merge(box, 1, Integer::sum));
+      assertEquals(period, countsByBox.size());
+      double meanCount = (double) page.getBoxesCount() / period;
+      countsByBox.values().forEach(count -> assertEquals(meanCount, count, meanCount / 4));
+    }
   }
 
   private static List<TileSection> selectSections(ModelTile tile, Grid grid) {

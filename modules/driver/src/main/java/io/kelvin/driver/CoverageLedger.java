@@ -27,7 +27,7 @@ final class CoverageLedger {
   private final QueryScope scope;
   private final Query query;
   private final Plan plan;
-  private final List<Task> tasks;
+  private final TaskTable tasks;
   private final List<SliceState> slices = new ArrayList<>();
   private final TreeSet<Integer> pendingSlices = new TreeSet<>();
   private long pendingBytes;
@@ -35,22 +35,50 @@ final class CoverageLedger {
   private long finishedPairCount;
   private long pairCount;
 
-  CoverageLedger(QueryScope scope, Query query, Plan plan, Decomposition decomposition) {
+  CoverageLedger(
+      QueryScope scope, Query query, Plan plan, Decomposition decomposition, TaskTable tasks) {
     this.query = query;
     this.scope = scope;
     this.plan = plan;
-    tasks = decomposition.tasks();
+    this.tasks = tasks;
     decomposition.slices().forEach(slice -> slices.add(new SliceState(slices.size(), slice)));
-    for (int task = 0; task < tasks.size(); task++) {
-      for (int slice : tasks.get(task).slices()) {
-        slices.get(slice).possibleTasks.add(task);
-        pairCount++;
+    for (SliceState slice : slices) {
+      slice.possibleTasks.add(TaskTable.UNLISTED_TASK);
+      slice.missingTasks.add(TaskTable.UNLISTED_TASK);
+      markPending(slice);
+    }
+    addTasks(0, decomposition.tasks());
+  }
+
+  /** Adds the pairs of the window that the task table has just listed. */
+  void addTasks(int firstTask, List<Task> window) {
+    for (int index = 0; index < window.size(); index++) {
+      for (int slice : window.get(index).slices()) {
+        addPair(firstTask + index, slices.get(slice));
       }
     }
-    for (SliceState slice : slices) {
-      slice.possibleTasks.runOptimize();
-      slice.missingTasks.or(slice.possibleTasks);
-      markPending(slice);
+    if (tasks.isFullyListed()) {
+      for (SliceState slice : slices) {
+        slice.possibleTasks.remove(TaskTable.UNLISTED_TASK);
+        slice.possibleTasks.runOptimize();
+        finishedPairCount -= slice.missingTasks.checkedRemove(TaskTable.UNLISTED_TASK) ? 0 : 1;
+      }
+    }
+  }
+
+  /** The work of an earlier driver can cover a pair before this one lists it. */
+  private void addPair(int task, SliceState slice) {
+    pairCount++;
+    slice.possibleTasks.add(task);
+    if (slice.result != null || slice.untouchedTasks.contains(task)) {
+      finishedPairCount++;
+      return;
+    }
+    slice.missingTasks.add(task);
+    for (Partial partial : slice.partials) {
+      if (partial.adoptedTasks.contains(task)) {
+        recordApplied(task, partial);
+      }
     }
   }
 
@@ -75,7 +103,10 @@ final class CoverageLedger {
   }
 
   double getProgress() {
-    return (double) (finishedPairCount + finishedCount) / (double) (pairCount + slices.size());
+    double totalPairCount =
+        (double) pairCount * tasks.getWindowCount() / tasks.getListedWindowCount();
+    return Math.min(
+        1, (double) (finishedPairCount + finishedCount) / (totalPairCount + slices.size()));
   }
 
   List<SliceResult> getResults() {
@@ -84,7 +115,7 @@ final class CoverageLedger {
 
   /** Returns the open slices that miss the task. */
   List<SliceState> findSlicesNeeding(int task) {
-    return Arrays.stream(tasks.get(task).slices())
+    return Arrays.stream(tasks.getTask(task).slices())
         .mapToObj(slices::get)
         .filter(slice -> slice.needsTask(task))
         .toList();
@@ -140,7 +171,7 @@ final class CoverageLedger {
   /** Records that the partial contains the task, unless the partial has been dropped since. */
   void recordApplied(int task, Partial partial) {
     if (partial.slice.partials.contains(partial) && removeMissing(task, partial.slice)) {
-      Task definition = tasks.get(task);
+      Task definition = tasks.getTask(task);
       int position = Arrays.binarySearch(definition.slices(), partial.slice.index);
       partial.readingCount += definition.sliceReadingCounts()[position];
     }
@@ -169,6 +200,7 @@ final class CoverageLedger {
       } else {
         Partial partial = addPartial(slice, info.getPartialId(), participant);
         partial.boundTasks.or(boundTasks);
+        partial.adoptedTasks.or(coverage);
         coverage.forEach((int task) -> recordApplied(task, partial));
       }
     }
@@ -237,7 +269,8 @@ final class CoverageLedger {
 
   private void addMissing(RoaringBitmap lostTasks, SliceState slice) {
     finishedPairCount += slice.missingTasks.getLongCardinality();
-    slice.missingTasks.or(RoaringBitmap.andNot(lostTasks, slice.untouchedTasks));
+    RoaringBitmap listedTasks = RoaringBitmap.and(lostTasks, slice.possibleTasks);
+    slice.missingTasks.or(RoaringBitmap.andNot(listedTasks, slice.untouchedTasks));
     finishedPairCount -= slice.missingTasks.getLongCardinality();
   }
 

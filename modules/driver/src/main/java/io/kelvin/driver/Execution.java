@@ -21,7 +21,7 @@ final class Execution implements Roster.Listener {
   private static final int TICKS_PER_MEMBER_REFRESH = 5;
 
   /** The events of an execution. */
-  interface Listener {
+  interface Listener extends WindowLoader.Source {
     /** The slice is finished, or its copies have changed. */
     void onSliceFinished(SliceResult result);
 
@@ -33,6 +33,8 @@ final class Execution implements Roster.Listener {
   private final QueryStats stats;
   private final Listener listener;
   private final Roster roster;
+  private final TaskTable tasks;
+  private final WindowLoader windows;
   private final CoverageLedger ledger;
   private final TaskDispatcher dispatcher;
   private final FailureLimits limits;
@@ -54,17 +56,15 @@ final class Execution implements Roster.Listener {
     Decomposition decomposition = planner.getDecomposition();
     roster = new Roster(scope, members, planner, this);
     Query query = planner.getModel().query();
-    ledger = new CoverageLedger(scope, query, planner.getPlan(), decomposition);
-    TileLocations locations = new TileLocations(scope, members, decomposition.sections());
+    tasks = new TaskTable(decomposition);
+    ledger = new CoverageLedger(scope, query, planner.getPlan(), decomposition, tasks);
+    TileLocations locations = new TileLocations(scope, members, tasks);
     dispatcher =
-        new TaskDispatcher(
-            scope,
-            query,
-            decomposition.tasks(),
-            ledger,
-            locations,
-            roster.getParticipants(),
-            stats);
+        new TaskDispatcher(scope, query, tasks, ledger, locations, roster.getParticipants(), stats);
+    windows =
+        new WindowLoader(
+            listener, tasks, ledger, dispatcher, roster.getParticipants(), this::onWindowLoaded);
+    stats.taskCount = tasks.estimateTaskCount();
     limits = new FailureLimits(scope, members, planner.getPlan().nodeCount());
     taskOutcomes = new TaskOutcomes(scope, roster, ledger, locations, dispatcher, limits);
     completion =
@@ -153,6 +153,15 @@ final class Execution implements Roster.Listener {
     }
   }
 
+  private void onWindowLoaded() {
+    stats.taskCount = tasks.estimateTaskCount();
+    if (tasks.isFullyListed()) {
+      completion.recordInitialResults(List.of());
+      ledger.getSlices().forEach(completion::finishIfComplete);
+    }
+    dispatcher.fillWindows();
+  }
+
   private void tick() {
     long nowMillis = scope.getMillis();
     // After a pause of this node, its peers' silence proves nothing.
@@ -174,6 +183,7 @@ final class Execution implements Roster.Listener {
       dispatcher.fillWindows();
       dispatcher.duplicateStragglers();
       openPassIfDue();
+      windows.loadWindowIfDue();
     }
     scope.schedule(TICK_MILLIS, this::tick);
     finishIfDone();

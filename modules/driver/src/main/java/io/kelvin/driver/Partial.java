@@ -12,6 +12,9 @@ final class Partial {
   /** The tasks that it does or may contain. They can go to no other partial while it exists. */
   final RoaringBitmap boundTasks = new RoaringBitmap();
 
+  /** The tasks that it contained when it was taken over from an earlier driver. */
+  final RoaringBitmap adoptedTasks = new RoaringBitmap();
+
   /** An estimate of the readings that it contains. */
   double readingCount;
 

@@ -4,6 +4,7 @@ import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
 import io.kelvin.planner.Planner;
+import io.kelvin.planner.Task;
 import io.kelvin.protocol.LeaderMethods;
 import io.kelvin.protocol.proto.DescribeSlicesResponse;
 import io.kelvin.protocol.proto.FinishQueryRequest;
@@ -12,8 +13,11 @@ import io.kelvin.protocol.proto.SliceResult;
 import io.kelvin.protocol.proto.StartDriverRequest;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One epoch of a query, as the leader sees it: plan, execute, report progress, and finish. */
@@ -37,7 +41,7 @@ final class QueryDriver implements Execution.Listener {
   private final QueryScope running;
   private final QueryStats stats;
   private final Map<Integer, SliceResult> unreportedSlices = new TreeMap<>();
-  private final long startMillis;
+  private final QueryPlanning planning;
   private long lastLeaderMillis;
   private @Nullable Planner planner;
   private @Nullable Execution execution;
@@ -59,12 +63,15 @@ final class QueryDriver implements Execution.Listener {
     reporting = new QueryScope(context, request.getSpec(), request.getEpoch(), error -> stop());
     running = new QueryScope(context, request.getSpec(), request.getEpoch(), this::finishQuery);
     stats = new QueryStats(context.loop(), request.getEpoch());
-    startMillis = running.getMillis();
-    lastLeaderMillis = startMillis;
+    planning = new QueryPlanning(context, members, request.getSpec());
+    lastLeaderMillis = running.getMillis();
   }
 
   void start() {
-    planQuery();
+    awaitPlanning(
+        () -> planning.planQuery(request.hasShape() ? request.getShape() : null),
+        this::startExecution,
+        running.getMillis());
     reporting.schedule(REPORT_INTERVAL_MILLIS, this::reportPeriodically);
   }
 
@@ -99,11 +106,19 @@ final class QueryDriver implements Execution.Listener {
     finishQuery(null);
   }
 
-  private void planQuery() {
+  @Override
+  public void loadWindow(int window, Consumer<List<Task>> onLoaded) {
+    awaitPlanning(
+        () -> planning.cutWindow(Objects.requireNonNull(planner), window),
+        onLoaded,
+        running.getMillis());
+  }
+
+  private <T> void awaitPlanning(
+      Supplier<CompletableFuture<T>> step, Consumer<T> onSuccess, long startMillis) {
     running.await(
-        new QueryPlanning(context, members, request.getSpec())
-            .planQuery(request.hasShape() ? request.getShape() : null),
-        this::startExecution,
+        step.get(),
+        onSuccess,
         failure -> {
           if (!isTransient(failure)) {
             throw failure;
@@ -114,7 +129,7 @@ final class QueryDriver implements Execution.Listener {
             running.logInfo("giving up planning: " + failure.getMessage());
             stop();
           } else {
-            running.schedule(RETRY_DELAY_MILLIS, this::planQuery);
+            running.schedule(RETRY_DELAY_MILLIS, () -> awaitPlanning(step, onSuccess, startMillis));
           }
         });
   }

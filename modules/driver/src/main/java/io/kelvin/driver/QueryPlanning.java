@@ -3,25 +3,25 @@ package io.kelvin.driver;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.planner.ClusterProfile;
-import io.kelvin.planner.Feasibility;
 import io.kelvin.planner.Planner;
 import io.kelvin.planner.QueryModel;
 import io.kelvin.planner.SectionTable;
+import io.kelvin.planner.Task;
+import io.kelvin.planner.WindowSize;
 import io.kelvin.protocol.LeaderMethods;
-import io.kelvin.protocol.MemoryBudget;
 import io.kelvin.protocol.proto.ListTilesRequest;
 import io.kelvin.protocol.proto.NodeRole;
 import io.kelvin.protocol.proto.PlanShape;
 import io.kelvin.protocol.proto.QuerySpec;
 import io.kelvin.protocol.proto.TilePage;
 import io.kelvin.transport.EventLoop;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Lists a query's tiles and plans it. */
+/** Lists a query's tiles, one window at a time, and plans it from the first. */
 final class QueryPlanning {
   private static final long PAGE_TIMEOUT_MILLIS = 10_000;
 
@@ -29,7 +29,6 @@ final class QueryPlanning {
   private static final long PLANNER_TIMEOUT_MILLIS = 15_000;
 
   private static final long SECTIONS_PER_TIMEOUT_MILLI = 20;
-  private static final int PARALLEL_PAGE_COUNT = 4;
 
   private final DriverContext context;
   private final Members members;
@@ -47,21 +46,53 @@ final class QueryPlanning {
         .refresh()
         .thenApply(refreshed -> describeCluster())
         .thenCombine(
-            fetchPage(0).thenCompose(this::fetchOtherPages),
-            (cluster, pages) -> runPlanner(cluster, pages, earlierShape))
+            fetchPage(0), (cluster, firstPage) -> planFirstWindow(cluster, firstPage, earlierShape))
         .thenCompose(planning -> planning)
         .whenCompleteAsync((planner, failure) -> {}, context.loop());
   }
 
+  /** Lists one window of a planned query, and cuts it into tasks. */
+  CompletableFuture<List<Task>> cutWindow(Planner planner, int window) {
+    SectionTable first = planner.getDecomposition().sections();
+    int firstPage = window * first.getPageCount();
+    int endPage = Math.min(first.getTotalPageCount(), firstPage + first.getPageCount());
+    return planPages(
+        fetchPages(firstPage, endPage),
+        sections -> planner.getDecomposition().cutTasks(planner.getModel(), sections));
+  }
+
+  private CompletableFuture<Planner> planFirstWindow(
+      ClusterProfile cluster, TilePage firstPage, @Nullable PlanShape earlierShape) {
+    // A shape from a release without windows describes other tasks.
+    PlanShape shape =
+        earlierShape != null && earlierShape.getWindowPageCount() > 0 ? earlierShape : null;
+    int pageCount = firstPage.getPageCount();
+    if (shape != null) {
+      pageCount = shape.getWindowPageCount();
+    } else if (pageCount > 1) {
+      SectionTable sample = new SectionTable(List.of(firstPage));
+      pageCount =
+          Math.min(pageCount, WindowSize.choosePageCount(QueryModel.create(spec), sample, cluster));
+    }
+    List<CompletableFuture<TilePage>> pages = fetchPages(1, pageCount);
+    pages.addFirst(CompletableFuture.completedFuture(firstPage));
+    return planPages(
+        pages, sections -> new Planner(QueryModel.create(spec), sections, cluster, shape));
+  }
+
+  private <T> CompletableFuture<T> planPages(
+      List<CompletableFuture<TilePage>> pages, Function<SectionTable, T> planner) {
+    return CompletableFuture.allOf(pages.toArray(CompletableFuture[]::new))
+        .thenCompose(
+            fetched -> runPlanner(pages.stream().map(CompletableFuture::join).toList(), planner));
+  }
+
   /** Fails with TIMEOUT if the planning threads are stalled. */
-  private CompletableFuture<Planner> runPlanner(
-      ClusterProfile cluster, List<TilePage> pages, @Nullable PlanShape earlierShape) {
-    CompletableFuture<Planner> planning =
+  private <T> CompletableFuture<T> runPlanner(
+      List<TilePage> pages, Function<SectionTable, T> planner) {
+    CompletableFuture<T> planning =
         CompletableFuture.supplyAsync(
-            () ->
-                new Planner(
-                    QueryModel.create(spec), new SectionTable(pages), cluster, earlierShape),
-            context.planningThreads());
+            () -> planner.apply(new SectionTable(pages)), context.planningThreads());
     long sectionCount = pages.stream().mapToLong(TilePage::getBoxesCount).sum();
     long timeoutMillis = PLANNER_TIMEOUT_MILLIS + sectionCount / SECTIONS_PER_TIMEOUT_MILLI;
     String message =
@@ -74,7 +105,7 @@ final class QueryPlanning {
                 () ->
                     planning.completeExceptionally(
                         new KelvinException(ErrorCode.TIMEOUT, message)));
-    return planning.whenCompleteAsync((planner, failure) -> timer.cancel(), context.loop());
+    return planning.whenCompleteAsync((result, failure) -> timer.cancel(), context.loop());
   }
 
   private ClusterProfile describeCluster() {
@@ -84,30 +115,12 @@ final class QueryPlanning {
     return new ClusterProfile(members.getAll(), members.getState());
   }
 
-  private CompletableFuture<List<TilePage>> fetchOtherPages(TilePage firstPage) {
-    TilePage[] pages = new TilePage[Math.max(1, firstPage.getPageCount())];
-    pages[0] = firstPage;
-    Feasibility.checkPlanSize(
-        (long) firstPage.getBoxesCount() * Math.max(1, pages.length - 1),
-        0,
-        new MemoryBudget(context.node().getMemoryBudgetBytes()));
-    return CompletableFuture.allOf(
-            IntStream.rangeClosed(1, PARALLEL_PAGE_COUNT)
-                .mapToObj(page -> fetchPagesFrom(page, pages))
-                .toArray(CompletableFuture[]::new))
-        .thenApply(fetched -> Arrays.asList(pages));
-  }
-
-  private CompletableFuture<Void> fetchPagesFrom(int page, TilePage[] pages) {
-    if (page >= pages.length) {
-      return CompletableFuture.completedFuture(null);
+  private List<CompletableFuture<TilePage>> fetchPages(int firstPage, int endPage) {
+    List<CompletableFuture<TilePage>> pages = new ArrayList<>();
+    for (int page = firstPage; page < endPage; page++) {
+      pages.add(fetchPage(page));
     }
-    return fetchPage(page)
-        .thenCompose(
-            fetched -> {
-              pages[page] = fetched;
-              return fetchPagesFrom(page + PARALLEL_PAGE_COUNT, pages);
-            });
+    return pages;
   }
 
   private CompletableFuture<TilePage> fetchPage(int page) {

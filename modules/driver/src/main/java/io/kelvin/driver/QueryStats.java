@@ -18,6 +18,7 @@ final class QueryStats {
     long applyNanos;
   }
 
+  long taskCount;
   long taskAttemptCount;
   long duplicateAttemptCount;
   long stolenTaskCount;
@@ -36,7 +37,6 @@ final class QueryStats {
   private final Map<String, NodeLoad> nodeLoads = new TreeMap<>();
   private long plannedNanos = Long.MAX_VALUE;
   private long admittedNanos = Long.MAX_VALUE;
-  private long taskCount;
   private double predictedSeconds;
 
   QueryStats(EventLoop loop, int epoch) {
@@ -47,7 +47,6 @@ final class QueryStats {
 
   void endPlanning(Planner planner) {
     plannedNanos = loop.getNanos();
-    taskCount = planner.getDecomposition().tasks().size();
     predictedSeconds = planner.getPlan().prediction().seconds();
   }
 

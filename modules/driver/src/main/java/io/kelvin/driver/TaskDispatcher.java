@@ -2,13 +2,15 @@ package io.kelvin.driver;
 
 import io.kelvin.core.Optimization;
 import io.kelvin.core.Query;
-import io.kelvin.planner.Task;
 import io.kelvin.protocol.proto.ExecutorCommand;
 import io.kelvin.protocol.proto.RunTask;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,20 +29,20 @@ final class TaskDispatcher {
 
   private final QueryScope scope;
   private final Query query;
-  private final List<Task> tasks;
+  private final TaskTable tasks;
   private final CoverageLedger ledger;
   private final TileLocations locations;
   private final List<Participant> participants;
   private final QueryStats stats;
-  private final boolean[] isQueued;
-  private final int[] runningCounts;
+  private final BitSet queuedTasks = new BitSet();
+  private final Map<Integer, Integer> runningCounts = new HashMap<>();
   private int queuedCount;
   private double meanLatencyMillis = Double.NaN;
 
   TaskDispatcher(
       QueryScope scope,
       Query query,
-      List<Task> tasks,
+      TaskTable tasks,
       CoverageLedger ledger,
       TileLocations locations,
       List<Participant> participants,
@@ -52,12 +54,19 @@ final class TaskDispatcher {
     this.locations = locations;
     this.participants = participants;
     this.stats = stats;
-    isQueued = new boolean[tasks.size()];
-    runningCounts = new int[tasks.size()];
   }
 
   boolean hasQueuedTasks() {
     return queuedCount > 0;
+  }
+
+  int getQueuedCount() {
+    return queuedCount;
+  }
+
+  /** Returns whether the task is queued, running or held. */
+  boolean isActive(int task) {
+    return queuedTasks.get(task) || runningCounts.containsKey(task);
   }
 
   /** Queues the task, if an open slice needs it and it is neither queued nor running. */
@@ -85,11 +94,11 @@ final class TaskDispatcher {
 
   /** Keeps the task out of the queues until the matching {@link #releaseTask}. */
   void holdTask(int task) {
-    runningCounts[task]++;
+    runningCounts.merge(task, 1, Integer::sum);
   }
 
   void releaseTask(int task) {
-    runningCounts[task]--;
+    runningCounts.computeIfPresent(task, (_, count) -> count == 1 ? null : count - 1);
   }
 
   void endAttempt(Participant runner, Attempt.OfTask attempt) {
@@ -145,7 +154,7 @@ final class TaskDispatcher {
       for (Attempt attempt : runner.attempts.values()) {
         if (!idle.isEmpty()
             && attempt instanceof Attempt.OfTask ofTask
-            && runningCounts[ofTask.task()] == 1
+            && runningCounts.getOrDefault(ofTask.task(), 0) == 1
             && (double) (scope.getMillis() - ofTask.startMillis()) > overdueMillis
             && startAttempt(ofTask.task(), idle.getLast())) {
           idle.removeLast();
@@ -162,10 +171,14 @@ final class TaskDispatcher {
   }
 
   private @Nullable Participant findHome(int task) {
-    if (isQueued[task] || runningCounts[task] > 0) {
+    if (!tasks.isLoaded(task)) {
+      tasks.requestTask(task);
       return null;
     }
-    int centerSlice = tasks.get(task).centerSlice();
+    if (isActive(task)) {
+      return null;
+    }
+    int centerSlice = tasks.getTask(task).centerSlice();
     return ledger.findSlicesNeeding(task).stream()
         .min(Comparator.comparingInt(slice -> Math.abs(slice.index - centerSlice)))
         .map(
@@ -205,7 +218,7 @@ final class TaskDispatcher {
   private boolean startAttempt(int task, Participant runner) {
     RunTask.Builder command = RunTask.newBuilder().setAttemptId(scope.createId()).setTask(task);
     List<Partial> bindings = new ArrayList<>();
-    for (int index : tasks.get(task).slices()) {
+    for (int index : tasks.getTask(task).slices()) {
       SliceState slice = ledger.getSlices().get(index);
       if (slice.needsTask(task)) {
         bindings.add(ledger.bindTask(task, slice, runner));
@@ -217,7 +230,7 @@ final class TaskDispatcher {
     if (bindings.isEmpty()) {
       return false;
     }
-    locations.describeInput(tasks.get(task), command);
+    locations.describeInput(tasks.getTask(task), command);
     runner.attempts.put(
         command.getAttemptId(), new Attempt.OfTask(task, bindings, scope.getMillis()));
     runner.runningTaskCount++;
@@ -228,12 +241,12 @@ final class TaskDispatcher {
   }
 
   private void markQueued(int task) {
-    isQueued[task] = true;
+    queuedTasks.set(task);
     queuedCount++;
   }
 
   private void unmarkQueued(int task) {
-    isQueued[task] = false;
+    queuedTasks.clear(task);
     queuedCount--;
   }
 }

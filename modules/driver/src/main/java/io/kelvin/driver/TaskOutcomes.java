@@ -100,7 +100,7 @@ record TaskOutcomes(
     int task = attempt.task();
     runner.unreadableTasks.add(task);
     if (limits.recordFailure(
-            "task " + task, attempt, () -> locations.createUnavailableError(blobIds))
+            "task " + task, attempt, () -> locations.createUnavailableError(task, blobIds))
         > 1) {
       roster.requireSecondNode();
     }

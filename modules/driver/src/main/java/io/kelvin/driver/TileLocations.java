@@ -2,20 +2,19 @@ package io.kelvin.driver;
 
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
-import io.kelvin.planner.SectionTable;
 import io.kelvin.planner.Task;
 import io.kelvin.protocol.LeaderMethods;
 import io.kelvin.protocol.proto.LocateTilesRequest;
 import io.kelvin.protocol.proto.Member;
 import io.kelvin.protocol.proto.RunTask;
 import io.kelvin.protocol.proto.TileLocation;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /** Where a query's tiles are, as repair and rebalancing move them. */
 final class TileLocations {
@@ -24,26 +23,24 @@ final class TileLocations {
 
   private final QueryScope scope;
   private final Members members;
-  private final SectionTable sections;
+  private final TaskTable tasks;
   private final Map<Long, TileLocation> relocatedTiles = new HashMap<>();
 
-  TileLocations(QueryScope scope, Members members, SectionTable sections) {
+  TileLocations(QueryScope scope, Members members, TaskTable tasks) {
     this.scope = scope;
     this.members = members;
-    this.sections = sections;
+    this.tasks = tasks;
   }
 
   /** Adds the task's chunk ranges to the command, each with the addresses of its replicas. */
   void describeInput(Task task, RunTask.Builder command) {
     IdentityHashMap<Member, Integer> addressIndices = new IdentityHashMap<>();
     for (Task.ChunkRange range : task.ranges()) {
-      long blobId = sections.getBlobId(range.tile());
+      long blobId = range.tile().blobId();
       TileLocation relocated = relocatedTiles.get(blobId);
       List<Member> replicas =
           findMembers(
-              relocated != null
-                  ? relocated.getReplicaNodeNumbersList()
-                  : sections.getReplicas(range.tile()));
+              relocated != null ? relocated.getReplicaNodeNumbersList() : getListedReplicas(range));
       // A node that the leader counts as dead is tried only if no other has the tile.
       boolean hasLiveReplica = relocated == null && replicas.stream().anyMatch(Member::getIsLive);
       int replicaCount = 0;
@@ -58,7 +55,7 @@ final class TileLocations {
       }
       command
           .addBlobIds(blobId)
-          .addIndexLengths(sections.getIndexLength(range.tile()))
+          .addIndexLengths(range.tile().indexLength())
           .addFirstChunks(range.firstChunk())
           .addChunkCounts(range.chunkCount())
           .addReplicaCounts(replicaCount);
@@ -79,11 +76,11 @@ final class TileLocations {
         failure -> next.run());
   }
 
-  KelvinException createUnavailableError(List<Long> blobIds) {
+  KelvinException createUnavailableError(int task, List<Long> blobIds) {
     String names =
         blobIds.stream()
             .limit(MAX_NAMED_TILE_COUNT)
-            .map(this::describeTile)
+            .map(blobId -> describeTile(tasks.getTask(task), blobId))
             .collect(Collectors.joining(", "));
     return new KelvinException(
         ErrorCode.DATA_UNAVAILABLE,
@@ -91,20 +88,24 @@ final class TileLocations {
             .formatted(blobIds.size(), names));
   }
 
-  private String describeTile(long blobId) {
+  private String describeTile(Task task, long blobId) {
     TileLocation tile = relocatedTiles.get(blobId);
     List<Integer> replicas =
         tile != null
             ? tile.getReplicaNodeNumbersList()
-            : IntStream.range(0, sections.getTileCount())
-                .filter(index -> sections.getBlobId(index) == blobId)
-                .mapToObj(sections::getReplicas)
+            : task.ranges().stream()
+                .filter(range -> range.tile().blobId() == blobId)
+                .map(TileLocations::getListedReplicas)
                 .findFirst()
                 .orElse(List.of());
     return "%s (replicas %s)"
         .formatted(
             tile == null ? "blob " + Long.toHexString(blobId) : tile.getTileId(),
             findMembers(replicas).stream().map(member -> member.getInfo().getNodeId()).toList());
+  }
+
+  private static List<Integer> getListedReplicas(Task.ChunkRange range) {
+    return Arrays.stream(range.tile().replicas()).boxed().toList();
   }
 
   private List<Member> findMembers(List<Integer> nodeNumbers) {

@@ -1,34 +1,52 @@
 package io.kelvin.planner;
 
-import io.kelvin.core.BlockLayout;
 import io.kelvin.core.Optimization;
 import io.kelvin.core.Query;
 import io.kelvin.protocol.BlockLayouts;
 import io.kelvin.protocol.proto.PlanShape;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
  * A query's slices and tasks. They are a function of the query, its snapshot and the shape alone,
  * so a replacement driver arrives at the same ones, and confirms that with the plan hash.
+ *
+ * <p>A query of many tiles has several windows, and {@code sections} and {@code tasks} are those of
+ * the first. The slices, which follow from it, then cover every block. The tasks of each later
+ * window are numbered after those of the one before.
  */
 public record Decomposition(
     SectionTable sections, PlanShape shape, long blockBytes, List<Slice> slices, List<Task> tasks) {
 
   /** Cuts the output into slices and the input into tasks, and sets the shape's plan hash. */
   public static Decomposition create(QueryModel model, SectionTable sections, PlanShape shape) {
-    BlockLayout layout = BlockLayouts.create(model.query().grid(), shape);
-    SectionFootprints footprints =
-        new SectionFootprints(
-            sections, layout, model.query().isEnabled(Optimization.TASK_LOCALITY));
-    long blockBytes = (long) layout.getCellsPerBlock() * model.accumulator().getBytesPerCell();
-    List<Slice> slices =
-        cutSlices(model.query(), footprints.getBlockReadingCounts(), blockBytes, shape);
+    SectionFootprints footprints = measureFootprints(model, sections, shape);
+    long cellsPerBlock = BlockLayouts.create(model.query().grid(), shape).getCellsPerBlock();
+    long blockBytes = cellsPerBlock * model.accumulator().getBytesPerCell();
+    double scale = sections.getScale();
+    double[] readingCounts = footprints.getBlockReadingCounts();
+    if (scale > 1) {
+      // A later window can touch a block that the first one does not.
+      readingCounts = Arrays.stream(readingCounts).map(count -> scale * count + 1).toArray();
+    }
+    List<Slice> slices = cutSlices(model.query(), readingCounts, blockBytes, shape);
     List<Task> tasks =
         new TaskCutter(sections, footprints, slices, shape.getTaskReadingCount()).cutTasks();
     long planHash = computeHash(model, sections, shape, slices, tasks);
-    return new Decomposition(
-        sections, shape.toBuilder().setPlanHash(planHash).build(), blockBytes, slices, tasks);
+    PlanShape fixedShape =
+        shape.toBuilder().setWindowPageCount(sections.getPageCount()).setPlanHash(planHash).build();
+    return new Decomposition(sections, fixedShape, blockBytes, slices, tasks);
+  }
+
+  public int getWindowCount() {
+    return Math.ceilDiv(sections.getTotalPageCount(), sections.getPageCount());
+  }
+
+  /** Returns the tasks of one window. */
+  public List<Task> cutTasks(QueryModel model, SectionTable window) {
+    SectionFootprints footprints = measureFootprints(model, window, shape);
+    return new TaskCutter(window, footprints, slices, shape.getTaskReadingCount()).cutTasks();
   }
 
   public long getDenseBytes() {
@@ -37,6 +55,14 @@ public record Decomposition(
 
   public long getLargestSliceBytes() {
     return slices.stream().mapToLong(Slice::denseBytes).max().orElse(0);
+  }
+
+  private static SectionFootprints measureFootprints(
+      QueryModel model, SectionTable sections, PlanShape shape) {
+    return new SectionFootprints(
+        sections,
+        BlockLayouts.create(model.query().grid(), shape),
+        model.query().isEnabled(Optimization.TASK_LOCALITY));
   }
 
   private static List<Slice> cutSlices(
@@ -77,6 +103,8 @@ public record Decomposition(
       List<Slice> slices,
       List<Task> tasks) {
     long hash = mixHash(0, model.spec().getQueryId());
+    hash = mixHash(hash, (long) sections.getTotalPageCount() << 32 | sections.getPageCount());
+    hash = mixHash(hash, shape.getTaskReadingCount());
     hash = mixHash(hash, shape.getBlockWidthLog2());
     hash = mixHash(hash, shape.getBlockHeightLog2());
     hash = mixHash(hash, shape.getStepsPerBlock());
@@ -86,7 +114,7 @@ public record Decomposition(
     for (Task task : tasks) {
       hash = mixHash(hash, task.ranges().size());
       for (Task.ChunkRange range : task.ranges()) {
-        hash = mixHash(hash, sections.getBlobId(range.tile()));
+        hash = mixHash(hash, range.tile().blobId());
         hash = mixHash(hash, (long) range.firstChunk() << 32 | range.chunkCount());
       }
     }

@@ -39,12 +39,13 @@ final class Explanation {
 
   Map<String, Object> describe(Plan chosen) {
     PlanShape shape = decomposition.shape();
+    SectionTable sections = decomposition.sections();
     Map<String, Object> description = describeDistribution(chosen);
     description.putAll(describePrediction(chosen));
     description.putAll(
         Json.createObject(
-            "tile_count", decomposition.sections().getTileCount(),
-            "reading_count", decomposition.sections().getReadingCount(),
+            "tile_count", sections.extrapolateCount(sections.getTileCount()),
+            "reading_count", sections.extrapolateCount(sections.getReadingCount()),
             "accumulator_bytes", (long) model.getDenseBytes(),
             "result_bytes", (long) model.getResultBytes(),
             "block_shape",
@@ -52,7 +53,7 @@ final class Explanation {
                     shape.getStepsPerBlock(),
                     1 << shape.getBlockHeightLog2(),
                     1 << shape.getBlockWidthLog2()),
-            "task_count", decomposition.tasks().size(),
+            "task_count", sections.extrapolateCount(decomposition.tasks().size()),
             "slice_count", decomposition.slices().size(),
             "queries_per_node", cluster.load,
             "candidates", candidates));

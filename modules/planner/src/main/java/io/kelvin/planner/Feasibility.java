@@ -15,28 +15,7 @@ import java.util.Optional;
 public final class Feasibility {
   private static final int MAX_CHUNK_READINGS = 16_384;
 
-  // The heap that planning takes, and what a compute node has for it beyond its budget.
-  private static final long PLANNING_BYTES_PER_SECTION = 160;
-  private static final long PLANNING_BYTES_PER_TASK = 350;
-  private static final long BASE_PLANNING_BYTES = 20 << 20;
-
   private Feasibility() {}
-
-  /**
-   * Throws REFUSED if a plan of this size would exhaust its driver's heap, and after that the heap
-   * of each replacement driver.
-   */
-  public static void checkPlanSize(long sectionCount, long taskCount, MemoryBudget budget) {
-    long neededBytes =
-        sectionCount * PLANNING_BYTES_PER_SECTION + taskCount * PLANNING_BYTES_PER_TASK;
-    long availableBytes = BASE_PLANNING_BYTES + budget.getAccumulatorBytes();
-    if (neededBytes > availableBytes) {
-      throw createRefusal(
-          format(
-              "the plan for about %d tile sections needs at least %d bytes, and a compute node has %d; use a shorter time range, a smaller bbox, or a larger compute memory budget",
-              sectionCount, neededBytes, availableBytes));
-    }
-  }
 
   /** Throws REFUSED, with the needed and available bytes and what would make the query fit. */
   public static void check(QuerySpec spec, List<NodeInfo> liveComputeNodes, long maxResultBytes) {

@@ -29,11 +29,9 @@ public final class Planner {
     PlanShape shape =
         earlierShape != null
             ? earlierShape
-            : ShapeChooser.chooseShape(model, sections.getReadingCount(), cluster);
-    Feasibility.checkPlanSize(
-        sections.getSectionCount(),
-        sections.getReadingCount() / shape.getTaskReadingCount(),
-        cluster.budget);
+            : ShapeChooser.chooseShape(
+                model, sections.extrapolateCount(sections.getReadingCount()), cluster);
+    WindowSize.checkWindow(sections, shape, cluster.budget);
     decomposition = Decomposition.create(model, sections, shape);
     costModel = new CostModel(model, decomposition, cluster);
     if (model.query().strategy() == Strategy.AUTO) {

@@ -6,17 +6,19 @@ import io.kelvin.protocol.proto.TilePage;
 import java.util.Arrays;
 import java.util.List;
 
-/** The tiles and sections that a query selects, in the catalog's order. */
+/** The tiles and sections of one window: some or all of the pages that a query selects. */
 public final class SectionTable {
   private final TilePage rows;
   private final int[] tileOfSection;
   private final int[] firstReplicaOfTile;
   private final long readingCount;
+  private final int pageCount;
 
   public SectionTable(List<TilePage> pages) {
     TilePage.Builder merged = TilePage.newBuilder();
     pages.forEach(merged::mergeFrom);
     rows = merged.build();
+    pageCount = pages.size();
     tileOfSection = new int[rows.getBoxesCount()];
     firstReplicaOfTile = new int[getTileCount() + 1];
     for (int tile = 0, section = 0; tile < getTileCount(); tile++) {
@@ -30,6 +32,25 @@ public final class SectionTable {
       sum += getReadingCount(section);
     }
     readingCount = sum;
+  }
+
+  public int getPageCount() {
+    return pageCount;
+  }
+
+  /** Returns the number of pages of the whole query. */
+  public int getTotalPageCount() {
+    return Math.max(pageCount, rows.getPageCount());
+  }
+
+  /** Returns the ratio of the whole query to this window, which is an even sample of it. */
+  public double getScale() {
+    return (double) getTotalPageCount() / pageCount;
+  }
+
+  /** Returns the estimate for the whole query of what is {@code count} in this window. */
+  public long extrapolateCount(long count) {
+    return Math.round(getScale() * (double) count);
   }
 
   public int getTileCount() {
@@ -65,14 +86,6 @@ public final class SectionTable {
     return rows.getChunkCounts(section);
   }
 
-  public long getBlobId(int tile) {
-    return rows.getBlobIds(tile);
-  }
-
-  public int getIndexLength(int tile) {
-    return rows.getIndexLengths(tile);
-  }
-
   /**
    * Returns the share of the readings that the busiest storage node serves, if each section is read
    * from the replica that has served least.
@@ -94,9 +107,9 @@ public final class SectionTable {
     return (double) Arrays.stream(loads).max().orElse(0) / (double) Math.max(1, readingCount);
   }
 
-  /** Returns the node numbers of the tile's replicas when the table was listed. */
-  public List<Integer> getReplicas(int tile) {
-    return rows.getReplicaNodeNumbersList()
-        .subList(firstReplicaOfTile[tile], firstReplicaOfTile[tile + 1]);
+  Task.Tile createTile(int tile) {
+    int[] replicas = new int[rows.getReplicaCounts(tile)];
+    Arrays.setAll(replicas, index -> rows.getReplicaNodeNumbers(firstReplicaOfTile[tile] + index));
+    return new Task.Tile(rows.getBlobIds(tile), rows.getIndexLengths(tile), replicas);
   }
 }

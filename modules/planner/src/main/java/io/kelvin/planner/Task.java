@@ -20,6 +20,13 @@ public record Task(
     float[] sliceReadingCounts,
     int[] sliceBlockCounts) {
 
-  /** Consecutive chunks of one tile of the {@link SectionTable}. */
-  public record ChunkRange(int tile, int firstChunk, int chunkCount) {}
+  /**
+   * A stored tile.
+   *
+   * @param replicas the node numbers of its replicas when it was listed
+   */
+  public record Tile(long blobId, int indexLength, int[] replicas) {}
+
+  /** Consecutive chunks of one tile. */
+  public record ChunkRange(Tile tile, int firstChunk, int chunkCount) {}
 }

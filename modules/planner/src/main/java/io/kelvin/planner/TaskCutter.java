@@ -13,6 +13,7 @@ final class TaskCutter {
   private final SectionFootprints footprints;
   private final long taskReadingCount;
   private final int[] sliceOfBlock;
+  private final Task.Tile[] tiles;
   private final List<Task> tasks = new ArrayList<>();
   private final SectionFootprints.BlockVisitor addToTask = this::addBlockReadings;
 
@@ -35,6 +36,8 @@ final class TaskCutter {
     this.sections = sections;
     this.footprints = footprints;
     this.taskReadingCount = taskReadingCount;
+    tiles = new Task.Tile[sections.getTileCount()];
+    Arrays.setAll(tiles, sections::createTile);
     sliceOfBlock = new int[footprints.getBlockReadingCounts().length];
     for (int index = 0; index < slices.size(); index++) {
       Slice slice = slices.get(index);
@@ -67,9 +70,9 @@ final class TaskCutter {
   private void addRange(int section, int chunkOffset, int chunkCount) {
     double share = (double) chunkCount / sections.getChunkCount(section);
     double readingCount = share * (double) sections.getReadingCount(section);
-    int tile = sections.getTile(section);
+    Task.Tile tile = tiles[sections.getTile(section)];
     long rangeWork =
-        (long) readingCount + Math.max(RANGE_OVERHEAD_READINGS, sections.getIndexLength(tile) / 4);
+        (long) readingCount + Math.max(RANGE_OVERHEAD_READINGS, tile.indexLength() / 4);
     if (work + rangeWork > taskReadingCount) {
       closeTask();
     }
@@ -93,10 +96,11 @@ final class TaskCutter {
     rasterReadingCounts[rasterIndex] += readingCount;
   }
 
-  private void appendRange(int tile, int firstChunk, int chunkCount) {
+  private void appendRange(Task.Tile tile, int firstChunk, int chunkCount) {
     if (!ranges.isEmpty()) {
       Task.ChunkRange last = ranges.getLast();
-      if (last.tile() == tile && last.firstChunk() + last.chunkCount() == firstChunk) {
+      if (last.tile().blobId() == tile.blobId()
+          && last.firstChunk() + last.chunkCount() == firstChunk) {
         ranges.set(
             ranges.size() - 1,
             new Task.ChunkRange(tile, last.firstChunk(), last.chunkCount() + chunkCount));

@@ -75,7 +75,7 @@ final class TrafficEstimator {
             : IntStream.range(0, allTasks.size() / stride)
                 .mapToObj(index -> allTasks.get(index * stride))
                 .toList();
-    taskWeight = stride;
+    taskWeight = stride * decomposition.sections().getScale();
     combines = model.isCombinable();
     blockBytes = (double) decomposition.blockBytes();
     int nodeCount = distribution.nodeCount();

@@ -84,6 +84,10 @@ class DecompositionTest {
     }
   }
 
+  private static int getTileIndex(Task.ChunkRange range) {
+    return (int) range.tile().blobId() - 1;
+  }
+
   @Property(tries = 300)
   void putsEverySelectedChunkInExactlyOneTask(@ForAll long seed) {
     Example example = Example.draw(seed);
@@ -100,7 +104,7 @@ class DecompositionTest {
     for (Task task : example.decompose().tasks()) {
       for (Task.ChunkRange range : task.ranges()) {
         for (int chunk = 0; chunk < range.chunkCount(); chunk++) {
-          assertTrue(actual.add(List.of(range.tile(), range.firstChunk() + chunk)));
+          assertTrue(actual.add(List.of(getTileIndex(range), range.firstChunk() + chunk)));
         }
       }
     }
@@ -126,7 +130,7 @@ class DecompositionTest {
     for (Task task : decomposition.tasks()) {
       Set<Integer> expected = new TreeSet<>();
       for (Task.ChunkRange range : task.ranges()) {
-        Bounds bounds = example.sections().getBounds(range.tile());
+        Bounds bounds = example.sections().getBounds(getTileIndex(range));
         layout.forEachBlock(bounds, block -> expected.add(sliceOfBlock[block]));
         layout.forEachBlock(bounds, touchedBlocks::add);
       }

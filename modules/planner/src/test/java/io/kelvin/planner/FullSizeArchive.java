@@ -25,11 +25,16 @@ final class FullSizeArchive {
   private static final int STORAGE_NODE_COUNT = 40;
   private static final int COMPUTE_NODE_COUNT = 200;
   private static final double TILE_DEGREES = 20;
+  private static final int PAGE_TILE_COUNT = 2048;
 
   private FullSizeArchive() {}
 
   /** Plans a global mean over tiles at random positions, with one section each. */
   static Planner planMean(int tileCount, int gridWidth) {
+    return planMean(tileCount, gridWidth, createCluster());
+  }
+
+  static Planner planMean(int tileCount, int gridWidth, ClusterProfile cluster) {
     QuerySpec.Builder spec =
         QuerySpec.newBuilder()
             .setDatasetReadingCount(ARCHIVE_READING_COUNT)
@@ -42,8 +47,15 @@ final class FullSizeArchive {
     spec.addVariables(createVariable("lat", 1.4))
         .addVariables(createVariable("lon", 1.4))
         .addVariables(createVariable("sst", 1.2));
-    return new Planner(
-        QueryModel.create(spec.build()), createSections(tileCount), createCluster(), null);
+    QueryModel model = QueryModel.create(spec.build());
+    int pageCount = Math.ceilDiv(tileCount, PAGE_TILE_COUNT);
+    SplittableRandom random = new SplittableRandom(1);
+    List<TilePage> pages = new ArrayList<>(List.of(createPage(tileCount, pageCount, random)));
+    int windowPageCount = WindowSize.choosePageCount(model, new SectionTable(pages), cluster);
+    while (pages.size() < Math.min(pageCount, windowPageCount)) {
+      pages.add(createPage(tileCount, pageCount, random));
+    }
+    return new Planner(model, new SectionTable(pages), cluster, null);
   }
 
   private static VariableInfo createVariable(String name, double bytesPerReading) {
@@ -57,13 +69,12 @@ final class FullSizeArchive {
         .build();
   }
 
-  private static SectionTable createSections(int tileCount) {
-    var random = new SplittableRandom(1);
-    TilePage.Builder page = TilePage.newBuilder();
-    for (int tile = 0; tile < tileCount; tile++) {
+  private static TilePage createPage(int tileCount, int pageCount, SplittableRandom random) {
+    TilePage.Builder page = TilePage.newBuilder().setPageCount(pageCount);
+    for (int tile = 0; tile < tileCount / pageCount; tile++) {
       double west = random.nextDouble(-180, 180);
       double south = random.nextDouble(-90, 90 - TILE_DEGREES);
-      page.addBlobIds(tile)
+      page.addBlobIds(random.nextLong())
           .addIndexLengths(100_000)
           .addReplicaCounts(2)
           .addReplicaNodeNumbers(tile % STORAGE_NODE_COUNT)
@@ -78,7 +89,7 @@ final class FullSizeArchive {
           .addMinTimeMillis(0)
           .addMaxTimeMillis(0);
     }
-    return new SectionTable(List.of(page.build()));
+    return page.build();
   }
 
   private static ClusterProfile createCluster() {

@@ -8,7 +8,6 @@ import io.kelvin.core.BlockLayout;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.BlockLayouts;
-import io.kelvin.protocol.MemoryBudget;
 import org.junit.jupiter.api.Test;
 
 class FullSizeTest {
@@ -44,12 +43,34 @@ class FullSizeTest {
   }
 
   @Test
-  void planLargerThanTheHeapIsRefused() {
-    Feasibility.checkPlanSize(1_000_000, 150_000, new MemoryBudget(1 << 30));
+  void wholeArchiveIsPlannedFromOneWindow() {
+    int tileCount = 10_000_000;
+    Planner planner = FullSizeArchive.planMean(tileCount, 1000);
+    Decomposition decomposition = planner.getDecomposition();
+
+    assertTrue(decomposition.sections().getTileCount() <= 16_384);
+    assertEquals(611, decomposition.getWindowCount());
+    double readingCount = (double) (tileCount * FullSizeArchive.READINGS_PER_TILE);
+    assertEquals(
+        readingCount,
+        decomposition.slices().stream().mapToDouble(Slice::readingCount).sum(),
+        readingCount * 0.01);
+    double expectedBytes = readingCount * planner.getModel().storedBytesPerReading();
+    assertEquals(expectedBytes, planner.getPlan().prediction().bytesRead(), expectedBytes * 0.01);
+  }
+
+  @Test
+  void smallNodesGetSmallerWindows() {
+    Planner planner =
+        FullSizeArchive.planMean(1_000_000, 1000, Fixtures.createCluster(8, 64 * Fixtures.MIB));
+    assertTrue(planner.getDecomposition().shape().getWindowPageCount() < 8);
+  }
+
+  @Test
+  void pageLargerThanTheHeapIsRefused() {
+    ClusterProfile cluster = Fixtures.createCluster(8, 8 * Fixtures.MIB);
     KelvinException refusal =
-        assertThrows(
-            KelvinException.class,
-            () -> Feasibility.checkPlanSize(1_000_000, 150_000, new MemoryBudget(64 << 20)));
+        assertThrows(KelvinException.class, () -> FullSizeArchive.planMean(2048, 1000, cluster));
     assertEquals(ErrorCode.REFUSED, refusal.getCode());
   }
 }

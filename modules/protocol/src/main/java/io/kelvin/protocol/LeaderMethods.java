@@ -28,8 +28,10 @@ public final class LeaderMethods {
       new Method<>(200, "heartbeat", HeartbeatRequest.parser(), HeartbeatResponse.parser());
   public static final Method<GetMembersRequest, GetMembersResponse> GET_MEMBERS =
       new Method<>(201, "get_members", GetMembersRequest.parser(), GetMembersResponse.parser());
+
+  // Id 202 had another division into pages. One query must not mix the two.
   public static final Method<ListTilesRequest, TilePage> LIST_TILES =
-      new Method<>(202, "list_tiles", ListTilesRequest.parser(), TilePage.parser());
+      new Method<>(208, "list_tiles", ListTilesRequest.parser(), TilePage.parser());
   public static final Method<LocateTilesRequest, LocateTilesResponse> LOCATE_TILES =
       new Method<>(203, "locate_tiles", LocateTilesRequest.parser(), LocateTilesResponse.parser());
   public static final Method<ReserveMemoryRequest, ReserveMemoryResponse> RESERVE_MEMORY =

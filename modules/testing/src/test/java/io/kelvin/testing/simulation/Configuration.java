@@ -57,6 +57,11 @@ record Configuration(
         });
   }
 
+  /** Small pages give a query several windows. */
+  int getPageTileCount() {
+    return List.of(1, 1, 3, 2048).get(writeCount % 4);
+  }
+
   static <T> T choose(RandomGenerator random, List<T> options) {
     return options.get(random.nextInt(options.size()));
   }

@@ -24,7 +24,7 @@ final class SimulatedCoordinator extends SimulatedNode {
 
   @Override
   void startServices() {
-    CatalogState catalog = new CatalogState();
+    CatalogState catalog = new CatalogState(cluster.configuration.getPageTileCount());
     ReplicatedLog<Command, CommandResult> log =
         cluster.raft.createLog(new RaftMember(id, id), catalog, process);
     LeaderOptions options =

@@ -1,0 +1,70 @@
+package io.kelvin.driver;
+
+import io.kelvin.planner.Task;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Loads the requested windows of a large query, just ahead of the tasks that are running. */
+final class WindowLoader {
+  /** Enough for the time that a window takes to load. */
+  private static final int MIN_QUEUED_COUNT = 4096;
+
+  private static final int MIN_QUEUED_COUNT_PER_CORE = 8;
+
+  /** Lists and cuts windows. */
+  interface Source {
+    /** Calls {@code onLoaded} on the event loop, unless the driver stops first. */
+    void loadWindow(int window, Consumer<List<Task>> onLoaded);
+  }
+
+  private final Source source;
+  private final TaskTable tasks;
+  private final CoverageLedger ledger;
+  private final TaskDispatcher dispatcher;
+  private final List<Participant> participants;
+  private final Runnable onLoaded;
+  private boolean isLoading;
+
+  WindowLoader(
+      Source source,
+      TaskTable tasks,
+      CoverageLedger ledger,
+      TaskDispatcher dispatcher,
+      List<Participant> participants,
+      Runnable onLoaded) {
+    this.source = source;
+    this.tasks = tasks;
+    this.ledger = ledger;
+    this.dispatcher = dispatcher;
+    this.participants = participants;
+    this.onLoaded = onLoaded;
+  }
+
+  void loadWindowIfDue() {
+    int window = tasks.findRequestedWindow();
+    if (isLoading || window < 0 || ledger.getOpenCount() == 0) {
+      return;
+    }
+    int coreCount = participants.stream().mapToInt(runner -> runner.node.getCoreCount()).sum();
+    if (dispatcher.getQueuedCount()
+        < Math.max(MIN_QUEUED_COUNT, MIN_QUEUED_COUNT_PER_CORE * coreCount)) {
+      isLoading = true;
+      source.loadWindow(window, loaded -> acceptWindow(window, loaded));
+    }
+  }
+
+  private void acceptWindow(int window, List<Task> loaded) {
+    isLoading = false;
+    boolean isNew = window == tasks.getListedWindowCount();
+    int firstTask = tasks.addWindow(window, loaded);
+    if (isNew) {
+      ledger.addTasks(firstTask, loaded);
+    }
+    for (int index = 0; index < loaded.size(); index++) {
+      dispatcher.enqueueTask(firstTask + index);
+    }
+    tasks.retainTasks(dispatcher::isActive);
+    onLoaded.run();
+    loadWindowIfDue();
+  }
+}
