@@ -104,7 +104,7 @@ public final class AccumulatorLayout {
   boolean checkInputRanges(Batch batch) {
     for (int input = 0; input < inputRanges.size(); input++) {
       for (int index = 0; index < batch.count; index++) {
-        double value = batch.inputs[input][index];
+        double value = batch.getValues(input)[index];
         if (!inputRanges.get(input).contains(value)) {
           throw new AssertionError(
               "value " + value + " of input " + input + " is outside " + inputRanges.get(input));

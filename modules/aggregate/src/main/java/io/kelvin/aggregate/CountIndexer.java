@@ -24,9 +24,9 @@ record CountIndexer(int input) implements CounterIndexer {
     Batch batch = workspace.getBatch();
     CellRuns runs = workspace.getRuns();
     int[] amounts = workspace.ints;
-    if (input != EVERY_READING && hasMissingValue(batch.inputs[input], batch.count)) {
+    if (input != EVERY_READING && hasMissingValue(batch.getValues(input), batch.count)) {
       long[] terms = workspace.getLongColumns(1)[0];
-      markPresentValues(batch.inputs[input], batch.count, terms);
+      markPresentValues(batch.getValues(input), batch.count, terms);
       int length = runs.sumByRunIfListed(terms);
       for (int index = 0; index < length; index++) {
         amounts[index] = (int) terms[index];

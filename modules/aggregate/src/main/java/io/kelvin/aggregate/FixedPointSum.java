@@ -53,7 +53,7 @@ final class FixedPointSum extends SumAccumulator {
   public void add(Workspace workspace) {
     Batch batch = workspace.getBatch();
     long[] terms = workspace.getLongColumns(1)[0];
-    convertToUnits(batch.inputs[input], batch.count, getConversionBias(unitExponent), terms);
+    convertToUnits(batch.getValues(input), batch.count, getConversionBias(unitExponent), terms);
     CellRuns runs = workspace.getRuns();
     int length = runs.sumByRunIfListed(terms);
     int[] cells = runs.isListed() ? runs.cells : batch.cells;

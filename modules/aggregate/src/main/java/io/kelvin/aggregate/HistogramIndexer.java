@@ -26,7 +26,7 @@ record HistogramIndexer(int input, double low, double high, int binCount)
   @Override
   public void addBatch(Workspace workspace, Counters counters) {
     Batch batch = workspace.getBatch();
-    computeBins(batch.inputs[input], batch.count, workspace.ints);
+    computeBins(batch.getValues(input), batch.count, workspace.ints);
     locateCounters(batch, counters.getPackingLog2(), workspace.ints, workspace.secondInts);
     counters.addToWords(workspace.ints, workspace.secondInts, batch.count);
   }

@@ -32,7 +32,7 @@ record KeyField(int input, boolean isFloat32, boolean isNegated) {
 
   /** Writes the key of each reading of a float32 field. */
   void encodeIntKeys(Batch batch, int[] keys) {
-    double[] values = batch.inputs[input];
+    double[] values = batch.getValues(input);
     int count = batch.count;
     int signFlip = isNegated ? -1 : 0;
     for (int index = 0; index < count; index += DOUBLE_LANES) {
@@ -54,7 +54,7 @@ record KeyField(int input, boolean isFloat32, boolean isNegated) {
 
   /** Writes the key of each reading of a float64 field. */
   void encodeLongKeys(Batch batch, long[] keys) {
-    double[] values = batch.inputs[input];
+    double[] values = batch.getValues(input);
     int count = batch.count;
     LongVector zeros = LongVector.zero(LONGS);
     long signFlip = isNegated ? Long.MIN_VALUE : 0;

@@ -37,7 +37,7 @@ final class RowCodec {
     int count = batch.count;
     CellCodec.writeCells(batch.cells, count, target.putChar((char) count));
     for (int input = 0; input < inputRanges.size(); input++) {
-      double[] values = batch.inputs[input];
+      double[] values = batch.getValues(input);
       if (inputRanges.get(input).isFloat32()) {
         int start = target.position();
         for (int index = 0; index < count; index++) {
@@ -58,7 +58,7 @@ final class RowCodec {
     batch.count = count;
     CellCodec.readCells(source, count, batch.cells);
     for (int input = 0; input < inputRanges.size(); input++) {
-      double[] values = batch.inputs[input];
+      double[] values = batch.getValues(input);
       if (inputRanges.get(input).isFloat32()) {
         int start = source.position();
         for (int index = 0; index < count; index++) {

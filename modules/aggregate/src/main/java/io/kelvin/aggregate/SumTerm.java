@@ -26,7 +26,7 @@ enum SumTerm {
   /** Returns a term per reading, NaN if missing. Terms beyond float64 go to {@code overflow}. */
   double[] computeTerms(Workspace workspace, int input, OverflowTable overflow) {
     Batch batch = workspace.getBatch();
-    double[] values = batch.inputs[input];
+    double[] values = batch.getValues(input);
     if (this == VALUE) {
       return values;
     }
