@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.Set;
 
 /** One session of a compute node in a query. A node that is evicted and returns is a new one. */
-final class Participant {
+final class Participant implements LoadLimiter.Runner {
   final NodeInfo node;
   final int group;
   final long denseBytes;
@@ -17,6 +17,7 @@ final class Participant {
   final Deque<Integer> queuedTasks = new ArrayDeque<>();
   final Map<Long, Attempt> attempts = new LinkedHashMap<>();
   int runningTaskCount;
+  long readingCount;
 
   /** The tasks whose tiles it could not read since its last successful task. */
   final Set<Integer> unreadableTasks = new HashSet<>();
@@ -30,5 +31,15 @@ final class Participant {
     this.channel = channel;
     this.denseBytes = denseBytes;
     freeBytes = denseBytes;
+  }
+
+  @Override
+  public int getCoreCount() {
+    return node.getCoreCount();
+  }
+
+  @Override
+  public long getReadingCount() {
+    return readingCount;
   }
 }

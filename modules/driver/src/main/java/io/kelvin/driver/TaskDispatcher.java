@@ -27,6 +27,9 @@ final class TaskDispatcher {
   private static final long MIN_STRAGGLER_MILLIS = 500;
   private static final double STRAGGLER_LATENCY_RATIO = 4;
 
+  /** The load limit lapses if no node below it has started a task for this many task latencies. */
+  private static final double LIMIT_TIMEOUT_LATENCY_RATIO = 2;
+
   private final QueryScope scope;
   private final Query query;
   private final TaskTable tasks;
@@ -36,7 +39,9 @@ final class TaskDispatcher {
   private final QueryStats stats;
   private final BitSet queuedTasks = new BitSet();
   private final Map<Integer, Integer> runningCounts = new HashMap<>();
+  private final LoadLimiter limiter;
   private int queuedCount;
+  private long lastUnlimitedStartMillis;
   private double meanLatencyMillis = Double.NaN;
 
   TaskDispatcher(
@@ -54,6 +59,7 @@ final class TaskDispatcher {
     this.locations = locations;
     this.participants = participants;
     this.stats = stats;
+    limiter = new LoadLimiter(participants);
   }
 
   boolean hasQueuedTasks() {
@@ -101,8 +107,9 @@ final class TaskDispatcher {
     runningCounts.computeIfPresent(task, (_, count) -> count == 1 ? null : count - 1);
   }
 
-  void endAttempt(Participant runner, Attempt.OfTask attempt) {
+  void endAttempt(Participant runner, Attempt.OfTask attempt, long scannedReadingCount) {
     runner.runningTaskCount--;
+    addReadings(runner, scannedReadingCount - tasks.getTask(attempt.task()).readingCount());
     releaseTask(attempt.task());
     double latencyMillis = (double) (scope.getMillis() - attempt.startMillis());
     meanLatencyMillis =
@@ -126,13 +133,21 @@ final class TaskDispatcher {
 
   /** Fills every window: first from the node's own queue, and only then from the others. */
   void fillWindows() {
+    limiter.recountRunners();
     participants.forEach(runner -> fillWindow(runner, false));
     participants.forEach(runner -> fillWindow(runner, true));
   }
 
   void fillWindow(Participant runner, boolean maySteal) {
-    while (runner.runningTaskCount < getWindow(runner)
-        && (!runner.queuedTasks.isEmpty() || (maySteal && stealTasks(runner)))) {
+    while (queuedCount > 0 && runner.runningTaskCount < getWindow(runner)) {
+      boolean isLimited = isLimited(runner);
+      if ((isLimited && !hasLimitLapsed())
+          || (runner.queuedTasks.isEmpty() && !(maySteal && stealTasks(runner)))) {
+        return;
+      }
+      if (!isLimited) {
+        lastUnlimitedStartMillis = scope.getMillis();
+      }
       int task = runner.queuedTasks.removeFirst();
       unmarkQueued(task);
       startAttempt(task, runner);
@@ -164,6 +179,23 @@ final class TaskDispatcher {
     }
   }
 
+  /** The mean load is known only once the query's last tasks are queued. */
+  private boolean isLimited(Participant runner) {
+    return query.isEnabled(Optimization.WORK_STEALING)
+        && tasks.isFullyListed()
+        && ledger.getPendingCount() == 0
+        && limiter.isLimited(runner, queuedCount);
+  }
+
+  /** The nodes below the limit may have stalled, or be unable to read. */
+  private boolean hasLimitLapsed() {
+    double timeoutMillis =
+        Double.isNaN(meanLatencyMillis)
+            ? MIN_STRAGGLER_MILLIS
+            : LIMIT_TIMEOUT_LATENCY_RATIO * meanLatencyMillis;
+    return (double) (scope.getMillis() - lastUnlimitedStartMillis) > timeoutMillis;
+  }
+
   private int getWindow(Participant runner) {
     int coreCount = runner.node.getCoreCount();
     boolean isEnding = queuedCount < FINAL_WINDOW_PER_CORE * coreCount * participants.size();
@@ -191,9 +223,7 @@ final class TaskDispatcher {
 
   private boolean stealTasks(Participant thief) {
     // A node that cannot read is always idle, and would take back the tasks that it failed.
-    if (queuedCount == 0
-        || !query.isEnabled(Optimization.WORK_STEALING)
-        || !thief.unreadableTasks.isEmpty()) {
+    if (!query.isEnabled(Optimization.WORK_STEALING) || !thief.unreadableTasks.isEmpty()) {
       return false;
     }
     // Within its group, the thief can hold the slices of the tasks that it takes.
@@ -234,19 +264,27 @@ final class TaskDispatcher {
     runner.attempts.put(
         command.getAttemptId(), new Attempt.OfTask(task, bindings, scope.getMillis()));
     runner.runningTaskCount++;
+    addReadings(runner, tasks.getTask(task).readingCount());
     runner.channel.send(ExecutorCommand.newBuilder().setRunTask(command).build());
     holdTask(task);
     stats.taskAttemptCount++;
     return true;
   }
 
+  private void addReadings(Participant runner, long readingCount) {
+    runner.readingCount += readingCount;
+    limiter.addStartedReadings(readingCount);
+  }
+
   private void markQueued(int task) {
     queuedTasks.set(task);
+    limiter.addQueuedReadings(tasks.getTask(task).readingCount());
     queuedCount++;
   }
 
   private void unmarkQueued(int task) {
     queuedTasks.clear(task);
+    limiter.addQueuedReadings(-tasks.getTask(task).readingCount());
     queuedCount--;
   }
 }

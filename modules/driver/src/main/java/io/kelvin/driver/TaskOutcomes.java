@@ -19,7 +19,7 @@ record TaskOutcomes(
 
   void acceptReport(Participant runner, Attempt.OfTask attempt, AttemptReport report) {
     int task = attempt.task();
-    dispatcher.endAttempt(runner, attempt);
+    dispatcher.endAttempt(runner, attempt, report.getStats().getReadingsScanned());
     KelvinException error = FailureLimits.findError(report);
     if (error != null) {
       evictFailedHolder(runner, report, error);
