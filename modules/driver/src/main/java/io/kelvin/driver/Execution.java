@@ -84,6 +84,10 @@ final class Execution implements Roster.Listener {
     return ledger.getProgress();
   }
 
+  int getUnfinishedSliceCount() {
+    return ledger.getPendingCount() + ledger.getOpenCount();
+  }
+
   List<SliceResult> getResults() {
     return ledger.getResults();
   }
