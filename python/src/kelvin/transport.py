@@ -2,6 +2,7 @@
 
 import ipaddress
 import json
+import math
 import ssl
 import time
 import uuid
@@ -19,6 +20,7 @@ JsonObject = dict[str, Any]
 
 _TRANSIENT_CODES = {"unavailable", "not_leader", "timeout"}
 _FIRST_CONNECT_TIMEOUT_SECONDS = 2.0
+_SUSPICION_SECONDS = 20.0
 
 
 class Retry:
@@ -65,6 +67,7 @@ class Transport:
         )
         self._plain_pool = PlainConnectionPool()
         self._preferred_index = 0
+        self._failure_times: dict[str, float] = {}
         self._has_connected = False
 
     def create_retry(self) -> Retry:
@@ -94,6 +97,7 @@ class Transport:
             try:
                 timeout_seconds = wait_seconds + retry.attempt_timeout_seconds
                 response = self.send_once(method, self.endpoints[index] + path, timeout_seconds, headers, body)
+                self._prefer_leader(response.headers.get("kelvin-leader"))
                 if response.status // 100 == 3 and (location := response.headers.get("location")):
                     response = self.send_once("GET", location, timeout_seconds)
                 self._has_connected = True
@@ -107,8 +111,16 @@ class Transport:
                 if not self._has_connected and has_tried_all and time.monotonic() >= connect_deadline:
                     message = f"no coordinator accepts connections at {self.endpoints}; is the cluster running?"
                     raise create_error("unavailable", message) from error
+                self._failure_times[self.endpoints[index]] = time.monotonic()
                 index = self._preferred_index = (index + 1) % len(self.endpoints)
                 retry.wait_for_next_attempt(error)
+
+    def _prefer_leader(self, leader_url: str | None) -> None:
+        """Save the follower's hop from now on, unless the leader has just failed to answer this client."""
+        if leader_url is None or leader_url not in self.endpoints:
+            return
+        if time.monotonic() - self._failure_times.get(leader_url, -math.inf) > _SUSPICION_SECONDS:
+            self._preferred_index = self.endpoints.index(leader_url)
 
     def send_once(
         self,

@@ -23,8 +23,6 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
-    // By default the JDK keeps 5 idle connections per host, fewer than ingest has uploads.
-    System.setProperty("http.maxConnections", "128");
     System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", "off");
     System.setProperty("java.awt.headless", "true");
     System.exit(runCommandLine(List.of(arguments), System.out, System.err));

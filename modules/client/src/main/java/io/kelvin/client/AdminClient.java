@@ -55,7 +55,7 @@ public final class AdminClient {
         Json.writeBytes(Map.of("coordinators", addressesById)),
         SLOW_REQUEST_MILLIS,
         coordinators.createRetry(),
-        HttpSender::readJson);
+        HttpReply::readJson);
   }
 
   public Map<String, Object> enableCollection() {
@@ -73,11 +73,7 @@ public final class AdminClient {
               null,
               SLOW_REQUEST_MILLIS,
               coordinators.createRetry(),
-              (request, body) -> {
-                long length = copyDurably(body, temporary);
-                HttpSender.checkLength(request, length);
-                return length;
-              });
+              reply -> copyDurably(reply, temporary));
       Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
       return byteCount;
     } finally {

@@ -3,9 +3,7 @@ package io.kelvin.client;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.ConnectException;
-import java.net.HttpURLConnection;
 import java.net.URLEncoder;
 import java.net.UnknownHostException;
 import java.nio.charset.StandardCharsets;
@@ -23,17 +21,18 @@ final class Coordinators {
   /** Consumes the body of a 2xx reply. An IOException causes a retry. */
   @FunctionalInterface
   interface ReplyReader<T> {
-    T readReply(HttpURLConnection request, InputStream body) throws IOException;
+    T readReply(HttpReply reply) throws IOException;
   }
 
   private final ConnectionOptions options;
-  private final HttpSender sender;
+  private final ConnectionPool connections;
+  private final SuspectHosts suspectHosts = new SuspectHosts();
   private volatile int preferredIndex;
   private volatile boolean hasConnected;
 
   Coordinators(ConnectionOptions options) {
     this.options = options;
-    this.sender = new HttpSender(options.caFile());
+    this.connections = new ConnectionPool(options.caFile());
   }
 
   /** Encodes text as one path segment or query parameter value. */
@@ -52,8 +51,9 @@ final class Coordinators {
         + hex.toHexDigits(new SplittableRandom().nextLong());
   }
 
-  HttpSender getSender() {
-    return sender;
+  /** Returns an unsent request without the token, to a URL that a coordinator has issued. */
+  HttpCall createCall(String method, String url, int timeoutMillis) {
+    return new HttpCall(connections, method, url, timeoutMillis);
   }
 
   Retry createRetry() {
@@ -65,7 +65,7 @@ final class Coordinators {
   }
 
   Map<String, Object> sendJson(String method, String path, byte @Nullable [] body) {
-    return send(method, path, body, 0, createRetry(), HttpSender::readJson);
+    return send(method, path, body, 0, createRetry(), HttpReply::readJson);
   }
 
   /**
@@ -88,11 +88,11 @@ final class Coordinators {
       KelvinException failure;
       try {
         int timeoutMillis = waitMillis + retry.getAttemptTimeoutMillis();
-        HttpURLConnection request = createRequest(method, url, idempotencyKey, timeoutMillis);
-        try (InputStream input = HttpSender.send(request, body)) {
-          preferredIndex = index;
+        try (HttpReply reply =
+            createAuthorizedCall(method, url, idempotencyKey, timeoutMillis).send(body)) {
+          preferredIndex = choosePreferredIndex(index, reply.getHeader("kelvin-leader"));
           hasConnected = true;
-          return reader.readReply(request, input);
+          return reader.readReply(reply);
         }
       } catch (ConnectException | UnknownHostException refusal) {
         failure = Retry.toException(url, refusal);
@@ -106,6 +106,7 @@ final class Coordinators {
       if (!Retry.isTransient(failure)) {
         throw failure;
       }
+      suspectHosts.addFailure(url);
       preferredIndex = (index + 1) % endpointCount;
       attemptCount++;
       if (!hasConnected
@@ -120,15 +121,24 @@ final class Coordinators {
     }
   }
 
-  private HttpURLConnection createRequest(
-      String method, String url, @Nullable String idempotencyKey, int timeoutMillis)
-      throws IOException {
-    HttpURLConnection request = sender.createRequest(method, url, timeoutMillis);
-    request.setRequestProperty("Authorization", "Bearer " + options.token());
+  /** Prefers the leader, which saves a hop, unless it has just failed to answer this client. */
+  private int choosePreferredIndex(int index, @Nullable String leaderUrl) {
+    int leaderIndex =
+        leaderUrl == null || suspectHosts.isSuspect(leaderUrl)
+            ? -1
+            : options.endpoints().indexOf(leaderUrl);
+    return leaderIndex < 0 ? index : leaderIndex;
+  }
+
+  private HttpCall createAuthorizedCall(
+      String method, String url, @Nullable String idempotencyKey, int timeoutMillis) {
+    HttpCall call =
+        createCall(method, url, timeoutMillis)
+            .addHeader("Authorization", "Bearer " + options.token());
     if (idempotencyKey != null) {
-      request.setRequestProperty("Idempotency-Key", idempotencyKey);
-      request.setRequestProperty("Content-Type", "application/json");
+      call.addHeader("Idempotency-Key", idempotencyKey)
+          .addHeader("Content-Type", "application/json");
     }
-    return request;
+    return call;
   }
 }

@@ -1,6 +1,8 @@
 package io.kelvin.client;
 
 import io.kelvin.result.SlicePackReader;
+import java.io.File;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -12,15 +14,54 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** Writes the entries of slice packs as the files of one Zarr directory. Thread-safe. */
 final class PackExtractor {
-  private static final ThreadLocal<byte[]> BUFFERS = ThreadLocal.withInitial(() -> new byte[0]);
+  /** Small enough to stay in the core's cache between the socket and the file. */
+  private static final int BUFFER_BYTES = 128 << 10;
+
+  private static final ThreadLocal<byte[]> BUFFERS =
+      ThreadLocal.withInitial(() -> new byte[BUFFER_BYTES]);
+
+  /** A file whose failures are unchecked, which tells them from those of the pack's stream. */
+  private static final class EntryFile extends OutputStream {
+    private final FileOutputStream output;
+
+    EntryFile(File file) {
+      try {
+        output = new FileOutputStream(file);
+      } catch (IOException failure) {
+        throw new UncheckedIOException(failure);
+      }
+    }
+
+    @Override
+    public void write(int value) {
+      write(new byte[] {(byte) value}, 0, 1);
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) {
+      try {
+        output.write(bytes, offset, length);
+      } catch (IOException failure) {
+        throw new UncheckedIOException(failure);
+      }
+    }
+
+    @Override
+    public void close() {
+      try {
+        output.close();
+      } catch (IOException failure) {
+        throw new UncheckedIOException(failure);
+      }
+    }
+  }
 
   private final Path root;
-  private final Map<Path, Path> createdDirectories = new ConcurrentHashMap<>();
+  private final Map<String, Path> directoriesByKey = new ConcurrentHashMap<>();
 
   /** Creates {@code root}, but never its parent, which the owner may delete at any time. */
   PackExtractor(Path root) {
     this.root = createDirectory(root);
-    createdDirectories.put(root, root);
   }
 
   Path getRoot() {
@@ -28,7 +69,8 @@ final class PackExtractor {
   }
 
   /**
-   * Writes each entry once its checksum is verified.
+   * Writes and verifies each entry. After a failure the files are invalid until the same pack has
+   * been extracted again.
    *
    * @throws IOException if reading {@code pack} fails
    * @throws UncheckedIOException if writing a file fails
@@ -36,27 +78,19 @@ final class PackExtractor {
   void extractPack(InputStream pack) throws IOException {
     SlicePackReader reader = new SlicePackReader(pack);
     while (reader.nextEntry()) {
-      int length = reader.getValueLength();
-      if (BUFFERS.get().length < length) {
-        BUFFERS.set(new byte[Math.max(length, 2 * BUFFERS.get().length)]);
-      }
-      byte[] buffer = BUFFERS.get();
-      reader.transferValue(OutputStream.nullOutputStream(), buffer);
-      Path file = root.resolve(reader.getKey());
-      createParents(file);
-      try (OutputStream output = Files.newOutputStream(file)) {
-        output.write(buffer, 0, length);
-      } catch (IOException failure) {
-        throw new UncheckedIOException(failure);
+      String key = reader.getKey();
+      createParents(key);
+      try (var output = new EntryFile(new File(root.toString(), key))) {
+        reader.transferValue(output, BUFFERS.get());
       }
     }
   }
 
-  private void createParents(Path path) {
-    Path parent = path.getParent();
-    if (parent != null && !createdDirectories.containsKey(parent)) {
-      createParents(parent);
-      createdDirectories.computeIfAbsent(parent, PackExtractor::createDirectory);
+  private void createParents(String key) {
+    String parentKey = key.substring(0, Math.max(0, key.lastIndexOf('/')));
+    if (!parentKey.isEmpty() && !directoriesByKey.containsKey(parentKey)) {
+      createParents(parentKey);
+      directoriesByKey.computeIfAbsent(parentKey, _ -> createDirectory(root.resolve(parentKey)));
     }
   }
 

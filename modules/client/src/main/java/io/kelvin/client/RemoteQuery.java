@@ -40,7 +40,7 @@ public final class RemoteQuery {
   public boolean tryCancel() {
     try {
       coordinators.send(
-          "DELETE", path, null, 0, new Retry(CANCEL_TIMEOUT_MILLIS), HttpSender::readBytes);
+          "DELETE", path, null, 0, new Retry(CANCEL_TIMEOUT_MILLIS), HttpReply::readAllBytes);
       return true;
     } catch (KelvinException failure) {
       return false;
@@ -64,9 +64,9 @@ public final class RemoteQuery {
             null,
             LONG_POLL_MILLIS,
             coordinators.createRetry(),
-            HttpSender::readJson);
+            HttpReply::readJson);
     return switch (Json.getString(status, "state")) {
-      case "failed" -> throw HttpSender.toException(Json.getObject(status, "error"));
+      case "failed" -> throw HttpReply.toException(Json.getObject(status, "error"));
       case "cancelled" ->
           throw new KelvinException(ErrorCode.CANCELLED, "query " + id + " was cancelled");
       default -> status;
@@ -81,14 +81,14 @@ public final class RemoteQuery {
         null,
         0,
         coordinators.createRetry(),
-        (request, body) -> {
-          String actualHash = request.getHeaderField("Kelvin-Plan-Hash");
+        reply -> {
+          String actualHash = reply.getHeader("kelvin-plan-hash");
           if (!planHash.equals(actualHash)) {
             throw new KelvinException(
                 ErrorCode.FENCED,
                 "expected the metadata of plan " + planHash + ", got that of " + actualHash);
           }
-          return HttpSender.readBytes(request, body);
+          return reply.readAllBytes();
         });
   }
 }

@@ -208,11 +208,10 @@ public final class ResultDownloader {
 
   private void downloadSlice(
       PlanDownload plan, long index, List<String> urls, long length, int timeoutMillis) {
-    HttpSender sender = query.getCoordinators().getSender();
     var failure = new KelvinException(ErrorCode.DATA_UNAVAILABLE, "no compute node is live");
     for (String url : suspectHosts.filterUrls(urls)) {
       try (InputStream pack =
-          HttpSender.send(sender.createRequest("GET", url, timeoutMillis), null)) {
+          query.getCoordinators().createCall("GET", url, timeoutMillis).send(null)) {
         plan.extractor.extractPack(pack);
         plan.downloadedBytes.addAndGet(length);
         return;

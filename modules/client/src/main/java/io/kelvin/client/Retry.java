@@ -35,7 +35,7 @@ final class Retry {
 
   /** Converts a network failure of a request to {@code url}. */
   static KelvinException toException(String url, IOException failure) {
-    String message = HttpSender.getAuthority(url) + ": " + failure.getMessage();
+    String message = HttpCall.getAuthority(url) + ": " + failure.getMessage();
     if (failure.getCause() instanceof CertificateException) {
       return new KelvinException(
           ErrorCode.UNAUTHENTICATED,

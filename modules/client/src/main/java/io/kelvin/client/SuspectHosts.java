@@ -6,14 +6,19 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
-/** Compute nodes that failed a transfer recently, so that others are tried first. Thread-safe. */
+/** Hosts that failed a request recently, so that others are tried first. Thread-safe. */
 final class SuspectHosts {
   private static final long EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(20);
 
   private final Map<String, Long> failureNanosByAuthority = new ConcurrentHashMap<>();
 
   void addFailure(String url) {
-    failureNanosByAuthority.put(HttpSender.getAuthority(url), System.nanoTime());
+    failureNanosByAuthority.put(HttpCall.getAuthority(url), System.nanoTime());
+  }
+
+  boolean isSuspect(String url) {
+    Long failureNanos = failureNanosByAuthority.get(HttpCall.getAuthority(url));
+    return failureNanos != null && System.nanoTime() - failureNanos <= EXPIRY_NANOS;
   }
 
   /** Returns the URLs that are not suspect, or all of them if there are none. */
@@ -23,8 +28,7 @@ final class SuspectHosts {
     }
     List<String> healthyUrls = new ArrayList<>();
     for (String url : urls) {
-      Long failureNanos = failureNanosByAuthority.get(HttpSender.getAuthority(url));
-      if (failureNanos == null || System.nanoTime() - failureNanos > EXPIRY_NANOS) {
+      if (!isSuspect(url)) {
         healthyUrls.add(url);
       }
     }

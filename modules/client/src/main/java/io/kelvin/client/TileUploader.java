@@ -4,15 +4,11 @@ import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
 import java.io.IOException;
-import java.io.InputStream;
-import java.net.HttpURLConnection;
 import java.net.SocketTimeoutException;
-import java.net.URL;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** Uploads encoded tiles of one dataset through the compute nodes. Thread-safe. */
@@ -83,57 +79,48 @@ public final class TileUploader {
 
   private Map<String, Object> putTile(String url, byte[] tile, int timeoutMillis)
       throws IOException {
-    HttpURLConnection request = coordinators.getSender().createRequest("PUT", url, timeoutMillis);
-    request.setReadTimeout(
+    HttpCall call =
+        coordinators
+            .createCall("PUT", url, timeoutMillis)
+            .addHeader("Content-Type", "application/octet-stream");
+    call.setReadTimeout(
         Math.clamp((MAX_EXTENSION_COUNT + 1L) * timeoutMillis, 1, Integer.MAX_VALUE));
-    request.setRequestProperty("Content-Type", "application/octet-stream");
-    request.setFixedLengthStreamingMode(tile.length);
-    var isExpired = new AtomicBoolean();
-    Thread watchdog =
-        Thread.startVirtualThread(() -> watchUpload(request, timeoutMillis, isExpired));
-    try {
-      HttpSender.writeBody(request, tile);
-      if (!isExpired.get()) {
-        try (InputStream input = HttpSender.send(request, null)) {
-          return HttpSender.readJson(request, input);
-        }
-      }
+    Thread watchdog = Thread.startVirtualThread(() -> watchUpload(call, url, timeoutMillis));
+    try (HttpReply reply = call.send(tile)) {
+      return reply.readJson();
     } catch (IOException failure) {
-      if (!isExpired.get()) {
-        throw failure;
-      }
+      throw call.isAborted()
+          ? new SocketTimeoutException(
+              "the tile was not acknowledged within " + timeoutMillis + " ms")
+          : failure;
     } finally {
       watchdog.interrupt();
     }
-    throw new SocketTimeoutException(
-        "the tile was not acknowledged within " + timeoutMillis + " ms");
   }
 
   /**
    * Disconnects an overdue upload, unless its node is healthy: then the storage nodes are busy, and
    * a retry would only add to their load. Socket writes have no timeout of their own.
    */
-  private void watchUpload(HttpURLConnection request, int timeoutMillis, AtomicBoolean isExpired) {
+  private void watchUpload(HttpCall call, String url, int timeoutMillis) {
     try {
       int extensionCount = 0;
       do {
         Thread.sleep(timeoutMillis);
       } while (extensionCount++ < MAX_EXTENSION_COUNT
-          && isHealthy(request.getURL(), timeoutMillis / TIMEOUT_FACTOR));
-    } catch (InterruptedException uploadEnded) {
-      return;
-    }
-    if (!Thread.interrupted()) {
-      isExpired.set(true);
-      request.disconnect();
+          && isHealthy(url, timeoutMillis / TIMEOUT_FACTOR));
+      if (!Thread.interrupted()) {
+        call.abort();
+      }
+    } catch (InterruptedException | IOException _) {
+      // The upload has ended, or its socket is already unusable.
     }
   }
 
-  private boolean isHealthy(URL uploadUrl, int timeoutMillis) {
-    String url = uploadUrl.getProtocol() + "://" + uploadUrl.getAuthority() + "/health";
+  private boolean isHealthy(String uploadUrl, int timeoutMillis) {
+    String url = HttpCall.getOrigin(uploadUrl) + "/health";
     try {
-      HttpURLConnection request = coordinators.getSender().createRequest("GET", url, timeoutMillis);
-      HttpSender.send(request, null).close();
+      coordinators.createCall("GET", url, timeoutMillis).send(null).close();
       return true;
     } catch (IOException | KelvinException failure) {
       return false;

@@ -38,6 +38,7 @@ final class FakeServer implements AutoCloseable {
   }
 
   final List<Request> requests = new CopyOnWriteArrayList<>();
+  volatile String leaderUrl = "";
   private final HttpServer server;
 
   FakeServer() {
@@ -77,6 +78,7 @@ final class FakeServer implements AutoCloseable {
                     exchange.getRequestBody().readAllBytes()));
             Reply reply = replies[Math.min(index.getAndIncrement(), replies.length - 1)];
             exchange.getResponseHeaders().set("Kelvin-Plan-Hash", reply.planHash());
+            exchange.getResponseHeaders().set("Kelvin-Leader", leaderUrl);
             exchange.sendResponseHeaders(reply.status(), reply.declaredLength());
             exchange.getResponseBody().write(reply.body());
             exchange.getResponseBody().flush();

@@ -56,8 +56,34 @@ class KelvinClientTest {
         new Coordinators(new ConnectionOptions(List.of(closedUrl, server.getUrl()), "token"));
     Retry retry = coordinators.createRetry();
     Thread.sleep(2100);
-    var reply = coordinators.send("GET", "/v1/datasets", null, 0, retry, HttpSender::readJson);
+    var reply = coordinators.send("GET", "/v1/datasets", null, 0, retry, HttpReply::readJson);
     assertEquals(7L, reply.get("version"));
+  }
+
+  @Test
+  void prefersLeaderUntilItFails() {
+    try (var leader = new FakeServer()) {
+      server.addReplies("/", Reply.ofJson("version", 1));
+      leader.addReplies("/", Reply.ofJson("version", 2), Reply.ofError(ErrorCode.UNAVAILABLE));
+      server.leaderUrl = leader.getUrl();
+      KelvinClient client = FakeServer.createClient(server.getUrl(), leader.getUrl());
+      for (long expectedVersion : new long[] {1, 2, 1, 1}) {
+        assertEquals(expectedVersion, client.listDatasets().get("version"));
+      }
+      assertEquals(2, leader.requests.size());
+    }
+  }
+
+  @Test
+  void ignoresLeaderThatIsNoEndpoint() {
+    try (var other = new FakeServer()) {
+      server.addReplies("/", Reply.ofJson("version", 1));
+      server.leaderUrl = other.getUrl();
+      KelvinClient client = FakeServer.createClient(server.getUrl());
+      client.listDatasets();
+      client.listDatasets();
+      assertEquals(2, server.requests.size());
+    }
   }
 
   @Test

@@ -10,9 +10,11 @@ import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 
 /** Follows starting nodes until they are ready, and fails as soon as one of them exits. */
@@ -29,6 +31,7 @@ final class StartupMonitor {
   private final KelvinClient client;
   private final int nodeCount;
   private final Map<Node, ProcessHandle> pendingNodes = new LinkedHashMap<>();
+  private final Map<Node, KelvinClient> coordinatorClients = new HashMap<>();
   private int readyCount;
 
   StartupMonitor(ClusterDirectory directory, ClusterLayout layout, int nodeCount, Terminal terminal)
@@ -40,7 +43,7 @@ final class StartupMonitor {
     this.client = directory.createClient(layout, layout.getEndpoints(), 0);
   }
 
-  void addNode(Node node, ProcessHandle process) {
+  void addNode(Node node, ProcessHandle process) throws IOException {
     if (NodeProcesses.isPaused(process)) {
       throw new KelvinException(
           ErrorCode.UNAVAILABLE,
@@ -48,6 +51,10 @@ final class StartupMonitor {
               .formatted(node.id(), process.pid()));
     }
     pendingNodes.put(node, process);
+    if (node.role() == Role.COORDINATOR) {
+      coordinatorClients.put(
+          node, directory.createClient(layout, List.of(layout.getEndpoint(node)), 0));
+    }
   }
 
   /** Returns once at most {@code maxPendingCount} of the added nodes are not ready. */
@@ -82,14 +89,14 @@ final class StartupMonitor {
     }
   }
 
-  private boolean removeReadyNodes() throws IOException {
+  private boolean removeReadyNodes() {
     Map<String, Map<String, Object>> reports =
         ClusterStatus.indexNodes(ClusterStatus.tryFetch(client));
     int previousCount = readyCount;
     for (Node node : List.copyOf(pendingNodes.keySet())) {
       boolean isReady =
           node.role() == Role.COORDINATOR
-              ? directory.createClient(layout, List.of(layout.getEndpoint(node)), 0).isHealthy()
+              ? Objects.requireNonNull(coordinatorClients.get(node)).isHealthy()
               : ClusterStatus.isServing(reports.get(node.id()), pendingNodes.get(node));
       if (isReady) {
         pendingNodes.remove(node);

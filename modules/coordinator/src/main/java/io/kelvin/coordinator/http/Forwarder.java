@@ -2,6 +2,7 @@ package io.kelvin.coordinator.http;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.kelvin.cluster.ClusterConfig;
 import io.kelvin.cluster.NodeConfig;
 import io.kelvin.consensus.RaftMember;
 import io.kelvin.consensus.ReplicatedLog;
@@ -21,6 +22,7 @@ import io.kelvin.transport.Transport;
 import io.kelvin.transport.http.HttpRequest;
 import io.kelvin.transport.http.HttpResponse;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
@@ -46,6 +48,7 @@ final class Forwarder {
       new Method<>(220, "forward_http", ForwardHttpRequest.parser(), Empty.parser()).asBulk();
 
   private final String selfId;
+  private final List<ClusterConfig.Coordinator> coordinators;
   private final Coordinator coordinator;
   private final LeaderRouter router;
   private final EventLoop loop;
@@ -57,6 +60,7 @@ final class Forwarder {
 
   Forwarder(NodeConfig config, Coordinator coordinator, LeaderRouter router) {
     selfId = config.nodeId();
+    coordinators = config.cluster().coordinators();
     cipher = new MessageCipher(config.cluster().secret());
     encryptsResponses = config.cluster().tls() != null;
     this.coordinator = coordinator;
@@ -129,7 +133,8 @@ final class Forwarder {
     CompletableFuture<HttpResponse> response = new CompletableFuture<>();
     transport
         .exchange(leader.address(), FORWARD_HTTP, request, CALL_TIMEOUT_MILLIS)
-        .thenApply(envelope -> decodeResponse(takeBytes(envelope.payload())))
+        .thenApply(
+            envelope -> addLeaderHeader(decodeResponse(takeBytes(envelope.payload())), leader))
         .whenComplete(
             (decoded, failure) -> {
               if (failure == null) {
@@ -144,6 +149,15 @@ final class Forwarder {
             });
     abandonOnLeaderChange(leader, response);
     return response;
+  }
+
+  /** Lets the client send its further requests to the leader directly. */
+  private HttpResponse addLeaderHeader(HttpResponse response, RaftMember leader) {
+    return coordinators.stream()
+        .filter(candidate -> candidate.id().equals(leader.id()))
+        .findFirst()
+        .map(match -> response.withHeader("Kelvin-Leader", match.httpUrl()))
+        .orElse(response);
   }
 
   /** A paused leader neither responds nor closes its connection. */
