@@ -3,6 +3,7 @@ import os
 import socket
 import subprocess
 import sys
+import warnings
 from datetime import date, datetime, timedelta, timezone
 from pathlib import Path
 from typing import Any
@@ -57,6 +58,24 @@ def test_query_returns_exact_grid(client: kelvin.Client) -> None:
     assert result.largest.notnull().sum() == 2
     assert result.largest.units == "K"
     assert result.spread[0, 0, 0].values.tolist() == [1, 1]
+
+
+def test_empty_selection_warns(client: kelvin.Client) -> None:
+    with pytest.warns(kelvin.EmptyResultWarning, match="selected no readings"):
+        assert client.query(QUERY | {"bbox": [100, 0, 110, 10]})["count"].sum() == 0
+    with warnings.catch_warnings():
+        warnings.simplefilter("error", kelvin.EmptyResultWarning)
+        client.query(QUERY)
+
+
+def test_follower_names_leader(cluster_directory: Path) -> None:
+    transport = kelvin.connect(cluster_directory)._transport
+    transport.request("GET", "/v1/cluster")
+    assert "kelvin-leader" not in transport.request("GET", "/v1/cluster").headers
+    headers = {"Authorization": f"Bearer {transport.token}"}
+    responses = [transport.send_once("GET", f"{url}/v1/cluster", 30, headers) for url in transport.endpoints]
+    leader_urls = [response.headers.get("kelvin-leader") for response in responses]
+    assert set(leader_urls) == {None, transport.endpoints[leader_urls.index(None)]}
 
 
 def test_lazy_result_equals_eager_result(client: kelvin.Client) -> None:

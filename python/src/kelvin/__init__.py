@@ -4,6 +4,7 @@ from kelvin.client import Client, connect
 from kelvin.errors import (
     AuthenticationError,
     ConflictError,
+    EmptyResultWarning,
     IngestError,
     InvalidInputError,
     InvalidQueryError,
@@ -21,6 +22,7 @@ __all__ = [
     "AuthenticationError",
     "Client",
     "ConflictError",
+    "EmptyResultWarning",
     "IngestError",
     "InvalidInputError",
     "InvalidQueryError",

@@ -47,6 +47,10 @@ class QueryCancelledError(KelvinError):
     """The query was cancelled."""
 
 
+class EmptyResultWarning(UserWarning):
+    """A query selected no readings."""
+
+
 class IngestError(KelvinError):
     """Some files were not ingested.
 

@@ -3,6 +3,7 @@
 import contextlib
 import math
 import threading
+import warnings
 from functools import partial
 from typing import Any
 from urllib.parse import quote, urlencode
@@ -12,7 +13,7 @@ from tqdm.auto import tqdm
 
 from kelvin.arrays import ResultArrays
 from kelvin.download import Download, Sink, SinkFactory, SliceDownloader
-from kelvin.errors import KelvinError, create_error, parse_error
+from kelvin.errors import EmptyResultWarning, KelvinError, create_error, parse_error
 from kelvin.transport import JsonObject, Retry, Transport
 
 MAX_EAGER_BYTES = 1 << 30
@@ -62,7 +63,11 @@ class RemoteQuery:
         max_eager_bytes = MAX_EAGER_BYTES if lazy is None else -1 if lazy else math.inf
         is_lazy = False
         try:
-            result = self.download_slices(partial(ResultArrays, max_eager_bytes=max_eager_bytes), progress).sink
+            download = self.download_slices(partial(ResultArrays, max_eager_bytes=max_eager_bytes), progress)
+            if download.status["slice_count"] == 0 and download.status["stats"].get("reading_count") == 0:
+                message = "the query selected no readings; compare its bbox, time and where with describe_dataset()"
+                warnings.warn(message, EmptyResultWarning, stacklevel=2)
+            result = download.sink
             is_lazy = not result.needs_chunks
             return self._open_store(result) if is_lazy else result.finish_dataset()
         finally:
