@@ -134,7 +134,9 @@ public final class FileBlobStore implements BlobStore, AutoCloseable {
       releaseFiles.run();
       throw failure;
     }
-    return new FilePayload(fileRanges, pool, releaseFiles);
+    FilePayload payload = new FilePayload(fileRanges, pool, releaseFiles);
+    payload.prefetchRanges();
+    return payload;
   }
 
   @Override

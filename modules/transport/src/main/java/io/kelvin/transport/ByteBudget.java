@@ -30,11 +30,6 @@ public final class ByteBudget {
     return waiter.grant();
   }
 
-  /** Takes {@code byteCount} bytes if they are free now, and never exceeds the capacity. */
-  public synchronized boolean tryAcquire(long byteCount) {
-    return byteCount <= capacity && waiters.isEmpty() && tryHold(byteCount);
-  }
-
   public synchronized int getWaiterCount() {
     return waiters.size();
   }

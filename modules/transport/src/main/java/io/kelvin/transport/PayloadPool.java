@@ -15,14 +15,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PayloadPool {
   private static final int MAX_SMALL_LENGTH = 16 * 1024;
-  private static final int MAX_GATHERED_BYTES = 4 << 20;
   private static final int MAX_RETAINED_COUNT = 512;
   private static final ByteBufAllocator LARGE_ALLOCATOR = new UnpooledByteBufAllocator(true, true);
 
   private final ByteBufAllocator smallAllocator;
   private final long maxRetainedBytes;
   private final ArrayDeque<ByteBuf> retained = new ArrayDeque<>();
-  private final ByteBudget gatherBudget = new ByteBudget(MAX_GATHERED_BYTES);
   private long retainedBytes;
   private boolean wasUsedSinceTrim;
 
@@ -45,11 +43,6 @@ public final class PayloadPool {
       memory = LARGE_ALLOCATOR.directBuffer(Math.ceilDiv(length, granularity) * granularity);
     }
     return new PooledPayload(memory, length, onClose);
-  }
-
-  /** Returns the budget for file ranges that are read into memory only to save system calls. */
-  ByteBudget getGatherBudget() {
-    return gatherBudget;
   }
 
   /** Frees the retained buffers if none was requested since the previous call. */

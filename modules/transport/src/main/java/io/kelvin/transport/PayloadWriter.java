@@ -1,6 +1,5 @@
 package io.kelvin.transport;
 
-import io.kelvin.core.KelvinException;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -14,16 +13,13 @@ import java.nio.ByteBuffer;
 public final class PayloadWriter {
   private static final int TLS_CHUNK_LENGTH = 64 * 1024;
 
-  /** Below this mean range length, reading into one buffer is cheaper; see journal/transport.md. */
-  private static final int MIN_SENDFILE_LENGTH = 8 * 1024;
-
   private PayloadWriter() {}
 
   /** Writes and flushes {@code payload}, and closes it when the write has ended. */
   public static ChannelFuture writeAndFlush(Channel channel, Payload payload, PayloadPool pool) {
     ChannelFuture completion =
         payload instanceof FilePayload files
-            ? writeFiles(channel, files, pool)
+            ? writeFiles(channel, files)
             : writeBuffer(channel, payload.getBuffer(), pool);
     channel.flush();
     return completion.addListener(_ -> payload.close());
@@ -39,42 +35,32 @@ public final class PayloadWriter {
         .addListener(_ -> copy.close());
   }
 
-  private static ChannelFuture writeFiles(Channel channel, FilePayload payload, PayloadPool pool) {
-    int length = payload.getLength();
-    ByteBudget budget = pool.getGatherBudget();
-    if (length / MIN_SENDFILE_LENGTH < payload.getRanges().size() && budget.tryAcquire(length)) {
-      ChannelFuture completion;
-      try {
-        completion = writeBuffer(channel, payload.getBuffer(), pool);
-      } catch (KelvinException failure) {
-        completion = abort(channel, failure);
-      }
-      return completion.addListener(_ -> budget.release(length));
+  private static ChannelFuture writeFiles(Channel channel, FilePayload payload) {
+    if (channel.pipeline().get(SslHandler.class) != null) {
+      return writeEncrypted(channel, payload);
     }
-    boolean isEncrypted = channel.pipeline().get(SslHandler.class) != null;
-    boolean isCorked = !isEncrypted && payload.getRanges().size() > 1;
-    if (isCorked) {
-      Sockets.setCork(channel, true);
+    if (payload.getRanges().size() == 1) {
+      return channel.write(new BorrowedRegion(payload.getRanges().getFirst()));
     }
+    Sockets.setCork(channel, true);
+    return channel
+        .write(new RangeRegion(payload, channel))
+        .addListener(_ -> Sockets.setCork(channel, false));
+  }
+
+  private static ChannelFuture writeEncrypted(Channel channel, FilePayload payload) {
     try {
       for (FilePayload.Range range : payload.getRanges()) {
         if (range.length() > 0) {
-          channel.write(
-              isEncrypted ? new BorrowedChunks(range) : new BorrowedRegion(range),
-              channel.voidPromise());
+          channel.write(new BorrowedChunks(range), channel.voidPromise());
         }
       }
     } catch (IOException failure) {
-      return abort(channel, failure);
+      // The header of the payload has been written, so the connection cannot go on without it.
+      channel.close();
+      return channel.newFailedFuture(failure);
     }
-    ChannelFuture completion = channel.write(Unpooled.EMPTY_BUFFER);
-    return isCorked ? completion.addListener(_ -> Sockets.setCork(channel, false)) : completion;
-  }
-
-  /** The header of the payload has been written, so the connection cannot go on without it. */
-  private static ChannelFuture abort(Channel channel, Exception failure) {
-    channel.close();
-    return channel.newFailedFuture(failure);
+    return channel.write(Unpooled.EMPTY_BUFFER);
   }
 
   /** A range for {@code sendfile} that leaves its file open. */

@@ -109,7 +109,7 @@ class FrameDecoderTest {
   @Test
   void closesAPausedConnectionThatKeepsDelivering() {
     ByteBudget budget = new ByteBudget(MAX_LENGTH);
-    assertTrue(budget.tryAcquire(MAX_LENGTH));
+    assertTrue(budget.acquire(MAX_LENGTH).isDone());
     FrameDecoder decoder = new FrameDecoder(pool, budget, MAX_LENGTH, MAX_LENGTH);
     EmbeddedChannel channel = new EmbeddedChannel(decoder);
     channel.config().setRecvByteBufAllocator(decoder.createReceiveAllocator());
@@ -153,7 +153,7 @@ class FrameDecoderTest {
     }
     assertFalse(channel.finish());
     fragments.forEach(fragment -> assertEquals(0, fragment.refCnt()));
-    assertTrue(budget.tryAcquire(capacity));
+    assertTrue(budget.acquire(capacity).isDone());
     return count;
   }
 }
