@@ -132,7 +132,7 @@ final class Contributions {
                         () -> applySlices(session, request, payload.getBuffer(), writable))
                     .whenComplete(
                         (value, failure) ->
-                            session.partials.endWrite(request.getTask(), writable, true, failure)));
+                            session.partials.endWrite(request.getTask(), writable, failure)));
   }
 
   private static boolean applySlices(

@@ -125,19 +125,13 @@ final class PartialTable {
         });
   }
 
-  /**
-   * Ends an update.
-   *
-   * @param isApplied false if the update changed nothing
-   * @param failure set if the update stopped midway
-   */
-  void endWrite(
-      int task, List<SlicePartial> targets, boolean isApplied, @Nullable Throwable failure) {
+  /** Ends an update; {@code failure} is set if it stopped midway. */
+  void endWrite(int task, List<SlicePartial> targets, @Nullable Throwable failure) {
     for (SlicePartial target : targets) {
       target.writingTasks.remove(task);
       if (failure != null) {
         target.failure = KelvinException.from(failure);
-      } else if (isApplied) {
+      } else {
         target.coverage.add(task);
       }
       target.freeIfUnused();

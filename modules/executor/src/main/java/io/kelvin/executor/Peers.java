@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
@@ -77,6 +78,20 @@ final class Peers {
       Envelope<Q> request,
       long probeTimeoutMillis,
       boolean hasAlternative) {
+    return exchange(address, method, request, probeTimeoutMillis, hasAlternative, _ -> {});
+  }
+
+  /**
+   * Also passes the response to {@code onArrival} on the transport's thread, before the future
+   * completes, and even if the call has failed meanwhile.
+   */
+  <Q extends MessageLite, R extends MessageLite> CompletableFuture<Envelope<R>> exchange(
+      String address,
+      Method<Q, R> method,
+      Envelope<Q> request,
+      long probeTimeoutMillis,
+      boolean hasAlternative,
+      Consumer<Envelope<R>> onArrival) {
     Peer peer = peers.computeIfAbsent(address, key -> new Peer());
     if (peer.calls.isEmpty()) {
       peer.lastResponseMillis = loop.getMillis();
@@ -92,6 +107,11 @@ final class Peers {
     }
     transport
         .exchange(address, method, request, CALL_TIMEOUT_MILLIS)
+        .thenApply(
+            response -> {
+              onArrival.accept(response);
+              return response;
+            })
         .whenCompleteAsync(
             (response, failure) -> {
               boolean isAwaited = peer.calls.remove(callId) != null;

@@ -18,15 +18,19 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads ranges of tiles, in batches per storage node, from the replica with the shortest queue, and
- * fails over to the others. Confined to the event loop.
+ * Reads and verifies ranges of tiles, in batches per storage node. A range waits here until one of
+ * its {@link Replica}s has room, short queries first, and fails over to the others. Confined to the
+ * event loop.
  */
 final class ReplicaReader {
-  /** Keeps response buffers small enough to pool. */
-  static final int MAX_REQUEST_BYTES = 1 << 20;
+  /** Keeps response buffers small enough to pool, and to verify while they are in cache. */
+  static final int MAX_REQUEST_BYTES = 2 << 20;
 
   private static final int MAX_REQUEST_RANGES = 1024;
   private static final long VERIFY_TIMEOUT_MILLIS = 10_000;
+
+  /** Bounds the time by which a short query overtakes one of twice its size. */
+  private static final double DEFERRAL_MILLIS_PER_DOUBLING = 250;
 
   /** No replica of some tiles gave intact bytes. */
   static final class UnreadableTilesException extends RuntimeException {
@@ -42,7 +46,10 @@ final class ReplicaReader {
   private final ExecutorContext context;
   private final Peers peers;
   private final ReadMonitor monitor;
-  private final Map<String, Long> pendingBytes = new HashMap<>();
+  private final Map<String, Replica> replicas = new HashMap<>();
+
+  /** The reads that have unsent ranges, by ascending deadline. */
+  private final List<Reads> waitingReads = new ArrayList<>();
 
   ReplicaReader(ExecutorContext context, Peers peers) {
     this.context = context;
@@ -54,53 +61,43 @@ final class ReplicaReader {
     return monitor;
   }
 
+  Replica getReplica(String address) {
+    return replicas.computeIfAbsent(address, Replica::new);
+  }
+
   /** The reads of one attempt at a task. The bytes are valid until it is closed. */
   final class Reads implements AutoCloseable {
     private final long probeTimeoutMillis;
+    private final long deferralMillis;
     private final List<Payload> payloads = new ArrayList<>();
+    private List<TileRange> unsentRanges = new ArrayList<>();
+    private CompletableFuture<Void> completion = new CompletableFuture<>();
+    private long deadlineMillis = Long.MAX_VALUE;
+    private int pendingRequestCount;
+    private boolean hasUnreadableTile;
     private long byteCount;
 
-    Reads(long probeTimeoutMillis) {
+    Reads(QueryFlow flow, long probeTimeoutMillis) {
       this.probeTimeoutMillis = probeTimeoutMillis;
+      deferralMillis = (long) (DEFERRAL_MILLIS_PER_DOUBLING * flow.sizeRank);
     }
 
     long getByteCount() {
       return byteCount;
     }
 
-    /** Fills the ranges that have no bytes, or fails with {@link UnreadableTilesException}. */
-    CompletableFuture<Void> fillRanges(List<TileRange> ranges) {
-      List<TileRange> missing = ranges.stream().filter(range -> range.bytes == null).toList();
-      if (missing.isEmpty()) {
-        return CompletableFuture.completedFuture(null);
-      }
-      long[] unreadable =
-          missing.stream()
-              .map(range -> range.source)
-              .filter(source -> source.failedAddresses.containsAll(source.replicaAddresses))
-              .mapToLong(source -> source.blobId)
-              .distinct()
-              .toArray();
-      if (unreadable.length > 0) {
-        return CompletableFuture.failedFuture(new UnreadableTilesException(unreadable));
-      }
-      List<CompletableFuture<?>> requests = new ArrayList<>();
-      groupByReplica(missing).forEach((address, group) -> sendRequests(address, group, requests));
-      return CompletableFuture.allOf(requests.toArray(CompletableFuture[]::new))
-          .thenCompose(done -> fillRanges(missing));
-    }
-
-    /** Discards bytes that failed their checksum, and has the replica check its copy. */
-    void rejectRange(TileRange range) {
-      range.bytes = null;
-      if (range.source.failedAddresses.add(range.address)) {
-        BlobId blob =
-            BlobId.newBuilder().setKind(BlobKind.BLOB_KIND_TILE).setId(range.source.blobId).build();
-        VerifyBlobRequest request = VerifyBlobRequest.newBuilder().setBlob(blob).build();
-        context
-            .transport()
-            .call(range.address, BlobMethods.VERIFY_BLOB, request, VERIFY_TIMEOUT_MILLIS);
-      }
+    /**
+     * Reads the ranges, or fails with {@link UnreadableTilesException}. The previous call must have
+     * succeeded.
+     */
+    CompletableFuture<Void> readRanges(List<? extends TileRange> ranges) {
+      CompletableFuture<Void> result = new CompletableFuture<>();
+      completion = result;
+      deadlineMillis = Math.min(deadlineMillis, context.loop().getMillis() + deferralMillis);
+      unsentRanges.addAll(ranges);
+      enqueueReads(this);
+      sendWaitingRanges();
+      return result;
     }
 
     @Override
@@ -109,99 +106,201 @@ final class ReplicaReader {
       payloads.clear();
     }
 
-    private void sendRequests(
-        String address, List<TileRange> ranges, List<CompletableFuture<?>> requests) {
-      int start = 0;
-      long bytes = 0;
-      for (int index = 0; index < ranges.size(); index++) {
-        int length = ranges.get(index).length;
-        boolean isFull = bytes + length > MAX_REQUEST_BYTES || index - start == MAX_REQUEST_RANGES;
-        if (isFull && index > start) {
-          requests.add(sendRequest(address, ranges.subList(start, index), bytes));
-          start = index;
-          bytes = 0;
+    private void sendRanges() {
+      Map<Replica, Request> requests = new LinkedHashMap<>();
+      List<TileRange> ranges = unsentRanges;
+      unsentRanges = new ArrayList<>();
+      for (TileRange range : ranges) {
+        hasUnreadableTile |= range.tile.usableReplicas.isEmpty();
+        Replica replica = hasUnreadableTile ? null : chooseReplica(range, requests);
+        if (replica == null) {
+          unsentRanges.add(range);
+          continue;
         }
-        bytes += length;
+        Request request = requests.get(replica);
+        if (request == null || !request.hasRoom(range)) {
+          if (request != null) {
+            request.send();
+          }
+          request = new Request(this, replica);
+          requests.put(replica, request);
+        }
+        request.addRange(range);
       }
-      requests.add(sendRequest(address, ranges.subList(start, ranges.size()), bytes));
+      requests.values().forEach(Request::send);
     }
 
-    private CompletableFuture<?> sendRequest(String address, List<TileRange> ranges, long bytes) {
-      ReadBlobsRequest.Builder request =
+    private void completeIfDone() {
+      if (pendingRequestCount > 0) {
+        return;
+      }
+      if (hasUnreadableTile) {
+        completion.completeExceptionally(
+            new UnreadableTilesException(
+                unsentRanges.stream()
+                    .filter(range -> range.tile.usableReplicas.isEmpty())
+                    .mapToLong(range -> range.tile.blobId)
+                    .distinct()
+                    .toArray()));
+      } else if (unsentRanges.isEmpty()) {
+        completion.complete(null);
+      }
+    }
+  }
+
+  /** One READ_BLOBS call. */
+  private final class Request {
+    private final Reads reads;
+    private final Replica replica;
+    private final long sendMillis = context.loop().getMillis();
+    private final List<TileRange> ranges = new ArrayList<>();
+    private int byteCount;
+
+    /** Per range, what to do with the response. Filled on the transport's thread. */
+    private final List<Runnable> outcomes = new ArrayList<>();
+
+    Request(Reads reads, Replica replica) {
+      this.reads = reads;
+      this.replica = replica;
+    }
+
+    boolean hasRoom(TileRange range) {
+      return ranges.size() < MAX_REQUEST_RANGES
+          && byteCount + range.length <= Math.min(MAX_REQUEST_BYTES, replica.getMaxRequestBytes());
+    }
+
+    void addRange(TileRange range) {
+      ranges.add(range);
+      byteCount += range.length;
+      replica.reserveBytes(range.length, sendMillis);
+    }
+
+    void send() {
+      ReadBlobsRequest.Builder message =
           ReadBlobsRequest.newBuilder().setKind(BlobKind.BLOB_KIND_TILE);
       boolean hasAlternative = true;
       for (TileRange range : ranges) {
-        hasAlternative &=
-            range.source.failedAddresses.size() + 1 < range.source.replicaAddresses.size();
-        request.addIds(range.source.blobId).addOffsets(range.offset).addLengths(range.length);
+        hasAlternative &= range.tile.usableReplicas.size() > 1;
+        message.addIds(range.tile.blobId).addOffsets(range.offset).addLengths(range.length);
       }
-      return peers
+      reads.pendingRequestCount++;
+      peers
           .exchange(
-              address,
+              replica.address,
               BlobMethods.READ_BLOBS,
-              Envelope.of(request.build()),
-              probeTimeoutMillis,
-              hasAlternative)
-          .handle(
-              (response, failure) -> {
-                pendingBytes.merge(address, -bytes, Long::sum);
-                acceptResponse(address, ranges, failure == null ? response : null);
-                return true;
-              });
+              Envelope.of(message.build()),
+              reads.probeTimeoutMillis,
+              hasAlternative,
+              this::verifyResponse)
+          .whenComplete((response, _) -> acceptResponse(response));
     }
 
-    private void acceptResponse(
-        String address, List<TileRange> ranges, @Nullable Envelope<ReadBlobsResponse> response) {
-      if (response == null) {
-        monitor.recordFailure(address);
-        ranges.forEach(range -> range.source.failedAddresses.add(address));
-        return;
-      }
-      monitor.recordSuccess();
-      payloads.add(response.payload());
+    /** Runs on the thread that received the bytes, whose cache still holds them. */
+    private void verifyResponse(Envelope<ReadBlobsResponse> response) {
       ByteBuffer buffer = response.payload().getBuffer();
-      byteCount += buffer.remaining();
       List<Integer> missingIndices = response.message().getMissingRangeIndicesList();
       for (int index = 0, offset = 0; index < ranges.size(); index++) {
         TileRange range = ranges.get(index);
-        if (missingIndices.contains(index) || offset + range.length > buffer.limit()) {
-          range.source.failedAddresses.add(address);
+        if ((!missingIndices.isEmpty() && missingIndices.contains(index))
+            || offset + range.length > buffer.limit()) {
+          outcomes.add(() -> retryRange(range));
         } else {
-          range.address = address;
-          range.bytes = buffer.slice(offset, range.length);
+          Runnable store = range.verifyBytes(buffer.slice(offset, range.length));
+          outcomes.add(store != null ? store : () -> rejectRange(range));
           offset += range.length;
         }
       }
     }
-  }
 
-  private Map<String, List<TileRange>> groupByReplica(List<TileRange> ranges) {
-    Map<String, List<TileRange>> groups = new LinkedHashMap<>();
-    TileRange.Source source = null;
-    String address = "";
-    for (TileRange range : ranges) {
-      if (range.source != source) {
-        source = range.source;
-        address = chooseReplica(source);
+    private void acceptResponse(@Nullable Envelope<ReadBlobsResponse> response) {
+      replica.releaseBytes(byteCount);
+      reads.pendingRequestCount--;
+      if (response == null) {
+        monitor.recordFailure(replica.address);
+        ranges.forEach(this::retryRange);
+        if (peers.isSuspected(replica.address)) {
+          // Otherwise each window of waiting ranges would take a timeout of its own.
+          for (Reads waiting : waitingReads) {
+            waiting.unsentRanges.forEach(range -> range.tile.usableReplicas.remove(replica));
+          }
+        }
+      } else {
+        monitor.recordSuccess();
+        replica.recordResponse(byteCount, sendMillis, context.loop().getMillis());
+        reads.payloads.add(response.payload());
+        reads.byteCount += response.payload().getLength();
+        outcomes.forEach(Runnable::run);
       }
-      groups.computeIfAbsent(address, key -> new ArrayList<>()).add(range);
-      pendingBytes.merge(address, (long) range.length, Long::sum);
+      enqueueReads(reads);
+      sendWaitingRanges();
     }
-    return groups;
+
+    private void retryRange(TileRange range) {
+      range.tile.usableReplicas.remove(replica);
+      reads.unsentRanges.add(range);
+    }
+
+    /** Discards bytes that failed their checksum, and has the replica check its copy. */
+    private void rejectRange(TileRange range) {
+      if (range.tile.usableReplicas.contains(replica)) {
+        BlobId blob =
+            BlobId.newBuilder().setKind(BlobKind.BLOB_KIND_TILE).setId(range.tile.blobId).build();
+        VerifyBlobRequest request = VerifyBlobRequest.newBuilder().setBlob(blob).build();
+        context
+            .transport()
+            .call(replica.address, BlobMethods.VERIFY_BLOB, request, VERIFY_TIMEOUT_MILLIS);
+      }
+      retryRange(range);
+    }
   }
 
-  private String chooseReplica(TileRange.Source source) {
-    List<String> addresses = source.replicaAddresses;
-    String best = "";
-    long bestLoad = Long.MAX_VALUE;
-    int start = context.random().nextInt(addresses.size());
-    for (int index = 0; index < addresses.size(); index++) {
-      String address = addresses.get((start + index) % addresses.size());
-      long load =
-          peers.isSuspected(address) ? Long.MAX_VALUE - 1 : pendingBytes.getOrDefault(address, 0L);
-      if (load < bestLoad && !source.failedAddresses.contains(address)) {
-        best = address;
-        bestLoad = load;
+  private void enqueueReads(Reads reads) {
+    if (!waitingReads.contains(reads)) {
+      int position = waitingReads.size();
+      while (position > 0 && waitingReads.get(position - 1).deadlineMillis > reads.deadlineMillis) {
+        position--;
+      }
+      waitingReads.add(position, reads);
+    }
+  }
+
+  private void sendWaitingRanges() {
+    List<Reads> sentReads = new ArrayList<>();
+    for (Reads reads : waitingReads) {
+      reads.sendRanges();
+      if (reads.unsentRanges.isEmpty() || reads.hasUnreadableTile) {
+        sentReads.add(reads);
+      }
+    }
+    waitingReads.removeAll(sentReads);
+    // A completion can start further reads.
+    sentReads.forEach(Reads::completeIfDone);
+  }
+
+  /**
+   * Returns the replica whose open request has room for {@code range}, or else the least loaded
+   * one, or null if the range must wait. A suspected replica is used only if all are.
+   */
+  private @Nullable Replica chooseReplica(TileRange range, Map<Replica, Request> openRequests) {
+    List<Replica> candidates = range.tile.usableReplicas;
+    boolean skipsSuspected = false;
+    for (Replica replica : candidates) {
+      skipsSuspected |= !peers.isSuspected(replica.address);
+    }
+    Replica best = null;
+    int start = context.random().nextInt(candidates.size());
+    for (int index = 0; index < candidates.size(); index++) {
+      Replica replica = candidates.get((start + index) % candidates.size());
+      // An index is small, and the task's other reads depend on it.
+      if ((range instanceof TileRange.Index || replica.hasRoom(range.length))
+          && !(skipsSuspected && peers.isSuspected(replica.address))) {
+        Request request = openRequests.get(replica);
+        if (request != null && request.hasRoom(range)) {
+          return replica;
+        }
+        if (best == null || replica.getLoad() < best.getLoad()) {
+          best = replica;
+        }
       }
     }
     return best;

@@ -6,10 +6,7 @@ import io.kelvin.protocol.proto.RunTask;
 import io.kelvin.protocol.proto.WorkStats;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
@@ -22,12 +19,8 @@ final class TaskRun {
   /** The rough time of one unit of a query's cost per reading. */
   private static final double SECONDS_PER_COST_UNIT = 1e-10;
 
-  /** The outcome of a scan, which changed nothing if it found corrupt ranges. */
   private record Scan(
-      Set<TileRange> corruptRanges,
-      List<Integer> untouchedSlices,
-      List<Contributions.Outgoing> contributions,
-      long nanos) {}
+      List<Integer> untouchedSlices, List<Contributions.Outgoing> contributions, long nanos) {}
 
   private final QuerySession session;
   private final ExecutorResources resources;
@@ -53,7 +46,8 @@ final class TaskRun {
     this.report = report;
     resources = session.resources;
     stats = report.getStatsBuilder();
-    reads = resources.replicaReader().new Reads(session.request.getPeerTimeoutMillis());
+    reads =
+        resources.replicaReader().new Reads(session.flow, session.request.getPeerTimeoutMillis());
   }
 
   /** Completes when the report is filled in; never, if the session closes before the start. */
@@ -92,32 +86,17 @@ final class TaskRun {
 
   private CompletableFuture<TaskInput> prepareInput() {
     startNanos = resources.getNanos();
-    List<TileRange.Source> sources = createSources();
-    return new IndexLoader(session, reads)
-        .loadIndexes(sources)
-        .thenApply(indexes -> new TaskInput(session.layout, command, sources, indexes));
-  }
-
-  private List<TileRange.Source> createSources() {
-    Map<Long, TileRange.Source> byBlobId = new HashMap<>();
-    List<TileRange.Source> sources = new ArrayList<>();
-    for (int range = 0, replica = 0; range < command.getBlobIdsCount(); range++) {
-      List<String> addresses = new ArrayList<>();
-      for (int count = command.getReplicaCounts(range); count > 0; count--) {
-        addresses.add(command.getStorageAddresses(command.getReplicas(replica++)));
-      }
-      int indexLength = command.getIndexLengths(range);
-      sources.add(
-          byBlobId.computeIfAbsent(
-              command.getBlobIds(range), id -> new TileRange.Source(id, indexLength, addresses)));
-    }
-    return sources;
+    TaskTiles tiles = new TaskTiles(resources);
+    tiles.addTiles(command);
+    return tiles
+        .loadIndexes(reads, session.minCacheSequence)
+        .thenApply(_ -> new TaskInput(session.layout, command, tiles));
   }
 
   private CompletableFuture<Scan> readAndScan(TaskInput input) {
     session.checkOpen();
     return reads
-        .fillRanges(input.getRanges())
+        .readRanges(input.getRanges())
         .thenCompose(
             filled -> {
               stats.setReadNanos(resources.getNanos() - startNanos);
@@ -131,23 +110,15 @@ final class TaskRun {
                     .submitScan(session.flow, () -> scanInput(input, writable))
                     .whenComplete(
                         (scan, failure) ->
-                            session.partials.endWrite(
-                                command.getTask(),
-                                writable,
-                                failure == null && scan.corruptRanges().isEmpty(),
-                                failure)))
-        .thenCompose(
+                            session.partials.endWrite(command.getTask(), writable, failure)))
+        .thenApply(
             scan -> {
-              if (!scan.corruptRanges().isEmpty()) {
-                scan.corruptRanges().forEach(reads::rejectRange);
-                return readAndScan(input);
-              }
               stats.setScanNanos(scan.nanos()).setReadingsScanned(input.getReadingCount());
               endReading();
               resources
                   .speedMeter()
                   .recordTask(session.layout.queryId(), session.request.getCostPerReading(), stats);
-              return CompletableFuture.completedFuture(scan);
+              return scan;
             });
   }
 
@@ -168,10 +139,6 @@ final class TaskRun {
 
   private Scan scanInput(TaskInput input, List<SlicePartial> writable) {
     long scanStartNanos = resources.getNanos();
-    Set<TileRange> corruptRanges = input.findCorruptRanges();
-    if (!corruptRanges.isEmpty()) {
-      return new Scan(corruptRanges, List.of(), List.of(), 0);
-    }
     try (TaskRouter router = new TaskRouter(session, command, writable)) {
       input.scanChunks(router, resources.workers()::recordStep);
       List<Integer> untouchedSlices =
@@ -180,10 +147,7 @@ final class TaskRun {
               .filter(slice -> !router.isTouched(slice))
               .toList();
       return new Scan(
-          corruptRanges,
-          untouchedSlices,
-          router.createContributions(),
-          resources.getNanos() - scanStartNanos);
+          untouchedSlices, router.createContributions(), resources.getNanos() - scanStartNanos);
     }
   }
 

@@ -42,16 +42,8 @@ class PartialTableTest {
     assertEquals(List.of(partial), beginWrite(TASK, partial).resultNow());
     CompletableFuture<List<SlicePartial>> duplicate = beginWrite(TASK, partial);
     assertFalse(duplicate.isDone());
-    table.endWrite(TASK, List.of(partial), true, null);
+    table.endWrite(TASK, List.of(partial), null);
     assertEquals(List.of(), duplicate.resultNow());
-  }
-
-  @Test
-  void duplicateTakesOverFromAnUpdateThatChangedNothing() {
-    beginWrite(TASK, partial);
-    CompletableFuture<List<SlicePartial>> duplicate = beginWrite(TASK, partial);
-    table.endWrite(TASK, List.of(partial), false, null);
-    assertEquals(List.of(partial), duplicate.resultNow());
   }
 
   @Test
@@ -66,7 +58,7 @@ class PartialTableTest {
           return job;
         });
     assertEquals(List.of(), seenCoverages);
-    table.endWrite(TASK, List.of(partial), true, null);
+    table.endWrite(TASK, List.of(partial), null);
     assertEquals(List.of(RoaringBitmap.bitmapOf(TASK)), seenCoverages);
 
     CompletableFuture<List<SlicePartial>> laterWrite = beginWrite(TASK + 1, partial);
@@ -79,7 +71,7 @@ class PartialTableTest {
   void updateThatFailedMidwayMakesThePartialUnreadable() {
     KelvinException failure = new KelvinException(ErrorCode.DISK_FULL, "cannot spill");
     beginWrite(TASK, partial);
-    table.endWrite(TASK, List.of(partial), false, failure);
+    table.endWrite(TASK, List.of(partial), failure);
     assertSame(
         failure, table.read(partial, () -> CompletableFuture.completedFuture(true)).exceptionNow());
     assertSame(failure, beginWrite(TASK, partial).exceptionNow());
@@ -102,14 +94,14 @@ class PartialTableTest {
     table.releasePartial(0, 101);
     CompletableFuture<List<SlicePartial>> write = beginWrite(TASK, table.findPartial(2, 103));
     assertFalse(write.isDone());
-    table.endWrite(TASK, List.of(partial), true, null);
+    table.endWrite(TASK, List.of(partial), null);
     assertEquals(1, write.resultNow().size());
   }
 
   @Test
   void newSessionLearnsOfRunningUpdatesWithoutWaiting() {
     beginWrite(TASK, partial);
-    table.endWrite(TASK, List.of(partial), true, null);
+    table.endWrite(TASK, List.of(partial), null);
     beginWrite(TASK + 1, partial);
     table.findPartial(1, 102);
     List<PartialInfo> infos = table.beginSession(200).getPartialsList();
@@ -126,7 +118,7 @@ class PartialTableTest {
     assertEquals(sliceBytes, pool.getReservedBytes());
     partial.getOrCreateBlock(0);
     assertEquals(sliceBytes, pool.getReservedBytes());
-    table.endWrite(TASK, List.of(partial), true, null);
+    table.endWrite(TASK, List.of(partial), null);
     assertEquals(0, pool.getReservedBytes());
   }
 

@@ -202,10 +202,41 @@ public final class TileIndex {
 
   /** Throws CORRUPT_DATA unless the remaining bytes have the recorded length and CRC32C. */
   public void verify(int chunk, int column, ByteBuffer columnBytes) {
+    int entry = getEntryIndex(chunk, column);
     if (columnBytes.remaining() != getLength(chunk, column)
-        || computeChecksum(columnBytes) != bytes.getInt(getEntry(chunk, column) + 4)) {
+        || !matchesChecksums(entry, entry + 1, columnBytes)) {
       throw Corruption.createError(describe(chunk, column) + " does not match its checksum");
     }
+  }
+
+  /** Returns the position of a column chunk in file order. */
+  public int getEntryIndex(int chunk, int column) {
+    return getEntryIndex(chunk, Objects.checkIndex(column, descriptors.length), chunkCount);
+  }
+
+  /** Returns the offset in the tile of the column chunk at a position in file order. */
+  public int getEntryStart(int entryIndex) {
+    return entryIndex == 0
+        ? getIndexLength()
+        : bytes.getInt(entriesStart + (entryIndex - 1) * ENTRY_BYTES);
+  }
+
+  /**
+   * Returns whether the column chunks from {@code firstEntry} to before {@code endEntry}, which
+   * start at the position of {@code entryBytes}, match their CRC32Cs.
+   */
+  public boolean matchesChecksums(int firstEntry, int endEntry, ByteBuffer entryBytes) {
+    ByteBuffer window = entryBytes.slice();
+    int start = getEntryStart(firstEntry);
+    CRC32C checksum = new CRC32C();
+    for (int entry = firstEntry; entry < endEntry; entry++) {
+      checksum.reset();
+      checksum.update(window.limit(getEntryStart(entry + 1) - start));
+      if ((int) checksum.getValue() != bytes.getInt(entriesStart + entry * ENTRY_BYTES + 4)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   public TileSummary getSummary() {
@@ -318,13 +349,6 @@ public final class TileIndex {
   }
 
   private int getEntry(int chunk, int column) {
-    Objects.checkIndex(column, descriptors.length);
-    return entriesStart + getEntryIndex(chunk, column, chunkCount) * ENTRY_BYTES;
-  }
-
-  private int getEntryStart(int entryIndex) {
-    return entryIndex == 0
-        ? getIndexLength()
-        : bytes.getInt(entriesStart + (entryIndex - 1) * ENTRY_BYTES);
+    return entriesStart + getEntryIndex(chunk, column) * ENTRY_BYTES;
   }
 }

@@ -1,0 +1,195 @@
+package io.kelvin.executor;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.kelvin.fakes.FakeLoop;
+import io.kelvin.fakes.FakeNetwork;
+import io.kelvin.format.PackedColumn;
+import io.kelvin.format.PackedType;
+import io.kelvin.format.Packing;
+import io.kelvin.format.Shape;
+import io.kelvin.format.TileData;
+import io.kelvin.format.TileEncoder;
+import io.kelvin.format.TileIndex;
+import io.kelvin.protocol.BlobMethods;
+import io.kelvin.protocol.proto.Empty;
+import io.kelvin.protocol.proto.NodeInfo;
+import io.kelvin.protocol.proto.ReadBlobsRequest;
+import io.kelvin.protocol.proto.ReadBlobsResponse;
+import io.kelvin.transport.Envelope;
+import io.kelvin.transport.Payload;
+import io.kelvin.transport.Transport;
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class ReplicaReaderTest {
+  private static final long PROBE_TIMEOUT_MILLIS = 1_000;
+  private static final byte[] TILE_BYTES = encodeTile();
+  private static final TileIndex INDEX = TileIndex.parse(ByteBuffer.wrap(TILE_BYTES));
+
+  /** Serves every blob id with the same tile, one request at a time. */
+  private final class Storage {
+    final String address;
+    final byte[] bytes = TILE_BYTES.clone();
+    long freeMillis;
+    long servedBytes;
+    int verifyCount;
+
+    Storage(String address, int bytesPerMilli) {
+      this.address = address;
+      Transport transport = network.connect(address, clock);
+      transport.register(BlobMethods.PING, clock, CompletableFuture::completedFuture);
+      transport.register(
+          BlobMethods.VERIFY_BLOB,
+          clock,
+          _ -> {
+            verifyCount++;
+            return CompletableFuture.completedFuture(Empty.getDefaultInstance());
+          });
+      transport.register(BlobMethods.READ_BLOBS, request -> read(request, bytesPerMilli));
+    }
+
+    private CompletableFuture<Envelope<ReadBlobsResponse>> read(
+        Envelope<ReadBlobsRequest> request, int bytesPerMilli) {
+      ReadBlobsRequest ranges = request.message();
+      ByteArrayOutputStream output = new ByteArrayOutputStream();
+      for (int index = 0; index < ranges.getIdsCount(); index++) {
+        output.write(bytes, (int) ranges.getOffsets(index), ranges.getLengths(index));
+      }
+      servedBytes += output.size();
+      freeMillis = Math.max(freeMillis, clock.getMillis()) + output.size() / bytesPerMilli;
+      Payload payload = Payload.wrap(ByteBuffer.wrap(output.toByteArray()));
+      CompletableFuture<Envelope<ReadBlobsResponse>> response = new CompletableFuture<>();
+      clock.schedule(
+          freeMillis - clock.getMillis(),
+          () -> response.complete(new Envelope<>(ReadBlobsResponse.getDefaultInstance(), payload)));
+      return response;
+    }
+  }
+
+  private final FakeLoop clock = new FakeLoop();
+  private final FakeNetwork network = new FakeNetwork(clock);
+  private final Transport transport = network.connect("compute", clock);
+  private final ReplicaReader reader =
+      new ReplicaReader(
+          new ExecutorContext(
+              NodeInfo.getDefaultInstance(),
+              clock,
+              transport,
+              Runnable::run,
+              new SplittableRandom(1),
+              Path.of("")),
+          new Peers(transport, clock));
+  private final Storage fast = new Storage("fast", 40_000);
+  private final Storage slow = new Storage("slow", 10_000);
+
+  @Test
+  void keepsReplicasOfUnequalSpeedBusyUntilTheEnd() {
+    CompletableFuture<?> read = readTiles(1, createTiles(200));
+    long millis = clock.runUntil(read::isDone, 60_000);
+    read.resultNow();
+    long idealMillis = (fast.servedBytes + slow.servedBytes) / 50_000;
+    assertTrue(millis < idealMillis * 1.1, millis + " ms, ideally " + idealMillis);
+  }
+
+  @Test
+  void shortQueryOvertakesTheUnsentRangesOfALongOne() {
+    CompletableFuture<?> longRead = readTiles(1000, createTiles(200));
+    clock.runFor(500);
+    clock.runUntil(readTiles(0.01, createTiles(1))::isDone, 3 * Replica.TARGET_DELAY_MILLIS);
+    assertTrue(clock.runUntil(longRead::isDone, 60_000) > 1_000);
+  }
+
+  @Test
+  void readsCorruptRangesFromTheOtherReplica() {
+    for (int offset = 0; offset < fast.bytes.length; offset++) {
+      fast.bytes[offset] ^= 1;
+    }
+    List<TileInput> tiles = createTiles(4);
+    clock.runUntil(readTiles(1, tiles)::isDone, 5_000);
+    clock.runFor(10);
+    assertTrue(fast.verifyCount > 0);
+    assertEquals(0, slow.verifyCount);
+    for (TileInput tile : tiles) {
+      for (int chunk = 0; chunk < INDEX.getChunkCount(); chunk++) {
+        int column = TileIndex.LON_COLUMN;
+        assertEquals(
+            ByteBuffer.wrap(
+                TILE_BYTES, INDEX.getOffset(chunk, column), INDEX.getLength(chunk, column)),
+            tile.getColumn(chunk, column));
+      }
+    }
+  }
+
+  @Test
+  void failsWithinTwoProbeTimeoutsHoweverManyRangesWait() {
+    network.requestDelayMillis = _ -> -1;
+    CompletableFuture<?> read = readTiles(1, createTiles(100));
+    clock.runUntil(read::isDone, 3 * PROBE_TIMEOUT_MILLIS);
+    assertInstanceOf(ReplicaReader.UnreadableTilesException.class, read.exceptionNow());
+  }
+
+  @Test
+  void namesTheTileWhoseIndexIsCorruptOnEveryReplica() {
+    fast.bytes[30] ^= 1;
+    slow.bytes[40] ^= 1;
+    TileRange range = new TileRange.Index(createTiles(1).getFirst(), INDEX.getIndexLength());
+    CompletableFuture<?> read = createReads(1).readRanges(List.of(range));
+    clock.runUntil(read::isDone, 1_000);
+    assertArrayEquals(
+        new long[] {1},
+        assertInstanceOf(ReplicaReader.UnreadableTilesException.class, read.exceptionNow())
+            .blobIds);
+  }
+
+  private List<TileInput> createTiles(int tileCount) {
+    List<TileInput> tiles = new ArrayList<>();
+    for (int id = 1; id <= tileCount; id++) {
+      List<Replica> replicas =
+          List.of(reader.getReplica(fast.address), reader.getReplica(slow.address));
+      TileInput tile = new TileInput(id, INDEX.getIndexLength(), new ArrayList<>(replicas));
+      tile.setIndex(INDEX);
+      for (int chunk = 0; chunk < INDEX.getChunkCount(); chunk++) {
+        tile.selectColumn(chunk, TileIndex.LAT_COLUMN);
+        tile.selectColumn(chunk, TileIndex.LON_COLUMN);
+      }
+      tiles.add(tile);
+    }
+    return tiles;
+  }
+
+  private ReplicaReader.Reads createReads(double coreSeconds) {
+    return reader.new Reads(new QueryFlow("user", coreSeconds), PROBE_TIMEOUT_MILLIS);
+  }
+
+  private CompletableFuture<?> readTiles(double coreSeconds, List<TileInput> tiles) {
+    return createReads(coreSeconds)
+        .readRanges(tiles.stream().flatMap(tile -> tile.createRanges().stream()).toList());
+  }
+
+  private static byte[] encodeTile() {
+    int readingCount = 80_000;
+    Shape shape = Shape.ofPoints(readingCount);
+    SplittableRandom random = new SplittableRandom(2);
+    List<PackedColumn> coordinates = new ArrayList<>();
+    for (String name : List.of("lat", "lon")) {
+      double[] values = random.doubles(readingCount, -80, 80).toArray();
+      coordinates.add(
+          new PackedColumn(
+              name, "", PackedType.FLOAT64, values, shape.getDenseStrides(), Packing.IDENTITY));
+    }
+    PackedColumn times = PackedColumn.ofTime(new long[readingCount], shape.getDenseStrides());
+    return TileEncoder.encode(
+            new TileData(shape, coordinates.get(0), coordinates.get(1), times, List.of()))
+        .bytes();
+  }
+}
