@@ -66,14 +66,12 @@ public final class ColumnDecoder {
     currentLength = advancePage();
     if (!isAllMissing && currentLength > 0) {
       keys = lowPlane.readKeys(validity, currentLength);
-      highKeys = hasOnePlane() ? keys : getHighPlane().readKeys(validity, currentLength);
+      highKeys =
+          converter.type().getPlaneCount() == 1
+              ? keys
+              : getHighPlane().readKeys(validity, currentLength);
     }
     return currentLength;
-  }
-
-  /** Returns whether a value is a function of its key in {@link #getKeys} alone. */
-  public boolean hasOnePlane() {
-    return converter.type().getPlaneCount() == 1;
   }
 
   /** Returns the page's keys, which the caller may not change. A missing value has any key. */
@@ -91,33 +89,41 @@ public final class ColumnDecoder {
     }
   }
 
-  /** Converts keys of present values; requires {@link #hasOnePlane}. */
-  public void convertKeys(int[] presentKeys, int count, double[] output) {
-    converter.convertKeys(presentKeys, presentKeys, count, output);
+  /**
+   * As {@link #convertPage(double[])} but faster, if {@link TileIndex#isFloat32} holds for the
+   * column. Missing values are undefined until {@link #markMissing}.
+   */
+  public void convertPresent(float[] output) {
+    if (!converter.isFloat32()) {
+      throw new IllegalStateException("the column does not decode to float32: " + converter);
+    }
+    if (!isAllMissing) {
+      converter.convertKeys(keys, currentLength, output);
+    }
+  }
+
+  /** Sets the page's missing values to NaN. */
+  public void markMissing(float[] output) {
+    if (isAllMissing) {
+      Arrays.fill(output, 0, currentLength, Float.NaN);
+    } else {
+      validity.markMissing(output);
+    }
+  }
+
+  /** Returns whether each key of {@link #getKeys} equals its value. */
+  public boolean hasIntegerKeys() {
+    return converter.isIdentity() && converter.type().isShortInteger();
+  }
+
+  /** Returns whether every reading of the page has a value. */
+  public boolean isPageComplete() {
+    return validity.getPagePresentCount() == currentLength;
   }
 
   /** Sets bit i of the words if reading i of the page has a value; later bits are undefined. */
   public void selectPresent(long[] words) {
     validity.selectPresent(words);
-  }
-
-  /** As {@link #read(double[])} but faster, if {@link TileIndex#isFloat32} holds for the column. */
-  public int read(float[] output) {
-    if (!converter.isFloat32()) {
-      throw new IllegalStateException("the column does not decode to float32: " + converter);
-    }
-    int length = advancePage();
-    if (isAllMissing) {
-      Arrays.fill(output, 0, length, Float.NaN);
-    } else if (length > 0) {
-      if (lowPlane.hasTrend() && converter.type() == PackedType.FLOAT32 && converter.isIdentity()) {
-        lowPlane.readFloats(validity, length, output);
-      } else {
-        converter.convertKeys(lowPlane.readKeys(validity, length), length, output);
-      }
-      validity.markMissing(output);
-    }
-    return length;
   }
 
   private int advancePage() {

@@ -1,17 +1,14 @@
 package io.kelvin.format;
 
 import java.util.Arrays;
-import jdk.incubator.vector.FloatVector;
 
 /** Reads what {@link PlaneEncoder} writes, a page at a time. */
 final class PlaneDecoder {
   private static final PlaneKind[] KINDS = PlaneKind.values();
 
   private final BitUnpacker unpacker = new BitUnpacker();
-  private final PredictorState state = new PredictorState();
+  private final ResidualDecoder state = new ResidualDecoder();
   private final int[] keys = new int[ColumnDecoder.OUTPUT_LENGTH];
-
-  private final float[] floats = new float[ColumnDecoder.OUTPUT_LENGTH];
 
   /** The expanded residuals of a page, or the stored keys of a plane without residuals. */
   private final int[] scratch = new int[ColumnDecoder.OUTPUT_LENGTH];
@@ -48,24 +45,10 @@ final class PlaneDecoder {
       for (int start = 0; start < length; start += rowLength) {
         Arrays.fill(keys, start, start + rowLength, scratch[nextRow++]);
       }
-    } else if (hasTrend()) {
-      readFloats(validity, length, floats);
-      for (int i = 0; i < length; i += Simd.INT_LANES) {
-        FloatVector.fromArray(Simd.FLOATS, floats, i).reinterpretAsInts().intoArray(keys, i);
-      }
     } else if (kind.hasResiduals()) {
       state.decodeRows(readResiduals(validity, length), length, keys);
     }
     return keys;
-  }
-
-  boolean hasTrend() {
-    return kind == PlaneKind.TREND;
-  }
-
-  /** Writes the next page's keys as float32 values; requires {@link #hasTrend}. */
-  void readFloats(ValidityReader validity, int length, float[] output) {
-    state.decodeTrendRows(readResiduals(validity, length), length, output);
   }
 
   private int[] readResiduals(ValidityReader validity, int length) {

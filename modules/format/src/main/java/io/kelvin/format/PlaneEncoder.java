@@ -63,7 +63,7 @@ final class PlaneEncoder {
     private boolean isStable;
   }
 
-  private final PredictorState state = new PredictorState();
+  private final ResidualEncoder state = new ResidualEncoder();
   private final BitPacker packer;
   private int[] residuals;
   private int[] bestResiduals;

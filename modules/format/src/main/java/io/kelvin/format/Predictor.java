@@ -15,14 +15,21 @@ record Predictor(PlaneKind kind, int memory, int shift, int base, float jumpThre
   static final int MAX_MEMORY = 31;
 
   /** By the number of rows fitted. */
-  private static final int[] RAMP_LEVEL_GAINS = new int[MAX_MEMORY + 1];
+  static final int[] RAMP_LEVEL_GAINS = new int[MAX_MEMORY + 1];
 
-  private static final int[] RAMP_SLOPE_GAINS = new int[MAX_MEMORY + 1];
+  static final int[] RAMP_SLOPE_GAINS = new int[MAX_MEMORY + 1];
+
+  /** By k, 1 - alpha and beta of the filter that fits a least-squares line through k rows. */
+  static final float[] TREND_LEVEL_DAMPINGS = new float[MAX_MEMORY + 1];
+
+  static final float[] TREND_SLOPE_GAINS = new float[MAX_MEMORY + 1];
 
   static {
     for (int k = 0; k <= MAX_MEMORY; k++) {
       RAMP_LEVEL_GAINS[k] = k < 2 ? 256 : 512 * (2 * k - 1) / (k * (k + 1));
       RAMP_SLOPE_GAINS[k] = k < 2 ? 0 : 1536 / (k * (k + 1));
+      TREND_LEVEL_DAMPINGS[k] = k < 2 ? 0 : (float) ((k - 1) * (k - 2)) / (k * (k + 1));
+      TREND_SLOPE_GAINS[k] = k < 2 ? 0 : 6f / (k * (k + 1));
     }
   }
 

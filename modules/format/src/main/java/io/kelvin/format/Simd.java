@@ -34,8 +34,17 @@ final class Simd {
   static final int INT_LANES = BIT_COUNT / Integer.SIZE;
   static final int DOUBLE_LANES = BIT_COUNT / Double.SIZE;
 
+  /**
+   * Changes no index into a chunk. It proves to the compiler that adding a constant cannot
+   * overflow, so that the constant becomes part of the address (journal/scan-passes.md).
+   */
+  static final int INDEX_MASK = 0xFFFF;
+
   /** Whether compress and expand compile to instructions; otherwise scalar loops are faster. */
   static final boolean HAS_COMPRESS = BIT_COUNT >= 256;
+
+  /** Whether {@code VectorMask.fromLong} is one instruction. */
+  static final boolean HAS_MASK_REGISTERS = BIT_COUNT == 512;
 
   /** The elements after the last value of an array that kernels may read and overwrite. */
   static final int PADDING = 64;

@@ -12,6 +12,7 @@ import java.util.Arrays;
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.VectorMask;
 
 /** Reads what {@link ValidityBitmap} writes, a page at a time. */
 final class ValidityReader {
@@ -98,10 +99,14 @@ final class ValidityReader {
     if (Simd.HAS_COMPRESS) {
       for (int k = 0; k < Math.ceilDiv(pageLength, Integer.SIZE); k++) {
         int word = pageWords[k];
+        int start = (k * Integer.SIZE) & Simd.INDEX_MASK;
         for (int bit = 0; bit < Integer.SIZE; bit += INT_LANES) {
           IntVector.fromArray(INTS, compact, next)
-              .expand(INT_LANE_BITS.and(~word >>> bit).eq(0))
-              .intoArray(expanded, k * Integer.SIZE + bit);
+              .expand(
+                  Simd.HAS_MASK_REGISTERS
+                      ? VectorMask.fromLong(INTS, word >>> bit)
+                      : INT_LANE_BITS.and(~word >>> bit).eq(0))
+              .intoArray(expanded, start + bit);
           next += Integer.bitCount((word >>> bit) & ((1 << INT_LANES) - 1));
         }
       }

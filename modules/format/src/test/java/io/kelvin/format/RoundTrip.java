@@ -137,7 +137,9 @@ final class RoundTrip {
       ByteBuffer direct = ByteBuffer.allocateDirect(bytes.remaining() + 3).position(3);
       decoder.open(index, chunk, column, direct.put(bytes).position(3));
       float[] page = new float[ColumnDecoder.OUTPUT_LENGTH];
-      for (int count = 0, length; (length = decoder.read(page)) > 0; count += length) {
+      for (int count = 0, length; (length = decoder.readKeys()) > 0; count += length) {
+        decoder.convertPresent(page);
+        decoder.markMissing(page);
         for (int i = 0; i < length; i++) {
           assertEquals(values[count + i], page[i]);
         }

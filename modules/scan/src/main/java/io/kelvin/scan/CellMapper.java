@@ -2,6 +2,7 @@ package io.kelvin.scan;
 
 import static io.kelvin.scan.QuantumAxis.QUANTA_PER_TURN;
 import static io.kelvin.scan.Species.FLOATS;
+import static io.kelvin.scan.Species.INDEX_MASK;
 import static io.kelvin.scan.Species.INTS;
 import static io.kelvin.scan.Species.INT_LANES;
 
@@ -35,7 +36,6 @@ final class CellMapper {
   private final int[] columns = new int[Page.LENGTH];
   private final int[] rows = new int[Page.LENGTH];
   private final long[] uncertain = new long[Page.WORD_COUNT];
-  private final long[] inside = new long[Page.WORD_COUNT];
   private final BlockLayout layout;
   private final Grid grid;
   private final double columnScale;
@@ -63,18 +63,47 @@ final class CellMapper {
     Arrays.fill(blockKeys, 0, count, blockKeys[0]);
   }
 
-  /** Maps the keys of coarse coordinates, and removes those outside the grid from the selection. */
+  /**
+   * Removes the readings outside the grid from the selection, given the keys of their coarse
+   * coordinates. Returns the longitudes' keys within one turn from the grid's origin.
+   */
+  int[] selectQuanta(
+      int[] latitudes, int[] longitudes, ChunkPlan.QuantumAxes axes, long[] selection, int count) {
+    int south = axes.rows().origin();
+    int west = axes.columns().origin();
+    int rowExtent = axes.rows().extent();
+    int columnExtent = axes.columns().extent();
+    for (int word = 0; word < Page.getWordCount(count); word++) {
+      int index = (word * Long.SIZE) & INDEX_MASK;
+      long bits = 0;
+      for (int bit = 0; bit < Long.SIZE; bit += INT_LANES) {
+        IntVector x = IntVector.fromArray(INTS, longitudes, index + bit).sub(west);
+        x = x.blend(x.sub(QUANTA_PER_TURN), x.compare(VectorOperators.GE, QUANTA_PER_TURN));
+        x.add(west).intoArray(columns, index + bit);
+        IntVector y = IntVector.fromArray(INTS, latitudes, index + bit).sub(south);
+        long lanes =
+            x.compare(VectorOperators.ULT, columnExtent)
+                .and(y.compare(VectorOperators.ULT, rowExtent))
+                .toLong();
+        bits |= lanes << bit;
+      }
+      selection[word] &= bits;
+    }
+    return columns;
+  }
+
+  /**
+   * Maps the keys of coarse coordinates. The results for readings outside the grid are undefined.
+   *
+   * @param needsKeys whether to write {@link #blockKeys}
+   */
   void mapQuanta(
       int[] latitudes,
       int[] longitudes,
       ChunkPlan.QuantumAxes axes,
       int step,
-      long[] selection,
+      boolean needsKeys,
       int count) {
-    int south = axes.rows().origin();
-    int west = axes.columns().origin();
-    int lastRowOffset = axes.rows().extent() - 1;
-    int lastColumnOffset = axes.columns().extent() - 1;
     float rowBias = axes.rows().getBias();
     float rowScale = axes.rows().getScale();
     float columnBias = axes.columns().getBias();
@@ -82,48 +111,41 @@ final class CellMapper {
     int widthLog2 = layout.widthLog2();
     int heightLog2 = layout.heightLog2();
     int columnMask = (1 << widthLog2) - 1;
-    int rowMask = (1 << heightLog2) - 1;
+    int rowMask = ((1 << heightLog2) - 1) << widthLog2;
     int blockColumnCount = layout.getBlockColumnCount();
     int firstCell = layout.getCellInBlock(step, 0, 0);
-    int firstKey = getFirstKey(step);
-    int length = Page.getWordCount(count) * Long.SIZE;
-    long bits = 0;
-    for (int index = 0; index < length; index += INT_LANES) {
-      IntVector x = IntVector.fromArray(INTS, longitudes, index).sub(west);
-      x = x.blend(x.sub(QUANTA_PER_TURN), x.compare(VectorOperators.GE, QUANTA_PER_TURN));
-      IntVector y = IntVector.fromArray(INTS, latitudes, index).sub(south);
+    // The bits of INTEGER_BIAS lie above those of a cell, and add a constant to every key.
+    int firstKey =
+        getFirstKey(layout, step)
+            - (INTEGER_BIAS_BITS >>> heightLog2) * blockColumnCount
+            - (INTEGER_BIAS_BITS >>> widthLog2);
+    for (int index = 0; index < count; index += INT_LANES) {
       IntVector column =
-          ((FloatVector) x.convert(VectorOperators.I2F, 0))
+          ((FloatVector)
+                  IntVector.fromArray(INTS, longitudes, index).convert(VectorOperators.I2F, 0))
               .add(columnBias)
               .mul(columnScale)
               .add(INTEGER_BIAS)
-              .reinterpretAsInts()
-              .sub(INTEGER_BIAS_BITS);
+              .reinterpretAsInts();
       IntVector row =
-          ((FloatVector) y.convert(VectorOperators.I2F, 0))
+          ((FloatVector)
+                  IntVector.fromArray(INTS, latitudes, index).convert(VectorOperators.I2F, 0))
               .add(rowBias)
               .mul(rowScale)
               .add(INTEGER_BIAS)
-              .reinterpretAsInts()
-              .sub(INTEGER_BIAS_BITS);
-      row.and(rowMask)
-          .lanewise(VectorOperators.LSHL, widthLog2)
-          .or(column.and(columnMask))
-          .or(firstCell)
+              .reinterpretAsInts();
+      row.lanewise(VectorOperators.LSHL, widthLog2)
+          .and(rowMask)
+          .or(column.and(columnMask).or(firstCell))
           .intoArray(cells, index);
-      row.lanewise(VectorOperators.LSHR, heightLog2)
-          .mul(blockColumnCount)
-          .add(column.lanewise(VectorOperators.LSHR, widthLog2))
-          .add(firstKey)
-          .intoArray(blockKeys, index);
-      long lanes =
-          x.compare(VectorOperators.ULE, lastColumnOffset)
-              .and(y.compare(VectorOperators.ULE, lastRowOffset))
-              .toLong();
-      bits = (bits >>> INT_LANES) | (lanes << (Long.SIZE - INT_LANES));
-      inside[index >>> 6] = bits;
+      if (needsKeys) {
+        row.lanewise(VectorOperators.LSHR, heightLog2)
+            .mul(blockColumnCount)
+            .add(column.lanewise(VectorOperators.LSHR, widthLog2))
+            .add(firstKey)
+            .intoArray(blockKeys, index);
+      }
     }
-    Page.intersect(selection, inside, selection);
   }
 
   /** As {@link #mapInterior}, in float32 wherever that is certain to give the same cell. */
@@ -150,10 +172,7 @@ final class CellMapper {
 
   private void setCell(int index, int step, int row, int column) {
     cells[index] = layout.getCellInBlock(step, row, column);
-    blockKeys[index] =
-        getFirstKey(step)
-            + (row >> layout.heightLog2()) * layout.getBlockColumnCount()
-            + (column >> layout.widthLog2());
+    blockKeys[index] = getBlockKey(layout, step, row, column);
   }
 
   /** Maps any readings, and removes those outside the grid from {@code selection}. */
@@ -182,14 +201,20 @@ final class CellMapper {
         stepStart = (double) grid.getStepStartMillis(step);
         stepEnd = (double) grid.getStepStartMillis(step + 1);
         cellOffset = layout.getCellInBlock(step, 0, 0);
-        keyOffset = getFirstKey(step);
+        keyOffset = getFirstKey(layout, step);
       }
       cells[index] += cellOffset;
       blockKeys[index] += keyOffset;
     }
   }
 
-  private int getFirstKey(int step) {
+  static int getBlockKey(BlockLayout layout, int step, int row, int column) {
+    return getFirstKey(layout, step)
+        + (row >> layout.heightLog2()) * layout.getBlockColumnCount()
+        + (column >> layout.widthLog2());
+  }
+
+  private static int getFirstKey(BlockLayout layout, int step) {
     return step / layout.stepsPerBlock() * layout.getSpatialBlockCount();
   }
 
@@ -210,7 +235,7 @@ final class CellMapper {
     int rowMask = (1 << heightLog2) - 1;
     int blockColumnCount = layout.getBlockColumnCount();
     int firstCell = layout.getCellInBlock(step, 0, 0);
-    int firstKey = getFirstKey(step);
+    int firstKey = getFirstKey(layout, step);
     Arrays.fill(uncertain, 0);
     long bits = 0;
     for (int index = 0; index < Page.getWordCount(count) * Long.SIZE; index += INT_LANES) {
@@ -258,7 +283,7 @@ final class CellMapper {
     int rowMask = (1 << heightLog2) - 1;
     int blockColumnCount = layout.getBlockColumnCount();
     int firstCell = layout.getCellInBlock(step, 0, 0);
-    int firstKey = getFirstKey(step);
+    int firstKey = getFirstKey(layout, step);
     for (int index = 0; index < count; index += INT_LANES) {
       IntVector column = IntVector.fromArray(INTS, columns, index).min(lastColumn);
       IntVector row = IntVector.fromArray(INTS, rows, index).min(lastRow);

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * @param quantumAxes present if lat and lon are mapped from the keys of their coarse columns
  * @param float32Axes present if lat and lon are decoded as float32, for the mapping alone
  * @param step the time step of all readings, or -1 if it must be found per reading
+ * @param blockKey the key of the block of all readings, or -1 if it must be found per reading
+ * @param whereTableOrigin if {@code where} reads one column, whose values span less than {@link
+ *     PageFilter#MAX_TABLE_LENGTH}, the start of such a span; otherwise NaN
  * @param dropsMissing whether some reading may lack every primary input
  */
 record ChunkPlan(
@@ -25,6 +28,8 @@ record ChunkPlan(
     @Nullable QuantumAxes quantumAxes,
     @Nullable Float32Axes float32Axes,
     int step,
+    int blockKey,
+    double whereTableOrigin,
     boolean needsMask,
     boolean needsWhere,
     boolean dropsMissing) {
@@ -32,7 +37,19 @@ record ChunkPlan(
   /** The plan of a chunk that cannot affect the result. */
   static final ChunkPlan SKIPPED =
       new ChunkPlan(
-          new int[0], new int[0], new int[0], new double[0], 0, null, null, 0, false, false, false);
+          new int[0],
+          new int[0],
+          new int[0],
+          new double[0],
+          0,
+          null,
+          null,
+          0,
+          0,
+          0,
+          false,
+          false,
+          false);
 
   record QuantumAxes(QuantumAxis rows, QuantumAxis columns) {}
 

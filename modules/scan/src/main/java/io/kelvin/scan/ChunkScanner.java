@@ -8,114 +8,119 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
- * Turns chunks into batches, a page at a time: decodes, filters, maps to cells, splits by block and
- * evaluates the inputs. It allocates nothing per page. One thread may use it at a time.
+ * Turns the pages of a {@link ChunkReader} into one query's batches: filters, maps to cells, splits
+ * by block and evaluates the inputs. It allocates nothing per page. One thread may use it at a
+ * time.
  */
 public final class ChunkScanner {
   private final ScanPlan plan;
-  private final double[][] whereRegisters;
-  private final long[][] whereSelections;
   private final long[] selection = new long[Page.WORD_COUNT];
   private final long[] presentInAny = new long[Page.WORD_COUNT];
-  private final PageColumns page;
+
+  /** By the query's column; stale for one that the current chunk does not need. */
+  private final PageColumn[] columns;
+
+  private final PageColumn[] constants;
+  private final PageFilter filter;
   private final CellMapper mapper;
   private final BatchSplitter splitter;
+  private final ChunkReader ownReader = new ChunkReader();
+  private ChunkPlan chunkPlan = ChunkPlan.SKIPPED;
 
   ChunkScanner(ScanPlan plan) {
     this.plan = plan;
-    whereRegisters = new double[plan.whereProgram.registerCount()][Page.LENGTH];
-    whereSelections = new long[plan.whereProgram.selectionCount()][Page.WORD_COUNT];
-    page = new PageColumns(plan.graph.getColumnNames().size(), whereRegisters);
+    constants = new PageColumn[plan.graph.getColumnNames().size()];
+    Arrays.setAll(constants, _ -> PageColumn.createConstant());
+    columns = constants.clone();
+    filter = new PageFilter(plan.whereProgram, columns);
     mapper = new CellMapper(plan.layout);
-    BatchBuilder builder = new BatchBuilder(plan, page, mapper.cells);
-    splitter = new BatchSplitter(plan.layout, builder, mapper.blockKeys);
+    splitter = new BatchSplitter(plan, columns, mapper);
   }
 
-  /**
-   * Passes every reading of the chunk that can affect the result to {@code sink}, once.
-   *
-   * @param columns the verified bytes of each of {@link TileScan#getColumns}, in that order
-   */
-  public void scanChunk(TileScan scan, int chunk, ByteBuffer[] columns, BatchSink sink) {
-    ChunkPlan chunkPlan = scan.getChunkPlan(chunk);
-    if (chunkPlan.isSkipped()) {
-      return;
-    }
-    page.openChunk(scan.index, chunk, chunkPlan, columns);
-    int remainingCount = scan.index.getReadingCount(chunk);
-    while (remainingCount > 0) {
-      int count = page.readPage(remainingCount);
-      if (count == 0) {
-        throw new IllegalStateException(
-            "chunk " + chunk + " ends " + remainingCount + " readings before its recorded count");
-      }
-      remainingCount -= count;
-      scanPage(chunkPlan, count, sink);
-    }
+  public void scanChunk(TileScan scan, int chunk, ByteBuffer[] bytes, BatchSink sink) {
+    ownReader.openChunk(scan.index, chunk, scan.getColumns(chunk), bytes);
+    ownReader.addQuery(this, scan, sink);
+    ownReader.scanChunk();
   }
 
-  private void scanPage(ChunkPlan chunkPlan, int count, BatchSink sink) {
+  void beginChunk(ChunkReader reader, ChunkPlan newPlan, BatchSink sink) {
+    chunkPlan = newPlan;
+    for (int position = 0; position < chunkPlan.decodedColumns().length; position++) {
+      columns[chunkPlan.decodedColumns()[position]] =
+          reader.getColumn(chunkPlan.tileColumns()[position]);
+    }
+    for (int position = 0; position < chunkPlan.constantColumns().length; position++) {
+      int column = chunkPlan.constantColumns()[position];
+      columns[column] = constants[column];
+      columns[column].setConstant(chunkPlan.constants()[position]);
+    }
+    splitter.beginChunk(chunkPlan, sink);
+  }
+
+  void scanPage(int count) {
     Page.selectAll(selection, count);
-    boolean dropsComputed = chunkPlan.dropsMissing() && plan.primaryColumns.length == 0;
-    if (chunkPlan.dropsMissing() && !dropsComputed) {
+    if (chunkPlan.dropsMissing() && plan.primaryColumns.length > 0) {
       deselectMissing();
     }
-    if (chunkPlan.needsWhere() && Page.countSelected(selection) > 0) {
-      applyWhere(count);
+    if (chunkPlan.needsWhere() && !Page.isEmpty(selection)) {
+      filter.applyWhere(chunkPlan, selection, count);
     }
-    if (Page.countSelected(selection) > 0) {
-      mapReadings(chunkPlan, count);
-      splitter.emitBatches(selection, count, dropsComputed, sink);
+    if (!Page.isEmpty(selection)) {
+      mapReadings(count);
+      splitter.addPage(selection, count);
     }
+  }
+
+  void endChunk() {
+    splitter.endChunk();
   }
 
   private void deselectMissing() {
-    Arrays.fill(presentInAny, 0);
-    for (int column : plan.primaryColumns) {
-      Page.unite(presentInAny, page.findPresent(column), presentInAny);
+    long[] present = columns[plan.primaryColumns[0]].getPresent();
+    for (int index = 1; index < plan.primaryColumns.length; index++) {
+      Page.unite(present, columns[plan.primaryColumns[index]].getPresent(), presentInAny);
+      present = presentInAny;
     }
-    Page.intersect(selection, presentInAny, selection);
+    Page.intersect(selection, present, selection);
   }
 
-  private void applyWhere(int count) {
-    Program where = plan.whereProgram;
-    for (int column : where.columns()) {
-      whereRegisters[column] = page.getValues(column);
-    }
-    where.execute(whereRegisters, whereSelections, count);
-    Page.intersect(selection, whereSelections[where.outputs()[0]], selection);
-  }
-
-  private void mapReadings(ChunkPlan chunkPlan, int count) {
+  private void mapReadings(int count) {
     int step = Math.max(chunkPlan.step(), 0);
+    PageColumn latitudes = columns[LAT_COLUMN];
+    PageColumn longitudes = columns[LON_COLUMN];
     ChunkPlan.QuantumAxes quantumAxes = chunkPlan.quantumAxes();
     ChunkPlan.Float32Axes axes = chunkPlan.float32Axes();
     if (quantumAxes != null) {
+      int[] longitudeKeys = longitudes.getKeys();
+      if (!chunkPlan.isInterior()) {
+        Page.intersect(selection, latitudes.getPresent(), selection);
+        longitudeKeys =
+            mapper.selectQuanta(latitudes.getKeys(), longitudeKeys, quantumAxes, selection, count);
+      }
       mapper.mapQuanta(
-          page.getKeys(LAT_COLUMN), page.getKeys(LON_COLUMN), quantumAxes, step, selection, count);
-      Page.intersect(selection, page.findPresent(LAT_COLUMN), selection);
+          latitudes.getKeys(), longitudeKeys, quantumAxes, step, chunkPlan.blockKey() < 0, count);
     } else if (axes != null) {
       mapper.mapFloat32(
-          page.float32Coordinates[LAT_COLUMN],
-          page.float32Coordinates[LON_COLUMN],
+          latitudes.getFloats(false),
+          longitudes.getFloats(false),
           axes,
           chunkPlan.longitudeShift(),
           step,
           count);
     } else {
-      mapFloat64(chunkPlan, step, count);
+      mapFloat64(step, count);
     }
     if (chunkPlan.step() < 0) {
-      mapper.applyTimes(page.getValues(TIME_COLUMN), selection, count);
+      mapper.applyTimes(columns[TIME_COLUMN].getValues(), selection, count);
     }
   }
 
-  private void mapFloat64(ChunkPlan chunkPlan, int step, int count) {
-    double[] latitudes = page.getValues(LAT_COLUMN);
-    double[] longitudes = page.getValues(LON_COLUMN);
+  private void mapFloat64(int step, int count) {
+    double[] latitudes = columns[LAT_COLUMN].getValues();
+    double[] longitudes = columns[LON_COLUMN].getValues();
     if (!chunkPlan.isInterior()) {
       mapper.mapBoundary(latitudes, longitudes, step, selection, count);
-    } else if (page.isConstant(LAT_COLUMN) && page.isConstant(LON_COLUMN)) {
+    } else if (columns[LAT_COLUMN].isConstant() && columns[LON_COLUMN].isConstant()) {
       mapper.mapConstant(latitudes[0], longitudes[0], step, count);
     } else {
       mapper.mapInterior(latitudes, longitudes, chunkPlan.longitudeShift(), step, count);

@@ -7,12 +7,14 @@ import java.util.List;
  *
  * @param outputs the registers of the values, or the one selection of a condition
  * @param columns the decoded columns that it reads; they are the first registers
+ * @param operandColumns those of {@code columns} that an instruction reads
  * @param cost the time per reading, in units of one vector addition
  */
 record Program(
     List<Instruction> instructions,
     int[] outputs,
     int[] columns,
+    int[] operandColumns,
     int registerCount,
     int selectionCount,
     int cost) {

@@ -98,6 +98,11 @@ final class ProgramBuilder {
                 Arrays.stream(values).map(value -> registers[value]), Arrays.stream(selections))
             .toArray(),
         IntStream.range(0, columnCount).filter(column -> lastUses[column] >= 0).toArray(),
+        calls.stream()
+            .flatMapToInt(call -> Arrays.stream(call.operands()))
+            .filter(operand -> operand < columnCount)
+            .distinct()
+            .toArray(),
         registerCount,
         selectionCount,
         cost);

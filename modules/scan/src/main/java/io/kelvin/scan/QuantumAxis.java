@@ -9,8 +9,9 @@ import org.jspecify.annotations.Nullable;
  * The rows or columns of a grid whose edges are boundaries of quanta ({@link CoarseCoordinates}).
  *
  * <p>A quantum at {@code offset} from the origin is in interval {@code offset / cellQuanta}, which
- * is the integer nearest to {@code (offset + getBias()) * getScale()}. That is at least {@code 0.5
- * / cellQuanta} from a tie, and with {@code offset < 2^18} float32 errs by under a tenth of that.
+ * is the integer nearest to {@code (quantum + getBias()) * getScale()}; the sum is exact. That is
+ * at least {@code 0.5 / cellQuanta} from a tie, and with {@code offset < 2^18} float32 errs by
+ * under a tenth of that.
  *
  * @param origin the first quantum of the axis
  * @param extent the number of quanta of the axis
@@ -40,7 +41,7 @@ record QuantumAxis(int origin, int extent, int cellQuanta) {
   }
 
   float getBias() {
-    return 0.5f - 0.5f * cellQuanta;
+    return 0.5f - 0.5f * cellQuanta - origin;
   }
 
   float getScale() {

@@ -2,10 +2,10 @@ package io.kelvin.scan;
 
 import static io.kelvin.scan.Species.DOUBLES;
 import static io.kelvin.scan.Species.DOUBLE_LANES;
+import static io.kelvin.scan.Species.INDEX_MASK;
 import static io.kelvin.scan.Species.INTS;
 import static io.kelvin.scan.Species.INT_LANES;
 
-import java.util.Arrays;
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorMask;
@@ -45,23 +45,36 @@ final class SelectionKernels {
     }
   }
 
-  /** Moves the readings whose key is {@code key} from {@code remaining} to {@code output}. */
-  static int extractEqual(int[] keys, int key, long[] remaining, long[] output, int count) {
-    IntVector keyVector = IntVector.broadcast(INTS, key);
-    int selectedCount = 0;
+  /** Keeps a reading selected only if bit {@code key - origin} of {@code table} is set. */
+  static void deselectByTable(int[] keys, int origin, int table, long[] selection, int count) {
+    IntVector reversedTable =
+        IntVector.broadcast(INTS, Integer.reverse(Integer.rotateLeft(table, origin)));
     for (int word = 0; word < Page.getWordCount(count); word++) {
+      int index = (word * Long.SIZE) & INDEX_MASK;
       long bits = 0;
       for (int bit = 0; bit < Long.SIZE; bit += INT_LANES) {
-        bits |=
-            IntVector.fromArray(INTS, keys, word * Long.SIZE + bit).eq(keyVector).toLong() << bit;
+        // A shift count is taken modulo 32, and moves the key's bit to the sign.
+        IntVector key = IntVector.fromArray(INTS, keys, index + bit);
+        bits |= reversedTable.lanewise(VectorOperators.LSHL, key).lt(0).toLong() << bit;
       }
-      bits &= remaining[word];
-      remaining[word] ^= bits;
-      output[word] = bits;
-      selectedCount += Long.bitCount(bits);
+      selection[word] &= bits;
     }
-    Arrays.fill(output, Page.getWordCount(count), Page.WORD_COUNT, 0);
-    return selectedCount;
+  }
+
+  /** Moves the readings whose key is {@code key} from {@code remaining} to {@code output}. */
+  static void extractEqual(int[] keys, int key, long[] remaining, long[] output) {
+    IntVector keyVector = IntVector.broadcast(INTS, key);
+    for (int word = 0; word < Page.WORD_COUNT; word++) {
+      int index = (word * Long.SIZE) & INDEX_MASK;
+      long bits = 0;
+      if (remaining[word] != 0) {
+        for (int bit = 0; bit < Long.SIZE; bit += INT_LANES) {
+          bits |= IntVector.fromArray(INTS, keys, index + bit).eq(keyVector).toLong() << bit;
+        }
+      }
+      output[word] = remaining[word] & bits;
+      remaining[word] &= ~bits;
+    }
   }
 
   /** Takes each value from the array whose selection has the reading; otherwise it is missing. */

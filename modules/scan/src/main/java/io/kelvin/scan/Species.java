@@ -16,6 +16,8 @@ final class Species {
 
   static final VectorSpecies<Float> FLOATS = INTS.withLanes(float.class);
 
+  static final VectorSpecies<Long> LONGS = INTS.withLanes(long.class);
+
   /** Has as many lanes as {@link #DOUBLES}. */
   static final VectorSpecies<Integer> HALF_INTS =
       VectorSpecies.of(int.class, VectorShape.forBitSize(BIT_COUNT / 2));
@@ -25,6 +27,11 @@ final class Species {
 
   /** AVX2 and NEON have no instruction that compresses lanes. */
   static final boolean HAS_COMPRESS = BIT_COUNT == 512;
+
+  /**
+   * Changes no index into a page or a batch; it lets the compiler fold constants into addresses.
+   */
+  static final int INDEX_MASK = 0xFFFF;
 
   private Species() {}
 }

@@ -171,9 +171,32 @@ public final class TileScan {
         quantumAxes,
         axes,
         step,
+        isInterior && step >= 0 ? findBlockKey(step, latitudes, longitudes) : -1,
+        needsWhere ? findTableOrigin(ranges) : Double.NaN,
         needsMask,
         needsWhere,
         dropsMissing);
+  }
+
+  /** Returns {@link ChunkPlan#blockKey} for an interior chunk, whose mapping is monotonic. */
+  private int findBlockKey(int step, ValueRange latitudes, ValueRange longitudes) {
+    int minKey =
+        CellMapper.getBlockKey(
+            plan.layout, step, grid.findRow(latitudes.min()), grid.findColumn(longitudes.min()));
+    int maxKey =
+        CellMapper.getBlockKey(
+            plan.layout, step, grid.findRow(latitudes.max()), grid.findColumn(longitudes.max()));
+    return minKey == maxKey ? minKey : -1;
+  }
+
+  /** Returns {@link ChunkPlan#whereTableOrigin}; 0 where possible, so that tables are reused. */
+  private double findTableOrigin(ValueRange[] ranges) {
+    if (plan.whereProgram.columns().length != 1) {
+      return Double.NaN;
+    }
+    ValueRange range = ranges[plan.whereProgram.columns()[0]];
+    double origin = range.min() >= 0 && range.max() < PageFilter.MAX_TABLE_LENGTH ? 0 : range.min();
+    return range.max() - origin < PageFilter.MAX_TABLE_LENGTH ? origin : Double.NaN;
   }
 
   private ChunkPlan.@Nullable QuantumAxes createQuantumAxes(

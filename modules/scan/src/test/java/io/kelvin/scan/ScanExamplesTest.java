@@ -182,7 +182,7 @@ class ScanExamplesTest {
           for (int reading = 0; reading < batch.count; reading++) {
             int row = plan.layout.getBlockRow(block) * 16 + batch.cells[reading] / 16;
             int column = plan.layout.getBlockColumn(block) * 16 + batch.cells[reading] % 16;
-            sums.merge(row + "," + column, batch.inputs[0][reading], Double::sum);
+            sums.merge(row + "," + column, batch.getValues(0)[reading], Double::sum);
           }
         });
     return sums;

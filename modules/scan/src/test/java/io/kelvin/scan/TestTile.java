@@ -9,6 +9,7 @@ import io.kelvin.format.TileEncoder;
 import io.kelvin.format.TileIndex;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 
@@ -68,13 +69,12 @@ final class TestTile {
     TileScan scan = plan.bind(index);
     for (int chunk = 0; chunk < index.getChunkCount(); chunk++) {
       if (scan.isChunkNeeded(chunk)) {
-        scanner.scanChunk(scan, chunk, sliceColumns(scan, chunk), sink);
+        scanner.scanChunk(scan, chunk, sliceColumns(scan.getColumns(chunk), chunk), sink);
       }
     }
   }
 
-  ByteBuffer[] sliceColumns(TileScan scan, int chunk) {
-    int[] columns = scan.getColumns(chunk);
+  ByteBuffer[] sliceColumns(int[] columns, int chunk) {
     ByteBuffer[] slices = new ByteBuffer[columns.length];
     for (int position = 0; position < columns.length; position++) {
       slices[position] =
@@ -84,8 +84,16 @@ final class TestTile {
     return slices;
   }
 
-  /** Uses float32 if that holds every value. */
+  /** Uses the first of int16, float32 and float64 that holds every value. */
   private static PackedColumn createColumn(String name, double[] values, Shape shape) {
+    if (Arrays.stream(values).allMatch(value -> Double.isNaN(value) || value == (byte) value)) {
+      short[] shorts = new short[values.length];
+      for (int index = 0; index < values.length; index++) {
+        shorts[index] = Double.isNaN(values[index]) ? Short.MIN_VALUE : (short) values[index];
+      }
+      Packing packing = Packing.IDENTITY.withMissingValues(Short.MIN_VALUE);
+      return new PackedColumn(name, "", PackedType.INT16, shorts, shape.getDenseStrides(), packing);
+    }
     float[] floats = new float[values.length];
     for (int index = 0; index < values.length; index++) {
       floats[index] = (float) values[index];

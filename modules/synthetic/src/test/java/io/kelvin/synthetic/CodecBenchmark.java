@@ -62,13 +62,18 @@ public final class CodecBenchmark {
         .sum();
   }
 
-  /** Decodes lat and lon to float32 and other columns to float64, as a scan does. */
+  /** Decodes to float32 where that holds the values, as a scan does. */
   private void decodeColumn(ByteBuffer tile, TileIndex index, int column) {
     for (int chunk = 0; chunk < index.getChunkCount(); chunk++) {
       ByteBuffer bytes = tile.slice(index.getOffset(chunk, column), index.getLength(chunk, column));
       decoder.open(index, chunk, column, bytes);
       for (int remaining = index.getReadingCount(chunk); remaining > 0; ) {
-        remaining -= column <= TileIndex.LON_COLUMN ? decoder.read(floats) : decoder.read(doubles);
+        remaining -= decoder.readKeys();
+        if (index.isFloat32(column)) {
+          decoder.convertPresent(floats);
+        } else {
+          decoder.convertPage(doubles);
+        }
       }
     }
   }

@@ -1,0 +1,68 @@
+package io.kelvin.scan;
+
+import java.util.Arrays;
+
+/**
+ * Applies a query's {@code where} to a page.
+ *
+ * <p>A condition on one column of a few integers, such as a quality level or flags, is evaluated
+ * once for each of them, and then looked up.
+ */
+final class PageFilter {
+  /** A lookup table is the bits of an int. */
+  static final int MAX_TABLE_LENGTH = Integer.SIZE;
+
+  private final Program where;
+  private final PageColumn[] columns;
+  private final double[][] registers;
+  private final long[][] selections;
+
+  /** Bit i is set if the value {@code tableOrigin + i} meets the condition. */
+  private int table;
+
+  private double tableOrigin = Double.NaN;
+  private boolean selectsMissing;
+
+  PageFilter(Program where, PageColumn[] columns) {
+    this.where = where;
+    this.columns = columns;
+    registers = new double[where.registerCount()][];
+    Arrays.setAll(registers, register -> new double[register < columns.length ? 0 : Page.LENGTH]);
+    selections = new long[where.selectionCount()][Page.WORD_COUNT];
+  }
+
+  /** Removes the readings that do not meet the condition from {@code selection}. */
+  void applyWhere(ChunkPlan chunkPlan, long[] selection, int count) {
+    double origin = chunkPlan.whereTableOrigin();
+    if (!Double.isNaN(origin) && columns[where.columns()[0]].hasIntegerKeys()) {
+      PageColumn column = columns[where.columns()[0]];
+      if (origin != tableOrigin) {
+        createTable(origin);
+      }
+      if (!selectsMissing || column.isComplete()) {
+        SelectionKernels.deselectByTable(column.getKeys(), (int) origin, table, selection, count);
+        Page.intersect(selection, column.getPresent(), selection);
+        return;
+      }
+    }
+    for (int column : where.columns()) {
+      registers[column] = columns[column].getValues();
+    }
+    Page.intersect(selection, evaluateCondition(count), selection);
+  }
+
+  private void createTable(double origin) {
+    double[] values = new double[2 * Long.SIZE];
+    Arrays.setAll(values, index -> index < MAX_TABLE_LENGTH ? origin + index : Double.NaN);
+    registers[where.columns()[0]] = values;
+    long bits = evaluateCondition(MAX_TABLE_LENGTH + 1)[0];
+    tableOrigin = origin;
+    table = (int) bits;
+    selectsMissing = (bits & (1L << MAX_TABLE_LENGTH)) != 0;
+  }
+
+  private long[] evaluateCondition(int count) {
+    where.execute(registers, selections, count);
+    return selections[where.outputs()[0]];
+  }
+}
