@@ -18,6 +18,16 @@ final class PartialExporter {
 
   static CompletableFuture<Envelope<FetchPartialResponse>> export(
       QuerySession session, FetchPartialRequest request) {
+    ExecutorResources resources = session.resources;
+    // The last fragment can exceed the request's limit by a block.
+    long byteCount = request.getMaxBytes() + session.layout.getBlockBytes();
+    return new ResponseBuffers(resources.receivePool(), resources.context().loop())
+        .createResponse(session.flow, byteCount, () -> readPartial(session, request));
+  }
+
+  private static CompletableFuture<Envelope<FetchPartialResponse>> readPartial(
+      QuerySession session, FetchPartialRequest request) {
+    session.checkOpen();
     PartialKey key = request.getPartial();
     SlicePartial partial = session.partials.findPartial(key.getSlice(), key.getPartialId());
     if (partial == null) {

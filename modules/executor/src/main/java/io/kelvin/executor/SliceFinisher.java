@@ -5,6 +5,7 @@ import io.kelvin.aggregate.BlockPartial;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.ExecutorMethods;
+import io.kelvin.protocol.MemoryBudget;
 import io.kelvin.protocol.TaskSets;
 import io.kelvin.protocol.proto.AttemptReport;
 import io.kelvin.protocol.proto.FetchPartialRequest;
@@ -15,10 +16,10 @@ import io.kelvin.protocol.proto.PartialRef;
 import io.kelvin.protocol.proto.WorkStats;
 import io.kelvin.transport.Envelope;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -29,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * and store. It merges into a copy, so that a failed attempt leaves every partial as it was.
  */
 final class SliceFinisher {
-  private static final int MAX_PARALLEL_FETCHES = 4;
+  private static final int MIN_FETCH_BYTES = 64 << 10;
+  private static final int MAX_FETCH_BYTES = 1 << 20;
 
   private final QuerySession session;
   private final ExecutorResources resources;
@@ -38,7 +40,9 @@ final class SliceFinisher {
   private final AttemptReport.Builder report;
   private final WorkStats.Builder stats;
   private final CoverageCheck coverageCheck;
-  private final Queue<PartialRef> remoteSources = new ArrayDeque<>();
+  private final List<PartialRef> remoteSources = new ArrayList<>();
+  private final int fetchCount;
+  private final int fetchBytes;
   private final Map<Integer, BlockPartial> mergedBlocks = new TreeMap<>();
   private @Nullable PartialRef localSource;
 
@@ -61,12 +65,21 @@ final class SliceFinisher {
         remoteSources.add(source);
       }
     }
+    // In the driver's order, all owners would fetch from the same holder at the same time.
+    Collections.shuffle(remoteSources, resources.context().random());
+    fetchCount =
+        new MemoryBudget(resources.context().node().getMemoryBudgetBytes())
+            .getParallelFetchCount(remoteSources.size(), layout.getBlockBytes());
+    fetchBytes =
+        Math.clamp(
+            command.getBufferBytes() / Math.max(1, fetchCount), MIN_FETCH_BYTES, MAX_FETCH_BYTES);
   }
 
   /** Completes when the report is filled in. */
   CompletableFuture<?> run() {
-    int fetchCount = Math.min(MAX_PARALLEL_FETCHES, remoteSources.size());
-    long bufferBytes = command.getBufferBytes() * (fetchCount == 0 ? 2 : 3);
+    long responseBytes =
+        Math.min(command.getBufferBytes(), Math.max(fetchBytes, layout.getBlockBytes()));
+    long bufferBytes = 2 * command.getBufferBytes() + fetchCount * responseBytes;
     return resources
         .finishPool()
         .runWithBytes(
@@ -94,11 +107,10 @@ final class SliceFinisher {
 
   /** Merges remote sources, one after another, until none remains. */
   private CompletableFuture<Void> fetchSources() {
-    PartialRef source = remoteSources.poll();
-    if (source == null) {
+    if (remoteSources.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
-    return fetchFragments(source, 0, null)
+    return fetchFragments(remoteSources.removeLast(), 0, null)
         .whenComplete(
             (value, failure) -> {
               if (failure != null) {
@@ -114,7 +126,7 @@ final class SliceFinisher {
         FetchPartialRequest.newBuilder()
             .setPartial(session.createKey(source))
             .setFirstFragment(firstFragment)
-            .setMaxBytes((int) Math.max(64 << 10, command.getBufferBytes() / MAX_PARALLEL_FETCHES))
+            .setMaxBytes(fetchBytes)
             .build();
     return session
         .callPeer(source.getAddress(), ExecutorMethods.FETCH_PARTIAL, Envelope.of(request))

@@ -12,8 +12,6 @@ final class CostModel {
   /** The share of a task's duration for which the mean core is idle at the end of a pass. */
   private static final double TAIL_SHARE = 0.7;
 
-  private static final int PARALLEL_FETCH_COUNT = 4;
-
   /** Sums and counters that overflow their cells take memory beyond the dense size. */
   private static final long MIN_GROWTH_BYTES = 256 << 10;
 
@@ -133,8 +131,7 @@ final class CostModel {
       // A query on one node makes no calls between compute nodes.
       case ROUND_TRIP ->
           traffic.passCount
-              * ((nodeCount > 1 ? 3 : 1)
-                  + Math.ceil((traffic.peakHolderCount - 1.0) / PARALLEL_FETCH_COUNT));
+              * ((nodeCount > 1 ? 3 : 1) + getFetchRoundCount(traffic.peakHolderCount - 1));
       case DECODING_UNIT -> traffic.scannedReadingCount * model.decodingCost();
       case EXPRESSION_UNIT -> traffic.scannedReadingCount * model.expressionCost();
       case ACCUMULATION_UNIT -> selectedReadingCount * model.accumulator().getCostPerReading();
@@ -159,6 +156,11 @@ final class CostModel {
       case LOAD -> cluster.load;
       case SHARED_CORE, SCALE -> 0;
     };
+  }
+
+  private int getFetchRoundCount(int sourceCount) {
+    int fetchCount = cluster.budget.getParallelFetchCount(sourceCount, decomposition.blockBytes());
+    return Math.ceilDiv(sourceCount, Math.max(1, fetchCount));
   }
 
   private double getBytesRead(TrafficEstimator traffic) {

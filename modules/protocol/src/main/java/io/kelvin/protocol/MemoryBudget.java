@@ -8,6 +8,8 @@ package io.kelvin.protocol;
  */
 public record MemoryBudget(long totalBytes) {
   private static final long AMPLE_BUFFER_BYTES = 128L << 20;
+  private static final int MIN_FETCH_COUNT = 4;
+  private static final int MAX_FETCH_COUNT = 32;
 
   /**
    * Either the heap or direct memory can hold three quarters of the buffers, so a node provides for
@@ -33,7 +35,7 @@ public record MemoryBudget(long totalBytes) {
     return getBufferBytes() / 2;
   }
 
-  /** Returns the pool for incoming contributions. */
+  /** Returns the pool for incoming contributions, and for partials on their way to an owner. */
   public long getReceivePoolBytes() {
     return getBufferBytes() / 8;
   }
@@ -41,6 +43,15 @@ public record MemoryBudget(long totalBytes) {
   /** Returns the pool for merging and encoding slices. */
   public long getFinishPoolBytes() {
     return getBufferBytes() / 4;
+  }
+
+  /**
+   * Returns how many of a slice's remote partials its owner fetches at once. A hot slice can have
+   * one on every node, and each round of fetches delays the result.
+   */
+  public int getParallelFetchCount(int sourceCount, long blockBytes) {
+    long fittingCount = getFinishPoolBytes() / 4 / Math.max(1, blockBytes);
+    return Math.min(sourceCount, Math.clamp(fittingCount, MIN_FETCH_COUNT, MAX_FETCH_COUNT));
   }
 
   /** Returns the capacity of the cache of tile indexes. */
