@@ -1,5 +1,6 @@
 """A cluster of `kelvin node` processes, each with its own network namespace and tmpfs disk."""
 
+import contextlib
 import os
 import secrets
 import shutil
@@ -133,6 +134,18 @@ class Cluster:
                 self.start_node(node)
         if not wait_until(lambda: self.has_recovered(list(self.nodes.values())), RECOVERY_TIMEOUT_SECONDS):
             raise TimeoutError(f"the cluster has not recovered in {RECOVERY_TIMEOUT_SECONDS} s: {self.get_status()}")
+
+    def list_packs(self) -> list[Path]:
+        return [path for node in self.nodes.values() for path in node.list_files("results")]
+
+    def destroy_packs(self) -> None:
+        """Truncate or zero every copy of every slice pack, as a power loss can."""
+        for index, path in enumerate(self.list_packs()):
+            with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
+                if index % 2:
+                    file.write(bytes(os.fstat(file.fileno()).st_size))
+                else:
+                    file.truncate()
 
     def get_status(self) -> JsonObject:
         return self.transport.request_json("GET", "/v1/cluster")

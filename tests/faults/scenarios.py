@@ -4,7 +4,9 @@ Each asserts what is particular to it. The checker then tests its history like a
 """
 
 import signal
+import threading
 import time
+from collections import defaultdict
 from collections.abc import Callable, Iterable
 from random import Random
 
@@ -59,6 +61,31 @@ def get_replica_nodes(testbed: Testbed) -> list[Node]:
 def split_coordinators(testbed: Testbed) -> tuple[Node, list[Node]]:
     leader = testbed.cluster.get_leader()
     return leader, [node for node in testbed.cluster.get_nodes("coordinator") if node is not leader]
+
+
+def wait_for_slices(testbed: Testbed, submit: Event) -> None:
+    path = f"/v1/queries/{submit['query_id']}/slices?wait_millis=500"
+    assert wait_until(lambda: testbed.session.transport.request_json("GET", path)["slices"], 60)
+
+
+def find_pack_nodes(testbed: Testbed) -> list[Node]:
+    """Return a compute node and a storage node that have the only copies of some slice pack."""
+    nodes_by_name = defaultdict(list)
+    for node in testbed.cluster.nodes.values():
+        for path in node.list_files("results"):
+            nodes_by_name[path.name].append(node)
+    return next(nodes for nodes in nodes_by_name.values() if [node.role for node in nodes] == ["storage", "compute"])
+
+
+def block_connections(testbed: Testbed, node_ids: Iterable[str]) -> list[Block]:
+    """Return the blocks under which the nodes can open connections, and so send heartbeats, but accept none."""
+    network = testbed.cluster.network
+    return [
+        Block(block.source, block.destination, is_connections_only=True)
+        for node_id in node_ids
+        for block in network.create_isolation(node_id)
+        if block.destination == network.addresses[node_id]
+    ]
 
 
 def run_queries_during_partition(testbed: Testbed, blocks: list[Block]) -> None:
@@ -231,24 +258,78 @@ def restart_whole_cluster(testbed: Testbed) -> None:
 
 @register_scenario
 def lose_unsynced_results(testbed: Testbed) -> None:
-    """As after a power loss everywhere: running queries recompute their slices, and older results are errors."""
+    """As after a power loss everywhere: the slices of running and of published queries are recomputed."""
     session = testbed.session
     finished = session.submit_query("coarse", "auto")
     session.fetch_outcome(finished)
     running = session.submit_query("passes", "auto")
-    path = f"/v1/queries/{running['query_id']}/slices?wait_millis=500"
-    assert wait_until(lambda: session.transport.request_json("GET", path)["slices"], 60)
-    with testbed.record_fault("power_loss_all", is_tolerated=False):
+    wait_for_slices(testbed, running)
+    with testbed.record_fault("power_loss_all", is_tolerated=True):
         for node in testbed.cluster.nodes.values():
             node.kill_process()
-        for node in testbed.cluster.nodes.values():
-            for index, file in enumerate(node.list_files("results")):
-                file.write_bytes(bytes(file.stat().st_size * (index % 2)))
+        testbed.cluster.destroy_packs()
         testbed.cluster.start_stopped_nodes()
         assert "digests" in session.fetch_outcome(running)
-        assert session.fetch_outcome(finished)["error"]["code"] == "data_unavailable"
+        # The leader recomputes a result before anybody reads it.
+        assert wait_until(lambda: not testbed.cluster.get_status()["under_replicated_result_count"], 60)
+        assert "digests" in session.fetch_outcome(finished)
         for submit in (finished, running):
             session.release_query(submit["query_id"])
+
+
+@register_scenario
+def recompute_lost_slices(testbed: Testbed) -> None:
+    """Every copy is destroyed, or cut off, behind the leader's back. No kind of client notices."""
+    session, cluster = testbed.session, testbed.cluster
+    submit = session.submit_query("medium", "partitioned")
+    session.fetch_outcome(submit)
+    session.delete_tile("base-1")  # only the result's snapshot has it from now on
+    chunk_path = f"/v1/queries/{submit['query_id']}/result.zarr/count/c.1.1"
+    expected_chunk = session.transport.request("GET", chunk_path).data
+    with testbed.record_fault("lost_packs", is_tolerated=True):
+        for is_lazy in (False, True):
+            cluster.destroy_packs()
+            assert "digests" in session.fetch_outcome(submit, is_lazy)
+
+        cluster.destroy_packs()
+        headers = {"Authorization": f"Bearer {cluster.token}"}
+        redirect = session.transport.send_once("GET", cluster.endpoints[0] + chunk_path, 10, headers)
+        assert session.transport.send_once("GET", redirect.headers["location"], 60).data == expected_chunk
+
+        def destroy_packs_of_running_query(stop: threading.Event) -> None:
+            for _ in range(10):
+                known_count = len(cluster.list_packs())
+                wait_until(lambda count=known_count: stop.is_set() or len(cluster.list_packs()) != count, 10)
+                cluster.destroy_packs()
+
+        with load.run_threads(testbed.history, [destroy_packs_of_running_query]):
+            assert "digests" in session.run_query_command("large", "auto")
+
+    session.fetch_outcome(submit)
+    assert wait_until(lambda: not cluster.get_status()["under_replicated_result_count"], 60)
+    with testbed.record_fault("unreachable_copies", is_tolerated=True):
+        blocks = block_connections(testbed, [node.id for node in find_pack_nodes(testbed)])
+        cluster.network.add_blocks(blocks)
+        assert "digests" in session.fetch_outcome(submit)
+        cluster.network.remove_blocks(blocks)
+    session.release_query(submit["query_id"])
+
+
+@register_scenario
+def lose_result_and_tiles(testbed: Testbed) -> None:
+    """A download fails explicitly while the slices cannot be recomputed, and succeeds once they can."""
+    session, cluster = testbed.session, testbed.cluster
+    submit = session.submit_query("coarse", "auto")
+    session.fetch_outcome(submit)
+    with testbed.record_fault("no_replica", is_tolerated=False):
+        for node in get_replica_nodes(testbed):
+            node.kill_process()
+        cluster.destroy_packs()
+        error = session.fetch_outcome(submit)["error"]
+        assert error["code"] == "data_unavailable", error
+        assert "base-" in error["message"], error
+    assert "digests" in session.fetch_outcome(submit)
+    session.release_query(submit["query_id"])
 
 
 @register_scenario
@@ -336,11 +417,5 @@ def separate_pairs(testbed: Testbed) -> None:
 @register_scenario
 def block_incoming_connections(testbed: Testbed) -> None:
     """One node of each role can open connections, and so send heartbeats, but accepts none."""
-    network = testbed.cluster.network
-    blocks = [
-        Block(block.source, block.destination, is_connections_only=True)
-        for node_id in ("compute-1", "storage-1", testbed.cluster.get_leader().id)
-        for block in network.create_isolation(node_id)
-        if block.destination == network.addresses[node_id]
-    ]
-    run_queries_during_partition(testbed, blocks)
+    node_ids = ("compute-1", "storage-1", testbed.cluster.get_leader().id)
+    run_queries_during_partition(testbed, block_connections(testbed, node_ids))

@@ -44,7 +44,7 @@ class SliceDownloader(Generic[Sink]):
         self._transport = transport
         self._query_path = query_path
         self._create_sink = create_sink
-        self._retry: Retry | None = None  # its deadline counts from the first failure
+        self._retry: Retry | None = None  # its deadline counts from the first failure, or the last recomputation
         self._failure_times: dict[str, float] = {}
         self._workers = ThreadPoolExecutor(_CONNECTION_COUNT)
 
@@ -79,7 +79,8 @@ class SliceDownloader(Generic[Sink]):
             error = _remove_failed_transfers(transfers)
             if not sink.needs_chunks or (error is None and len(transfers) == status["slice_count"]):
                 return Download(sink, status, success_time)
-            self._retry = self._retry or self._transport.create_retry()
+            if self._retry is None or status.get("is_recomputing"):
+                self._retry = self._transport.create_retry()
             self._retry.wait_for_next_attempt(
                 error or KelvinError(f"expected {status['slice_count']} slices, got {len(transfers)}")
             )

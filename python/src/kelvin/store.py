@@ -7,8 +7,8 @@ from zarr.abc.store import ByteRequest
 from zarr.core.buffer import Buffer, BufferPrototype, default_buffer_prototype
 from zarr.storage import MemoryStore, WrapperStore
 
-from kelvin.errors import NotFoundError
-from kelvin.transport import Transport
+from kelvin.errors import KelvinError, NotFoundError
+from kelvin.transport import TRANSIENT_CODES, Transport
 
 
 class ResultStore(WrapperStore[MemoryStore]):
@@ -17,16 +17,26 @@ class ResultStore(WrapperStore[MemoryStore]):
     def __init__(self, transport: Transport, query_path: str, metadata_objects: Mapping[str, bytes]) -> None:
         super().__init__(_create_memory_store(metadata_objects))
         self._transport = transport
-        self._result_path = f"{query_path}/result.zarr/"
+        self._query_path = query_path
 
     async def get(self, key: str, prototype: BufferPrototype, byte_range: ByteRequest | None = None) -> Buffer | None:
         if "/c." not in key or await self._store.exists(key):
             return await self._store.get(key, prototype, byte_range)
         try:
-            response = await asyncio.to_thread(self._transport.request, "GET", self._result_path + key)
+            chunk = await asyncio.to_thread(self._fetch_chunk, key)
         except NotFoundError:
             return None  # an empty chunk; a result that is lost or released gives another error
-        return await _create_memory_store({key: response.data}).get(key, prototype, byte_range)
+        return await _create_memory_store({key: chunk}).get(key, prototype, byte_range)
+
+    def _fetch_chunk(self, key: str) -> bytes:
+        """Wait beyond the retry timeout while the cluster recomputes lost slices."""
+        while True:
+            try:
+                return self._transport.request("GET", f"{self._query_path}/result.zarr/{key}").data
+            except KelvinError as error:
+                is_transient = error.code in TRANSIENT_CODES
+                if not (is_transient and self._transport.request_json("GET", self._query_path).get("is_recomputing")):
+                    raise
 
 
 def _create_memory_store(objects: Mapping[str, bytes]) -> MemoryStore:

@@ -18,7 +18,7 @@ from kelvin.errors import KelvinError, create_error, parse_error
 
 JsonObject = dict[str, Any]
 
-_TRANSIENT_CODES = {"unavailable", "not_leader", "timeout"}
+TRANSIENT_CODES = {"unavailable", "not_leader", "timeout"}
 _FIRST_CONNECT_TIMEOUT_SECONDS = 2.0
 _SUSPICION_SECONDS = 20.0
 
@@ -104,7 +104,7 @@ class Transport:
                 return response
             except KelvinError as error:
                 self._has_connected |= not isinstance(error.__cause__, urllib3.exceptions.NewConnectionError)
-                if error.code not in _TRANSIENT_CODES:
+                if error.code not in TRANSIENT_CODES:
                     raise
                 attempt_count += 1
                 has_tried_all = attempt_count >= len(self.endpoints)

@@ -77,6 +77,10 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
       case CHECKPOINT_QUERY ->
           result.setQuery(queries.checkpointQuery(command.getCheckpointQuery()));
       case FINISH_QUERY -> result.setQuery(queries.finishQuery(command.getFinishQuery(), time));
+      case ASSIGN_RECOMPUTATION ->
+          result.setQuery(queries.assignRecomputation(command.getAssignRecomputation()));
+      case FINISH_RECOMPUTATION ->
+          result.setQuery(queries.finishRecomputation(command.getFinishRecomputation()));
       case CANCEL_QUERY ->
           result.setQuery(queries.cancelQuery(command.getCancelQuery().getQueryId(), time));
       case EXPIRE -> applyExpire(command.getExpire(), time, result);

@@ -6,6 +6,7 @@ import io.kelvin.protocol.proto.AssignDriver;
 import io.kelvin.protocol.proto.CheckpointQuery;
 import io.kelvin.protocol.proto.Expire;
 import io.kelvin.protocol.proto.FinishQueryRequest;
+import io.kelvin.protocol.proto.PlanShape;
 import io.kelvin.protocol.proto.QueryPhase;
 import io.kelvin.protocol.proto.QueryRecord;
 import io.kelvin.protocol.proto.QuerySpec;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** The query records, and the snapshots that they pin. */
 final class QueryTable {
@@ -66,8 +68,22 @@ final class QueryTable {
   }
 
   QueryRecord assignDriver(AssignDriver command) {
+    return assignDriver(command, QueryTable::isActive);
+  }
+
+  QueryRecord assignRecomputation(AssignDriver command) {
+    return assignDriver(command, QueryTable::hasResult);
+  }
+
+  QueryRecord finishRecomputation(CheckpointQuery command) {
     QueryRecord query = getQuery(command.getQueryId());
-    if (!isActive(query) || command.getEpoch() <= query.getEpoch()) {
+    checkEpoch(query, command.getEpoch(), hasResult(query));
+    return putSlices(query, command.getShape(), command.getSlicesList());
+  }
+
+  private QueryRecord assignDriver(AssignDriver command, Predicate<QueryRecord> isPhaseAllowed) {
+    QueryRecord query = getQuery(command.getQueryId());
+    if (!isPhaseAllowed.test(query) || command.getEpoch() <= query.getEpoch()) {
       return query;
     }
     return putQuery(
@@ -83,12 +99,7 @@ final class QueryTable {
       query.getSlicesList().forEach(slice -> slices.put(slice.getSlice(), slice));
     }
     command.getSlicesList().forEach(slice -> slices.put(slice.getSlice(), slice));
-    return putQuery(
-        query.toBuilder()
-            .setShape(command.getShape())
-            .clearSlices()
-            .addAllSlices(slices.values())
-            .build());
+    return putSlices(query, command.getShape(), slices.values());
   }
 
   QueryRecord finishQuery(FinishQueryRequest command, long timeMillis) {
@@ -170,6 +181,10 @@ final class QueryTable {
       queryIdsByKey.put(getIdempotencyKey(query), queryId);
     }
     return query;
+  }
+
+  private QueryRecord putSlices(QueryRecord query, PlanShape shape, Iterable<SliceResult> slices) {
+    return putQuery(query.toBuilder().setShape(shape).clearSlices().addAllSlices(slices).build());
   }
 
   private QueryRecord releaseResult(QueryRecord query) {

@@ -89,6 +89,42 @@ class QueryCommandsTest {
   }
 
   @Test
+  void recomputationReplacesOnlyARetainedResult() {
+    QueryRecord accepted = catalog.acceptQuery(catalog.createAccept());
+    long queryId = accepted.getSpec().getQueryId();
+    Command.Builder assign =
+        Command.newBuilder()
+            .setAssignRecomputation(
+                AssignDriver.newBuilder()
+                    .setQueryId(queryId)
+                    .setEpoch(2)
+                    .setDriver(accepted.getDriver()));
+    Command.Builder finish =
+        Command.newBuilder()
+            .setFinishRecomputation(
+                CheckpointQuery.newBuilder()
+                    .setQueryId(queryId)
+                    .setEpoch(2)
+                    .setShape(PlanShape.newBuilder().setPlanHash(13))
+                    .addSlices(SliceResult.newBuilder().setSlice(1)));
+    assertEquals(1, catalog.apply(assign).getQuery().getEpoch());
+    QueryRecord published = finishQuery(queryId, 1, "");
+    catalog.assertRejected(ErrorCode.FENCED, () -> catalog.apply(finish));
+
+    assertEquals(2, catalog.apply(assign).getQuery().getEpoch());
+    assertEquals(
+        published.toBuilder()
+            .setEpoch(2)
+            .setShape(finish.getFinishRecomputation().getShape())
+            .setSlices(0, finish.getFinishRecomputation().getSlices(0))
+            .build(),
+        catalog.apply(finish).getQuery());
+    assertEquals(List.of(), catalog.state.getActiveQueries());
+    cancelQuery(queryId);
+    catalog.assertRejected(ErrorCode.FENCED, () -> catalog.apply(finish));
+  }
+
+  @Test
   void cancelledQueryCannotFinish() {
     long queryId = catalog.acceptQuery(catalog.createAccept()).getSpec().getQueryId();
     assertEquals(QueryPhase.QUERY_PHASE_CANCELLED, cancelQuery(queryId).getPhase());

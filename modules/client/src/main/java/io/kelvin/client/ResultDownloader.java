@@ -123,7 +123,8 @@ public final class ResultDownloader {
       }
       if (failure != null) {
         // The deadline counts from the last progress, so that a long download survives many faults.
-        if (plan.downloadedBytes.get() != bytesAtLastFailure) {
+        if (plan.downloadedBytes.get() != bytesAtLastFailure
+            || Boolean.TRUE.equals(status.get("is_recomputing"))) {
           bytesAtLastFailure = plan.downloadedBytes.get();
           retry = query.getCoordinators().createRetry();
         }

@@ -5,40 +5,34 @@ import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.proto.BlobId;
-import io.kelvin.storage.BlobContext;
 import io.kelvin.storage.BlobKey;
 import io.kelvin.storage.BlobService;
 import io.kelvin.storage.BlobStore;
-import io.kelvin.storage.RemoteBlob;
 import io.kelvin.transport.ByteBudget;
 import io.kelvin.transport.Payload;
 import io.kelvin.transport.http.HttpResponse;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 
 /** Serves slice packs and their Zarr chunks. It sends only bytes whose checksum it has verified. */
 public final class ResultDownloader {
-  private static final long SUSPICION_MILLIS = 20_000;
+  private static final int MAX_RECOVERING_READ_COUNT = 256;
 
   private final BlobService blobs;
-  private final BlobContext context;
-  private final String ownAddress;
+  private final PackCopies.Environment environment;
   private final ByteBudget budget;
-
-  /**
-   * Until when each node is read last, so that a silent one costs one timeout, not one per slice.
-   */
-  private final Map<String, Long> suspectedUntilMillis = new ConcurrentHashMap<>();
 
   /** Creates a downloader whose relayed bytes take at most about {@code memoryBytes}. */
   public ResultDownloader(BlobService blobs, String ownAddress, long memoryBytes) {
     this.blobs = blobs;
-    this.ownAddress = ownAddress;
-    context = blobs.getContext();
+    environment =
+        new PackCopies.Environment(
+            blobs.getContext(),
+            ownAddress,
+            new ConcurrentHashMap<>(),
+            new Semaphore(MAX_RECOVERING_READ_COUNT));
     budget = new ByteBudget(memoryBytes);
   }
 
@@ -50,9 +44,13 @@ public final class ResultDownloader {
         .exceptionally(_ -> false)
         .thenCompose(
             isIntact -> {
-              BlobStore.Range range = new BlobStore.Range(key, 0, download.length());
+              BlobStore store = blobs.getContext().store();
+              BlobStore.Info info = isIntact ? store.getInfo(key) : null;
+              // A recomputation by another version of Kelvin can have changed the length.
               Payload pack =
-                  isIntact ? context.store().read(List.of(range), _ -> {}) : Payload.EMPTY;
+                  info != null && info.length() == download.length()
+                      ? store.read(List.of(new BlobStore.Range(key, 0, download.length())), _ -> {})
+                      : Payload.EMPTY;
               if (pack.getLength() == download.length()) {
                 return CompletableFuture.completedFuture(
                     HttpResponse.payload(HttpResponse.BINARY_TYPE, pack));
@@ -93,7 +91,7 @@ public final class ResultDownloader {
                         first ->
                             HttpResponse.stream(
                                 HttpResponse.BINARY_TYPE,
-                                download.length(),
+                                index.getPackLength(),
                                 first,
                                 reader.streamValues(index))));
   }
@@ -103,21 +101,6 @@ public final class ResultDownloader {
   }
 
   PackReader createReader(BlobId blob, List<String> sourceAddresses) {
-    BlobKey key = BlobKey.of(blob);
-    long nowMillis = context.loop().getMillis();
-    suspectedUntilMillis.values().removeIf(millis -> millis <= nowMillis);
-    Set<String> suspects = Set.copyOf(suspectedUntilMillis.keySet());
-    List<RemoteBlob> copies =
-        sourceAddresses.stream()
-            .sorted(
-                Comparator.<String, Boolean>comparing(suspects::contains)
-                    .thenComparing(address -> !address.equals(ownAddress)))
-            .map(address -> new RemoteBlob(context.transport(), address, key))
-            .toList();
-    return new PackReader(
-        copies,
-        budget,
-        address ->
-            suspectedUntilMillis.put(address, context.loop().getMillis() + SUSPICION_MILLIS));
+    return new PackReader(new PackCopies(environment, blob, sourceAddresses), budget);
   }
 }

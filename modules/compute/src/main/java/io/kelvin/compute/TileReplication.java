@@ -4,16 +4,15 @@ import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.format.TileIndex;
 import io.kelvin.format.TileSummary;
-import io.kelvin.protocol.BlobMethods;
 import io.kelvin.protocol.BlobWriter;
 import io.kelvin.protocol.LeaderMethods;
 import io.kelvin.protocol.PackedBox;
+import io.kelvin.protocol.PeerProber;
 import io.kelvin.protocol.StatsMessages;
 import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.BlobId;
 import io.kelvin.protocol.proto.BlobKind;
 import io.kelvin.protocol.proto.CommitUploadRequest;
-import io.kelvin.protocol.proto.Empty;
 import io.kelvin.protocol.proto.NodeInfo;
 import io.kelvin.protocol.proto.PlaceTileRequest;
 import io.kelvin.protocol.proto.PlaceTileResponse;
@@ -96,7 +95,9 @@ final class TileReplication {
     for (NodeInfo target : placement.getTargetsList()) {
       CompletableFuture<BlobCopy> copy =
           BlobWriter.write(context.transport(), target.getAddress(), blob, source, timeoutMillis);
-      probeTarget(target.getAddress(), copy, PROBE_TIMEOUT_MILLIS * attempt);
+      new PeerProber(context.transport(), context.loop())
+          .watchCall(
+              target.getAddress(), copy, PROBE_INTERVAL_MILLIS, PROBE_TIMEOUT_MILLIS * attempt);
       CompletableFuture<List<BlobCopy>> outcome =
           copy.thenApply(List::of)
               .exceptionally(
@@ -113,33 +114,6 @@ final class TileReplication {
               });
     }
     return copies;
-  }
-
-  /**
-   * Fails {@code copy} if its target stops answering pings. A short timeout on the pieces would
-   * also fail a busy target, and the retries would multiply the load; see journal/scaling.md.
-   */
-  private void probeTarget(String address, CompletableFuture<BlobCopy> copy, long timeoutMillis) {
-    context
-        .loop()
-        .schedule(
-            PROBE_INTERVAL_MILLIS,
-            () -> {
-              if (copy.isDone()) {
-                return;
-              }
-              context
-                  .transport()
-                  .call(address, BlobMethods.PING, Empty.getDefaultInstance(), timeoutMillis)
-                  .whenComplete(
-                      (_, failure) -> {
-                        if (failure == null) {
-                          probeTarget(address, copy, timeoutMillis);
-                        } else {
-                          copy.completeExceptionally(failure);
-                        }
-                      });
-            });
   }
 
   private CompletableFuture<TileAcknowledgement> commitOrRetry(

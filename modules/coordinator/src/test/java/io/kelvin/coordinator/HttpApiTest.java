@@ -226,8 +226,12 @@ class HttpApiTest {
         location.startsWith("http://" + compute.id) && location.endsWith("&key=sst_max%2Fc.0.0"));
     getJson(404, "GET", store + "sst_max/c.0.1", "");
 
+    // Another compute node relays a slice whose copies are lost, until there is none.
     compute.kill();
     storage.kill();
+    cluster.loop.runFor(3_000);
+    assertEquals(307, send("GET", store + "sst_max/c.0.0", "").status());
+    cluster.computeNodes.forEach(FakeNode::kill);
     cluster.loop.runFor(3_000);
     getJson(503, "GET", store + "sst_max/c.0.0", "");
     getJson(200, "DELETE", getPath(query), "");

@@ -80,6 +80,13 @@ final class Execution implements Roster.Listener {
     tick();
   }
 
+  /** Recomputes the slices that the leader reports as unreadable. */
+  void recomputeSlices(List<SliceResult> lostResults) {
+    for (SliceResult lost : lostResults) {
+      scope.execute(() -> completion.recomputeIfCurrent(lost));
+    }
+  }
+
   double getProgress() {
     return ledger.getProgress();
   }

@@ -179,6 +179,9 @@ final class QueryDriver implements Execution.Listener {
           lastLeaderMillis = reporting.getMillis();
           needsFullReport |= response.getNeedsFullReport() && planner != null;
           isReportDue |= needsFullReport && planner != null;
+          if (execution != null) {
+            execution.recomputeSlices(response.getLostSlicesList());
+          }
           sendReport();
         },
         failure -> {

@@ -83,6 +83,16 @@ final class SliceCompletion {
     copies.restoreCopies();
   }
 
+  /** Recomputes the slice, unless its result has changed since {@code lost}. */
+  void recomputeIfCurrent(SliceResult lost) {
+    SliceState slice = ledger.getSlices().get(lost.getSlice());
+    if (lost.equals(slice.result)) {
+      scope.logInfo("recomputing slice " + slice.index + ": a relay cannot read it");
+      recomputeSlice(slice);
+      copies.checkSlice(slice);
+    }
+  }
+
   /** Forgets the attempts and the copies of an evicted node. */
   void removeOwner(Participant evicted) {
     for (Attempt attempt : evicted.attempts.values()) {
@@ -125,7 +135,8 @@ final class SliceCompletion {
     if (report.hasResult()) {
       // The owner has checked the coverage, so even a superseded attempt's result is right.
       limits.recordProgress("slice " + slice.index);
-      recordResult(slice, report.getResult());
+      recordResult(
+          slice, report.getResult().toBuilder().setAttemptId(report.getAttemptId()).build());
     } else if (attempt.isCurrent()) {
       // Other targets, or another owner, may have room.
       KelvinException error = FailureLimits.findError(report);

@@ -3,8 +3,7 @@ package io.kelvin.executor;
 import com.google.protobuf.MessageLite;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
-import io.kelvin.protocol.BlobMethods;
-import io.kelvin.protocol.proto.Empty;
+import io.kelvin.protocol.PeerProber;
 import io.kelvin.transport.Envelope;
 import io.kelvin.transport.EventLoop;
 import io.kelvin.transport.Method;
@@ -49,12 +48,14 @@ final class Peers {
 
   private final Transport transport;
   private final EventLoop loop;
+  private final PeerProber prober;
   private final Map<String, Peer> peers = new HashMap<>();
   private long callCount;
 
   Peers(Transport transport, EventLoop loop) {
     this.transport = transport;
     this.loop = loop;
+    prober = new PeerProber(transport, loop);
   }
 
   /** Returns whether another node may succeed where a call failed with {@code failure}. */
@@ -160,21 +161,17 @@ final class Peers {
     } else if (startMillis - peer.lastResponseMillis < peer.probeTimeoutMillis / 4) {
       scheduleCheck(address, peer);
     } else {
-      long timeoutMillis = peer.probeTimeoutMillis;
-      transport
-          .call(address, BlobMethods.PING, Empty.getDefaultInstance(), timeoutMillis)
-          .whenCompleteAsync(
-              (response, failure) -> {
-                // A timeout that is far overdue shows that this node was paused, not the peer.
-                boolean wasPaused = loop.getMillis() - startMillis > timeoutMillis * 3 / 2;
-                if (failure == null) {
+      prober
+          .probePeer(address, peer.probeTimeoutMillis)
+          .whenComplete(
+              (hasAnswered, failure) -> {
+                if (failure == null && hasAnswered) {
                   peer.lastResponseMillis = loop.getMillis();
-                } else if (peer.lastResponseMillis <= startMillis && !wasPaused) {
+                } else if (failure != null && peer.lastResponseMillis <= startMillis) {
                   failCalls(peer, call -> true, failure);
                 }
                 scheduleCheck(address, peer);
-              },
-              loop);
+              });
     }
   }
 

@@ -13,6 +13,8 @@ import io.kelvin.protocol.proto.LocateTilesRequest;
 import io.kelvin.protocol.proto.LocateTilesResponse;
 import io.kelvin.protocol.proto.PlaceTileRequest;
 import io.kelvin.protocol.proto.PlaceTileResponse;
+import io.kelvin.protocol.proto.RecoverSliceRequest;
+import io.kelvin.protocol.proto.RecoverSliceResponse;
 import io.kelvin.protocol.proto.ReportLostTilesRequest;
 import io.kelvin.protocol.proto.ReportProgressRequest;
 import io.kelvin.protocol.proto.ReportProgressResponse;
@@ -42,6 +44,10 @@ public final class LeaderMethods {
           205, "report_progress", ReportProgressRequest.parser(), ReportProgressResponse.parser());
   public static final Method<FinishQueryRequest, Empty> FINISH_QUERY =
       new Method<>(206, "finish_query", FinishQueryRequest.parser(), Empty.parser());
+  public static final Method<RecoverSliceRequest, RecoverSliceResponse> RECOVER_SLICE =
+      new Method<>(
+          215, "recover_slice", RecoverSliceRequest.parser(), RecoverSliceResponse.parser());
+
   public static final Method<PlaceTileRequest, PlaceTileResponse> PLACE_TILE =
       new Method<>(210, "place_tile", PlaceTileRequest.parser(), PlaceTileResponse.parser());
   public static final Method<CommitUploadRequest, TileAcknowledgement> COMMIT_UPLOAD =

@@ -6,13 +6,11 @@ import io.kelvin.coordinator.membership.Membership;
 import io.kelvin.coordinator.membership.Node;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
-import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.SliceResult;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 
 /** Chooses the compute nodes through which clients upload tiles and download results. */
 final class NodeUrls {
@@ -70,18 +68,8 @@ final class NodeUrls {
       relays = getRelays(leader);
     }
 
-    /** Fails unless some node can serve the slice. */
-    void checkAvailable(SliceResult slice) {
-      if (getCopyNodes(slice).stream().allMatch(node -> node.getState() == Node.State.DEAD)) {
-        boolean isLasting =
-            getCopyNodes(slice).stream().allMatch(membership::isLastinglyUnavailable);
-        throw new KelvinException(
-            isLasting ? ErrorCode.DATA_UNAVAILABLE : ErrorCode.UNAVAILABLE,
-            "slice %d of the result is only on the dead nodes %s"
-                .formatted(
-                    slice.getSlice(),
-                    slice.getCopiesList().stream().map(BlobCopy::getNodeId).toList()));
-      }
+    /** Fails unless there is a relay. A relay has a slice recomputed if it can read no copy. */
+    void checkRelays() {
       if (relays.isEmpty()) {
         throw createNoRelayError(membership);
       }
@@ -116,9 +104,7 @@ final class NodeUrls {
 
     /** Returns the registered nodes of the slice's copies, the healthy ones first. */
     private List<Node> getCopyNodes(SliceResult slice) {
-      return slice.getCopiesList().stream()
-          .map(copy -> membership.findNode(copy.getNodeId()))
-          .filter(Objects::nonNull)
+      return membership.findNodes(slice.getCopiesList()).stream()
           .sorted(Comparator.comparing(node -> !isHealthy(node)))
           .toList();
     }

@@ -64,9 +64,7 @@ final class Previews {
 
   private static SliceLocation locateSlice(LeaderServices leader, SliceResult slice) {
     List<String> addresses =
-        slice.getCopiesList().stream()
-            .map(copy -> leader.membership().findNode(copy.getNodeId()))
-            .filter(Objects::nonNull)
+        leader.membership().findNodes(slice.getCopiesList()).stream()
             .map(Node::getAddress)
             .toList();
     return SliceLocation.newBuilder()

@@ -39,6 +39,7 @@ final class QueryJson {
     json.put("accepted_at", formatTime(record.getAcceptTimeMillis()));
     json.put("ended_at", formatTime(record.getEndTimeMillis()));
     json.put("is_released", record.getIsReleased());
+    json.put("is_recomputing", status.isRecomputing());
     return json;
   }
 

@@ -90,9 +90,8 @@ final class ResultRoutes {
     NodeUrls.Downloads downloads = urls.createDownloads(call.leader(), shape.getPlanHash());
     for (SliceResult slice : page.slices()) {
       if (slice.getLength() > 0) {
-        // While the query runs, its driver recomputes a lost slice.
         if (hasSucceeded) {
-          downloads.checkAvailable(slice);
+          downloads.checkRelays();
         }
         slices.add(
             Json.createObject(
@@ -165,7 +164,7 @@ final class ResultRoutes {
     }
     NodeUrls.Downloads downloads =
         urls.createDownloads(call.leader(), record.getShape().getPlanHash());
-    downloads.checkAvailable(slice);
+    downloads.checkRelays();
     return HttpResponse.redirect(
         downloads.createUrls(slice).getFirst()
             + "&key="

@@ -62,6 +62,9 @@ public final class Coordinator implements ReplicatedLog.Listener {
         (leader, request) -> leader.queries().reportProgress(request));
     register(LeaderMethods.FINISH_QUERY, LeaderServices::finishQuery);
     register(
+        LeaderMethods.RECOVER_SLICE,
+        (leader, request) -> leader.queries().getRecovery().recoverSlice(request));
+    register(
         LeaderMethods.PLACE_TILE,
         (leader, request) -> leader.replication().getIngest().placeTile(request));
     register(

@@ -42,6 +42,7 @@ public record LeaderServices(
     Replication replication = new Replication(term, membership);
     QueryService queries =
         new QueryService(term, membership, admission, replication.getResultCollector());
+    replication.startResultRepair(queries.getRecovery()::tryRecomputeSlice);
     Calibrator calibrator = new Calibrator();
     term.schedulePeriodic(CALIBRATION_INTERVAL_MILLIS, calibrator::fitRates);
     return new LeaderServices(term, membership, admission, replication, queries, calibrator);

@@ -6,6 +6,7 @@ import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.BlobMethods;
+import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.BlobKind;
 import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.DropNode;
@@ -23,6 +24,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -95,6 +97,14 @@ public final class Membership implements Admission.ComputeNodes {
 
   public @Nullable Node findNode(int nodeNumber) {
     return nodeNumber < nodesByNumber.size() ? nodesByNumber.get(nodeNumber) : null;
+  }
+
+  /** Returns the nodes of those copies whose node is registered. */
+  public List<Node> findNodes(List<BlobCopy> copies) {
+    return copies.stream()
+        .map(copy -> findNode(copy.getNodeId()))
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   /** Returns the node, or fails with NOT_FOUND. */

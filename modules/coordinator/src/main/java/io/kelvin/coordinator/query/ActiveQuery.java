@@ -2,6 +2,7 @@ package io.kelvin.coordinator.query;
 
 import io.kelvin.protocol.QueryIds;
 import io.kelvin.protocol.proto.BlobCopy;
+import io.kelvin.protocol.proto.QueryPhase;
 import io.kelvin.protocol.proto.QueryRecord;
 import io.kelvin.protocol.proto.QuerySpec;
 import io.kelvin.protocol.proto.ReportProgressRequest;
@@ -10,10 +11,16 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** The leader's soft state of a query that is queued or running, or that has only just ended. */
+/** The leader's soft state of a query that is queued or running, or that recomputes lost slices. */
 final class ActiveQuery {
   final QuerySpec spec;
   final SliceLog slices = new SliceLog();
+
+  /** The query has succeeded, and runs again for the slices that it has lost since. */
+  final boolean isRecomputation;
+
+  /** An earlier recomputation has failed or not helped, so clients are not told to wait for it. */
+  boolean isRecoveryFailing;
 
   int epoch;
   BlobCopy driver;
@@ -49,6 +56,7 @@ final class ActiveQuery {
 
   ActiveQuery(QueryRecord record, long reportMillis) {
     spec = record.getSpec();
+    isRecomputation = record.getPhase() == QueryPhase.QUERY_PHASE_SUCCEEDED;
     epoch = record.getEpoch();
     driver = record.getDriver();
     lastReportMillis = reportMillis;
@@ -64,6 +72,10 @@ final class ActiveQuery {
 
   String getIdText() {
     return QueryIds.format(getId());
+  }
+
+  boolean isRecomputing() {
+    return !isRecoveryFailing && (isRecomputation || !slices.getLostSlices().isEmpty());
   }
 
   void applyReport(ReportProgressRequest report) {

@@ -11,7 +11,6 @@ import io.kelvin.protocol.DriverMethods;
 import io.kelvin.protocol.proto.AssignDriver;
 import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.Command;
-import io.kelvin.protocol.proto.QueryPhase;
 import io.kelvin.protocol.proto.QueryRecord;
 import io.kelvin.protocol.proto.StartDriverRequest;
 import io.kelvin.protocol.proto.StopDriverRequest;
@@ -121,7 +120,9 @@ final class DriverSupervisor {
             .setIncarnation(node.getIncarnation());
     if (query.slices.hasShape()) {
       request.setShape(query.slices.getShape());
-      request.addAllFinishedSlices(query.slices.getSlicesAfter(0));
+      query.slices.getSlicesAfter(0).stream()
+          .filter(slice -> !query.slices.isLost(slice.getSlice()))
+          .forEach(request::addFinishedSlices);
     }
     term.call(node.getAddress(), DriverMethods.START_DRIVER, request.build(), CALL_TIMEOUT_MILLIS)
         .whenComplete(
@@ -227,7 +228,8 @@ final class DriverSupervisor {
     }
   }
 
-  private void assignDriver(ActiveQuery query, BlobCopy driver) {
+  /** Commits the next epoch, and starts its driver. */
+  void assignDriver(ActiveQuery query, BlobCopy driver) {
     query.isReplacingDriver = true;
     AssignDriver.Builder command =
         AssignDriver.newBuilder()
@@ -235,14 +237,17 @@ final class DriverSupervisor {
             .setEpoch(query.epoch + 1)
             .setDriver(driver);
     term.logFailure(
-        term.submit(Command.newBuilder().setAssignDriver(command))
+        term.submit(
+                query.isRecomputation
+                    ? Command.newBuilder().setAssignRecomputation(command)
+                    : Command.newBuilder().setAssignDriver(command))
             .whenComplete((result, failure) -> query.isReplacingDriver = false)
             .thenAccept(result -> switchDriver(query, result.getQuery())),
         "replacing the driver of query " + query.getIdText());
   }
 
   private void switchDriver(ActiveQuery query, QueryRecord record) {
-    if (record.getPhase() != QueryPhase.QUERY_PHASE_ACTIVE || record.getEpoch() <= query.epoch) {
+    if (query.hasEnded || record.getEpoch() <= query.epoch) {
       return;
     }
     stopDriver(query);

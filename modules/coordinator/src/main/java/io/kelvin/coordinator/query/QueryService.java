@@ -16,6 +16,7 @@ import io.kelvin.protocol.proto.AcceptQuery;
 import io.kelvin.protocol.proto.CancelQuery;
 import io.kelvin.protocol.proto.CheckpointQuery;
 import io.kelvin.protocol.proto.Command;
+import io.kelvin.protocol.proto.CommandResult;
 import io.kelvin.protocol.proto.Empty;
 import io.kelvin.protocol.proto.ExplainResponse;
 import io.kelvin.protocol.proto.FinishQueryRequest;
@@ -53,6 +54,7 @@ public final class QueryService {
   private final ResultCollector results;
   private final QueryTable table;
   private final DriverSupervisor drivers;
+  private final SliceRecovery recovery;
 
   /** The user of each acceptance whose commit is in flight. */
   private final List<String> acceptingUsers = new ArrayList<>();
@@ -67,6 +69,7 @@ public final class QueryService {
     drivers =
         new DriverSupervisor(
             term, membership, admission, table.getActiveQueries(), this::failQuery);
+    recovery = new SliceRecovery(term, membership, table, drivers, this::failQuery);
     for (QueryRecord record : term.getCatalog().getActiveQueries()) {
       table.addQuery(new ActiveQuery(record, getObservedMillis() + FAILOVER_GRACE_MILLIS));
     }
@@ -78,6 +81,10 @@ public final class QueryService {
 
   public QueryTable getTable() {
     return table;
+  }
+
+  public SliceRecovery getRecovery() {
+    return recovery;
   }
 
   /** Ends the long polls, once the term has ended. */
@@ -163,7 +170,10 @@ public final class QueryService {
     }
     query.applyReport(report);
     return CompletableFuture.completedFuture(
-        ReportProgressResponse.newBuilder().setNeedsFullReport(!query.hasFullReport).build());
+        ReportProgressResponse.newBuilder()
+            .setNeedsFullReport(!query.hasFullReport)
+            .addAllLostSlices(query.slices.getLostSlices())
+            .build());
   }
 
   public CompletableFuture<Empty> finishQuery(FinishQueryRequest request) {
@@ -277,8 +287,11 @@ public final class QueryService {
   private CompletableFuture<Void> commitEnd(FinishQueryRequest request, boolean stopsDriver) {
     ActiveQuery query = table.findActiveQuery(request.getQueryId());
     CompletableFuture<Void> commit =
-        term.submit(Command.newBuilder().setFinishQuery(request))
-            .thenAccept(result -> endQuery(result.getQuery(), stopsDriver));
+        (query != null && query.isRecomputation && query.epoch == request.getEpoch()
+                ? recovery.commitEnd(request)
+                : term.submit(Command.newBuilder().setFinishQuery(request))
+                    .thenApply(CommandResult::getQuery))
+            .thenAccept(record -> endQuery(record, stopsDriver));
     if (query != null && query.epoch == request.getEpoch() && !query.isReplacingDriver) {
       // The next query gets the memory without waiting for the commit.
       query.isEnding = true;
@@ -308,10 +321,13 @@ public final class QueryService {
     if (stopsDriver) {
       drivers.stopDriver(query);
     }
+    if (query.isRecomputation) {
+      return;
+    }
     LOG.info(
         "query {}: {} after {} ms{}",
         query.getIdText(),
-        QueryStatus.fromEndedQuery(record).state().getWireName(),
+        QueryStatus.fromEndedQuery(record, false).state().getWireName(),
         record.getEndTimeMillis() - record.getAcceptTimeMillis(),
         record.getErrorMessage().isEmpty() ? "" : ": " + record.getErrorMessage());
   }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param queue set while the query waits for memory
  * @param shape null until a driver has reported one
+ * @param isRecomputing whether lost slices are being recomputed, so that a download should wait
  */
 public record QueryStatus(
     QueryRecord record,
@@ -20,7 +21,8 @@ public record QueryStatus(
     String strategy,
     String statsJson,
     String planJson,
-    @Nullable PlanShape shape) {
+    @Nullable PlanShape shape,
+    boolean isRecomputing) {
 
   public enum State {
     QUEUED,
@@ -34,7 +36,7 @@ public record QueryStatus(
     }
   }
 
-  static QueryStatus fromEndedQuery(QueryRecord record) {
+  static QueryStatus fromEndedQuery(QueryRecord record, boolean isRecomputing) {
     State state =
         switch (record.getPhase()) {
           case QUERY_PHASE_SUCCEEDED -> State.SUCCEEDED;
@@ -49,7 +51,8 @@ public record QueryStatus(
         record.getStrategy(),
         record.getStatsJson(),
         record.getPlanJson(),
-        record.hasShape() ? record.getShape() : null);
+        record.hasShape() ? record.getShape() : null,
+        isRecomputing);
   }
 
   static QueryStatus fromActiveQuery(
@@ -62,6 +65,7 @@ public record QueryStatus(
         query.strategy,
         query.statsJson,
         query.planJson,
-        query.slices.hasShape() ? query.slices.getShape() : null);
+        query.slices.hasShape() ? query.slices.getShape() : null,
+        query.isRecomputing());
   }
 }

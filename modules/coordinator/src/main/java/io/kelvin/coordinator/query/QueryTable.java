@@ -25,7 +25,7 @@ public final class QueryTable {
   private static final int MAX_RECENT_RESULT_COUNT = 100;
 
   /**
-   * * Slices that a client has not seen.
+   * Slices that a client has not seen.
    *
    * @param cursor names the state that the client has after this page
    */
@@ -51,11 +51,11 @@ public final class QueryTable {
   }
 
   public QueryStatus getStatus(QueryRecord record) {
-    if (record.getPhase() != QueryPhase.QUERY_PHASE_ACTIVE) {
-      return QueryStatus.fromEndedQuery(record);
-    }
     long queryId = record.getSpec().getQueryId();
     ActiveQuery query = activeQueries.get(queryId);
+    if (record.getPhase() != QueryPhase.QUERY_PHASE_ACTIVE) {
+      return QueryStatus.fromEndedQuery(record, query != null && query.isRecomputing());
+    }
     return QueryStatus.fromActiveQuery(
         record,
         query == null ? new ActiveQuery(record, 0) : query,
@@ -107,24 +107,20 @@ public final class QueryTable {
   }
 
   void endQuery(ActiveQuery query, QueryRecord record) {
-    totals.addQuery(record);
-    recentResults.putLast(query.getId(), record.getSlicesList());
-    if (recentResults.size() > MAX_RECENT_RESULT_COUNT) {
-      recentResults.pollFirstEntry();
-    }
-
     query.hasEnded = true;
     activeQueries.remove(query.getId());
-    endedSliceLogs.put(query.getId(), query.slices);
-    term.getLoop().schedule(ENDED_RETENTION_MILLIS, () -> endedSliceLogs.remove(query.getId()));
+    if (query.isRecomputation) {
+      endedSliceLogs.remove(query.getId());
+    } else {
+      retainEndedQuery(query, record);
+    }
     query.wakeAllWatchers();
   }
 
-  private CompletableFuture<?> awaitChange(long queryId, boolean includesSlices, long waitMillis) {
-    ActiveQuery query = activeQueries.get(queryId);
-    if (query == null || waitMillis == 0) {
-      return CompletableFuture.completedFuture(null);
-    }
+  /**
+   * Completes at the query's end, at the timeout, or with {@code includesSlices} at a new slice.
+   */
+  CompletableFuture<?> awaitChange(ActiveQuery query, boolean includesSlices, long waitMillis) {
     CompletableFuture<@Nullable Void> change = query.watch(includesSlices);
     EventLoop.Timer timer = term.getLoop().schedule(waitMillis, () -> change.complete(null));
     return change.thenRun(
@@ -132,6 +128,24 @@ public final class QueryTable {
           timer.cancel();
           term.checkNotEnded();
         });
+  }
+
+  private void retainEndedQuery(ActiveQuery query, QueryRecord record) {
+    totals.addQuery(record);
+    recentResults.putLast(query.getId(), record.getSlicesList());
+    if (recentResults.size() > MAX_RECENT_RESULT_COUNT) {
+      recentResults.pollFirstEntry();
+    }
+
+    endedSliceLogs.put(query.getId(), query.slices);
+    term.getLoop().schedule(ENDED_RETENTION_MILLIS, () -> endedSliceLogs.remove(query.getId()));
+  }
+
+  private CompletableFuture<?> awaitChange(long queryId, boolean includesSlices, long waitMillis) {
+    ActiveQuery query = activeQueries.get(queryId);
+    return query == null || query.isRecomputation || waitMillis == 0
+        ? CompletableFuture.completedFuture(null)
+        : awaitChange(query, includesSlices, waitMillis);
   }
 
   private SlicePage listSlices(long queryId, long sequence) {

@@ -2,16 +2,22 @@ package io.kelvin.coordinator.query;
 
 import io.kelvin.protocol.proto.PlanShape;
 import io.kelvin.protocol.proto.SliceResult;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** A query's finished slices, numbered in the order in which the leader learned of them. */
 final class SliceLog {
   private final NavigableMap<Long, SliceResult> slicesBySequence = new TreeMap<>();
   private final Map<Integer, Long> sequencesBySlice = new HashMap<>();
+
+  /** The slices that are to be recomputed, each with the result that cannot be read. */
+  private final Map<Integer, SliceResult> lostSlices = new TreeMap<>();
+
   private PlanShape shape = PlanShape.getDefaultInstance();
   private long lastSequence;
 
@@ -34,6 +40,7 @@ final class SliceLog {
       shape = newShape;
       slicesBySequence.clear();
       sequencesBySlice.clear();
+      lostSlices.clear();
       lastSequence++;
     }
   }
@@ -47,9 +54,28 @@ final class SliceLog {
         }
         slicesBySequence.remove(sequence);
       }
+      lostSlices.remove(slice.getSlice());
       slicesBySequence.put(++lastSequence, slice);
       sequencesBySlice.put(slice.getSlice(), lastSequence);
     }
+  }
+
+  @Nullable SliceResult findSlice(int index) {
+    Long sequence = sequencesBySlice.get(index);
+    return sequence == null ? null : slicesBySequence.get(sequence);
+  }
+
+  /** Marks one of the slices as lost until it has another result. */
+  void markLost(SliceResult slice) {
+    lostSlices.put(slice.getSlice(), slice);
+  }
+
+  boolean isLost(int index) {
+    return lostSlices.containsKey(index);
+  }
+
+  Collection<SliceResult> getLostSlices() {
+    return lostSlices.values();
   }
 
   /** Returns the slices that were added or changed after {@code sequence}. */

@@ -14,11 +14,13 @@ import io.kelvin.protocol.proto.EnableCollection;
 import io.kelvin.protocol.proto.LocateTilesRequest;
 import io.kelvin.protocol.proto.LocateTilesResponse;
 import io.kelvin.protocol.proto.ReportLostTilesRequest;
+import io.kelvin.protocol.proto.SliceResult;
 import io.kelvin.protocol.proto.TileLocation;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,6 +58,11 @@ public final class Replication {
     Collector collector = new Collector(term, replicaSets, blobIds, blobs, resultCollector);
     term.schedulePeriodic(Collector.INTERVAL_MILLIS, collector::collectGarbage);
     term.schedulePeriodic(CHECK_INTERVAL_MILLIS, this::checkReplicas);
+  }
+
+  /** {@code tryRecompute} takes a query id and a lost slice, and returns false to postpone it. */
+  public void startResultRepair(BiPredicate<Long, SliceResult> tryRecompute) {
+    resultRepair.start(tryRecompute);
   }
 
   public TileIngest getIngest() {

@@ -5,6 +5,8 @@ import static io.kelvin.coordinator.term.LeaderOptions.MIN_REPLICA_COUNT;
 import io.kelvin.coordinator.membership.Membership;
 import io.kelvin.coordinator.membership.Node;
 import io.kelvin.coordinator.term.LeaderTerm;
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.BlobId;
 import io.kelvin.protocol.proto.BlobKind;
@@ -16,8 +18,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 
 /** Keeps two copies of each slice pack of the retained results, through failures and drains. */
@@ -32,6 +34,7 @@ final class ResultRepair {
   private final Placement placement;
   private final BlobClient blobs;
   private final Deque<Long> pendingQueryIds = new ArrayDeque<>();
+  private BiPredicate<Long, SliceResult> tryRecompute = (_, _) -> false;
   private int workerCount;
   private long passMembersVersion;
   private long nextPassMillis;
@@ -41,6 +44,10 @@ final class ResultRepair {
     this.membership = membership;
     this.placement = placement;
     this.blobs = blobs;
+  }
+
+  void start(BiPredicate<Long, SliceResult> recomputer) {
+    tryRecompute = recomputer;
     term.schedulePeriodic(CHECK_INTERVAL_MILLIS, this::checkResults);
   }
 
@@ -143,6 +150,7 @@ final class ResultRepair {
       List<CompletableFuture<?>> transfers) {
     List<Node> sources = getNodes(slice.getCopiesList(), Node::isLive);
     if (sources.isEmpty()) {
+      recomputeIfLost(query, slice);
       return;
     }
     List<Node> restarted = getNodes(getCopies(slice, copy -> !isIntact(copy)), Node::isSchedulable);
@@ -165,11 +173,28 @@ final class ResultRepair {
     transfers.add(
         blobs
             .copyBlob(blob, slice.getLength(), sources, target)
+            .whenComplete(
+                (_, failure) -> {
+                  if (failure != null
+                      && KelvinException.from(failure).getCode() == ErrorCode.DATA_UNAVAILABLE) {
+                    recomputeIfLost(query, slice);
+                  }
+                })
             .thenAccept(
                 copy -> {
                   update.addSlices(addCopy(slice, copy));
                   nextPassMillis = term.getMillis();
                 }));
+  }
+
+  /** No live node has an intact copy. The slice is lost unless another node may still return. */
+  private void recomputeIfLost(QueryRecord query, SliceResult slice) {
+    boolean isLost =
+        getNodes(slice.getCopiesList(), node -> !node.isLive()).stream()
+            .allMatch(membership::isLastinglyUnavailable);
+    if (!isLost || !tryRecompute.test(query.getSpec().getQueryId(), slice)) {
+      nextPassMillis = Math.min(nextPassMillis, term.getMillis() + CHECK_INTERVAL_MILLIS);
+    }
   }
 
   /** Returns the slice with {@code added}; other copies are dropped only once two are intact. */
@@ -200,10 +225,6 @@ final class ResultRepair {
   }
 
   private List<Node> getNodes(List<BlobCopy> copies, Predicate<Node> filter) {
-    return copies.stream()
-        .map(copy -> membership.findNode(copy.getNodeId()))
-        .filter(Objects::nonNull)
-        .filter(filter)
-        .toList();
+    return membership.findNodes(copies).stream().filter(filter).toList();
   }
 }

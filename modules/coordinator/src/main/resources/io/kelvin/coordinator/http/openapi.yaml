@@ -430,7 +430,7 @@ components:
         state: {$ref: "#/components/schemas/QueryState"}
     QueryStatus:
       allOf: [$ref: "#/components/schemas/Acceptance"]
-      required: [reason, queue_position, progress, strategy, stats, error, user, accepted_at, ended_at, is_released]
+      required: [reason, queue_position, progress, strategy, stats, error, user, accepted_at, ended_at, is_released, is_recomputing]
       properties:
         reason: {type: [string, "null"], description: "Why the query waits, or why it failed"}
         queue_position: {type: [integer, "null"], minimum: 1}
@@ -444,6 +444,7 @@ components:
         accepted_at: {type: string, format: date-time}
         ended_at: {type: [string, "null"], format: date-time}
         is_released: {type: boolean}
+        is_recomputing: {type: boolean}
         query: {$ref: "#/components/schemas/Query"}
         plan: {$ref: "#/components/schemas/Plan"}
     Candidate:

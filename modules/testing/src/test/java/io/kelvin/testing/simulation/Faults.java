@@ -1,5 +1,6 @@
 package io.kelvin.testing.simulation;
 
+import io.kelvin.coordinator.membership.Node;
 import io.kelvin.fakes.FakeProcess;
 import io.kelvin.protocol.proto.BlobKind;
 import io.kelvin.protocol.proto.TileRecord;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 
 /** Injects faults. Each returns the action that ends it, or null if it does not apply now. */
@@ -30,7 +32,10 @@ final class Faults {
     UNRELIABLE_NETWORK,
     FLIPPED_BIT,
     FULL_DISK,
-    ELECTION
+    ELECTION,
+    LOST_PACKS,
+    UNREACHABLE_PAIR,
+    DRAIN
   }
 
   private final SimulatedCluster cluster;
@@ -39,18 +44,14 @@ final class Faults {
   private final Map<String, MemoryBlobStore> backups = new HashMap<>();
   private final Set<String> resultLossNodeIds = new TreeSet<>();
   private final Set<Long> undoneIncarnations = new HashSet<>();
-  private int resultLossCount;
+
+  private CompletableFuture<Void> lastDrain = CompletableFuture.completedFuture(null);
   private boolean hasFullDisk;
 
   Faults(SimulatedCluster cluster) {
     this.cluster = cluster;
     random = cluster.random;
     conditions = cluster.conditions;
-  }
-
-  /** Returns the number of faults that can have destroyed a copy of a slice pack. */
-  int getResultLossCount() {
-    return resultLossCount;
   }
 
   boolean hasLostResults(String nodeId) {
@@ -80,7 +81,32 @@ final class Faults {
       case FLIPPED_BIT -> data == null ? null : flipBits(data);
       case FULL_DISK -> data == null || hasFullDisk ? null : fillDisk(data);
       case ELECTION -> forceElection();
+      case LOST_PACKS -> destroyPacks();
+      case UNREACHABLE_PAIR ->
+          blockIncomingCalls(
+              cluster.choose(cluster.computeNodes), cluster.choose(cluster.storageNodes));
+      case DRAIN -> data == null ? null : drainNode(data);
     };
+  }
+
+  /** Makes copies of results unreadable, as far as the other nodes can still run a query. */
+  Runnable disturbDownload() {
+    boolean hasSpareCompute = cluster.computeNodes.size() > 1;
+    boolean hasSpareStorage =
+        cluster.storageNodes.size() > 2
+            && cluster.getRetainedTiles().stream().allMatch(this::isFullyReplicated);
+    SimulatedDataNode node = cluster.choose(cluster.dataNodes);
+    Runnable undo =
+        switch (random.nextInt(4)) {
+          case 0 -> destroyPacks();
+          case 1 ->
+              hasSpareCompute && hasSpareStorage ? inject(Kind.UNREACHABLE_PAIR, node, node) : null;
+          default ->
+              (node instanceof SimulatedComputeNode ? hasSpareCompute : hasSpareStorage)
+                  ? crashNode(node)
+                  : null;
+        };
+    return undo == null ? () -> {} : undo;
   }
 
   Runnable crashNode(SimulatedNode node) {
@@ -209,6 +235,60 @@ final class Faults {
     return keys.isEmpty() ? null : () -> {};
   }
 
+  /** Removes or corrupts every copy of a random part of the slice packs. */
+  private Runnable destroyPacks() {
+    int modulus = random.nextInt(1, 4);
+    cluster.trace.add(
+        () -> "FAULT every pack whose slice is a multiple of " + modulus + " is lost");
+    for (SimulatedDataNode node : cluster.dataNodes) {
+      recordResultLoss(node);
+      for (BlobKey key : node.listBlobs(BlobKind.BLOB_KIND_RESULT)) {
+        if (key.part() % modulus != 0) {
+          continue;
+        }
+        if (random.nextBoolean()) {
+          node.disk.quarantine(key);
+        } else {
+          node.disk.flipBit(key, random.nextInt());
+        }
+      }
+    }
+    return () -> {};
+  }
+
+  /** The nodes go on sending heartbeats. */
+  private Runnable blockIncomingCalls(SimulatedNode first, SimulatedNode second) {
+    return addCuts(
+        List.of(
+            new NetworkConditions.Cut(null, first.id, false),
+            new NetworkConditions.Cut(null, second.id, false)));
+  }
+
+  /** Drains one node at a time, if the leader permits it. */
+  private Runnable drainNode(SimulatedDataNode node) {
+    if (!lastDrain.isDone()) {
+      return null;
+    }
+    CompletableFuture<Void> end = new CompletableFuture<>();
+    lastDrain =
+        setDraining(node, true)
+            .exceptionally(_ -> null)
+            .thenCompose(_ -> end)
+            .thenCompose(_ -> setDraining(node, false));
+    return () -> end.complete(null);
+  }
+
+  private CompletableFuture<Void> setDraining(SimulatedDataNode data, boolean isDraining) {
+    return cluster.callLeader(
+        leader -> {
+          Node node = leader.membership().getNode(data.id);
+          if (isDraining) {
+            leader.replication().checkDrainable(node);
+          }
+          return leader.membership().setDraining(node, isDraining);
+        });
+  }
+
   private Runnable forceElection() {
     if (cluster.getLeader() == null) {
       return null;
@@ -237,7 +317,7 @@ final class Faults {
   }
 
   private void recordResultLoss(SimulatedDataNode node) {
-    resultLossCount++;
+
     resultLossNodeIds.add(node.id);
   }
 }

@@ -26,11 +26,21 @@ import io.kelvin.protocol.proto.ReserveMemoryRequest;
 import io.kelvin.protocol.proto.ReserveMemoryResponse;
 import io.kelvin.protocol.proto.StartDriverRequest;
 import io.kelvin.protocol.proto.VerifyBlobRequest;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /** Recognizes recovery paths in messages, commits and log records. */
 final class PathObserver implements FakeNetwork.Observer {
+  private record QueuedRequest(String leaderId, int epoch) {}
+
   private final SimulatedCluster cluster;
+
+  /** The coordinator and the epoch of each query whose last request for memory was queued. */
+  private final Map<Long, QueuedRequest> queuedRequests = new HashMap<>();
+
+  private final Set<Long> recomputingQueryIds = new HashSet<>();
 
   PathObserver(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -52,8 +62,9 @@ final class PathObserver implements FakeNetwork.Observer {
     switch (call.request()) {
       case StartDriverRequest start ->
           addIf(start.getFinishedSlicesCount() > 0, RecoveryPath.FINISHED_SLICES_KEPT);
-      case ReserveMemoryRequest _ ->
-          addIf(((ReserveMemoryResponse) response).getNodesCount() == 0, RecoveryPath.QUERY_QUEUED);
+      case ReserveMemoryRequest request ->
+          recordReservation(
+              call.to(), request, ((ReserveMemoryResponse) response).getNodesCount() == 0);
       case OpenQueryRequest _ ->
           addIf(
               ((OpenQueryResponse) response).getPartialsCount() > 0, RecoveryPath.PARTIALS_ADOPTED);
@@ -96,6 +107,20 @@ final class PathObserver implements FakeNetwork.Observer {
     }
   }
 
+  private void recordReservation(String leaderId, ReserveMemoryRequest request, boolean isQueued) {
+    QueuedRequest earlier = queuedRequests.remove(request.getQueryId());
+    addIf(
+        earlier != null && earlier.epoch() < request.getEpoch(),
+        RecoveryPath.QUEUED_QUERY_LOST_DRIVER);
+    addIf(
+        earlier != null && !earlier.leaderId().equals(leaderId),
+        RecoveryPath.QUEUED_QUERY_LOST_LEADER);
+    if (isQueued) {
+      add(RecoveryPath.QUERY_QUEUED);
+      queuedRequests.put(request.getQueryId(), new QueuedRequest(leaderId, request.getEpoch()));
+    }
+  }
+
   private boolean isSuperseded(ReportProgressRequest report) {
     return cluster.catalog.findQuery(report.getQueryId()).orElseThrow().getEpoch()
         > report.getEpoch();
@@ -109,12 +134,27 @@ final class PathObserver implements FakeNetwork.Observer {
     addIf(
         query.getErrorCode().equals("insufficient_nodes"), RecoveryPath.FAILED_INSUFFICIENT_NODES);
     addIf(query.getErrorCode().equals("disk_full"), RecoveryPath.FAILED_DISK_FULL);
+    addIf(
+        command.getSetDraining().getIsDraining() && !cluster.catalog.getActiveQueries().isEmpty(),
+        RecoveryPath.NODE_DRAINED_DURING_QUERY);
+    if (command.hasAssignRecomputation()) {
+      addIf(
+          !recomputingQueryIds.add(query.getSpec().getQueryId()),
+          RecoveryPath.RECOMPUTATION_DRIVER_REPLACED);
+    } else if (command.hasFinishRecomputation()) {
+      addIf(
+          recomputingQueryIds.remove(query.getSpec().getQueryId()),
+          RecoveryPath.PUBLISHED_SLICE_RECOMPUTED);
+    }
     if (command.hasFinishQuery() && query.getPhase() == QueryPhase.QUERY_PHASE_SUCCEEDED) {
       Map<String, Object> stats = Json.parseObject(query.getStatsJson());
+      boolean hasLostNode = Json.getLong(stats, "lost_node_count") > 0;
       addIf(
-          Json.getLong(stats, "pass_count") > 1 && Json.getLong(stats, "lost_node_count") == 0,
-          RecoveryPath.SEVERAL_PASSES);
-      addIf(Json.getLong(stats, "stolen_task_count") > 0, RecoveryPath.TASK_STOLEN);
+          Json.getLong(stats, "pass_count") > 1,
+          hasLostNode ? RecoveryPath.PASSES_AFTER_NODE_LOSS : RecoveryPath.SEVERAL_PASSES);
+      addIf(
+          Json.getLong(stats, "stolen_task_count") > 0,
+          hasLostNode ? RecoveryPath.TASK_STOLEN_AFTER_NODE_LOSS : RecoveryPath.TASK_STOLEN);
       addIf(Json.getLong(stats, "duplicate_attempt_count") > 0, RecoveryPath.STRAGGLER_DUPLICATED);
       addIf(Json.getLong(stats, "redone_reading_count") > 0, RecoveryPath.PAIRS_REDONE);
     }

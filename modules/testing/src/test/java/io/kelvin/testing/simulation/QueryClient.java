@@ -4,21 +4,13 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.kelvin.cluster.DataUrls;
+import io.kelvin.coordinator.replication.ResultCollector;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.core.Query;
 import io.kelvin.core.QueryParser;
-import io.kelvin.protocol.proto.BlobCopy;
-import io.kelvin.protocol.proto.BlobId;
-import io.kelvin.protocol.proto.BlobKind;
 import io.kelvin.protocol.proto.QueryPhase;
 import io.kelvin.protocol.proto.QueryRecord;
-import io.kelvin.protocol.proto.SliceResult;
-import io.kelvin.storage.BlobKey;
-import io.kelvin.transport.Payload;
-import io.kelvin.transport.PayloadSource;
-import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -29,11 +21,15 @@ final class QueryClient {
   private static final Set<String> EXPLICIT_ERROR_CODES =
       Set.of("data_unavailable", "insufficient_nodes", "disk_full");
 
+  private static final long DOWNLOAD_TIMEOUT_MILLIS = 600_000;
+
   private final SimulatedCluster cluster;
   private final WriteLoad writes;
   private final Faults faults;
   private final TestQuery query;
   private final String key;
+  private final List<Runnable> downloadChecks = new ArrayList<>();
+  private CompletableFuture<?> earlyDownload;
   private long queryId;
   private boolean isRefused;
   private boolean isCancelled;
@@ -92,30 +88,60 @@ final class QueryClient {
     }
   }
 
-  /** Downloads the result, if there is one, without one node, checks it, and releases it. */
-  void checkResult() {
+  /** Returns whether the download that began with the query, if any, has ended. */
+  boolean hasDownloaded() {
+    return earlyDownload == null || earlyDownload.isDone();
+  }
+
+  /**
+   * Downloads the result, if there is one, checks it, and releases it. Meanwhile one node is down,
+   * or packs are lost. Only the loss of tiles permits a failure.
+   */
+  void checkResult(boolean areTilesLost) {
     if (isRefused || isCancelled || getRecord().getPhase() != QueryPhase.QUERY_PHASE_SUCCEEDED) {
       return;
     }
     isDownloading = true;
-    // Nothing reads a stored pack until a client does, so a flipped bit uses up the tolerance.
-    String excludedNodeId =
-        faults.getResultLossCount() == 0 ? cluster.choose(cluster.dataNodes).id : "";
-    List<byte[]> packs = new ArrayList<>();
-    for (int index = 0; index < getRecord().getSlicesCount(); index++) {
-      if (getRecord().getSlices(index).getLength() > 0) {
-        packs.add(downloadPack(index, excludedNodeId));
-      }
-    }
-    if (packs.contains(null)) {
-      assertTrue(faults.getResultLossCount() > 1, "a result did not outlive the loss of one node");
-    } else {
-      QueryRecord record = getRecord();
-      ResultChecker.checkResult(
-          query, writes.getSnapshot(record.getSpec().getSnapshotVersion()), record, packs);
+    Runnable undo = faults.disturbDownload();
+    CompletableFuture<?> download = downloadResult(!areTilesLost);
+    cluster.clock.runUntil(download::isDone, DOWNLOAD_TIMEOUT_MILLIS);
+    undo.run();
+    cancel();
+  }
+
+  private CompletableFuture<?> downloadResult(boolean isSuccessRequired) {
+    ResultDownload download = new ResultDownload(cluster, queryId);
+    return download
+        .start()
+        .handle(
+            (record, failure) -> {
+              if (failure != null) {
+                KelvinException error = KelvinException.from(failure);
+                cluster.paths.add(RecoveryPath.RECOMPUTATION_FAILED);
+                if (isSuccessRequired || error.getCode() != ErrorCode.DATA_UNAVAILABLE) {
+                  cluster.clock.reportFailure(
+                      "a result is unreadable: " + error.getMessage(), error);
+                }
+              } else if (ResultCollector.isRetained(record)) {
+                // Every write of the snapshot has its acknowledgement only after the faults.
+                downloadChecks.add(
+                    () ->
+                        ResultChecker.checkResult(
+                            query,
+                            writes.getSnapshot(record.getSpec().getSnapshotVersion()),
+                            record,
+                            download.getPacks()));
+              }
+              return null;
+            });
+  }
+
+  /** Checks P1 for every download. */
+  void checkDownloads() {
+    downloadChecks.forEach(Runnable::run);
+    if (!downloadChecks.isEmpty()) {
       cluster.paths.add(RecoveryPath.RESULT_CHECKED);
     }
-    cancel();
   }
 
   private QueryRecord getRecord() {
@@ -131,6 +157,12 @@ final class QueryClient {
       cluster.reportFailure(
           "P3: snapshot %d lacks the acknowledged version %d"
               .formatted(version, acknowledgedVersion));
+    }
+    if (cluster.random.nextBoolean()) {
+      earlyDownload =
+          cluster
+              .waitFor(cluster.random.nextBoolean() ? 0 : cluster.random.nextLong(5_000))
+              .thenCompose(_ -> downloadResult(mustSucceed));
     }
     if (cluster.random.nextInt(10) == 0) {
       cluster.clock.schedule(
@@ -158,51 +190,5 @@ final class QueryClient {
   private void cancel() {
     isCancelled = true;
     cluster.callLeader(leader -> leader.queries().cancelQuery(queryId));
-  }
-
-  /** Returns null if no copy is readable. */
-  private byte[] downloadPack(int index, String excludedNodeId) {
-    SliceResult slice = getRecord().getSlices(index);
-    BlobId blob =
-        new BlobKey(
-                BlobKind.BLOB_KIND_RESULT, getRecord().getShape().getPlanHash(), slice.getSlice())
-            .toMessage();
-    List<String> sources =
-        slice.getCopiesList().stream()
-            .map(BlobCopy::getNodeId)
-            .filter(id -> !id.equals(excludedNodeId))
-            .toList();
-    List<SimulatedComputeNode> relays =
-        cluster.computeNodes.stream().filter(node -> !node.id.equals(excludedNodeId)).toList();
-    CompletableFuture<byte[]> pack =
-        cluster.callNode(
-            () -> relays.isEmpty() ? cluster.computeNodes : relays,
-            node ->
-                node.downloader
-                    .downloadPack(new DataUrls.Download(blob, slice.getLength(), sources))
-                    .thenCompose(
-                        response ->
-                            readBody(
-                                response.body(),
-                                response.remainder(),
-                                new ByteArrayOutputStream())));
-    cluster.clock.runUntil(pack::isDone, 60_000);
-    if (pack.isCompletedExceptionally()) {
-      assertEquals(ErrorCode.DATA_UNAVAILABLE, KelvinException.from(pack.exceptionNow()).getCode());
-      return null;
-    }
-    return pack.resultNow();
-  }
-
-  private static CompletableFuture<byte[]> readBody(
-      Payload piece, PayloadSource remainder, ByteArrayOutputStream body) {
-    byte[] bytes = new byte[piece.getLength()];
-    try (piece) {
-      piece.getBuffer().get(bytes);
-    }
-    body.writeBytes(bytes);
-    return remainder == null || bytes.length == 0
-        ? CompletableFuture.completedFuture(body.toByteArray())
-        : remainder.read().thenCompose(next -> readBody(next, remainder, body));
   }
 }

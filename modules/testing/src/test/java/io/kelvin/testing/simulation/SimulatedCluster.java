@@ -153,8 +153,21 @@ final class SimulatedCluster {
   /** Sends a client's request to one candidate after another, until its outcome is final. */
   <N extends SimulatedNode, T> CompletableFuture<T> callNode(
       Supplier<List<N>> candidates, Function<N, CompletableFuture<T>> request) {
+    return callNodeOnce(candidates.get(), request)
+        .exceptionallyCompose(
+            failure ->
+                switch (KelvinException.from(failure).getCode()) {
+                  case UNAVAILABLE, TIMEOUT, NOT_LEADER, DISK_FULL, INSUFFICIENT_NODES ->
+                      waitFor(CLIENT_RETRY_MILLIS).thenCompose(_ -> callNode(candidates, request));
+                  default -> CompletableFuture.failedFuture(failure);
+                });
+  }
+
+  /** Sends a client's request to one of the candidates that are alive. */
+  <N extends SimulatedNode, T> CompletableFuture<T> callNodeOnce(
+      List<N> candidates, Function<N, CompletableFuture<T>> request) {
     CompletableFuture<T> attempt = new CompletableFuture<>();
-    List<N> alive = candidates.get().stream().filter(SimulatedNode::isAlive).toList();
+    List<N> alive = candidates.stream().filter(SimulatedNode::isAlive).toList();
     KelvinException timeout = new KelvinException(ErrorCode.TIMEOUT, "no response");
     clock.schedule(
         alive.isEmpty() ? 0 : CLIENT_TIMEOUT_MILLIS, () -> attempt.completeExceptionally(timeout));
@@ -172,13 +185,7 @@ final class SimulatedCluster {
               },
               clock);
     }
-    return attempt.exceptionallyCompose(
-        failure ->
-            switch (KelvinException.from(failure).getCode()) {
-              case UNAVAILABLE, TIMEOUT, NOT_LEADER, DISK_FULL, INSUFFICIENT_NODES ->
-                  waitFor(CLIENT_RETRY_MILLIS).thenCompose(_ -> callNode(candidates, request));
-              default -> CompletableFuture.failedFuture(failure);
-            });
+    return attempt;
   }
 
   CompletableFuture<Void> waitFor(long delayMillis) {

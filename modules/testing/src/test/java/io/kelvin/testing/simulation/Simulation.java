@@ -123,7 +123,7 @@ final class Simulation {
             ? () -> queries.stream().noneMatch(QueryClient::isActive)
             : this::haveQueriesEnded,
         QUERY_TIMEOUT_MILLIS,
-        "P4: a query has neither succeeded nor failed");
+        "P4: a query or its download has neither succeeded nor failed");
     schedule.stop();
   }
 
@@ -134,7 +134,8 @@ final class Simulation {
         this::haveQueriesEnded, QUERY_TIMEOUT_MILLIS, "P4: a query does not end after the faults");
     waitUntil(writes::isIdle, QUERY_TIMEOUT_MILLIS, "a write does not end after the faults");
     queries.forEach(QueryClient::checkOutcome);
-    queries.forEach(QueryClient::checkResult);
+    queries.forEach(query -> query.checkResult(schedule.hasDestroyedTiles()));
+    queries.forEach(QueryClient::checkDownloads);
   }
 
   private void checkCleanup() {
@@ -153,7 +154,7 @@ final class Simulation {
   }
 
   private boolean haveQueriesEnded() {
-    return queries.stream().allMatch(QueryClient::hasEnded);
+    return queries.stream().allMatch(query -> query.hasEnded() && query.hasDownloaded());
   }
 
   private void waitUntil(BooleanSupplier condition, long timeoutMillis, String problem) {

@@ -1,0 +1,287 @@
+package io.kelvin.coordinator.query;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.kelvin.coordinator.membership.Membership;
+import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.replication.ResultCollector;
+import io.kelvin.coordinator.term.LeaderTerm;
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.QueryIds;
+import io.kelvin.protocol.proto.BlobId;
+import io.kelvin.protocol.proto.CheckpointQuery;
+import io.kelvin.protocol.proto.Command;
+import io.kelvin.protocol.proto.CommandResult;
+import io.kelvin.protocol.proto.FinishQueryRequest;
+import io.kelvin.protocol.proto.QueryPhase;
+import io.kelvin.protocol.proto.QueryRecord;
+import io.kelvin.protocol.proto.RecoverSliceRequest;
+import io.kelvin.protocol.proto.RecoverSliceResponse;
+import io.kelvin.protocol.proto.SliceResult;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Has slices recomputed of which no copy can be read. The driver of a running query learns of them
+ * in the responses to its reports. A query that has succeeded gets a driver again, which is given
+ * the other slices as finished. See journal/result-recovery.md.
+ */
+public final class SliceRecovery {
+  private static final Logger LOG = LoggerFactory.getLogger(SliceRecovery.class);
+
+  private static final long HOLD_MILLIS = 1_000;
+  private static final long CHECK_INTERVAL_MILLIS = 1_000;
+  private static final long RETRY_DELAY_MILLIS = 5_000;
+  private static final long HISTORY_RETENTION_MILLIS = 600_000;
+
+  /** Longer than the clients' retry timeout, so that their downloads end with the failure. */
+  private static final long FAILURE_RETENTION_MILLIS = 90_000;
+
+  /** A slice that is lost more often than this is unreadable for another reason. */
+  private static final int MAX_EXPECTED_LOSS_COUNT = 3;
+
+  /** No recomputation that no reader waits for starts while this many are in progress. */
+  private static final int MAX_BACKGROUND_COUNT = 2;
+
+  private record Failure(String message, long millis, long membersVersion) {}
+
+  /** The recent recomputations of one query. */
+  private static final class History {
+    final Map<Integer, Integer> lossCounts = new HashMap<>();
+    @Nullable Failure failure;
+    long notBeforeMillis = Long.MIN_VALUE;
+    long lastUseMillis;
+  }
+
+  private final LeaderTerm term;
+  private final Membership membership;
+  private final QueryTable table;
+  private final DriverSupervisor drivers;
+  private final BiConsumer<ActiveQuery, KelvinException> failureHandler;
+  private final Map<Long, History> histories = new HashMap<>();
+
+  SliceRecovery(
+      LeaderTerm term,
+      Membership membership,
+      QueryTable table,
+      DriverSupervisor drivers,
+      BiConsumer<ActiveQuery, KelvinException> failureHandler) {
+    this.term = term;
+    this.membership = membership;
+    this.table = table;
+    this.drivers = drivers;
+    this.failureHandler = failureHandler;
+    term.schedulePeriodic(CHECK_INTERVAL_MILLIS, this::removeExpiredState);
+  }
+
+  /** Answers a relay that could read no copy of a slice. */
+  public CompletableFuture<RecoverSliceResponse> recoverSlice(RecoverSliceRequest request) {
+    BlobId blob = request.getBlob();
+    QueryRecord record = findRecord(blob.getId());
+    SliceResult slice = record == null ? null : findSlice(record, blob);
+    if (record == null || slice == null) {
+      return completedFuture(RecoverSliceResponse.newBuilder().setIsUnknown(true).build());
+    }
+    Set<String> unreachable = Set.copyOf(request.getUnreachableAddressesList());
+    if (!getAddresses(slice).stream()
+        .allMatch(
+            address ->
+                unreachable.contains(address)
+                    || request.getLackingAddressesList().contains(address))) {
+      return completedFuture(createResponse(slice));
+    }
+    // The reader would otherwise find the other slices of these nodes one timeout after another.
+    ActiveQuery query =
+        recomputeSlices(
+            record,
+            other ->
+                other.getSlice() == slice.getSlice()
+                    || unreachable.containsAll(getAddresses(other)));
+    CompletableFuture<?> change =
+        query == null ? completedFuture(record) : table.awaitChange(query, true, HOLD_MILLIS);
+    long queryId = record.getSpec().getQueryId();
+    return change.thenApply(_ -> describeOutcome(queryId, blob, slice));
+  }
+
+  /** Recomputes a lost slice that no reader waits for; returns false if it has to be postponed. */
+  public boolean tryRecomputeSlice(long queryId, SliceResult lost) {
+    QueryRecord record =
+        term.getCatalog().findQuery(queryId).filter(ResultCollector::isRetained).orElse(null);
+    if (record == null || findFailure(queryId) != null) {
+      return true;
+    }
+    if (table.findActiveQuery(queryId) == null
+        && listRecomputations().size() >= MAX_BACKGROUND_COUNT) {
+      return false;
+    }
+    return recomputeSlices(record, lost::equals) != null;
+  }
+
+  /** Records the end of a recomputation, and returns the query's record afterwards. */
+  CompletableFuture<QueryRecord> commitEnd(FinishQueryRequest request) {
+    long queryId = request.getQueryId();
+    History history = getHistory(queryId);
+    if (request.getErrorCode().isEmpty()) {
+      history.failure = null;
+      CheckpointQuery.Builder command =
+          CheckpointQuery.newBuilder()
+              .setQueryId(queryId)
+              .setEpoch(request.getEpoch())
+              .setShape(request.getShape())
+              .addAllSlices(request.getSlicesList());
+      return term.submit(Command.newBuilder().setFinishRecomputation(command))
+          .thenApply(CommandResult::getQuery);
+    }
+    LOG.warn(
+        "query {}: the recomputation failed: {}",
+        QueryIds.format(queryId),
+        request.getErrorMessage());
+    history.notBeforeMillis = term.getMillis() + RETRY_DELAY_MILLIS;
+    if (findFailure(queryId) == null) {
+      history.failure =
+          new Failure(request.getErrorMessage(), term.getMillis(), membership.getVersion());
+    }
+    return term.yieldLoop().thenApply(_ -> table.getRecord(queryId));
+  }
+
+  /** Returns the query that recomputes the selected slices, or null if none can start now. */
+  private @Nullable ActiveQuery recomputeSlices(QueryRecord record, Predicate<SliceResult> isLost) {
+    long queryId = record.getSpec().getQueryId();
+    History history = getHistory(queryId);
+    ActiveQuery query = table.findActiveQuery(queryId);
+    if (query != null) {
+      markLostSlices(query, history, isLost);
+      return query;
+    }
+    boolean mayStart =
+        ResultCollector.isRetained(record) && term.getMillis() >= history.notBeforeMillis;
+    Node driver = mayStart ? drivers.chooseNode(List.of()) : null;
+    if (driver == null) {
+      return null;
+    }
+    query = new ActiveQuery(record, membership.getDetector().getObservedMillis());
+    markLostSlices(query, history, isLost);
+    table.addQuery(query);
+    drivers.assignDriver(query, driver.toCopy());
+    return query;
+  }
+
+  private void markLostSlices(ActiveQuery query, History history, Predicate<SliceResult> isLost) {
+    query.isRecoveryFailing |= findFailure(query.getId()) != null;
+    List<Integer> indices = new ArrayList<>();
+    for (SliceResult slice : query.slices.getSlicesAfter(0)) {
+      if (slice.getLength() > 0 && !query.slices.isLost(slice.getSlice()) && isLost.test(slice)) {
+        query.slices.markLost(slice);
+        indices.add(slice.getSlice());
+        query.isRecoveryFailing |=
+            history.lossCounts.merge(slice.getSlice(), 1, Integer::sum) > MAX_EXPECTED_LOSS_COUNT;
+      }
+    }
+    if (!indices.isEmpty()) {
+      LOG.warn(
+          "query {}: recomputing the {} slices {}, of which no copy is readable",
+          query.getIdText(),
+          query.isRecomputation ? "published" : "finished",
+          indices);
+    }
+  }
+
+  private RecoverSliceResponse describeOutcome(long queryId, BlobId blob, SliceResult lost) {
+    SliceResult slice = findSlice(table.getRecord(queryId), blob);
+    if (slice != null && !slice.equals(lost)) {
+      return createResponse(slice);
+    }
+    Failure failure = findFailure(queryId);
+    if (failure != null) {
+      throw new KelvinException(
+          ErrorCode.DATA_UNAVAILABLE,
+          "no copy of slice %d of the result is readable, and its recomputation failed: %s"
+              .formatted(lost.getSlice(), failure.message()));
+    }
+    return RecoverSliceResponse.getDefaultInstance();
+  }
+
+  private @Nullable QueryRecord findRecord(long planHash) {
+    for (ActiveQuery query : table.getActiveQueries()) {
+      if (query.slices.getShape().getPlanHash() == planHash) {
+        return table.getRecord(query.getId());
+      }
+    }
+    return term.getCatalog().getQueries().stream()
+        .filter(record -> record.getShape().getPlanHash() == planHash)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns the latest result of the slice, or fails with CONFLICT if nobody may read it. */
+  private @Nullable SliceResult findSlice(QueryRecord record, BlobId blob) {
+    long queryId = record.getSpec().getQueryId();
+    if (record.getPhase() != QueryPhase.QUERY_PHASE_ACTIVE && !ResultCollector.isRetained(record)) {
+      throw new KelvinException(
+          ErrorCode.CONFLICT,
+          "query %s has failed or was cancelled, or its result was released or has expired"
+              .formatted(QueryIds.format(queryId)));
+    }
+    ActiveQuery query = table.findActiveQuery(queryId);
+    if (query != null && query.slices.getShape().getPlanHash() == blob.getId()) {
+      return query.slices.findSlice(blob.getPart());
+    }
+    return record.getShape().getPlanHash() != blob.getId()
+        ? null
+        : record.getSlicesList().stream()
+            .filter(slice -> slice.getSlice() == blob.getPart())
+            .findFirst()
+            .orElse(null);
+  }
+
+  /** A failure is obsolete once a node has changed its state, since that may have caused it. */
+  private @Nullable Failure findFailure(long queryId) {
+    History history = histories.get(queryId);
+    Failure failure = history == null ? null : history.failure;
+    return failure != null
+            && failure.membersVersion() == membership.getVersion()
+            && term.getMillis() - failure.millis() < FAILURE_RETENTION_MILLIS
+        ? failure
+        : null;
+  }
+
+  private History getHistory(long queryId) {
+    History history = histories.computeIfAbsent(queryId, _ -> new History());
+    history.lastUseMillis = term.getMillis();
+    return history;
+  }
+
+  private void removeExpiredState() {
+    histories
+        .values()
+        .removeIf(history -> term.getMillis() - history.lastUseMillis > HISTORY_RETENTION_MILLIS);
+    for (ActiveQuery query : listRecomputations()) {
+      if (!ResultCollector.isRetained(table.getRecord(query.getId()))) {
+        failureHandler.accept(
+            query, new KelvinException(ErrorCode.CONFLICT, "the result has expired"));
+      }
+    }
+  }
+
+  private List<ActiveQuery> listRecomputations() {
+    return table.getActiveQueries().stream().filter(query -> query.isRecomputation).toList();
+  }
+
+  private RecoverSliceResponse createResponse(SliceResult slice) {
+    return RecoverSliceResponse.newBuilder().addAllAddresses(getAddresses(slice)).build();
+  }
+
+  private List<String> getAddresses(SliceResult slice) {
+    return membership.findNodes(slice.getCopiesList()).stream().map(Node::getAddress).toList();
+  }
+}
