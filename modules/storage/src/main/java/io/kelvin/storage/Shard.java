@@ -33,6 +33,7 @@ final class Shard {
   private final Object syncLock = new Object();
   private final AtomicLong requestedSyncCount = new AtomicLong();
   private long completedSyncCount;
+  private long countedBytes;
   private boolean isMeasured;
 
   Shard(Path kindDirectory, BlobKind kind, int index, AtomicLong storedBytes) {
@@ -65,7 +66,7 @@ final class Shard {
   /** Renames the blob's file to {@code target}. */
   synchronized void moveOut(BlobKey key, Path target) throws IOException {
     Files.move(getPath(key), target, StandardCopyOption.ATOMIC_MOVE);
-    countBytes(-Files.size(target));
+    remeasure();
   }
 
   /** Deletes every part, and returns their keys. */
@@ -80,6 +81,7 @@ final class Shard {
     }
     if (kind == BlobKind.BLOB_KIND_RESULT && listNames(getPath(id)).isEmpty()) {
       Files.deleteIfExists(getPath(id));
+      remeasure();
     }
     return keys;
   }
@@ -98,7 +100,9 @@ final class Shard {
     List<BlobKey> keys = new ArrayList<>();
     list(keys);
     isMeasured = true;
-    countBytes(keys.stream().map(this::getPath).map(Path::toFile).mapToLong(File::length).sum());
+    long byteCount =
+        keys.stream().map(this::getPath).map(Path::toFile).mapToLong(File::length).sum();
+    countBytes(byteCount - countedBytes);
   }
 
   /** Makes the entries added so far durable. Callers that wait together share one fsync. */
@@ -147,8 +151,16 @@ final class Shard {
     return names;
   }
 
+  /** A damaged file can have another length than the one that was counted for it. */
+  private void remeasure() throws IOException {
+    if (isMeasured) {
+      measure();
+    }
+  }
+
   private void countBytes(long change) {
     if (isMeasured) {
+      countedBytes += change;
       storedBytes.addAndGet(change);
     }
   }
