@@ -9,11 +9,4 @@
   </parent>
   <artifactId>kelvin-core</artifactId>
   <description>Query model, grid, expressions and errors; no I/O</description>
-
-  <dependencies>
-    <dependency>
-      <groupId>tools.jackson.core</groupId>
-      <artifactId>jackson-core</artifactId>
-    </dependency>
-  </dependencies>
 </project>

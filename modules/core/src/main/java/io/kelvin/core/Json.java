@@ -1,25 +1,15 @@
 package io.kelvin.core;
 
-import java.io.StringWriter;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JacksonException;
-import tools.jackson.core.JsonGenerator;
-import tools.jackson.core.JsonParser;
-import tools.jackson.core.JsonToken;
-import tools.jackson.core.ObjectReadContext;
-import tools.jackson.core.ObjectWriteContext;
-import tools.jackson.core.StreamReadConstraints;
-import tools.jackson.core.TokenStreamLocation;
-import tools.jackson.core.json.JsonFactory;
 
 /**
  * Reads and writes JSON as plain Java values.
@@ -29,37 +19,14 @@ import tools.jackson.core.json.JsonFactory;
  * Double}. Malformed text, duplicate keys and wrong types throw {@link ErrorCode#INVALID_INPUT}.
  */
 public final class Json {
-  private static final int MAX_DEPTH = 64;
   private static final int MAX_DESCRIPTION_LENGTH = 120;
   private static final char BYTE_ORDER_MARK = '\uFEFF';
-  private static final JsonFactory FACTORY =
-      JsonFactory.builder()
-          .streamReadConstraints(StreamReadConstraints.builder().maxNestingDepth(MAX_DEPTH).build())
-          .build();
 
   private Json() {}
 
   /** Parses one JSON value; a leading byte order mark is ignored. */
   public static @Nullable Object parse(String text) {
-    try (JsonParser parser =
-        FACTORY.createParser(ObjectReadContext.empty(), stripByteOrderMark(text))) {
-      if (parser.nextToken() == null) {
-        throw createError("invalid JSON: the text is empty");
-      }
-      Object value = readValue(parser);
-      if (parser.nextToken() != null) {
-        throw createSyntaxError("content after the first value", parser.currentTokenLocation());
-      }
-      return value;
-    } catch (JacksonException failure) {
-      // The parser appends notes on its own configuration, which mean nothing to a user.
-      String reason =
-          failure
-              .getOriginalMessage()
-              .replaceAll(" \\((start marker|for |not recognized).*|, from `[^`]*`", "")
-              .replaceAll(":[^:]*`JsonReadFeature.*", "");
-      throw createSyntaxError(reason, failure.getLocation());
-    }
+    return new JsonReader(stripByteOrderMark(text)).readDocument();
   }
 
   public static @Nullable Object parse(byte[] bytes) {
@@ -92,10 +59,8 @@ public final class Json {
    * infinities become the strings "NaN", "Infinity" and "-Infinity".
    */
   public static String write(@Nullable Object value) {
-    StringWriter output = new StringWriter();
-    try (JsonGenerator generator = FACTORY.createGenerator(ObjectWriteContext.empty(), output)) {
-      writeValue(generator, value);
-    }
+    StringBuilder output = new StringBuilder();
+    writeValue(output, value);
     return output.toString();
   }
 
@@ -206,74 +171,59 @@ public final class Json {
     return !text.isEmpty() && text.charAt(0) == BYTE_ORDER_MARK ? text.substring(1) : text;
   }
 
-  private static @Nullable Object readValue(JsonParser parser) {
-    return switch (parser.currentToken()) {
-      case START_OBJECT -> readObject(parser);
-      case START_ARRAY -> readList(parser);
-      case VALUE_STRING -> parser.getString();
-      case VALUE_NUMBER_INT ->
-          parser.getNumberType() == JsonParser.NumberType.BIG_INTEGER
-              ? parser.getBigIntegerValue()
-              : Long.valueOf(parser.getLongValue());
-      // Jackson's own conversion links method handles, which would delay every command.
-      case VALUE_NUMBER_FLOAT -> Double.parseDouble(parser.getString());
-      case VALUE_TRUE, VALUE_FALSE -> parser.getBooleanValue();
-      default -> null;
-    };
-  }
-
-  private static Map<String, @Nullable Object> readObject(JsonParser parser) {
-    Map<String, @Nullable Object> object = new LinkedHashMap<>();
-    while (parser.nextToken() != JsonToken.END_OBJECT) {
-      String key = parser.currentName();
-      if (object.containsKey(key)) {
-        throw createSyntaxError("duplicate key " + describe(key), parser.currentTokenLocation());
-      }
-      parser.nextToken();
-      object.put(key, readValue(parser));
-    }
-    return object;
-  }
-
-  private static List<@Nullable Object> readList(JsonParser parser) {
-    List<@Nullable Object> list = new ArrayList<>();
-    while (parser.nextToken() != JsonToken.END_ARRAY) {
-      list.add(readValue(parser));
-    }
-    return list;
-  }
-
   // A pattern switch generates a class at first use, which would delay every command.
   @SuppressWarnings("IfChainToSwitch")
-  private static void writeValue(JsonGenerator generator, @Nullable Object value) {
-    if (value == null) {
-      generator.writeNull();
+  private static void writeValue(StringBuilder output, @Nullable Object value) {
+    if (value == null || value instanceof Boolean) {
+      output.append(value);
     } else if (value instanceof CharSequence text) {
-      generator.writeString(text.toString());
-    } else if (value instanceof Boolean flag) {
-      generator.writeBoolean(flag);
+      writeString(output, text.toString());
     } else if (value instanceof Number number) {
       if (Double.isFinite(number.doubleValue())) {
-        generator.writeNumber(number.toString());
+        output.append(number);
       } else {
-        generator.writeString(number.toString());
+        writeString(output, number.toString());
       }
     } else if (value instanceof Map<?, ?> object) {
-      generator.writeStartObject();
+      String separator = "";
+      output.append('{');
       for (Map.Entry<?, ?> entry : object.entrySet()) {
-        generator.writeName(String.valueOf(entry.getKey()));
-        writeValue(generator, entry.getValue());
+        writeString(output.append(separator), String.valueOf(entry.getKey()));
+        writeValue(output.append(':'), entry.getValue());
+        separator = ",";
       }
-      generator.writeEndObject();
+      output.append('}');
     } else if (value instanceof Collection<?> elements) {
-      generator.writeStartArray();
+      String separator = "";
+      output.append('[');
       for (Object element : elements) {
-        writeValue(generator, element);
+        writeValue(output.append(separator), element);
+        separator = ",";
       }
-      generator.writeEndArray();
+      output.append(']');
     } else {
       throw new IllegalArgumentException("no JSON form for " + value.getClass());
     }
+  }
+
+  private static void writeString(StringBuilder output, String text) {
+    output.append('"');
+    char[] characters = text.toCharArray();
+    int start = 0;
+    for (int index = 0; index < characters.length; index++) {
+      char character = characters[index];
+      if (character < ' ' || character == '"' || character == '\\') {
+        output.append(characters, start, index - start).append('\\');
+        start = index + 1;
+        int escapeIndex = JsonReader.ESCAPED_CHARACTERS.indexOf(character);
+        if (escapeIndex >= 0) {
+          output.append(JsonReader.ESCAPE_LETTERS.charAt(escapeIndex));
+        } else {
+          output.append('u').append(HexFormat.of().withUpperCase().toHexDigits(character));
+        }
+      }
+    }
+    output.append(start == 0 ? text : text.substring(start)).append('"');
   }
 
   private static <T> T cast(@Nullable Object value, Class<T> type, String field, String expected) {
@@ -289,15 +239,6 @@ public final class Json {
         value == null
             ? field + " is missing or null; expected " + expected
             : field + " must be " + expected + ", got " + describe(value));
-  }
-
-  private static KelvinException createSyntaxError(
-      String reason, @Nullable TokenStreamLocation location) {
-    String position =
-        location == null || location.getLineNr() < 1
-            ? ""
-            : " at line " + location.getLineNr() + ", column " + location.getColumnNr();
-    return createError("invalid JSON" + position + ": " + reason);
   }
 
   private static KelvinException createError(String message) {

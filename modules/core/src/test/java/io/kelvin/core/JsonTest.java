@@ -3,7 +3,10 @@ package io.kelvin.core;
 import static io.kelvin.core.TestQueries.assertFails;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import java.math.BigInteger;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -13,6 +16,28 @@ class JsonTest {
   void roundTripsEveryTypeInOrder() {
     String text = "{\"z\":[1,-2.5,1.0E300,18446744073709551616],\"a\":{\"é\\n\":null},\"b\":true}";
     assertEquals(text, Json.write(Json.parse(text)));
+  }
+
+  @Test
+  void roundTripsEveryCharacter() {
+    StringBuilder characters = new StringBuilder();
+    IntStream.rangeClosed(0, Character.MAX_VALUE).forEach(code -> characters.append((char) code));
+    assertEquals(characters.toString(), Json.parse(Json.write(characters)));
+    assertEquals("\"\\u001F\\t/\"", Json.write("\u001f\t/"));
+    assertEquals("é/\b", Json.parse(" \"\\u00e9\\/\\b\"\r\n"));
+  }
+
+  @Test
+  void parsesIntegersByRange() {
+    assertEquals(
+        List.of(0L, Long.MIN_VALUE, Long.MAX_VALUE, BigInteger.ONE.shiftLeft(63), 100.0, -0.0),
+        Json.parse("[-0,-9223372036854775808,9223372036854775807,9223372036854775808,1E+2,-0.0]"));
+    assertFails(ErrorCode.INVALID_INPUT, "over 1000", () -> Json.parse("1".repeat(1001)));
+  }
+
+  @Test
+  void locatesErrors() {
+    assertFails(ErrorCode.INVALID_INPUT, "line 3, column 2", () -> Json.parse("[\n1,\n x]"));
   }
 
   @Test
@@ -41,6 +66,23 @@ class JsonTest {
           {"a": [1,        | end-of-input
           {"a": NaN}       | NaN
           ''               | empty
+          [1,]             | column 4: expected a value
+          [,1]             | column 2: expected a value
+          {"a": 1,}        | expected a key
+          {a: 1}           | expected a key
+          {"a" 1}          | expected ':'
+          [1 2]            | got "2"
+          [01]             | got "1"
+          [1.]             | expected a digit
+          [.5]             | expected a value
+          [+1]             | expected a value
+          [-]              | expected a digit
+          [1e]             | expected a digit
+          [tru]            | got "tru"
+          "a               | end-of-input
+          "\\x"            | expected an escape character
+          "\\u12g4"        | expected a hexadecimal digit
+          "a\tb"           | expected the end of the string
           """)
   void rejectsMalformedText(String text, String expectedText) {
     assertFails(ErrorCode.INVALID_INPUT, expectedText, () -> Json.parse(text));
