@@ -114,9 +114,9 @@ public record JvmSizing(Role role, long memoryBytes, int coreCount) {
   }
 
   /**
-   * Gets the kernels optimized early, and each by itself; see journal/jit-warm-up.md. Their vector
-   * accesses are to padded scratch arrays at validated lengths, and are bounds-checked only in
-   * tests, which saves 8% (journal/scan-passes.md).
+   * Gets all code compiled early, and each kernel by itself; see journal/jit-warm-up.md. The
+   * kernels' vector accesses are to padded scratch arrays at validated lengths, and are
+   * bounds-checked only in tests, which saves 8% (journal/scan-passes.md).
    */
   private static List<String> getCompilerOptions() {
     List<String> options =
@@ -125,12 +125,9 @@ public record JvmSizing(Role role, long memoryBytes, int coreCount) {
                 "-Djdk.incubator.vector.VECTOR_ACCESS_OOB_CHECK=0",
                 "-XX:FreqInlineSize=100",
                 "-XX:Tier4BackEdgeThreshold=2000000",
-                "-XX:CompileCommand=quiet"));
-    for (String module : List.of("format", "scan", "aggregate", "result")) {
-      options.add("-XX:CompileCommand=CompileThresholdScaling,io.kelvin." + module + ".*::*,0.1");
-    }
-    // The directives keep the Vector API's fallback methods, which are hot only until the kernels
-    // are optimized, from delaying the kernels in the compiler's queue.
+                "-XX:CompileThresholdScaling=0.1"));
+    // The directives reserve the optimizing compiler for code that runs per reading, byte or tile.
+    // All else is too rarely run to repay it, and would delay the kernels in its queue.
     Path directives = Installation.getCompilerDirectives();
     if (directives != null) {
       options.add("-XX:+UnlockDiagnosticVMOptions");

@@ -77,10 +77,11 @@ public record Machine(int coreCount, long memoryBytes, long maxThreadCount) {
         ? List.of(
             "-XX:+UnlockDiagnosticVMOptions",
             "-XX:-AOTReplayTraining",
-            "-XX:Tier4InvocationThreshold=2000000",
-            "-XX:Tier4MinInvocationThreshold=240000",
-            "-XX:Tier4CompileThreshold=6000000",
-            "-XX:Tier4BackEdgeThreshold=16000000")
+            "-XX:CompileThresholdScaling=1",
+            "-XX:Tier4InvocationThreshold=200000",
+            "-XX:Tier4MinInvocationThreshold=24000",
+            "-XX:Tier4CompileThreshold=600000",
+            "-XX:Tier4BackEdgeThreshold=1600000")
         : List.of();
   }
 
