@@ -9,9 +9,12 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.kelvin.coordinator.query.QueryStatus;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
+import io.kelvin.core.Query;
+import io.kelvin.core.QueryParser;
 import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.BlobId;
 import io.kelvin.protocol.proto.Empty;
+import io.kelvin.protocol.proto.QueryRecord;
 import io.kelvin.protocol.proto.ReserveMemoryResponse;
 import io.kelvin.protocol.proto.SliceResult;
 import io.kelvin.protocol.proto.StartDriverRequest;
@@ -51,6 +54,25 @@ class QueryLifecycleTest {
     assertFalse(finish.isDone());
     cluster.await(finish);
     assertEquals(QueryStatus.State.SUCCEEDED, query.getStatus().state());
+  }
+
+  @Test
+  void burstSpreadsItsDriversBeforeAnyQueryHasCommitted() {
+    TestCluster large = new TestCluster(3, 12);
+    large.ingestTiles(1);
+    Query parsed = QueryParser.parse(TestCluster.QUERY_JSON);
+    List<CompletableFuture<QueryRecord>> submissions =
+        IntStream.range(0, 12)
+            .mapToObj(
+                index -> large.getLeader().queries().submitQuery(parsed, "ada", "key-" + index))
+            .toList();
+    assertTrue(submissions.stream().noneMatch(CompletableFuture::isDone));
+    assertEquals(
+        12,
+        submissions.stream()
+            .map(submission -> large.await(submission).getDriver().getNodeId())
+            .distinct()
+            .count());
   }
 
   @Test
