@@ -61,6 +61,8 @@ final class TestCatalog {
     NodeInfo.Builder info =
         NodeInfo.newBuilder()
             .setNodeId(nodeId)
+            .setAddress(nodeId)
+            .setHost(nodeId)
             .setRole(NodeRole.NODE_ROLE_STORAGE)
             .setIncarnation(incarnation);
     return apply(Command.newBuilder().setRegisterNode(RegisterNode.newBuilder().setInfo(info)))
