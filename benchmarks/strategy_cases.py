@@ -45,8 +45,9 @@ DATASETS = {
     # Two large tiles, which are on at most four storage nodes.
     "concentrated": Dataset(REGION, 0, "--layout uniform --size 4096"),
     # The cost model was developed without these.
-    "held_out_swath": Dataset(GLOBE, 1.2, "--size 448 --seed 77 --hot-spot 100,10,140,40 --hot-spot-density 8"),
-    "held_out_points": Dataset((-120, -20, -50, 50), 1, "--layout points --size 300 --seed 78"),
+    "held_out_swath": Dataset(GLOBE, 1.4, "--size 400 --seed 91 --hot-spot -70,-30,-20,5 --hot-spot-density 12"),
+    "held_out_points": Dataset((20, -35, 110, 45), 0.8, "--layout points --size 350 --seed 92"),
+    "held_out_grid": Dataset((-130, 20, -60, 55), 0.4, "--layout grid --size 700 --seed 93"),
 }
 
 HELD_OUT_AGGREGATES: list[JsonObject] = [
@@ -58,6 +59,7 @@ HELD_OUT_AGGREGATES: list[JsonObject] = [
     {"op": "histogram", "value": "sst", "range": [268, 308], "bins": 24},
     {"op": "best", "score": "(nir - red) / (nir + red)", "values": ["red", "nir"]},
     {"op": "mean", "value": "sqrt(nir * red) / (1 + abs(lat) / 90)"},
+    {"op": "max", "value": "log(1 + radiance) * cos(lat / 57)"},
 ]
 
 # Returns a query's accumulator_bytes or result_bytes, as `kelvin explain` gives it.
@@ -67,10 +69,11 @@ SizeFunction = Callable[[JsonObject], float]
 def resize_grid(query: JsonObject, byte_count: float, get_size: SizeFunction) -> JsonObject:
     """Return the query with a grid of square cells for which get_size is at most byte_count."""
     west, south, east, north = query["bbox"]
-    cell_bytes = get_size(query | {"grid": {"width": 1, "height": 1}})
+    grid = query.get("grid", {})
+    cell_bytes = get_size(query | {"grid": grid | {"width": 1, "height": 1}})
     aspect_ratio = (east - west) / (north - south)
     height = max(1, math.floor(math.sqrt(byte_count / cell_bytes / aspect_ratio)))
-    return query | {"grid": {"width": max(1, math.floor(height * aspect_ratio)), "height": height}}
+    return query | {"grid": grid | {"width": max(1, math.floor(height * aspect_ratio)), "height": height}}
 
 
 def create_query(dataset: str, cost: str = "cheap") -> JsonObject:
@@ -79,17 +82,19 @@ def create_query(dataset: str, cost: str = "cheap") -> JsonObject:
 
 
 def draw_held_out_query(generator: random.Random) -> tuple[JsonObject, float]:
-    """Return a query without a grid, and its accumulator size, which is log-uniform."""
-    dataset = generator.choice(["held_out_swath", "held_out_swath", "held_out_points"])
+    """Return a query without a grid's size, and its accumulator size, which is log-uniform."""
+    dataset = generator.choice(["held_out_swath", "held_out_swath", "held_out_points", "held_out_grid"])
     west, south, east, north = DATASETS[dataset].box
     fraction = 0.15 ** generator.random()
     width, height = fraction * (east - west), fraction * (north - south)
     west, south = generator.uniform(west, east - width), generator.uniform(south, north - height)
     aggregates = generator.sample(HELD_OUT_AGGREGATES, generator.choice([1, 1, 2]))
-    query = {
+    query: JsonObject = {
         "dataset": dataset,
         "bbox": [round(value, 1) for value in (west, south, west + width, south + height)],
         "aggregates": {f"array_{index}": aggregate for index, aggregate in enumerate(aggregates)},
         "where": generator.choice([None, None, "quality >= 3", "flags & 4 == 0 and sst > 285"]),
     }
+    if generator.random() < 0.25:
+        query |= {"time": ["2026-01-01T00:00:00Z", "2026-01-05T00:00:00Z"], "grid": {"time_step": "PT12H"}}
     return query, 0.8 * MB * 150 ** generator.random()

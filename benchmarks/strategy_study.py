@@ -12,6 +12,7 @@ import itertools
 import json
 import os
 import random
+import re
 import signal
 import statistics
 import threading
@@ -46,7 +47,7 @@ PART_DATASETS = {
     "skew": ("uniform", "hot", "one_cell"),
     "textbook": ("uniform", "hot"),
     "memory": ("uniform",),
-    "held_out": ("held_out_swath", "held_out_points"),
+    "held_out": ("held_out_swath", "held_out_points", "held_out_grid"),
     "sweep": ("uniform", "hot", "scattered", "concentrated"),
 }
 
@@ -143,11 +144,15 @@ class StrategyStudy:
             writer.writerow(row)
         print(*row.values(), flush=True)
 
+    def is_selected(self, case: str) -> bool:
+        return re.fullmatch(self.options.cases, case) is not None
+
     def run_sweep(self) -> None:
         variants = STRATEGIES | {"hybrid_2": {"strategy": "hybrid", "group_count": 2}}
         for dataset, megabytes, cost in SWEEP_CASES:
-            query = self.size_query(create_query(dataset, cost), megabytes * MB)
-            self.compare_strategies("sweep", f"{dataset} {megabytes} {cost}", query, variants)
+            if self.is_selected(case := f"{dataset} {megabytes} {cost}"):
+                query = self.size_query(create_query(dataset, cost), megabytes * MB)
+                self.compare_strategies("sweep", case, query, variants)
 
     def run_held_out(self) -> None:
         generator = random.Random(self.options.seed)
@@ -162,6 +167,8 @@ class StrategyStudy:
             ("f1", "uniform", F1_ACCUMULATOR_BYTES, "replicated", f1_remedies),
             ("f2", "hot", 12 * MB, "partitioned", list(OPTIMIZATIONS[1:])),
         ):
+            if not self.is_selected(case):
+                continue
             query = self.size_query(create_query(dataset), byte_count) | {"strategy": strategy}
             queries = {
                 enabled: query | {"disabled_optimizations": [o for o in OPTIMIZATIONS if o not in enabled]}
@@ -170,7 +177,7 @@ class StrategyStudy:
             self.compare_variants("textbook", case, queries | {"all": query})
 
     def run_skew(self) -> None:
-        for cost in self.options.skew_costs:
+        for cost in filter(self.is_selected, AGGREGATES):
             self.compare_skews(cost)
 
     def compare_skews(self, cost: str) -> None:
@@ -178,7 +185,7 @@ class StrategyStudy:
         # The planner cannot see that the southern three quarters of the tasks have no work.
         queries["selective"] = queries["uniform"] | {"where": "lat > 20"}
         self.compare_variants("skew", cost, queries)
-        if self.options.endpoint is None:
+        if self.options.endpoint is None and self.is_selected(f"{cost} slow_node"):
             with throttle_process(self.compute_nodes[0]["pid"]):
                 replicated = queries["uniform"] | {"strategy": "replicated"}
                 static = replicated | {"disabled_optimizations": ["work_stealing"]}
@@ -247,7 +254,7 @@ def main() -> None:
     parser.add_argument("--tile-count", type=int, default=1024, help="512 x 512 readings each, per dataset")
     parser.add_argument("--warmup-count", type=int, default=2, help="rounds of 9 untimed queries")
     parser.add_argument("--repeat-count", type=int, default=3)
-    parser.add_argument("--skew-costs", nargs="+", choices=AGGREGATES, default=list(AGGREGATES))
+    parser.add_argument("--cases", default=".*", help="a regular expression for the cases of sweep, skew and textbook")
     parser.add_argument("--held-out-count", type=int, default=16)
     parser.add_argument("--seed", type=int, default=1, help="of the held-out queries")
     options = parser.parse_args()

@@ -51,14 +51,18 @@ final class LoadLimiter {
   /** Returns whether {@code runner} should leave the queued tasks to the other nodes. */
   boolean isLimited(Runner runner, int queuedTaskCount) {
     double taskReadingCount = (double) queuedReadingCount / Math.max(1, queuedTaskCount);
-    if (!exceedsLimit(runner, taskReadingCount)) {
+    double meanLoad = (double) (startedReadingCount + queuedReadingCount) / coreCount;
+    double load = getLoad(runner);
+    if (load < meanLoad
+        || load + taskReadingCount / runner.getCoreCount() <= MAX_LOAD_RATIO * meanLoad) {
       return false;
     }
-    // A node's share of the readings so far is its share of the throughput.
+    // The nodes that are further ahead stop too. A node's share of the readings so far is its
+    // share of the throughput.
     double limitedCount =
         (double)
             runners.stream()
-                .filter(other -> exceedsLimit(other, taskReadingCount))
+                .filter(other -> getLoad(other) >= load)
                 .mapToLong(Runner::getReadingCount)
                 .sum();
     double unlimitedCount = (double) startedReadingCount - limitedCount;
@@ -66,9 +70,7 @@ final class LoadLimiter {
         < MAX_DELAY_RATIO * (double) (startedReadingCount + queuedReadingCount) * unlimitedCount;
   }
 
-  private boolean exceedsLimit(Runner runner, double taskReadingCount) {
-    double meanCount = (double) (startedReadingCount + queuedReadingCount) / coreCount;
-    return (double) runner.getReadingCount() + taskReadingCount
-        > MAX_LOAD_RATIO * meanCount * runner.getCoreCount();
+  private static double getLoad(Runner runner) {
+    return (double) runner.getReadingCount() / runner.getCoreCount();
   }
 }
