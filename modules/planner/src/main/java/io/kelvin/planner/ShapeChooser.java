@@ -55,7 +55,9 @@ final class ShapeChooser {
     PlanShape.Builder shape =
         chooseBlock(model.query().grid(), Math.max(1, blockBytes / cellBytes));
     long cellsPerBlock = getCellsPerBlock(shape);
-    long sliceBlockCount = maxSliceBytes / (cellsPerBlock * cellBytes);
+    // Where readings are sparse, allocating and encoding are the work that slices must spread.
+    long sliceBytes = Math.min(maxSliceBytes, Math.max(MAX_BLOCK_BYTES, (long) evenBlockBytes));
+    long sliceBlockCount = sliceBytes / (cellsPerBlock * cellBytes);
     long sliceReadingCount = readingCount / (SLICES_PER_NODE * nodeCount);
     if (strategy == Strategy.AUTO) {
       sliceReadingCount = Math.max(sliceReadingCount, MIN_SLICE_READINGS);
