@@ -200,6 +200,7 @@ final class QueryDriver implements Execution.Listener {
             .setEpoch(request.getEpoch())
             .setMissesResponses(reporting.getMillis() - lastLeaderMillis > MAX_UNANSWERED_MILLIS)
             .setStatsJson(statsJson);
+    statsJson = "";
     if (planner == null || execution == null) {
       return report.build();
     }

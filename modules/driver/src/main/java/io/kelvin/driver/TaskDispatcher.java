@@ -24,6 +24,15 @@ final class TaskDispatcher {
   /** A task in a window cannot be stolen, so the windows shrink for the last tasks. */
   private static final int FINAL_WINDOW_PER_CORE = 2;
 
+  /**
+   * While many tasks are queued, a window also has up to this many, which the node reports in one
+   * message; see journal/task-batches.md.
+   */
+  private static final int MAX_BATCH_PER_CORE = 16;
+
+  /** A node that is this many times slower than the mean still ends its batch before the query. */
+  private static final int QUEUED_TASKS_PER_BATCHED = 4;
+
   private static final long MIN_STRAGGLER_MILLIS = 500;
   private static final double STRAGGLER_LATENCY_RATIO = 4;
 
@@ -199,7 +208,9 @@ final class TaskDispatcher {
   private int getWindow(Participant runner) {
     int coreCount = runner.node.getCoreCount();
     boolean isEnding = queuedCount < FINAL_WINDOW_PER_CORE * coreCount * participants.size();
-    return (isEnding ? FINAL_WINDOW_PER_CORE : WINDOW_PER_CORE) * coreCount;
+    int queuedShare = Math.min(runner.queuedTasks.size(), queuedCount / participants.size());
+    return (isEnding ? FINAL_WINDOW_PER_CORE : WINDOW_PER_CORE) * coreCount
+        + Math.min(MAX_BATCH_PER_CORE * coreCount, queuedShare / QUEUED_TASKS_PER_BATCHED);
   }
 
   private @Nullable Participant findHome(int task) {

@@ -18,7 +18,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The executor's end of a session's channel: it runs each command once, in order, and keeps each
- * report until the driver has it. Confined to the event loop.
+ * report until the driver has it. While the session has enough tasks left to fill the node's slots,
+ * their reports accumulate, so that a long query costs its driver one message per batch. Confined
+ * to the event loop.
  */
 final class DriverChannel {
   private static final Logger LOG = LoggerFactory.getLogger(DriverChannel.class);
@@ -34,6 +36,8 @@ final class DriverChannel {
   private long firstReportIndex;
   private long nextCommandIndex;
   private long lastSyncMillis;
+  private int unfinishedTaskCount;
+  private boolean isResponseDue;
   private @Nullable Poll poll;
 
   DriverChannel(QuerySession session, Contributions contributions) {
@@ -59,7 +63,8 @@ final class DriverChannel {
     while (!hasGap && nextCommandIndex < endIndex) {
       runCommand(request.getCommands((int) (nextCommandIndex++ - request.getFirstCommandIndex())));
     }
-    if (hasGap || !reports.isEmpty() || request.getWaitMillis() == 0) {
+    isResponseDue &= !reports.isEmpty();
+    if (hasGap || isResponseDue || request.getWaitMillis() == 0) {
       return CompletableFuture.completedFuture(createResponse());
     }
     poll =
@@ -77,12 +82,14 @@ final class DriverChannel {
     switch (command.getKindCase()) {
       case RUN_TASK -> {
         AttemptReport.Builder report = createReport(command.getRunTask().getAttemptId());
+        unfinishedTaskCount++;
         sendWhenDone(
-            new TaskRun(session, contributions, command.getRunTask(), report).run(), report);
+            new TaskRun(session, contributions, command.getRunTask(), report).run(), report, true);
       }
       case FINISH_SLICE -> {
         AttemptReport.Builder report = createReport(command.getFinishSlice().getAttemptId());
-        sendWhenDone(new SliceFinisher(session, command.getFinishSlice(), report).run(), report);
+        sendWhenDone(
+            new SliceFinisher(session, command.getFinishSlice(), report).run(), report, false);
       }
       case RELEASE_PARTIAL -> {
         PartialRef partial = command.getReleasePartial();
@@ -96,7 +103,8 @@ final class DriverChannel {
     return AttemptReport.newBuilder().setAttemptId(attemptId);
   }
 
-  private void sendWhenDone(CompletableFuture<?> attempt, AttemptReport.Builder report) {
+  private void sendWhenDone(
+      CompletableFuture<?> attempt, AttemptReport.Builder report, boolean isTask) {
     attempt.whenComplete(
         (value, failure) -> {
           if (failure != null && !Peers.isPeerFailure(failure)) {
@@ -109,7 +117,16 @@ final class DriverChannel {
             report.setErrorCode(error.getCode().getWireName()).setErrorMessage(error.getMessage());
           }
           reports.add(report.build());
-          answerPoll();
+          unfinishedTaskCount -= isTask ? 1 : 0;
+          isResponseDue |=
+              !isTask
+                  || failure != null
+                  || report.getUnreadableBlobIdsCount() > 0
+                  || unfinishedTaskCount
+                      < ExecutorResources.getTaskSlotCount(session.resources.context());
+          if (isResponseDue) {
+            answerPoll();
+          }
         });
   }
 

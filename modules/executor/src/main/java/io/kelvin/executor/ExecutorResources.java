@@ -27,11 +27,15 @@ record ExecutorResources(
         peers,
         new ReplicaReader(context, peers),
         new IndexCache(budget.getIndexCacheBytes()),
-        new TaskScheduler(TASK_SLOTS_PER_CORE * context.node().getCoreCount()),
+        new TaskScheduler(getTaskSlotCount(context)),
         new SpeedMeter(),
         new BufferPool(budget.getTaskPoolBytes()),
         new BufferPool(budget.getReceivePoolBytes()),
         new BufferPool(budget.getFinishPoolBytes()));
+  }
+
+  static int getTaskSlotCount(ExecutorContext context) {
+    return TASK_SLOTS_PER_CORE * context.node().getCoreCount();
   }
 
   long getNanos() {
