@@ -2,9 +2,6 @@ package io.kelvin.result;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
 import net.jpountz.lz4.LZ4Exception;
 import net.jpountz.lz4.LZ4Factory;
 
@@ -29,78 +26,15 @@ import net.jpountz.lz4.LZ4Factory;
 @SuppressWarnings(
     "ByteBufferBackingArray") // This class allocates the buffers whose arrays it uses.
 public final class BloscFrame {
-  private static final int HEADER_BYTES = 16;
-  private static final byte FORMAT_VERSION = 2;
-  private static final byte LZ4_VERSION = 1;
-  private static final byte SHUFFLED_LZ4_FLAGS = 0x21;
-  private static final byte UNCOMPRESSED_FLAG = 0x02;
-
-  /** Blosc readers split a block into planes only if it has this many elements. */
-  private static final int MIN_PLANE_BYTES = 128;
-
-  /** A block of planes of this size stays in the L2 cache between shuffle and compression. */
-  private static final int MAX_PLANE_BYTES = 32 << 10;
+  static final int HEADER_BYTES = 16;
+  static final byte FORMAT_VERSION = 2;
+  static final byte SHUFFLED_LZ4_FLAGS = 0x21;
+  static final byte UNCOMPRESSED_FLAG = 0x02;
 
   private BloscFrame() {}
 
-  /** Encodes the remaining bytes of {@code source}, which are elements of 4 or 8 bytes. */
-  static byte[] encodeFrame(ByteBuffer source, int elementBytes) {
-    ByteBuffer input = source.slice().order(ByteOrder.LITTLE_ENDIAN);
-    int length = input.remaining();
-    int blockBytes = Math.min(length, MAX_PLANE_BYTES * elementBytes);
-    List<List<byte[]>> blocks = new ArrayList<>();
-    long compressedBytes = 0;
-    if (length >= MIN_PLANE_BYTES * elementBytes) {
-      ByteBuffer planes = allocateBuffer(blockBytes);
-      for (int offset = 0; offset < length; offset += blockBytes) {
-        int byteCount = Math.min(blockBytes, length - offset);
-        ByteShuffle.shuffleBytes(input, offset, byteCount, elementBytes, planes);
-        blocks.add(compressStreams(planes, byteCount, byteCount == blockBytes ? elementBytes : 1));
-        compressedBytes += Integer.BYTES;
-        for (byte[] stream : blocks.getLast()) {
-          compressedBytes += Integer.BYTES + stream.length;
-        }
-      }
-    }
-    boolean isCompressed = !blocks.isEmpty() && compressedBytes < length;
-    ByteBuffer frame =
-        allocateBuffer(HEADER_BYTES + (isCompressed ? (int) compressedBytes : length));
-    frame.put(FORMAT_VERSION).put(LZ4_VERSION);
-    frame.put((byte) (SHUFFLED_LZ4_FLAGS | (isCompressed ? 0 : UNCOMPRESSED_FLAG)));
-    frame.put((byte) elementBytes).putInt(length).putInt(blockBytes).putInt(frame.capacity());
-    if (!isCompressed) {
-      return frame.put(input).array();
-    }
-    frame.position(HEADER_BYTES + blocks.size() * Integer.BYTES);
-    for (int block = 0; block < blocks.size(); block++) {
-      frame.putInt(HEADER_BYTES + block * Integer.BYTES, frame.position());
-      for (byte[] stream : blocks.get(block)) {
-        frame.putInt(stream.length).put(stream);
-      }
-    }
-    return frame.array();
-  }
-
-  private static ByteBuffer allocateBuffer(int byteCount) {
-    return ByteBuffer.allocate(byteCount).order(ByteOrder.LITTLE_ENDIAN);
-  }
-
-  private static List<byte[]> compressStreams(ByteBuffer planes, int length, int streamCount) {
-    int streamBytes = length / streamCount;
-    ByteBuffer compressed = allocateBuffer(RunCompressor.getMaxCompressedLength(streamBytes));
-    List<byte[]> streams = new ArrayList<>();
-    for (int start = 0; start < length; start += streamBytes) {
-      RunCompressor.compressRuns(planes, start, start + streamBytes, compressed.clear());
-      streams.add(
-          compressed.position() < streamBytes
-              ? Arrays.copyOf(compressed.array(), compressed.position())
-              : Arrays.copyOfRange(planes.array(), start, start + streamBytes));
-    }
-    return streams;
-  }
-
   /**
-   * Decodes a frame of {@link #encodeFrame}.
+   * Decodes a frame of {@link BloscEncoder}.
    *
    * @throws IllegalArgumentException if it is damaged, or does not hold {@code length} bytes
    */
@@ -152,7 +86,17 @@ public final class BloscFrame {
         }
         position += size;
       }
-      ByteShuffle.unshuffleBytes(planes, length, elementBytes, decoded, block * blockBytes);
+      unshuffleBytes(planes, length, elementBytes, decoded, block * blockBytes);
+    }
+  }
+
+  private static void unshuffleBytes(
+      byte[] planes, int length, int elementBytes, byte[] target, int targetOffset) {
+    int count = length / elementBytes;
+    for (int plane = 0; plane < elementBytes; plane++) {
+      for (int element = 0; element < count; element++) {
+        target[targetOffset + element * elementBytes + plane] = planes[plane * count + element];
+      }
     }
   }
 }

@@ -1,67 +1,59 @@
 package io.kelvin.result;
 
 import java.nio.ByteBuffer;
+import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.ShortVector;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorShape;
+import jdk.incubator.vector.VectorSpecies;
 
-/** Transposes elements into planes: the first byte of every element, then the second, and so on. */
+/**
+ * Transposes elements into planes: the first byte of every element, then the second, and so on. Not
+ * thread-safe.
+ */
 final class ByteShuffle {
-  private static final long EVEN_BYTES = 0x00FF_00FF_00FF_00FFL;
-  private static final long EVEN_SHORTS = 0x0000_FFFF_0000_FFFFL;
+  private static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_PREFERRED;
+  private static final VectorSpecies<Byte> HALF_BYTES =
+      BYTES.withShape(VectorShape.forBitSize(BYTES.vectorBitSize() / 2));
 
-  private ByteShuffle() {}
+  private byte[] planes = new byte[0];
+  private byte[] scratch = new byte[0];
 
-  /** The buffers are little-endian, and {@code elementBytes} is a multiple of 4. */
-  static void shuffleBytes(
-      ByteBuffer source, int offset, int length, int elementBytes, ByteBuffer planes) {
-    int count = length / elementBytes;
-    for (int plane = 0; plane < elementBytes; plane += Integer.BYTES) {
-      shuffleFourPlanes(source, offset + plane, elementBytes, count, planes, plane * count);
+  /**
+   * Returns the planes of {@code length} bytes of {@code source}, which are valid until the next
+   * call. {@code elementBytes} is a power of two.
+   */
+  byte[] shuffleBytes(ByteBuffer source, int offset, int length, int elementBytes) {
+    if (planes.length < length) {
+      planes = new byte[length];
+      scratch = new byte[length];
     }
-    for (int element = count & -Long.BYTES; element < count; element++) {
-      for (int plane = 0; plane < elementBytes; plane++) {
-        planes.put(plane * count + element, source.get(offset + element * elementBytes + plane));
-      }
+    source.get(offset, planes, 0, length);
+    // Each pass moves the lowest bit of a byte's index to the top.
+    for (int planeCount = 1; planeCount < elementBytes; planeCount *= 2) {
+      byte[] target = scratch;
+      separateBytes(planes, length / 2, target);
+      scratch = planes;
+      planes = target;
     }
+    return planes;
   }
 
-  /** Transposes 8 elements at a time, as two 4 x 4 byte matrices in the halves of four longs. */
-  private static void shuffleFourPlanes(
-      ByteBuffer source, int offset, int stride, int count, ByteBuffer target, int targetOffset) {
-    for (int element = 0; element <= count - Long.BYTES; element += Long.BYTES) {
-      int position = offset + element * stride;
-      long first = loadPair(source, position, stride);
-      long second = loadPair(source, position + stride, stride);
-      long third = loadPair(source, position + 2 * stride, stride);
-      long fourth = loadPair(source, position + 3 * stride, stride);
-
-      long swap = ((first >>> Byte.SIZE) ^ second) & EVEN_BYTES;
-      first ^= swap << Byte.SIZE;
-      second ^= swap;
-      swap = ((third >>> Byte.SIZE) ^ fourth) & EVEN_BYTES;
-      third ^= swap << Byte.SIZE;
-      fourth ^= swap;
-
-      swap = ((first >>> Short.SIZE) ^ third) & EVEN_SHORTS;
-      target.putLong(targetOffset + element, first ^ (swap << Short.SIZE));
-      target.putLong(targetOffset + 2 * count + element, third ^ swap);
-      swap = ((second >>> Short.SIZE) ^ fourth) & EVEN_SHORTS;
-      target.putLong(targetOffset + count + element, second ^ (swap << Short.SIZE));
-      target.putLong(targetOffset + 3 * count + element, fourth ^ swap);
+  /** Writes the first byte of every pair, and then the second byte of every pair. */
+  private static void separateBytes(byte[] source, int pairCount, byte[] target) {
+    int pair = 0;
+    for (; pair < HALF_BYTES.loopBound(pairCount); pair += HALF_BYTES.length()) {
+      ShortVector pairs = ByteVector.fromArray(BYTES, source, 2 * pair).reinterpretAsShorts();
+      ((ByteVector) pairs.convertShape(VectorOperators.S2B, HALF_BYTES, 0)).intoArray(target, pair);
+      ((ByteVector)
+              pairs
+                  .lanewise(VectorOperators.LSHR, Byte.SIZE)
+                  .convertShape(VectorOperators.S2B, HALF_BYTES, 0))
+          .intoArray(target, pairCount + pair);
     }
-  }
-
-  /** Returns four bytes of an element in the low half, and of the fourth next one in the high. */
-  private static long loadPair(ByteBuffer source, int position, int stride) {
-    return Integer.toUnsignedLong(source.getInt(position))
-        | ((long) source.getInt(position + 4 * stride) << Integer.SIZE);
-  }
-
-  static void unshuffleBytes(
-      byte[] planes, int length, int elementBytes, byte[] target, int targetOffset) {
-    int count = length / elementBytes;
-    for (int plane = 0; plane < elementBytes; plane++) {
-      for (int element = 0; element < count; element++) {
-        target[targetOffset + element * elementBytes + plane] = planes[plane * count + element];
-      }
+    for (; pair < pairCount; pair++) {
+      target[pair] = source[2 * pair];
+      target[pairCount + pair] = source[2 * pair + 1];
     }
   }
 }

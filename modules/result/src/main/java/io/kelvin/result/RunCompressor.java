@@ -1,13 +1,16 @@
 package io.kelvin.result;
 
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 
 /**
  * Writes LZ4 blocks whose only matches are runs of one byte. In byte planes of results, runs are
  * nearly all that a full match search finds; see journal/result-codec.md.
  */
 final class RunCompressor {
-  private static final long BYTE_REPEATER = 0x0101_0101_0101_0101L;
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final int MIN_MATCH_LENGTH = 4;
   private static final int MAX_NIBBLE = 15;
   private static final int MAX_LENGTH_BYTE = 255;
@@ -22,36 +25,50 @@ final class RunCompressor {
   }
 
   /**
-   * Compresses bytes {@code [start, end)} of {@code source} to the position of {@code target}, and
-   * advances it. Both buffers are little-endian and have arrays.
+   * Compresses bytes {@code [start, end)} of {@code source} to {@code target} at {@code offset},
+   * and returns the offset of the output's end.
    */
-  static void compressRuns(ByteBuffer source, int start, int end, ByteBuffer target) {
+  static int compressRuns(byte[] source, int start, int end, byte[] target, int offset) {
     int lastWord = end - LITERAL_TAIL_BYTES - Long.BYTES;
     int literalStart = start;
-    int position = start;
-    while (position <= lastWord) {
-      long word = source.getLong(position);
-      if (word != (word & 0xFF) * BYTE_REPEATER) {
-        position += Long.BYTES;
-        continue;
-      }
+    for (int position = findRun(source, start, lastWord);
+        position <= lastWord;
+        position = findRun(source, position, lastWord)) {
+      long word = getWord(source, position);
       int runStart = position;
       if (position - Long.BYTES >= literalStart) {
-        runStart -= Long.numberOfLeadingZeros(source.getLong(position - Long.BYTES) ^ word) >> 3;
+        runStart -= Long.numberOfLeadingZeros(getWord(source, position - Long.BYTES) ^ word) >> 3;
       }
       position = findRunEnd(source, position + Long.BYTES, lastWord, word);
       // The run's first byte is a literal, which a match at distance 1 repeats.
       int matchCode = position - (runStart + 1) - MIN_MATCH_LENGTH;
-      writeLiterals(source, literalStart, runStart + 1, Math.min(matchCode, MAX_NIBBLE), target);
-      writeLengthBytes(matchCode, target.putShort((short) 1));
+      offset = writeLiterals(source, literalStart, runStart + 1, matchCode, target, offset);
+      target[offset++] = 1;
+      target[offset++] = 0;
+      offset = writeLengthBytes(matchCode, target, offset);
       literalStart = position;
     }
-    writeLiterals(source, literalStart, end, 0, target);
+    return writeLiterals(source, literalStart, end, 0, target, offset);
   }
 
-  private static int findRunEnd(ByteBuffer source, int position, int lastWord, long runWord) {
+  private static long getWord(byte[] source, int position) {
+    return (long) WORDS.get(source, position);
+  }
+
+  /** Returns the position of the next word of equal bytes, or one past {@code lastWord}. */
+  private static int findRun(byte[] source, int position, int lastWord) {
     for (; position <= lastWord; position += Long.BYTES) {
-      long difference = source.getLong(position) ^ runWord;
+      long word = getWord(source, position);
+      if (word == Long.rotateLeft(word, Byte.SIZE)) {
+        break;
+      }
+    }
+    return position;
+  }
+
+  private static int findRunEnd(byte[] source, int position, int lastWord, long runWord) {
+    for (; position <= lastWord; position += Long.BYTES) {
+      long difference = getWord(source, position) ^ runWord;
       if (difference != 0) {
         return position + (Long.numberOfTrailingZeros(difference) >> 3);
       }
@@ -59,18 +76,20 @@ final class RunCompressor {
     return position;
   }
 
-  private static void writeLiterals(
-      ByteBuffer source, int start, int end, int matchNibble, ByteBuffer target) {
+  private static int writeLiterals(
+      byte[] source, int start, int end, int matchCode, byte[] target, int offset) {
     int length = end - start;
-    target.put((byte) ((Math.min(length, MAX_NIBBLE) << 4) | matchNibble));
-    writeLengthBytes(length, target);
-    target.put(source.array(), source.arrayOffset() + start, length);
+    target[offset] = (byte) ((Math.min(length, MAX_NIBBLE) << 4) | Math.min(matchCode, MAX_NIBBLE));
+    offset = writeLengthBytes(length, target, offset + 1);
+    System.arraycopy(source, start, target, offset, length);
+    return offset + length;
   }
 
   /** Writes the part of {@code length} that its nibble of the token cannot hold. */
-  private static void writeLengthBytes(int length, ByteBuffer target) {
+  private static int writeLengthBytes(int length, byte[] target, int offset) {
     for (int rest = length - MAX_NIBBLE; rest >= 0; rest -= MAX_LENGTH_BYTE) {
-      target.put((byte) Math.min(rest, MAX_LENGTH_BYTE));
+      target[offset++] = (byte) Math.min(rest, MAX_LENGTH_BYTE);
     }
+    return offset;
   }
 }

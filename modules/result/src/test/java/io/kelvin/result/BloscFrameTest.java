@@ -39,7 +39,7 @@ final class BloscFrameTest {
         for (int trial = 0; trial <= 20_000 / elementCount; trial++) {
           byte[] bytes = generateElements(random, elementCount, elementBytes, maxRunLength);
           ByteBuffer source = ByteBuffer.allocate(bytes.length + 3).position(3).put(bytes);
-          byte[] frame = BloscFrame.encodeFrame(source.position(3), elementBytes);
+          byte[] frame = BloscEncoder.encodeFrame(source.position(3), elementBytes);
           assertEquals(3, source.position());
           assertTrue(frame.length <= bytes.length + 16);
           assertArrayEquals(bytes, BloscFrame.decodeFrame(frame, bytes.length));
@@ -50,13 +50,13 @@ final class BloscFrameTest {
 
   @Test
   void constantElementsShrinkAHundredfold() {
-    assertTrue(BloscFrame.encodeFrame(ByteBuffer.allocate(1 << 20), 4).length < (1 << 20) / 100);
+    assertTrue(BloscEncoder.encodeFrame(ByteBuffer.allocate(1 << 20), 4).length < (1 << 20) / 100);
   }
 
   @Test
   void truncatedFrameIsRejected() {
     byte[] bytes = generateElements(new Random(1), 500, 4, 50);
-    byte[] frame = BloscFrame.encodeFrame(ByteBuffer.wrap(bytes), 4);
+    byte[] frame = BloscEncoder.encodeFrame(ByteBuffer.wrap(bytes), 4);
     for (int length = 0; length < frame.length; length++) {
       byte[] truncated = Arrays.copyOf(frame, length);
       assertThrows(
