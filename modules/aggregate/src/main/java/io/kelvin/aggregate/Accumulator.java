@@ -37,4 +37,7 @@ interface Accumulator {
   void importGroup(int start, long mask, ByteBuffer source);
 
   VariableState getVariableState();
+
+  /** Returns the arrays of the elements to {@link ArrayPool}. No other call may follow. */
+  void releaseElements();
 }

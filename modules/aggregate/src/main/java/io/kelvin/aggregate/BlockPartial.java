@@ -38,7 +38,7 @@ public interface BlockPartial extends AutoCloseable {
   /** Returns one dense little-endian heap buffer per result array. Read-only. */
   ByteBuffer[] finish();
 
-  /** Releases every reservation and deletes every spill file. Idempotent. */
+  /** Releases every reservation and deletes every spill file. Only {@code close} may follow. */
   @Override
   void close();
 }

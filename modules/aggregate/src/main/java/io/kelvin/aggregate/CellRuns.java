@@ -1,14 +1,18 @@
 package io.kelvin.aggregate;
 
 import static io.kelvin.aggregate.Species.DOUBLE_LANES;
+import static io.kelvin.aggregate.Species.FLOATS;
 import static io.kelvin.aggregate.Species.INTS;
 import static io.kelvin.aggregate.Species.INT_LANES;
 import static io.kelvin.aggregate.Species.LONGS;
 
-import io.kelvin.core.Batch;
+import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorShuffle;
+import jdk.incubator.vector.VectorSpecies;
 
 /**
  * The runs of consecutive readings in one cell, within a batch.
@@ -17,107 +21,216 @@ import jdk.incubator.vector.VectorOperators;
  * faster to reduce a run in registers and update the cell once. See journal/accumulator-kernels.md.
  */
 final class CellRuns {
+  /** Longer runs are cut, which bounds their sums. */
+  static final int MAX_LENGTH = 128;
+
   /** The mean run length below which the runs are not listed. */
-  private static final int MIN_MEAN_LENGTH = 6;
+  private static final int MIN_MEAN_LENGTH = INT_LANES == 16 ? 3 : 4;
 
-  private static final int UNROLL_COUNT = 4;
+  /** The number of vectors of a batch from which the mean run length is estimated. */
+  private static final int SAMPLE_COUNT = 8;
 
-  /** The index of each run's first reading, followed by the reading count. */
-  final int[] starts = new int[Batch.CAPACITY / MIN_MEAN_LENGTH + Batch.PADDING];
+  /** The kernels are written for these sizes; smaller vectors have no fast compression. */
+  private static final boolean HAS_KERNELS = INT_LANES == 8 || INT_LANES == 16;
 
-  final int[] cells = new int[starts.length];
-  private final long[] boundaryMasks = new long[Batch.CAPACITY / Long.SIZE];
-  private int runCount;
+  // Each shuffle gives a lane the value of the lane that is 1, 2, 4 or 8 before it, or of lane 0.
+  private static final VectorShuffle<Integer> INTS_BY_1 = createShift(INTS, 1);
+  private static final VectorShuffle<Integer> INTS_BY_2 = createShift(INTS, 2);
+  private static final VectorShuffle<Integer> INTS_BY_4 = createShift(INTS, 4);
+  private static final VectorShuffle<Integer> INTS_BY_8 = createShift(INTS, 8);
+  private static final VectorShuffle<Long> LONGS_BY_1 = createShift(LONGS, 1);
+  private static final VectorShuffle<Long> LONGS_BY_2 = createShift(LONGS, 2);
+  private static final VectorShuffle<Long> LONGS_BY_4 = createShift(LONGS, 4);
+  private static final VectorShuffle<Integer> LAST_INT = INTS.shuffleFromOp(_ -> INT_LANES - 1);
+  private static final VectorShuffle<Long> LAST_LONG = LONGS.shuffleFromOp(_ -> DOUBLE_LANES - 1);
+
+  /** The index of each run's last reading. */
+  private final int[] lastIndices = new int[Workspace.LENGTH];
+
+  private final int[] runCells = new int[Workspace.LENGTH];
+  private int[] readingCells = runCells;
   private int readingCount;
+  private int runCount;
+  private boolean isListed;
+
+  private static <E> VectorShuffle<E> createShift(VectorSpecies<E> species, int distance) {
+    return species.shuffleFromOp(lane -> Math.max(0, lane - distance));
+  }
 
   void findRuns(int[] readingCells, int readingCount) {
+    this.readingCells = readingCells;
     this.readingCount = readingCount;
-    int maskCount = Math.ceilDiv(readingCount, Long.SIZE);
-    runCount = 1;
-    for (int maskIndex = 0; maskIndex < maskCount; maskIndex++) {
-      int start = maskIndex * Long.SIZE;
-      int validCount = readingCount - 1 - start;
-      long mask = findBoundaries(readingCells, start);
-      if (validCount < Long.SIZE) {
-        mask &= (1L << validCount) - 1;
-      }
-      boundaryMasks[maskIndex] = mask;
-      runCount += Long.bitCount(mask);
-      if (!isListed()) {
-        return;
-      }
-    }
-    listRuns(readingCells, maskCount);
+    isListed = HAS_KERNELS && hasLongRuns(readingCells, readingCount);
+    runCount = isListed ? listRuns(readingCells, readingCount) : readingCount;
   }
 
-  /** Returns a mask whose bit i is set if reading {@code start + i} ends a run. */
-  private static long findBoundaries(int[] cells, int start) {
-    long mask = 0;
-    for (int offset = 0; offset < Long.SIZE; offset += INT_LANES) {
-      IntVector current = IntVector.fromArray(INTS, cells, start + offset);
-      IntVector next = IntVector.fromArray(INTS, cells, start + offset + 1);
-      mask |= current.compare(VectorOperators.NE, next).toLong() << offset;
+  private static boolean hasLongRuns(int[] cells, int length) {
+    if (length <= INT_LANES) {
+      return false;
     }
-    return mask;
+    int step = (length - INT_LANES - 1) / (SAMPLE_COUNT - 1);
+    int endCount = 0;
+    for (int sample = 0; sample < SAMPLE_COUNT; sample++) {
+      endCount +=
+          IntVector.fromArray(INTS, cells, sample * step)
+              .compare(VectorOperators.NE, IntVector.fromArray(INTS, cells, sample * step + 1))
+              .trueCount();
+    }
+    return endCount * MIN_MEAN_LENGTH <= SAMPLE_COUNT * INT_LANES;
   }
 
-  private void listRuns(int[] readingCells, int maskCount) {
-    int[] starts = this.starts;
-    int listedCount = 1;
-    for (int maskIndex = 0; maskIndex < maskCount; maskIndex++) {
-      long mask = boundaryMasks[maskIndex];
-      int base = maskIndex * Long.SIZE + 1;
-      int run = listedCount;
-      listedCount += Long.bitCount(mask);
-      // Writing surplus entries, which the next mask overwrites, makes the loop predictable.
-      do {
-        for (int offset = 0; offset < UNROLL_COUNT; offset++) {
-          starts[run + offset] = base + Long.numberOfTrailingZeros(mask);
-          mask &= mask - 1;
-        }
-        run += UNROLL_COUNT;
-      } while (mask != 0);
+  private int listRuns(int[] cells, int length) {
+    int[] lastIndices = this.lastIndices;
+    IntVector indices = IntVector.zero(INTS).addIndex(1);
+    int listedCount = 0;
+    for (int index = 0; index < length; index += INT_LANES) {
+      VectorMask<Integer> ends =
+          IntVector.fromArray(INTS, cells, index)
+              .compare(VectorOperators.NE, IntVector.fromArray(INTS, cells, index + 1))
+              .or(indices.and(MAX_LENGTH - 1).eq(MAX_LENGTH - 1));
+      indices.compress(ends).intoArray(lastIndices, listedCount);
+      listedCount += ends.trueCount();
+      indices = indices.add(INT_LANES);
     }
-    starts[runCount] = readingCount;
-    for (int run = 0; run < runCount; run++) {
-      cells[run] = readingCells[starts[run]];
+    // The padding may have added entries.
+    while (listedCount > 0 && lastIndices[listedCount - 1] >= length - 1) {
+      listedCount--;
     }
+    lastIndices[listedCount++] = length - 1;
+    int[] runCells = this.runCells;
+    for (int run = 0; run < listedCount; run++) {
+      runCells[run] = cells[lastIndices[run]];
+    }
+    return listedCount;
   }
 
-  /** Returns whether the runs are listed. */
+  /** Returns false if the runs are too short to be worth listing, so each reading is its own. */
   boolean isListed() {
-    return runCount * MIN_MEAN_LENGTH <= readingCount;
+    return isListed;
   }
 
   int getRunCount() {
     return runCount;
   }
 
-  /**
-   * Replaces {@code terms}, one per reading, with their sums, one per run, if the runs are listed.
-   * Returns the resulting number of terms.
-   *
-   * <p>Each vector lane forms its own suffix sum, so the lanes of the vector at index i add up to
-   * the sum of all terms from i on. A run's sum is the difference of two such sums.
-   */
-  int sumByRunIfListed(long[] terms) {
-    if (!isListed()) {
-      return readingCount;
+  /** Returns the cell of each run. */
+  int[] getCells() {
+    return isListed ? runCells : readingCells;
+  }
+
+  /** Writes the length of each listed run. */
+  void computeLengths(int[] lengths) {
+    int[] lastIndices = this.lastIndices;
+    lengths[0] = lastIndices[0] + 1;
+    for (int run = 1; run < runCount; run += INT_LANES) {
+      IntVector.fromArray(INTS, lastIndices, run)
+          .sub(IntVector.fromArray(INTS, lastIndices, run - 1))
+          .intoArray(lengths, run);
     }
-    LongVector suffixSums = LongVector.zero(LONGS);
-    suffixSums.intoArray(terms, readingCount);
-    for (int index = (readingCount - 1) & -DOUBLE_LANES; index >= 0; index -= DOUBLE_LANES) {
-      suffixSums = suffixSums.add(LongVector.fromArray(LONGS, terms, index));
-      suffixSums.intoArray(terms, index);
+  }
+
+  /** Replaces {@code terms}, one per reading, with their sums, one per run. */
+  void sumByRun(long[] terms) {
+    if (!isListed) {
+      return;
     }
-    int[] starts = this.starts;
-    long suffixSum = LongVector.fromArray(LONGS, terms, 0).reduceLanes(VectorOperators.ADD);
+    computePrefixSums(terms, readingCount);
+    int[] lastIndices = this.lastIndices;
+    long previousSum = 0;
     for (int run = 0; run < runCount; run++) {
-      long next =
-          LongVector.fromArray(LONGS, terms, starts[run + 1]).reduceLanes(VectorOperators.ADD);
-      terms[run] = suffixSum - next;
-      suffixSum = next;
+      long prefixSum = terms[lastIndices[run]];
+      terms[run] = prefixSum - previousSum;
+      previousSum = prefixSum;
     }
-    return runCount;
+  }
+
+  private static void computePrefixSums(long[] terms, int length) {
+    LongVector lanes = LongVector.zero(LONGS).addIndex(1);
+    VectorMask<Long> from1 = lanes.compare(VectorOperators.GE, 1);
+    VectorMask<Long> from2 = lanes.compare(VectorOperators.GE, 2);
+    VectorMask<Long> from4 = lanes.compare(VectorOperators.GE, 4);
+    LongVector carry = LongVector.zero(LONGS);
+    for (int index = 0; index < length; index += DOUBLE_LANES) {
+      LongVector sums = LongVector.fromArray(LONGS, terms, index);
+      sums = sums.add(sums.rearrange(LONGS_BY_1), from1);
+      sums = sums.add(sums.rearrange(LONGS_BY_2), from2);
+      if (DOUBLE_LANES > 4) {
+        sums = sums.add(sums.rearrange(LONGS_BY_4), from4);
+      }
+      sums.add(carry).intoArray(terms, index);
+      carry = carry.add(sums.rearrange(LAST_LONG));
+    }
+  }
+
+  /**
+   * Writes the sum of {@code values[i] * scale} over each listed run. Every product is an integer,
+   * and the sum of {@link #MAX_LENGTH} of them fits in an int.
+   */
+  void sumByRun(float[] values, float scale, int[] scratch, long[] sums) {
+    computePrefixSums(values, scale, readingCount, scratch);
+    int[] lastIndices = this.lastIndices;
+    int previousSum = 0;
+    for (int run = 0; run < runCount; run++) {
+      int prefixSum = scratch[lastIndices[run]];
+      sums[run] = prefixSum - previousSum;
+      previousSum = prefixSum;
+    }
+  }
+
+  private static void computePrefixSums(float[] values, float scale, int length, int[] target) {
+    IntVector lanes = IntVector.zero(INTS).addIndex(1);
+    VectorMask<Integer> from1 = lanes.compare(VectorOperators.GE, 1);
+    VectorMask<Integer> from2 = lanes.compare(VectorOperators.GE, 2);
+    VectorMask<Integer> from4 = lanes.compare(VectorOperators.GE, 4);
+    VectorMask<Integer> from8 = lanes.compare(VectorOperators.GE, 8);
+    IntVector carry = IntVector.zero(INTS);
+    for (int index = 0; index < length; index += INT_LANES) {
+      IntVector sums =
+          (IntVector)
+              FloatVector.fromArray(FLOATS, values, index)
+                  .mul(scale)
+                  .convert(VectorOperators.F2I, 0);
+      sums = sums.add(sums.rearrange(INTS_BY_1), from1);
+      sums = sums.add(sums.rearrange(INTS_BY_2), from2);
+      sums = sums.add(sums.rearrange(INTS_BY_4), from4);
+      if (INT_LANES > 8) {
+        sums = sums.add(sums.rearrange(INTS_BY_8), from8);
+      }
+      sums = sums.add(carry);
+      sums.intoArray(target, index);
+      carry = sums.rearrange(LAST_INT);
+    }
+  }
+
+  /** Replaces {@code keys}, one per reading, with one per run, and keeps each cell's maximum. */
+  void maximizeByRun(int[] keys) {
+    if (!isListed) {
+      return;
+    }
+    computeRunningMaxima(readingCells, keys, readingCount);
+    int[] lastIndices = this.lastIndices;
+    for (int run = 0; run < runCount; run++) {
+      keys[run] = keys[lastIndices[run]];
+    }
+  }
+
+  /** Raises each key to the maximum of its run so far, or to an earlier key of the same cell. */
+  private static void computeRunningMaxima(int[] cells, int[] keys, int length) {
+    IntVector carryCell = IntVector.broadcast(INTS, -1);
+    IntVector carryKey = carryCell;
+    for (int index = 0; index < length; index += INT_LANES) {
+      IntVector cell = IntVector.fromArray(INTS, cells, index);
+      IntVector key = IntVector.fromArray(INTS, keys, index);
+      key = key.blend(key.max(key.rearrange(INTS_BY_1)), cell.eq(cell.rearrange(INTS_BY_1)));
+      key = key.blend(key.max(key.rearrange(INTS_BY_2)), cell.eq(cell.rearrange(INTS_BY_2)));
+      key = key.blend(key.max(key.rearrange(INTS_BY_4)), cell.eq(cell.rearrange(INTS_BY_4)));
+      if (INT_LANES > 8) {
+        key = key.blend(key.max(key.rearrange(INTS_BY_8)), cell.eq(cell.rearrange(INTS_BY_8)));
+      }
+      key = key.blend(key.max(carryKey), cell.eq(carryCell));
+      key.intoArray(keys, index);
+      carryCell = cell.rearrange(LAST_INT);
+      carryKey = key.rearrange(LAST_INT);
+    }
   }
 }

@@ -21,6 +21,7 @@ final class CompositePartial implements BlockPartial {
   private final AccumulatorLayout layout;
   private final int cellCount;
   private final Accumulator[] accumulators;
+  private boolean isClosed;
 
   CompositePartial(AccumulatorLayout layout, int cellCount, Accumulator[] accumulators) {
     this.layout = layout;
@@ -30,6 +31,7 @@ final class CompositePartial implements BlockPartial {
 
   @Override
   public void add(Batch batch) {
+    checkOpen();
     if (batch.count == 0) {
       return;
     }
@@ -44,6 +46,8 @@ final class CompositePartial implements BlockPartial {
   @Override
   public void merge(BlockPartial other) {
     CompositePartial source = (CompositePartial) other;
+    checkOpen();
+    source.checkOpen();
     if (source == this || source.cellCount != cellCount || !layout.hasSameState(source.layout)) {
       throw new IllegalArgumentException("other must be a distinct partial with the same layout");
     }
@@ -87,6 +91,7 @@ final class CompositePartial implements BlockPartial {
   }
 
   private ByteBuffer exportElements(boolean isDense) {
+    checkOpen();
     long[][] masks = new long[accumulators.length][];
     int[] groupCounts = new int[accumulators.length];
     long byteCount = Integer.BYTES * (1L + accumulators.length);
@@ -119,6 +124,7 @@ final class CompositePartial implements BlockPartial {
 
   @Override
   public void importPiece(ByteBuffer piece) {
+    checkOpen();
     ByteBuffer source = Buffers.viewRemaining(piece);
     try {
       int tag = source.getInt();
@@ -164,13 +170,26 @@ final class CompositePartial implements BlockPartial {
 
   @Override
   public ByteBuffer[] finish() {
+    checkOpen();
     return layout.finishAccumulators(accumulators);
   }
 
   @Override
   public void close() {
+    if (isClosed) {
+      return;
+    }
+    isClosed = true;
     for (Accumulator accumulator : accumulators) {
       accumulator.getVariableState().close();
+      accumulator.releaseElements();
+    }
+  }
+
+  /** The arrays of a closed partial may belong to another query. */
+  private void checkOpen() {
+    if (isClosed) {
+      throw new IllegalStateException("the partial has been closed");
     }
   }
 }

@@ -24,22 +24,22 @@ record CountIndexer(int input) implements CounterIndexer {
     Batch batch = workspace.getBatch();
     CellRuns runs = workspace.getRuns();
     int[] amounts = workspace.ints;
-    if (input != EVERY_READING && hasMissingValue(batch.getValues(input), batch.count)) {
+    if (input != EVERY_READING
+        && batch.mayBeMissing(input)
+        && hasMissingValue(batch.getValues(input), batch.count)) {
       long[] terms = workspace.getLongColumns(1)[0];
       markPresentValues(batch.getValues(input), batch.count, terms);
-      int length = runs.sumByRunIfListed(terms);
-      for (int index = 0; index < length; index++) {
-        amounts[index] = (int) terms[index];
-      }
-      counters.addToWords(runs.isListed() ? runs.cells : batch.cells, amounts, length);
-    } else if (runs.isListed()) {
+      runs.sumByRun(terms);
       for (int run = 0; run < runs.getRunCount(); run++) {
-        amounts[run] = runs.starts[run + 1] - runs.starts[run];
+        amounts[run] = (int) terms[run];
       }
-      counters.addToWords(runs.cells, amounts, runs.getRunCount());
+    } else if (runs.isListed()) {
+      runs.computeLengths(amounts);
     } else {
       counters.incrementWords(batch.cells, batch.count);
+      return;
     }
+    counters.addToWords(runs.getCells(), amounts, runs.getRunCount());
   }
 
   private static boolean hasMissingValue(double[] values, int length) {

@@ -43,7 +43,8 @@ final class Counters implements Accumulator {
     counterCount = Math.multiplyExact(cellCount, indexer.getCountersPerCell());
     packingLog2 = isNarrow ? 1 : 0;
     highBits = isNarrow ? 0x8000_8000 : 0x8000_0000;
-    words = new int[Groups.padToGroups(Math.ceilDiv(counterCount, 1 << packingLog2))];
+    words =
+        ArrayPool.allocateInts(Groups.padToGroups(Math.ceilDiv(counterCount, 1 << packingLog2)), 0);
     fullHeadroom = isNarrow ? Short.MAX_VALUE : Integer.MAX_VALUE;
     pageWordsLog2 = isNarrow ? NARROW_PAGE_WORDS_LOG2 : Integer.SIZE - 1;
     pageHeadrooms = new int[((words.length - 1) >> pageWordsLog2) + 1];
@@ -96,8 +97,10 @@ final class Counters implements Accumulator {
   /** Adds {@code amounts[i]} to word {@code indices[i]}, for the current batch. */
   void addToWords(int[] indices, int[] amounts, int length) {
     int[] words = this.words;
-    for (int position = 0; position < length; position++) {
-      words[indices[position]] += amounts[position];
+    for (int first = 0; first < SCATTER_STRIDE; first++) {
+      for (int position = first; position < length; position += SCATTER_STRIDE) {
+        words[indices[position]] += amounts[position];
+      }
     }
   }
 
@@ -148,6 +151,11 @@ final class Counters implements Accumulator {
   @Override
   public int getElementCount() {
     return words.length;
+  }
+
+  @Override
+  public void releaseElements() {
+    ArrayPool.releaseArray(words);
   }
 
   @Override

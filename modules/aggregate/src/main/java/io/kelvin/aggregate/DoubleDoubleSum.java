@@ -2,6 +2,7 @@ package io.kelvin.aggregate;
 
 import static io.kelvin.aggregate.Species.DOUBLES;
 import static io.kelvin.aggregate.Species.DOUBLE_LANES;
+import static io.kelvin.aggregate.Species.LONGS;
 
 import io.kelvin.core.Batch;
 import java.nio.ByteBuffer;
@@ -28,7 +29,7 @@ final class DoubleDoubleSum extends SumAccumulator {
     super(cellCount, context);
     this.input = input;
     this.term = term;
-    pairs = new double[2 * getElementCount()];
+    pairs = ArrayPool.allocateDoubles(2 * getElementCount());
   }
 
   /** Returns the rounding error of {@code sum = left + right}, by Knuth's two-sum algorithm. */
@@ -40,52 +41,89 @@ final class DoubleDoubleSum extends SumAccumulator {
   @Override
   public void add(Workspace workspace) {
     Batch batch = workspace.getBatch();
-    double[] source = term.computeTerms(workspace, input, overflow);
-    double[] terms = workspace.doubles;
-    double maxMagnitude = copyPresentTerms(source, batch.count, terms);
-    if (!workspace.getRuns().isListed() || !tryAddRuns(workspace, maxMagnitude)) {
+    double[] terms = term.computeTerms(workspace, input, overflow);
+    if (batch.mayBeMissing(input)) {
+      replaceMissingTerms(terms, batch.count, workspace.doubles);
+      terms = workspace.doubles;
+    }
+    if (!workspace.getRuns().isListed() || !tryAddRuns(workspace, terms)) {
       addTerms(batch.cells, terms, batch.count);
     }
   }
 
-  /** Copies the terms with 0 for NaN and for the padding, and returns the largest magnitude. */
-  private static double copyPresentTerms(double[] source, int length, double[] target) {
-    System.arraycopy(source, 0, target, 0, length);
+  /** Copies the terms with 0 for NaN. */
+  private static void replaceMissingTerms(double[] source, int length, double[] target) {
     DoubleVector zeros = DoubleVector.zero(DOUBLES);
-    zeros.intoArray(target, length);
-    DoubleVector maxima = zeros;
     for (int index = 0; index < length; index += DOUBLE_LANES) {
-      DoubleVector vector = DoubleVector.fromArray(DOUBLES, target, index);
-      vector = zeros.blend(vector, vector.eq(vector));
-      vector.intoArray(target, index);
-      maxima = maxima.blend(vector.abs(), maxima.lt(vector.abs()));
+      DoubleVector vector = DoubleVector.fromArray(DOUBLES, source, index);
+      zeros.blend(vector, vector.eq(vector)).intoArray(target, index);
     }
-    return maxima.reduceLanes(VectorOperators.MAX);
+  }
+
+  private static double findMaxMagnitude(double[] terms, int length) {
+    // Magnitudes have the order of their bits.
+    LongVector maxima = LongVector.zero(LONGS);
+    int index = 0;
+    for (; index < DOUBLES.loopBound(length); index += DOUBLE_LANES) {
+      maxima = maxima.max(DoubleVector.fromArray(DOUBLES, terms, index).abs().reinterpretAsLongs());
+    }
+    double maximum = Double.longBitsToDouble(maxima.reduceLanes(VectorOperators.MAX));
+    for (; index < length; index++) {
+      maximum = Math.max(maximum, Math.abs(terms[index]));
+    }
+    return maximum;
   }
 
   /** Adds one sum per run and limb, unless the terms need more than two fixed-point limbs. */
-  private boolean tryAddRuns(Workspace workspace, double maxMagnitude) {
+  private boolean tryAddRuns(Workspace workspace, double[] terms) {
+    double maxMagnitude = findMaxMagnitude(terms, workspace.getBatch().count);
     int highExponent = Math.getExponent(maxMagnitude) + 1 - LIMB_BITS;
     if (Math.abs(highExponent) > FixedPointSum.MAX_UNIT_EXPONENT) {
       return maxMagnitude == 0;
     }
-    double[] terms = workspace.doubles;
     long[][] limbs = workspace.getLongColumns(2);
     if (!trySplitTerms(terms, workspace.getBatch().count, highExponent, limbs[0], limbs[1])) {
       return false;
     }
     CellRuns runs = workspace.getRuns();
-    int runCount = runs.getRunCount();
-    for (int limb = 0; limb < 2; limb++) {
-      long[] sums = limbs[limb];
-      runs.sumByRunIfListed(sums);
-      double unit = Math.scalb(1.0, highExponent - limb * LIMB_BITS);
-      for (int run = 0; run < runCount; run++) {
-        terms[run] = (double) sums[run] * unit;
-      }
-      addTerms(runs.cells, terms, runCount);
-    }
+    runs.sumByRun(limbs[0]);
+    runs.sumByRun(limbs[1]);
+    addLimbs(runs.getCells(), limbs[0], limbs[1], runs.getRunCount(), highExponent);
     return true;
+  }
+
+  /** Adds both limbs of each run in one update: the low limb goes straight to the error. */
+  private void addLimbs(
+      int[] cells, long[] highLimbs, long[] lowLimbs, int length, int highExponent) {
+    double[] pairs = this.pairs;
+    double highUnit = Math.scalb(1.0, highExponent);
+    double lowUnit = Math.scalb(1.0, highExponent - LIMB_BITS);
+    for (int index = 0; index < length; index++) {
+      int offset = 2 * cells[index];
+      double high = (double) highLimbs[index] * highUnit;
+      double low = (double) lowLimbs[index] * lowUnit;
+      double oldSum = pairs[offset];
+      double oldError = pairs[offset + 1];
+      double sum = oldSum + high;
+      double sumError = getSumError(oldSum, high, sum);
+      double addend = low + sumError;
+      double error = oldError + addend;
+      if (isExact(low, sumError, addend) && isExact(oldError, addend, error)) {
+        pairs[offset] = sum;
+        pairs[offset + 1] = error;
+      } else {
+        addToElement(cells[index], high);
+        addToElement(cells[index], low);
+      }
+    }
+  }
+
+  /**
+   * Returns whether {@code sum = left + right} was not rounded. The difference from the operand of
+   * greater magnitude is exact, so both tests hold only then. An overflow makes them fail.
+   */
+  private static boolean isExact(double left, double right, double sum) {
+    return sum - left == right && sum - right == left;
   }
 
   private static boolean trySplitTerms(
@@ -94,18 +132,21 @@ final class DoubleDoubleSum extends SumAccumulator {
         DoubleVector.broadcast(DOUBLES, FixedPointSum.getConversionBias(highExponent));
     DoubleVector lowBias =
         DoubleVector.broadcast(DOUBLES, FixedPointSum.getConversionBias(highExponent - LIMB_BITS));
-    LongVector residueBits = LongVector.zero(Species.LONGS);
+    LongVector residueBits = LongVector.zero(LONGS);
+    LongVector lastBits = residueBits;
     for (int index = 0; index < length; index += DOUBLE_LANES) {
       DoubleVector vector = DoubleVector.fromArray(DOUBLES, terms, index);
       DoubleVector high = vector.add(highBias);
       DoubleVector remainder = vector.sub(high.sub(highBias));
       DoubleVector low = remainder.add(lowBias);
-      residueBits = residueBits.or(remainder.sub(low.sub(lowBias)).reinterpretAsLongs());
+      residueBits = residueBits.or(lastBits);
+      lastBits = remainder.sub(low.sub(lowBias)).reinterpretAsLongs();
       high.reinterpretAsLongs().sub(highBias.reinterpretAsLongs()).intoArray(highLimbs, index);
       low.reinterpretAsLongs().sub(lowBias.reinterpretAsLongs()).intoArray(lowLimbs, index);
     }
-    // The shift drops the sign bit of -0.0.
-    return residueBits.reduceLanes(VectorOperators.OR) << 1 == 0;
+    // The last vector may include padding. The shift drops the sign bit of -0.0.
+    lastBits = lastBits.blend(0, LONGS.indexInRange((length - 1) & -DOUBLE_LANES, length).not());
+    return residueBits.or(lastBits).reduceLanes(VectorOperators.OR) << 1 == 0;
   }
 
   /** Repeats the common case of {@link #addToElement}, which is too long to be inlined. */
@@ -119,9 +160,7 @@ final class DoubleDoubleSum extends SumAccumulator {
         double sum = oldSum + terms[index];
         double sumError = getSumError(oldSum, terms[index], sum);
         double error = oldError + sumError;
-        // The difference from the operand of greater magnitude is exact, so both tests hold only
-        // if the error was not rounded. An overflow makes them fail.
-        if (error - oldError == sumError && error - sumError == oldError) {
+        if (isExact(oldError, sumError, error)) {
           pairs[offset] = sum;
           pairs[offset + 1] = error;
         } else {
@@ -157,6 +196,11 @@ final class DoubleDoubleSum extends SumAccumulator {
     for (int index = 0; index < otherPairs.length; index++) {
       addToElement(index / 2, otherPairs[index]);
     }
+  }
+
+  @Override
+  public void releaseElements() {
+    ArrayPool.releaseArray(pairs);
   }
 
   @Override

@@ -2,11 +2,15 @@ package io.kelvin.aggregate;
 
 import static io.kelvin.aggregate.Species.DOUBLES;
 import static io.kelvin.aggregate.Species.DOUBLE_LANES;
+import static io.kelvin.aggregate.Species.HALF_FLOATS;
+import static io.kelvin.aggregate.Species.LONGS;
 
 import io.kelvin.core.Batch;
 import java.nio.ByteBuffer;
 import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorOperators;
 
 /**
  * Sums of values that are all multiples of {@code 2^unitExponent}, as 64-bit integers.
@@ -29,6 +33,9 @@ final class FixedPointSum extends SumAccumulator {
   private final double unit;
   private final long[] sums;
 
+  /** Whether float32 arithmetic converts a value to units, and a run's sum fits in an int. */
+  private final boolean hasIntRunSums;
+
   /** The number of readings that can follow a scan without checks. */
   private final long fullHeadroom;
 
@@ -39,7 +46,10 @@ final class FixedPointSum extends SumAccumulator {
     this.input = input;
     this.unitExponent = unitExponent;
     unit = Math.scalb(1.0, unitExponent);
-    sums = new long[getElementCount()];
+    sums = ArrayPool.allocateLongs(getElementCount(), 0);
+    hasIntRunSums =
+        (long) CellRuns.MAX_LENGTH << valueBits <= 1L << (Integer.SIZE - 1)
+            && Math.abs(unitExponent) < Float.MAX_EXPONENT;
     fullHeadroom = (ELEMENT_LIMIT / 2) >> valueBits;
     headroom = fullHeadroom;
   }
@@ -53,10 +63,21 @@ final class FixedPointSum extends SumAccumulator {
   public void add(Workspace workspace) {
     Batch batch = workspace.getBatch();
     long[] terms = workspace.getLongColumns(1)[0];
-    convertToUnits(batch.getValues(input), batch.count, getConversionBias(unitExponent), terms);
     CellRuns runs = workspace.getRuns();
-    int length = runs.sumByRunIfListed(terms);
-    int[] cells = runs.isListed() ? runs.cells : batch.cells;
+    float[] floats = batch.getFloats(input);
+    if (floats != null && hasIntRunSums && runs.isListed()) {
+      runs.sumByRun(floats, (float) (1 / unit), workspace.ints, terms);
+    } else {
+      double bias = getConversionBias(unitExponent);
+      if (floats != null && !batch.mayBeMissing(input)) {
+        convertToUnits(floats, batch.count, bias, terms);
+      } else {
+        convertToUnits(batch.getValues(input), batch.count, bias, terms);
+      }
+      runs.sumByRun(terms);
+    }
+    int length = runs.getRunCount();
+    int[] cells = runs.getCells();
     if (fullHeadroom < Math.max(sums.length, Batch.CAPACITY)) {
       for (int index = 0; index < length; index++) {
         addToElement(cells[index], terms[index]);
@@ -64,13 +85,37 @@ final class FixedPointSum extends SumAccumulator {
       return;
     }
     if (headroom < batch.count) {
-      for (int cell = 0; cell < sums.length; cell++) {
-        addToElement(cell, 0);
-      }
+      evictLargeElements();
       headroom = fullHeadroom;
     }
     headroom -= batch.count;
     addTerms(cells, terms, length);
+  }
+
+  private void evictLargeElements() {
+    LongVector signs = LongVector.zero(LONGS);
+    for (int cell = 0; cell < sums.length; cell += DOUBLE_LANES) {
+      signs = signs.or(LongVector.fromArray(LONGS, sums, cell).add(ELEMENT_LIMIT));
+    }
+    if (signs.reduceLanes(VectorOperators.OR) < 0) {
+      for (int cell = 0; cell < sums.length; cell++) {
+        addToElement(cell, 0);
+      }
+    }
+  }
+
+  /** No value is missing. */
+  private static void convertToUnits(float[] values, int length, double bias, long[] terms) {
+    DoubleVector biases = DoubleVector.broadcast(DOUBLES, bias);
+    LongVector biasBits = biases.reinterpretAsLongs();
+    for (int index = 0; index < length; index += DOUBLE_LANES) {
+      FloatVector.fromArray(HALF_FLOATS, values, index)
+          .convertShape(VectorOperators.F2D, DOUBLES, 0)
+          .add(biases)
+          .reinterpretAsLongs()
+          .sub(biasBits)
+          .intoArray(terms, index);
+    }
   }
 
   private static void convertToUnits(double[] values, int length, double bias, long[] terms) {
@@ -113,6 +158,11 @@ final class FixedPointSum extends SumAccumulator {
     for (int cell = 0; cell < sums.length; cell++) {
       addToElement(cell, otherSums[cell]);
     }
+  }
+
+  @Override
+  public void releaseElements() {
+    ArrayPool.releaseArray(sums);
   }
 
   @Override

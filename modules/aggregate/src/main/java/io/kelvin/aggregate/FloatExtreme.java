@@ -1,13 +1,7 @@
 package io.kelvin.aggregate;
 
-import static io.kelvin.aggregate.Species.INTS;
-import static io.kelvin.aggregate.Species.INT_LANES;
-
 import io.kelvin.core.Batch;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
-import jdk.incubator.vector.IntVector;
-import jdk.incubator.vector.VectorOperators;
 
 /** The greatest key of a float32 {@link KeyField} in each cell: its maximum or minimum. */
 final class FloatExtreme implements Accumulator {
@@ -20,8 +14,7 @@ final class FloatExtreme implements Accumulator {
   FloatExtreme(KeyField field, int cellCount) {
     this.field = field;
     this.cellCount = cellCount;
-    maxima = new int[Groups.padToGroups(cellCount)];
-    Arrays.fill(maxima, EMPTY);
+    maxima = ArrayPool.allocateInts(Groups.padToGroups(cellCount), EMPTY);
   }
 
   @Override
@@ -30,32 +23,8 @@ final class FloatExtreme implements Accumulator {
     int[] keys = workspace.ints;
     field.encodeIntKeys(batch, keys);
     CellRuns runs = workspace.getRuns();
-    if (runs.isListed()) {
-      reduceRuns(runs.starts, runs.getRunCount(), keys);
-      addKeys(runs.cells, keys, runs.getRunCount());
-    } else {
-      addKeys(batch.cells, keys, batch.count);
-    }
-  }
-
-  /** Replaces {@code keys}, one per reading, with their maxima, one per run. */
-  private static void reduceRuns(int[] starts, int runCount, int[] keys) {
-    IntVector empty = IntVector.broadcast(INTS, EMPTY);
-    IntVector lanes = IntVector.zero(INTS).addIndex(1);
-    for (int run = 0; run < runCount; run++) {
-      int index = starts[run];
-      int end = starts[run + 1];
-      int maximum = EMPTY;
-      do {
-        IntVector vector = IntVector.fromArray(INTS, keys, index);
-        maximum =
-            Math.max(
-                maximum,
-                empty.blend(vector, lanes.lt(end - index)).reduceLanes(VectorOperators.MAX));
-        index += INT_LANES;
-      } while (index < end);
-      keys[run] = maximum;
-    }
+    runs.maximizeByRun(keys);
+    addKeys(runs.getCells(), keys, runs.getRunCount());
   }
 
   private void addKeys(int[] cells, int[] keys, int length) {
@@ -79,6 +48,11 @@ final class FloatExtreme implements Accumulator {
   @Override
   public int getElementCount() {
     return maxima.length;
+  }
+
+  @Override
+  public void releaseElements() {
+    ArrayPool.releaseArray(maxima);
   }
 
   @Override

@@ -11,12 +11,18 @@ import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
+import org.jspecify.annotations.Nullable;
 
 /** Counts each value in [low, high] in the counter {@code cell * binCount + bin}. */
-record HistogramIndexer(int input, double low, double high, int binCount)
+record HistogramIndexer(
+    int input, double low, double high, int binCount, @Nullable Float32Bins float32Bins)
     implements CounterIndexer {
   /** Adding this to a number of small magnitude leaves the nearest integer in the low 32 bits. */
   private static final double INTEGER_BIAS = 0x1.8p52;
+
+  HistogramIndexer(int input, double low, double high, int binCount) {
+    this(input, low, high, binCount, Float32Bins.tryCreate(low, high, binCount));
+  }
 
   @Override
   public int getCountersPerCell() {
@@ -26,7 +32,12 @@ record HistogramIndexer(int input, double low, double high, int binCount)
   @Override
   public void addBatch(Workspace workspace, Counters counters) {
     Batch batch = workspace.getBatch();
-    computeBins(batch.getValues(input), batch.count, workspace.ints);
+    float[] floats = batch.getFloats(input);
+    if (floats != null && float32Bins != null) {
+      float32Bins.computeBins(floats, batch.count, workspace.ints);
+    } else {
+      computeBins(batch.getValues(input), batch.count, workspace.ints);
+    }
     locateCounters(batch, counters.getPackingLog2(), workspace.ints, workspace.secondInts);
     counters.addToWords(workspace.ints, workspace.secondInts, batch.count);
   }

@@ -2,13 +2,16 @@ package io.kelvin.aggregate;
 
 import static io.kelvin.aggregate.Species.DOUBLES;
 import static io.kelvin.aggregate.Species.DOUBLE_LANES;
+import static io.kelvin.aggregate.Species.FLOATS;
 import static io.kelvin.aggregate.Species.HALF_FLOATS;
+import static io.kelvin.aggregate.Species.INT_LANES;
 import static io.kelvin.aggregate.Species.LONGS;
 
 import io.kelvin.core.Batch;
 import io.kelvin.core.DataType;
 import java.nio.ByteBuffer;
 import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorOperators;
@@ -19,9 +22,10 @@ import jdk.incubator.vector.VectorOperators;
  * <p>The key is the bit pattern of the magnitude, with the sign of the value, so -0.0 and 0.0 have
  * the same key. A missing value has the lowest integer.
  *
+ * @param isNonNegative whether no value is below 0
  * @param isNegated whether the order is reversed, so that the greatest key is the least value
  */
-record KeyField(int input, boolean isFloat32, boolean isNegated) {
+record KeyField(int input, boolean isFloat32, boolean isNonNegative, boolean isNegated) {
   private static final int INFINITE_INT_KEY = Float.floatToRawIntBits(Float.POSITIVE_INFINITY);
   private static final long INFINITE_LONG_KEY =
       Double.doubleToRawLongBits(Double.POSITIVE_INFINITY);
@@ -32,14 +36,39 @@ record KeyField(int input, boolean isFloat32, boolean isNegated) {
 
   /** Writes the key of each reading of a float32 field. */
   void encodeIntKeys(Batch batch, int[] keys) {
-    double[] values = batch.getValues(input);
-    int count = batch.count;
-    int signFlip = isNegated ? -1 : 0;
-    for (int index = 0; index < count; index += DOUBLE_LANES) {
-      IntVector bits =
-          DoubleVector.fromArray(DOUBLES, values, index)
-              .convertShape(VectorOperators.D2F, HALF_FLOATS, 0)
-              .reinterpretAsInts();
+    float[] values = batch.getFloats(input);
+    if (values == null) {
+      values = Workspace.getForCurrentThread().floats;
+      narrowValues(batch.getValues(input), batch.count, values);
+    }
+    if (isNonNegative && !batch.mayBeMissing(input)) {
+      encodeMagnitudes(values, batch.count, isNegated ? -1 : 0, keys);
+    } else {
+      encodeFloats(values, batch.count, isNegated ? -1 : 0, keys);
+    }
+  }
+
+  private static void encodeMagnitudes(float[] values, int length, int sign, int[] keys) {
+    for (int index = 0; index < length; index += INT_LANES) {
+      FloatVector.fromArray(FLOATS, values, index)
+          .reinterpretAsInts()
+          .lanewise(VectorOperators.XOR, sign)
+          .sub(sign)
+          .intoArray(keys, index);
+    }
+  }
+
+  private static void narrowValues(double[] values, int length, float[] target) {
+    for (int index = 0; index < length; index += DOUBLE_LANES) {
+      DoubleVector vector = DoubleVector.fromArray(DOUBLES, values, index);
+      ((FloatVector) vector.convertShape(VectorOperators.D2F, HALF_FLOATS, 0))
+          .intoArray(target, index);
+    }
+  }
+
+  private static void encodeFloats(float[] values, int length, int signFlip, int[] keys) {
+    for (int index = 0; index < length; index += INT_LANES) {
+      IntVector bits = FloatVector.fromArray(FLOATS, values, index).reinterpretAsInts();
       IntVector magnitude = bits.and(Integer.MAX_VALUE);
       IntVector sign =
           bits.lanewise(VectorOperators.ASHR, Integer.SIZE - 1)

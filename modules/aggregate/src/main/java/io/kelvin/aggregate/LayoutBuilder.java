@@ -152,7 +152,8 @@ final class LayoutBuilder {
   }
 
   private KeyField createField(int input, boolean isNegated) {
-    return new KeyField(input, inputRanges.get(input).isFloat32(), isNegated);
+    ValueRange range = inputRanges.get(input);
+    return new KeyField(input, range.isFloat32(), range.min() >= 0, isNegated);
   }
 
   private int addCountSpec(int input) {

@@ -37,8 +37,9 @@ final class TupleMaximum implements Accumulator {
     fieldPositions = getFieldPositions(fields);
     words = new long[getWordCount(fields)][];
     for (int word = 0; word < words.length; word++) {
-      words[word] = new long[Groups.padToGroups(cellCount)];
-      Arrays.fill(words[word], word == 0 ? EMPTY_FIRST_WORD : Long.MIN_VALUE);
+      words[word] =
+          ArrayPool.allocateLongs(
+              Groups.padToGroups(cellCount), word == 0 ? EMPTY_FIRST_WORD : Long.MIN_VALUE);
     }
   }
 
@@ -101,50 +102,72 @@ final class TupleMaximum implements Accumulator {
   private void offerTuples(int[] cells, int length, Workspace workspace) {
     long[][] columns = getScratchColumns(workspace);
     long[] offered = columns[0];
-    long[] firstWords = words[0];
-    long[] stored = columns[words.length];
-    gatherWords(firstWords, cells, length, stored);
-
-    // Rows that win by their first word fill this list from the start, and ties from the end.
-    int[] rows = workspace.ints;
-    int winnerCount = 0;
-    int tieStart = rows.length;
-    for (int start = 0; start < length; start += GROUP_SIZE) {
-      long mask = findCandidates(offered, stored, start);
-      mask &= -1L >>> Math.max(0, start + GROUP_SIZE - length);
-      for (; mask != 0; mask &= mask - 1) {
-        int row = start + Long.numberOfTrailingZeros(mask);
-        int cell = cells[row];
-        if (offered[row] > firstWords[cell]) {
-          firstWords[cell] = offered[row];
-          rows[winnerCount++] = row;
-        } else if (offered[row] == firstWords[cell]) {
-          rows[--tieStart] = row;
-        }
-      }
+    long[] previous = columns[words.length];
+    raiseWords(words[0], cells, offered, length, previous);
+    if (words.length == 1) {
+      return;
     }
+    int[] rows = workspace.ints;
+    int winnerCount = listWinners(offered, previous, length, rows);
     for (int word = 1; word < words.length; word++) {
       copyWinners(rows, winnerCount, cells, columns[word], words[word]);
     }
-    for (int index = tieStart; index < rows.length; index++) {
-      offerTuple(cells[rows[index]], columns, rows[index]);
+    for (int start = 0; start < length; start += GROUP_SIZE) {
+      long mask = findTies(offered, previous, start) & getRowMask(start, length);
+      for (; mask != 0; mask &= mask - 1) {
+        int row = start + Long.numberOfTrailingZeros(mask);
+        offerTuple(cells[row], columns, row);
+      }
     }
   }
 
-  /** Nothing in this loop depends on a loaded word, so its cache misses overlap. */
+  /** Raises each cell's word without a branch, and records the word that each row met. */
+  private static void raiseWords(
+      long[] words, int[] cells, long[] offered, int length, long[] previous) {
+    for (int row = 0; row < length; row++) {
+      int cell = cells[row];
+      long stored = words[cell];
+      previous[row] = stored;
+      words[cell] = Math.max(stored, offered[row]);
+    }
+  }
+
   private static void gatherWords(long[] words, int[] cells, int length, long[] target) {
     for (int index = 0; index < length; index++) {
       target[index] = words[cells[index]];
     }
   }
 
-  /** Returns the mask of the 64 rows from {@code start} that the first word does not reject. */
-  private static long findCandidates(long[] offered, long[] stored, int start) {
+  /** Lists the rows that raised their cell's first word, in order, and returns their number. */
+  private static int listWinners(long[] offered, long[] previous, int length, int[] rows) {
+    int winnerCount = 0;
+    for (int start = 0; start < length; start += GROUP_SIZE) {
+      long mask = findGreater(offered, previous, start) & getRowMask(start, length);
+      for (; mask != 0; mask &= mask - 1) {
+        rows[winnerCount++] = start + Long.numberOfTrailingZeros(mask);
+      }
+    }
+    return winnerCount;
+  }
+
+  private static long getRowMask(int start, int length) {
+    return -1L >>> Math.max(0, start + GROUP_SIZE - length);
+  }
+
+  private static long findGreater(long[] offered, long[] previous, int start) {
     long mask = 0;
     for (int offset = 0; offset < GROUP_SIZE; offset += DOUBLE_LANES) {
       LongVector left = LongVector.fromArray(LONGS, offered, start + offset);
-      LongVector right = LongVector.fromArray(LONGS, stored, start + offset);
-      mask |= left.compare(VectorOperators.GE, right).toLong() << offset;
+      mask |= LongVector.fromArray(LONGS, previous, start + offset).lt(left).toLong() << offset;
+    }
+    return mask;
+  }
+
+  private static long findTies(long[] offered, long[] previous, int start) {
+    long mask = 0;
+    for (int offset = 0; offset < GROUP_SIZE; offset += DOUBLE_LANES) {
+      LongVector left = LongVector.fromArray(LONGS, offered, start + offset);
+      mask |= LongVector.fromArray(LONGS, previous, start + offset).eq(left).toLong() << offset;
     }
     return mask;
   }
@@ -194,6 +217,11 @@ final class TupleMaximum implements Accumulator {
   @Override
   public int getElementCount() {
     return words[0].length;
+  }
+
+  @Override
+  public void releaseElements() {
+    Arrays.stream(words).forEach(ArrayPool::releaseArray);
   }
 
   @Override

@@ -43,6 +43,9 @@ final class ValueCollector implements Accumulator {
   }
 
   @Override
+  public void releaseElements() {}
+
+  @Override
   public int getElementBytes() {
     return 0;
   }

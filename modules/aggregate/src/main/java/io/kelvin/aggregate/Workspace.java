@@ -9,6 +9,7 @@ final class Workspace {
 
   final int[] ints = new int[LENGTH];
   final int[] secondInts = new int[LENGTH];
+  final float[] floats = new float[LENGTH];
   final double[] doubles = new double[LENGTH];
   private long[][] longColumns = new long[2][LENGTH];
 

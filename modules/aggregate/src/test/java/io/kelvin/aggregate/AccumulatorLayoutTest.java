@@ -172,4 +172,24 @@ final class AccumulatorLayoutTest {
       }
     }
   }
+
+  @Test
+  void closedPartialSharesNoStateWithLaterOnes() {
+    AccumulatorLayout layout =
+        Fixtures.createLayout("'sum': {'op': 'sum', 'value': 'x'}", 100, 1, 2, 4);
+    PartialContext context = new BudgetContext(0, Path.of("unused"));
+    BlockPartial closed = layout.newPartial(1, context);
+    closed.add(Fixtures.createBatch(0, 1));
+    closed.close();
+    closed.close();
+    try (BlockPartial first = layout.newPartial(1, context);
+        BlockPartial second = layout.newPartial(1, context)) {
+      first.add(Fixtures.createBatch(0, 2));
+      second.add(Fixtures.createBatch(0, 4));
+      assertThrows(IllegalStateException.class, () -> closed.add(Fixtures.createBatch(0, 1)));
+      assertThrows(IllegalStateException.class, closed::finish);
+      assertEquals(2, Fixtures.readArray(layout, first.finish(), 0)[0]);
+      assertEquals(4, Fixtures.readArray(layout, second.finish(), 0)[0]);
+    }
+  }
 }

@@ -34,6 +34,7 @@ final class AggregateHarnessTest {
       'sum': {'op': 'sum', 'value': 'x'}, 'mean': {'op': 'mean', 'value': 'x'},
       'min': {'op': 'min', 'value': 'x'}, 'max': {'op': 'max', 'value': '-x'},
       'histogram': {'op': 'histogram', 'value': 'x', 'range': [-2, 290], 'bins': 73},
+      'kelvins': {'op': 'histogram', 'value': 'x', 'range': [268, 298], 'bins': 48},
       'best': {'op': 'best', 'score': 'tie', 'values': ['tie', 'x', 'x / 3', 'floor(x)']},
       'ratio': {'op': 'best', 'score': 'tie / 3', 'values': ['-x', 'tie']},
       'pair': {'op': 'best', 'score': 'x', 'values': ['tie']},
@@ -86,16 +87,23 @@ final class AggregateHarnessTest {
         .flatMap(
             distribution ->
                 Stream.of(
-                    Arguments.of(distribution, 1, 1, 2500),
-                    Arguments.of(distribution, 7, 60, 2500),
-                    Arguments.of(distribution, 70, 8, 1000),
-                    Arguments.of(distribution, 200, 1, 600)));
+                    Arguments.of(distribution, 1, 1, 2500, true),
+                    Arguments.of(distribution, 7, 60, 2500, true),
+                    Arguments.of(distribution, 70, 8, 1000, true),
+                    Arguments.of(distribution, 200, 1, 600, true),
+                    Arguments.of(distribution, 2, 700, 2500, false),
+                    Arguments.of(distribution, 50, 12, 2500, false),
+                    Arguments.of(distribution, 100, 1, 600, false)));
   }
 
   @ParameterizedTest
   @MethodSource("listCases")
   void everyRouteMatchesTheReference(
-      Distribution distribution, int cellCount, int maxRunLength, int readingCount)
+      Distribution distribution,
+      int cellCount,
+      int maxRunLength,
+      int readingCount,
+      boolean hasMissingValues)
       throws IOException {
     Random random = new Random(31L * distribution.ordinal() + cellCount);
     List<Reading> readings = new ArrayList<>();
@@ -103,8 +111,11 @@ final class AggregateHarnessTest {
       int cell = random.nextInt(cellCount);
       for (int remaining = random.nextInt(maxRunLength); remaining >= 0; remaining--) {
         double x =
-            random.nextInt(5) == 0 ? Double.NaN : distribution.generator.applyAsDouble(random);
-        double tie = random.nextInt(4) == 0 ? Double.NaN : random.nextInt(-2, 2);
+            hasMissingValues && random.nextInt(5) == 0
+                ? Double.NaN
+                : distribution.generator.applyAsDouble(random);
+        double tie =
+            hasMissingValues && random.nextInt(4) == 0 ? Double.NaN : random.nextInt(-2, 2);
         readings.add(new Reading(cell, Double.isFinite(x) ? x : Double.NaN, tie));
       }
     }
@@ -202,7 +213,29 @@ final class AggregateHarnessTest {
       }
       batch.cells[batch.count++] = reading.cell();
     }
+    for (int input = 0; input < inputs.size(); input++) {
+      describeInput(batch, input, random);
+    }
     return batch;
+  }
+
+  /** Chooses among the forms in which a scanner may pass the values of {@code input}. */
+  private static void describeInput(Batch batch, int input, Random random) {
+    double[] values = batch.inputs[input];
+    float[] floats = new float[values.length];
+    boolean isFloat32 = random.nextInt(4) > 0;
+    boolean mayBeMissing = random.nextInt(4) == 0;
+    for (int index = 0; index < values.length; index++) {
+      floats[index] = (float) values[index];
+      if (index < batch.count) {
+        isFloat32 &= Double.compare(floats[index], values[index]) == 0;
+        mayBeMissing |= Double.isNaN(values[index]);
+      }
+    }
+    if (isFloat32) {
+      Arrays.fill(values, 0, batch.count, 7);
+    }
+    batch.setInput(input, isFloat32 ? floats : null, mayBeMissing);
   }
 
   private static void assertMatchesReference(
