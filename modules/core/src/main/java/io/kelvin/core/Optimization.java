@@ -20,7 +20,9 @@ public enum Optimization {
   /** Without it, a task runs on the node where it was first queued. */
   WORK_STEALING,
   /** Without it, readings for a remote holder are always sent one by one. */
-  COMBINING;
+  COMBINING,
+  /** Without it, a query reads and decodes its input by itself (journal/shared-scans.md). */
+  SHARED_SCANS;
 
   /** Returns the optimization with the given name, or throws {@link ErrorCode#INVALID_QUERY}. */
   static Optimization fromWireName(String wireName) {

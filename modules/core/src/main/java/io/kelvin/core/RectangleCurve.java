@@ -7,16 +7,16 @@ package io.kelvin.core;
  * two across its length. Any other is cut in three: a transposed part that leads away from the
  * entry, the whole far side, and a transposed and mirrored part that leads to the exit.
  */
-final class RectangleCurve {
+public final class RectangleCurve {
   private final int width;
   private final int height;
 
-  RectangleCurve(int width, int height) {
+  public RectangleCurve(int width, int height) {
     this.width = width;
     this.height = height;
   }
 
-  int getIndex(int column, int row) {
+  public int getIndex(int column, int row) {
     return width >= height
         ? computeIndex(column, row, width, height)
         : computeIndex(row, column, height, width);

@@ -90,6 +90,10 @@ final class CoverageLedger {
     return finishedCount == slices.size();
   }
 
+  boolean isReplicatedInOnePass() {
+    return plan.groupCount() == 1 && plan.prediction().passCount() == 1 && pendingSlices.isEmpty();
+  }
+
   long getPendingBytes() {
     return pendingBytes;
   }

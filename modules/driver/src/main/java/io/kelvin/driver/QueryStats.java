@@ -58,6 +58,7 @@ final class QueryStats {
     work.setBytesRead(work.getBytesRead() + added.getBytesRead())
         .setBytesShuffled(work.getBytesShuffled() + added.getBytesShuffled())
         .setBytesMerged(work.getBytesMerged() + added.getBytesMerged())
+        .setReadingsShared(work.getReadingsShared() + added.getReadingsShared())
         .setReadNanos(work.getReadNanos() + added.getReadNanos())
         .setScanNanos(work.getScanNanos() + added.getScanNanos())
         .setShuffleNanos(work.getShuffleNanos() + added.getShuffleNanos())
@@ -103,6 +104,8 @@ final class QueryStats {
         peakMemoryBytes,
         "reading_count",
         sumLoads(load -> load.readingCount),
+        "shared_reading_count",
+        work.getReadingsShared(),
         "redone_reading_count",
         (long) redoneReadingCount,
         "task_count",

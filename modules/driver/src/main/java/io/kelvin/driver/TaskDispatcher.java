@@ -2,6 +2,7 @@ package io.kelvin.driver;
 
 import io.kelvin.core.Optimization;
 import io.kelvin.core.Query;
+import io.kelvin.planner.Task;
 import io.kelvin.protocol.proto.ExecutorCommand;
 import io.kelvin.protocol.proto.RunTask;
 import java.util.ArrayList;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class TaskDispatcher {
   /** Enough to keep the node's task slots full for one round trip. */
   private static final int WINDOW_PER_CORE = 3;
+
+  /** An executor can share only the tasks that wait for a slot. */
+  private static final int SHARED_WINDOW_PER_CORE = 6;
 
   /** A task in a window cannot be stolen, so the windows shrink for the last tasks. */
   private static final int FINAL_WINDOW_PER_CORE = 2;
@@ -50,6 +54,7 @@ final class TaskDispatcher {
   private final Map<Integer, Integer> runningCounts = new HashMap<>();
   private final LoadLimiter limiter;
   private int queuedCount;
+  private boolean sharesScans;
   private long lastUnlimitedStartMillis;
   private double meanLatencyMillis = Double.NaN;
 
@@ -209,7 +214,8 @@ final class TaskDispatcher {
     int coreCount = runner.node.getCoreCount();
     boolean isEnding = queuedCount < FINAL_WINDOW_PER_CORE * coreCount * participants.size();
     int queuedShare = Math.min(runner.queuedTasks.size(), queuedCount / participants.size());
-    return (isEnding ? FINAL_WINDOW_PER_CORE : WINDOW_PER_CORE) * coreCount
+    int windowPerCore = sharesScans ? SHARED_WINDOW_PER_CORE : WINDOW_PER_CORE;
+    return (isEnding ? FINAL_WINDOW_PER_CORE : windowPerCore) * coreCount
         + Math.min(MAX_BATCH_PER_CORE * coreCount, queuedShare / QUEUED_TASKS_PER_BATCHED);
   }
 
@@ -221,6 +227,12 @@ final class TaskDispatcher {
     if (isActive(task)) {
       return null;
     }
+    Task.KeyRange keyRange = tasks.getTask(task).keyRange();
+    if (keyRange != null && usesEqualRuns()) {
+      return ledger.findSlicesNeeding(task).isEmpty()
+          ? null
+          : participants.get(keyRange.getNodeIndex(participants.size()));
+    }
     int centerSlice = tasks.getTask(task).centerSlice();
     return ledger.findSlicesNeeding(task).stream()
         .min(Comparator.comparingInt(slice -> Math.abs(slice.index - centerSlice)))
@@ -230,6 +242,14 @@ final class TaskDispatcher {
                     ? slice.getHome()
                     : participants.get(task % participants.size()))
         .orElse(null);
+  }
+
+  /**
+   * Returns whether tasks in the shared scan order wait where other queries' do. Any node must be
+   * able to hold any slice, and a lost slice is best redone at its new home.
+   */
+  private boolean usesEqualRuns() {
+    return ledger.isReplicatedInOnePass() && stats.lostNodeCount == 0;
   }
 
   private boolean stealTasks(Participant thief) {
@@ -270,6 +290,15 @@ final class TaskDispatcher {
     }
     if (bindings.isEmpty()) {
       return false;
+    }
+    Task.KeyRange keyRange = tasks.getTask(task).keyRange();
+    if (keyRange != null && usesEqualRuns()) {
+      command
+          .getScanRangeBuilder()
+          .setFirstKey(keyRange.firstKey())
+          .setLastKey(keyRange.lastKey())
+          .setPosition((float) (keyRange.fraction() * participants.size()));
+      sharesScans = true;
     }
     locations.describeInput(tasks.getTask(task), command);
     runner.attempts.put(

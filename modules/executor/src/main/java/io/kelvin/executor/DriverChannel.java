@@ -37,6 +37,10 @@ final class DriverChannel {
   private long nextCommandIndex;
   private long lastSyncMillis;
   private int unfinishedTaskCount;
+
+  /** With fewer unfinished tasks, the node reports at once, to get more. */
+  private int minTaskCount;
+
   private boolean isResponseDue;
   private @Nullable Poll poll;
 
@@ -83,6 +87,10 @@ final class DriverChannel {
       case RUN_TASK -> {
         AttemptReport.Builder report = createReport(command.getRunTask().getAttemptId());
         unfinishedTaskCount++;
+        // Only the tasks that wait for a slot can be matched with other queries' tasks.
+        minTaskCount =
+            ExecutorResources.getTaskSlotCount(session.resources.context())
+                * (command.getRunTask().hasScanRange() ? 2 : 1);
         sendWhenDone(
             new TaskRun(session, contributions, command.getRunTask(), report).run(), report, true);
       }
@@ -122,8 +130,7 @@ final class DriverChannel {
               !isTask
                   || failure != null
                   || report.getUnreadableBlobIdsCount() > 0
-                  || unfinishedTaskCount
-                      < ExecutorResources.getTaskSlotCount(session.resources.context());
+                  || unfinishedTaskCount < minTaskCount;
           if (isResponseDue) {
             answerPoll();
           }

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 
 /**
@@ -87,21 +88,50 @@ final class FairQueue<T> {
   T removeNext() {
     UserState<T> user = findNextUser();
     QueryState<T> query = user.findNextQuery();
+    Entry<T> entry = query.entries.element();
+    removeEntry(user, query, entry);
+    return entry.item();
+  }
+
+  /** Removes an item of {@code flow} out of turn, and charges the flow for it. */
+  void remove(QueryFlow flow, T item) {
+    UserState<T> user = Objects.requireNonNull(users.get(flow.user));
+    QueryState<T> query = Objects.requireNonNull(user.queries.get(flow));
+    removeEntry(
+        user,
+        query,
+        query.entries.stream()
+            .filter(entry -> entry.item().equals(item))
+            .findFirst()
+            .orElseThrow());
+  }
+
+  /** Charges the next item's flow for it, and leaves the item in the queue. */
+  void skipTurn() {
+    UserState<T> user = findNextUser();
+    QueryState<T> query = user.findNextQuery();
+    chargeService(user, query, query.entries.element().costSeconds());
+  }
+
+  private void removeEntry(UserState<T> user, QueryState<T> query, Entry<T> entry) {
+    chargeService(user, query, entry.costSeconds());
+    query.entries.remove(entry);
+    if (query.entries.isEmpty()) {
+      user.queries.remove(query.flow);
+    }
+    itemCount--;
+  }
+
+  private void chargeService(UserState<T> user, QueryState<T> query, double costSeconds) {
     // Each query advances by its share of the service, as if all were served at once.
     double totalWeight = 0;
     for (QueryFlow flow : user.queries.keySet()) {
       totalWeight += 1 / flow.coreSeconds;
     }
-    query.virtualTime = query.getVirtualFinishTime();
-    Entry<T> entry = query.entries.remove();
-    user.queryVirtualTime += entry.costSeconds() / totalWeight;
-    user.serviceSeconds += entry.costSeconds();
+    query.virtualTime += costSeconds * query.flow.coreSeconds;
+    user.queryVirtualTime += costSeconds / totalWeight;
+    user.serviceSeconds += costSeconds;
     updateMinService();
-    if (query.entries.isEmpty()) {
-      user.queries.remove(query.flow);
-    }
-    itemCount--;
-    return entry.item();
   }
 
   /** Drops the items of {@code flow}. */

@@ -47,6 +47,10 @@ final class QuerySession {
     resources.scheduler().cancel(flow);
   }
 
+  boolean isOpen() {
+    return !isClosed;
+  }
+
   void checkOpen() {
     if (isClosed) {
       throw new KelvinException(ErrorCode.FENCED, "session " + getId() + " is closed");

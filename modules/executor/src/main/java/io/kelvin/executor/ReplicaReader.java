@@ -65,7 +65,7 @@ final class ReplicaReader {
     return replicas.computeIfAbsent(address, Replica::new);
   }
 
-  /** The reads of one attempt at a task. The bytes are valid until it is closed. */
+  /** The reads of one {@link ScanJob}. The bytes are valid until it is closed. */
   final class Reads implements AutoCloseable {
     private final long probeTimeoutMillis;
     private final long deferralMillis;

@@ -3,32 +3,27 @@ package io.kelvin.executor;
 import io.kelvin.format.TileIndex;
 import io.kelvin.protocol.proto.PartialRef;
 import io.kelvin.protocol.proto.RunTask;
-import io.kelvin.scan.BatchSink;
-import io.kelvin.scan.ChunkScanner;
 import io.kelvin.scan.TileScan;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 
-/** The chunks and columns that one attempt at a task needs, and the byte ranges that hold them. */
+/** The chunks that one attempt at a task needs. */
 final class TaskInput {
-  private record Chunk(TileInput tile, TileScan scan, int chunk) {}
+  record Chunk(TileInput tile, TileScan scan, int index) {}
 
   private final QueryLayout layout;
   private final Map<Integer, PartialRef> bindings = new HashMap<>();
   private final List<Chunk> chunks = new ArrayList<>();
-  private final List<TileRange> ranges;
   private final Set<Integer> remoteBlocks = new HashSet<>();
   private final boolean isEverySliceLocal;
   private long readingCount;
   private long remoteReadingCount;
 
-  /** Each of {@code tiles} has its index. */
+  /** Selects the needed columns in {@code tiles}, each of which has its index. */
   TaskInput(QueryLayout layout, RunTask command, TaskTiles tiles) {
     this.layout = layout;
     command.getBindingsList().forEach(binding -> bindings.put(binding.getSlice(), binding));
@@ -46,40 +41,24 @@ final class TaskInput {
         }
       }
     }
-    ranges = tiles.createRanges();
   }
 
-  List<TileRange> getRanges() {
-    return ranges;
+  List<Chunk> getChunks() {
+    return chunks;
   }
 
   long getReadingCount() {
     return readingCount;
   }
 
-  /** Returns the memory for the tile bytes, and a bound on that for the contributions. */
-  long getBufferBytes() {
+  /** Returns a bound on the memory for the contributions. */
+  long getContributionBytes() {
     long outgoingBytes = remoteReadingCount * layout.accumulator().getRowBytes();
     if (OutgoingBlock.isCombinable(layout)) {
       outgoingBytes = Math.min(outgoingBytes, remoteBlocks.size() * layout.getBlockBytes());
     }
     // A contribution is copied once, into its payload.
-    return ranges.stream().mapToLong(range -> range.length).sum() + 2 * outgoingBytes;
-  }
-
-  void scanChunks(BatchSink sink, Runnable afterChunk) {
-    ChunkScanner scanner =
-        Objects.requireNonNullElseGet(layout.idleScanners().poll(), layout.scanPlan()::newScanner);
-    for (Chunk chunk : chunks) {
-      int[] tileColumns = chunk.scan().getColumns(chunk.chunk());
-      ByteBuffer[] columns = new ByteBuffer[tileColumns.length];
-      for (int index = 0; index < columns.length; index++) {
-        columns[index] = chunk.tile().getColumn(chunk.chunk(), tileColumns[index]);
-      }
-      scanner.scanChunk(chunk.scan(), chunk.chunk(), columns, sink);
-      afterChunk.run();
-    }
-    layout.idleScanners().add(scanner);
+    return 2 * outgoingBytes;
   }
 
   private boolean reachesBoundSlice(TileIndex index, int chunk) {

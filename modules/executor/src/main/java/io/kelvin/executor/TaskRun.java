@@ -8,32 +8,23 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 
 /**
- * One attempt at a task. It reads and verifies all of its input before it changes a partial, so
- * that no failure of another node can leave a partial with part of the task. Runs on the event
- * loop, except for {@link #scanInput}.
+ * One attempt at a task: its claim on the partials, its contributions and its report. A {@link
+ * ScanJob} reads and scans its input. Confined to the event loop.
  */
 final class TaskRun {
   /** The rough time of one unit of a query's cost per reading. */
   private static final double SECONDS_PER_COST_UNIT = 1e-10;
 
-  private record Scan(
-      List<Integer> untouchedSlices, List<Contributions.Outgoing> contributions, long nanos) {}
+  final QuerySession session;
+  final RunTask command;
+  final WorkStats.Builder stats;
 
-  private final QuerySession session;
   private final ExecutorResources resources;
   private final Contributions contributions;
-  private final RunTask command;
   private final AttemptReport.Builder report;
-  private final WorkStats.Builder stats;
-  private final ReplicaReader.Reads reads;
-
-  /** Completes when the task needs its scheduler slot no more. */
-  private final CompletableFuture<Boolean> slot = new CompletableFuture<>();
-
-  private long startNanos;
+  private final CompletableFuture<Void> completion = new CompletableFuture<>();
 
   TaskRun(
       QuerySession session,
@@ -46,80 +37,60 @@ final class TaskRun {
     this.report = report;
     resources = session.resources;
     stats = report.getStatsBuilder();
-    reads =
-        resources.replicaReader().new Reads(session.flow, session.request.getPeerTimeoutMillis());
   }
 
   /** Completes when the report is filled in; never, if the session closes before the start. */
   CompletableFuture<?> run() {
-    CompletableFuture<Boolean> start = new CompletableFuture<>();
-    CompletableFuture<?> end =
-        start
-            .thenCompose(started -> prepareInput())
-            .thenCompose(
-                input ->
-                    resources
-                        .taskPool()
-                        .runWithBytes(
-                            session.flow,
-                            input.getBufferBytes(),
-                            () -> readAndScan(input).thenCompose(this::deliverContributions)))
-            .exceptionally(this::reportUnreadableTiles)
-            .whenComplete((value, failure) -> endReading());
-    resources
-        .scheduler()
-        .submit(
-            session.flow,
-            estimateCostSeconds(),
-            () -> {
-              start.complete(true);
-              return slot;
-            });
-    return end;
+    enqueue(command.hasScanRange());
+    return completion;
   }
 
-  private double estimateCostSeconds() {
-    return (double) session.request.getShape().getTaskReadingCount()
-        * session.request.getCostPerReading()
-        * SECONDS_PER_COST_UNIT;
+  /** Waits for a job, which it shares with other tasks only if {@code mayShare}. */
+  void enqueue(boolean mayShare) {
+    if (!session.isOpen()) {
+      return;
+    }
+    double costSeconds =
+        (double) session.request.getShape().getTaskReadingCount()
+            * session.request.getCostPerReading()
+            * SECONDS_PER_COST_UNIT;
+    ScanPosition position =
+        mayShare
+            ? ScanPosition.create(
+                session.layout.query(), session.request.getShape(), command.getScanRange())
+            : null;
+    resources.scheduler().submit(session.flow, costSeconds, position, this);
   }
 
-  private CompletableFuture<TaskInput> prepareInput() {
-    startNanos = resources.getNanos();
-    TaskTiles tiles = new TaskTiles(resources);
-    tiles.addTiles(command);
-    return tiles
-        .loadIndexes(reads, session.minCacheSequence)
-        .thenApply(_ -> new TaskInput(session.layout, command, tiles));
-  }
-
-  private CompletableFuture<Scan> readAndScan(TaskInput input) {
-    session.checkOpen();
-    return reads
-        .readRanges(input.getRanges())
+  /** Returns the local partials that do not contain the task, once they can be updated. */
+  CompletableFuture<List<SlicePartial>> beginWrite() {
+    return CompletableFuture.completedFuture(session.partials)
         .thenCompose(
-            filled -> {
-              stats.setReadNanos(resources.getNanos() - startNanos);
-              return session.partials.beginWrite(
-                  command.getTask(), findLocalPartials(), session::checkOpen);
-            })
-        .thenCompose(
-            writable ->
-                resources
-                    .workers()
-                    .submitScan(session.flow, () -> scanInput(input, writable))
-                    .whenComplete(
-                        (scan, failure) ->
-                            session.partials.endWrite(command.getTask(), writable, failure)))
-        .thenApply(
-            scan -> {
-              stats.setScanNanos(scan.nanos()).setReadingsScanned(input.getReadingCount());
-              endReading();
-              resources
-                  .speedMeter()
-                  .recordTask(session.layout.queryId(), session.request.getCostPerReading(), stats);
-              return scan;
+            partials ->
+                partials.beginWrite(command.getTask(), findLocalPartials(), session::checkOpen));
+  }
+
+  /** Ends the attempt when {@code scan} has completed and its contributions are delivered. */
+  CompletableFuture<Void> finishAfter(CompletableFuture<TaskScan.Outcome> scan) {
+    return scan.thenCompose(this::deliverContributions)
+        .handle(
+            (_, failure) -> {
+              if (failure == null) {
+                completion.complete(null);
+              } else {
+                fail(failure);
+              }
+              return null;
             });
+  }
+
+  void fail(Throwable failure) {
+    if (failure.getCause() instanceof ReplicaReader.UnreadableTilesException unreadable) {
+      Arrays.stream(unreadable.blobIds).forEach(report::addUnreadableBlobIds);
+      completion.complete(null);
+    } else {
+      completion.completeExceptionally(failure);
+    }
   }
 
   private List<SlicePartial> findLocalPartials() {
@@ -137,21 +108,7 @@ final class TaskRun {
     return partials;
   }
 
-  private Scan scanInput(TaskInput input, List<SlicePartial> writable) {
-    long scanStartNanos = resources.getNanos();
-    try (TaskRouter router = new TaskRouter(session, command, writable)) {
-      input.scanChunks(router, resources.workers()::recordStep);
-      List<Integer> untouchedSlices =
-          command.getBindingsList().stream()
-              .map(PartialRef::getSlice)
-              .filter(slice -> !router.isTouched(slice))
-              .toList();
-      return new Scan(
-          untouchedSlices, router.createContributions(), resources.getNanos() - scanStartNanos);
-    }
-  }
-
-  private CompletableFuture<Void> deliverContributions(Scan scan) {
+  private CompletableFuture<Void> deliverContributions(TaskScan.Outcome scan) {
     report.addAllUntouchedSlices(scan.untouchedSlices());
     scan.untouchedSlices()
         .forEach(slice -> session.partials.recordUntouched(slice, command.getTask()));
@@ -180,21 +137,5 @@ final class TaskRun {
                 report.addFailedAddresses(outgoing.address());
               }
             });
-  }
-
-  private Void reportUnreadableTiles(Throwable failure) {
-    if (!(failure.getCause() instanceof ReplicaReader.UnreadableTilesException unreadable)) {
-      throw failure instanceof CompletionException wrapped
-          ? wrapped
-          : new CompletionException(failure);
-    }
-    Arrays.stream(unreadable.blobIds).forEach(report::addUnreadableBlobIds);
-    return null;
-  }
-
-  private void endReading() {
-    stats.setBytesRead(reads.getByteCount());
-    reads.close();
-    slot.complete(true);
   }
 }

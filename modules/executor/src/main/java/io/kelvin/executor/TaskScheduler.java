@@ -1,30 +1,41 @@
 package io.kelvin.executor;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Limits the running tasks, and starts the others in the order of a {@link FairQueue}. Confined to
- * the event loop.
+ * Limits the running jobs, and starts waiting tasks in the order of a {@link FairQueue}. A job is
+ * one task, or those that a {@link ScanMatcher} groups. Confined to the event loop.
  */
-final class TaskScheduler {
-  private final FairQueue<Supplier<CompletableFuture<?>>> jobs = new FairQueue<>();
+final class TaskScheduler<T> {
+  private final FairQueue<T> tasks = new FairQueue<>();
+  private final ScanMatcher<T> matcher;
+  private final Function<List<T>, CompletableFuture<?>> startJob;
   private int freeSlotCount;
   private boolean isStarting;
 
-  TaskScheduler(int slotCount) {
+  /** A job has a slot until the future from {@code startJob} completes. */
+  TaskScheduler(int slotCount, int maxGroupSize, Function<List<T>, CompletableFuture<?>> startJob) {
     freeSlotCount = slotCount;
+    matcher = new ScanMatcher<>(maxGroupSize);
+    this.startJob = startJob;
   }
 
-  /** Calls {@code start} when a slot is free, and frees the slot when its future completes. */
-  void submit(QueryFlow flow, double costSeconds, Supplier<CompletableFuture<?>> start) {
-    jobs.add(flow, costSeconds, start);
+  /** {@code position} is null for a task that must run alone. */
+  void submit(QueryFlow flow, double costSeconds, @Nullable ScanPosition position, T task) {
+    tasks.add(flow, costSeconds, task);
+    if (position != null) {
+      matcher.addTask(flow, position, task);
+    }
     startJobs();
   }
 
   /** Drops the query's waiting tasks. */
   void cancel(QueryFlow flow) {
-    jobs.removeFlow(flow);
+    tasks.removeFlow(flow);
+    matcher.removeFlow(flow);
   }
 
   private void startJobs() {
@@ -32,10 +43,10 @@ final class TaskScheduler {
       return;
     }
     isStarting = true;
-    while (freeSlotCount > 0 && !jobs.isEmpty()) {
+    while (freeSlotCount > 0 && !tasks.isEmpty()) {
       freeSlotCount--;
-      jobs.removeNext()
-          .get()
+      startJob
+          .apply(removeNextGroup())
           .whenComplete(
               (value, failure) -> {
                 freeSlotCount++;
@@ -43,5 +54,19 @@ final class TaskScheduler {
               });
     }
     isStarting = false;
+  }
+
+  private List<T> removeNextGroup() {
+    T next = tasks.getNext();
+    List<ScanMatcher.Waiting<T>> group = matcher.removeGroup(next);
+    if (group.isEmpty()) {
+      return List.of(tasks.removeNext());
+    }
+    List<T> members = group.stream().map(ScanMatcher.Waiting::task).toList();
+    if (!members.contains(next)) {
+      tasks.skipTurn();
+    }
+    group.forEach(member -> tasks.remove(member.flow(), member.task()));
+    return members;
   }
 }

@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
-/** The tiles that one attempt at a task reads. Confined to the event loop. */
+/** The tiles that one {@link ScanJob} reads. Confined to the event loop. */
 final class TaskTiles {
   private final ExecutorResources resources;
   private final Map<Long, TileInput> tiles = new LinkedHashMap<>();

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** A tile as one attempt at a task sees it: its replicas, its index and the selected columns. */
+/** A tile as one {@link ScanJob} sees it: its replicas, its index and the selected columns. */
 final class TileInput {
   /** Reading a gap this small costs less than another range does. */
   private static final int MAX_GAP_BYTES = 2048;
@@ -19,7 +19,7 @@ final class TileInput {
   final long blobId;
   final int indexLength;
 
-  /** The replicas that have not failed to give this attempt intact bytes. */
+  /** The replicas that have not failed to give this job intact bytes. */
   final List<Replica> usableReplicas;
 
   private final BitSet selectedEntries = new BitSet();

@@ -31,8 +31,7 @@ public record Decomposition(
       readingCounts = Arrays.stream(readingCounts).map(count -> scale * count + 1).toArray();
     }
     List<Slice> slices = cutSlices(model.query(), readingCounts, blockBytes, shape);
-    List<Task> tasks =
-        new TaskCutter(sections, footprints, slices, shape.getTaskReadingCount()).cutTasks();
+    List<Task> tasks = new TaskCutter(sections, footprints, slices, shape).cutTasks();
     long planHash = computeHash(model, sections, shape, slices, tasks);
     PlanShape fixedShape =
         shape.toBuilder().setWindowPageCount(sections.getPageCount()).setPlanHash(planHash).build();
@@ -46,7 +45,7 @@ public record Decomposition(
   /** Returns the tasks of one window. */
   public List<Task> cutTasks(QueryModel model, SectionTable window) {
     SectionFootprints footprints = measureFootprints(model, window, shape);
-    return new TaskCutter(window, footprints, slices, shape.getTaskReadingCount()).cutTasks();
+    return new TaskCutter(window, footprints, slices, shape).cutTasks();
   }
 
   public long getDenseBytes() {

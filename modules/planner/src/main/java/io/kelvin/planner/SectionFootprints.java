@@ -156,17 +156,30 @@ final class SectionFootprints {
     return (high < block + 1 ? high : block + 1) - (low > block ? low : block) + MIN_LENGTH;
   }
 
+  /** Returns the row-major index of the equal part of the box that has the section's centre. */
+  int findRegion(int section, int columnCount, int rowCount) {
+    int offset = section * FIELD_COUNT;
+    double x = getMiddle(findWiderColumns(offset)) * (1 << layout.widthLog2()) / grid.width();
+    double y = getMiddle(offset + ROWS) * (1 << layout.heightLog2()) / grid.height();
+    return Math.min((int) (y * rowCount), rowCount - 1) * columnCount
+        + Math.min((int) (x * columnCount), columnCount - 1);
+  }
+
   private int findCenter(int section) {
     int offset = section * FIELD_COUNT;
+    return getRowStart((int) getMiddle(offset + GROUPS), (int) getMiddle(offset + ROWS))
+        + (int) getMiddle(findWiderColumns(offset));
+  }
+
+  private int findWiderColumns(int offset) {
     boolean isWrappedWider =
         extents[offset + WRAPPED_COLUMNS] != ABSENT
             && getLength(offset + WRAPPED_COLUMNS) > getLength(offset + COLUMNS);
-    return getRowStart(getMiddle(offset + GROUPS), getMiddle(offset + ROWS))
-        + getMiddle(offset + (isWrappedWider ? WRAPPED_COLUMNS : COLUMNS));
+    return offset + (isWrappedWider ? WRAPPED_COLUMNS : COLUMNS);
   }
 
-  private int getMiddle(int interval) {
-    return (int) (((double) extents[interval] + extents[interval + 1]) / 2);
+  private double getMiddle(int interval) {
+    return ((double) extents[interval] + extents[interval + 1]) / 2;
   }
 
   /** Fills in the section's extent, and returns whether it intersects the grid. */

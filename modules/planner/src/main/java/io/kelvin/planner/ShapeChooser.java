@@ -24,7 +24,9 @@ final class ShapeChooser {
   private static final long MIN_TASK_READINGS = 1 << 15;
   private static final long MAX_TASK_READINGS = 1 << 21;
   private static final int SLICES_PER_NODE = 8;
-  private static final int TASKS_PER_CORE = 4;
+
+  /** The shared order cuts uneven tasks, which would lengthen the tail of a smaller query. */
+  private static final int MIN_SHARED_TASKS_PER_CORE = 12;
 
   /** The planner keeps a few numbers per block. */
   static final int MAX_BLOCK_COUNT = 1 << 21;
@@ -67,6 +69,14 @@ final class ShapeChooser {
       sliceBlockCount = Math.min(sliceBlockCount, blockCount / (SLICES_PER_NODE * nodeCount));
       sliceReadingCount = Long.MAX_VALUE;
     }
+    if (!hasFewHolders
+        && model.query().isEnabled(Optimization.SHARED_SCANS)
+        && model.query().isEnabled(Optimization.TASK_LOCALITY)
+        && shape.getStepsPerBlock() == model.query().grid().getStepCount()
+        && readingCount / taskReadingCount
+            >= (long) MIN_SHARED_TASKS_PER_CORE * cluster.getCoreCount()) {
+      SharedScanOrder.chooseRegions(model.query().grid(), shape);
+    }
     return shape
         .setTaskReadingCount(taskReadingCount)
         .setSliceReadingCount(Math.max(1, sliceReadingCount))
@@ -104,7 +114,7 @@ final class ShapeChooser {
     // contribution must fit in its holder's pool.
     double memoryLimit =
         Math.min(
-            poolBytes / (TASKS_PER_CORE * cluster.coresPerNode * inputBytes),
+            poolBytes / (MemoryBudget.TASKS_PER_CORE * cluster.coresPerNode * inputBytes),
             (double) cluster.budget.getReceivePoolBytes() / rowBytes);
     // Smaller tasks cost more overhead, and larger ones a longer tail, which other queries fill.
 

@@ -1,6 +1,7 @@
 package io.kelvin.planner;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A fixed part of a query's input. Every selected chunk is in exactly one task.
@@ -10,6 +11,7 @@ import java.util.List;
  * @param slices ascending; a superset of the slices that the task's readings fall in
  * @param sliceReadingCounts an estimate for each of {@code slices}
  * @param sliceBlockCounts how many blocks of each of {@code slices} the task can touch
+ * @param keyRange present if the tasks follow the {@link SharedScanOrder}
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record Task(
@@ -18,7 +20,20 @@ public record Task(
     int centerSlice,
     int[] slices,
     float[] sliceReadingCounts,
-    int[] sliceBlockCounts) {
+    int[] sliceBlockCounts,
+    @Nullable KeyRange keyRange) {
+
+  /**
+   * The least and the greatest key of a task's sections.
+   *
+   * @param fraction the share of the window's work that precedes the task's middle
+   */
+  public record KeyRange(long firstKey, long lastKey, double fraction) {
+    /** Returns the node that runs the task if each gets an equal run of consecutive tasks. */
+    public int getNodeIndex(int nodeCount) {
+      return Math.min((int) (fraction * nodeCount), nodeCount - 1);
+    }
+  }
 
   /**
    * A stored tile.

@@ -1,8 +1,10 @@
 package io.kelvin.planner;
 
+import io.kelvin.protocol.proto.PlanShape;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Cuts sections, in the order of their footprints, into tasks of about equal work. */
 final class TaskCutter {
@@ -12,6 +14,7 @@ final class TaskCutter {
   private final SectionTable sections;
   private final SectionFootprints footprints;
   private final long taskReadingCount;
+  private final @Nullable SharedScanOrder sharedOrder;
   private final int[] sliceOfBlock;
   private final Task.Tile[] tiles;
   private final List<Task> tasks = new ArrayList<>();
@@ -27,17 +30,24 @@ final class TaskCutter {
   private double scannedReadingCount;
   private long work;
   private int centerBlock;
+  private int firstPosition;
+  private int lastPosition;
 
   TaskCutter(
-      SectionTable sections,
-      SectionFootprints footprints,
-      List<Slice> slices,
-      long taskReadingCount) {
+      SectionTable sections, SectionFootprints footprints, List<Slice> slices, PlanShape shape) {
     this.sections = sections;
     this.footprints = footprints;
-    this.taskReadingCount = taskReadingCount;
+    taskReadingCount = shape.getTaskReadingCount();
     tiles = new Task.Tile[sections.getTileCount()];
     Arrays.setAll(tiles, sections::createTile);
+    sharedOrder =
+        shape.getRegionColumnCount() == 0
+            ? null
+            : new SharedScanOrder(
+                sections,
+                footprints,
+                shape,
+                section -> getWork(section, sections.getReadingCount(section)));
     sliceOfBlock = new int[footprints.getBlockReadingCounts().length];
     for (int index = 0; index < slices.size(); index++) {
       Slice slice = slices.get(index);
@@ -50,35 +60,41 @@ final class TaskCutter {
   }
 
   List<Task> cutTasks() {
-    for (int section : footprints.getOrder()) {
+    int[] order = sharedOrder == null ? footprints.getOrder() : sharedOrder.getOrder();
+    for (int position = 0; position < order.length; position++) {
+      if (sharedOrder != null && sharedOrder.startsTask(position)) {
+        closeTask();
+      }
+      int section = order[position];
       int chunkCount = sections.getChunkCount(section);
       long readingCount = sections.getReadingCount(section);
       if (readingCount <= taskReadingCount) {
-        addRange(section, 0, chunkCount);
+        addRange(position, section, 0, chunkCount);
         continue;
       }
       long partCount = Math.min(Math.ceilDiv(readingCount, taskReadingCount), chunkCount);
       for (long part = 0; part < partCount; part++) {
         int start = (int) (part * chunkCount / partCount);
-        addRange(section, start, (int) ((part + 1) * chunkCount / partCount) - start);
+        addRange(position, section, start, (int) ((part + 1) * chunkCount / partCount) - start);
       }
     }
     closeTask();
     return tasks;
   }
 
-  private void addRange(int section, int chunkOffset, int chunkCount) {
+  private void addRange(int position, int section, int chunkOffset, int chunkCount) {
     double share = (double) chunkCount / sections.getChunkCount(section);
     double readingCount = share * (double) sections.getReadingCount(section);
     Task.Tile tile = tiles[sections.getTile(section)];
-    long rangeWork =
-        (long) readingCount + Math.max(RANGE_OVERHEAD_READINGS, tile.indexLength() / 4);
+    long rangeWork = getWork(section, (long) readingCount);
     if (work + rangeWork > taskReadingCount) {
       closeTask();
     }
     if (work <= taskReadingCount / 2) {
       centerBlock = footprints.getCenterBlock(section);
     }
+    firstPosition = ranges.isEmpty() ? position : firstPosition;
+    lastPosition = position;
     work += rangeWork;
     // Chunks outside the grid are skipped, but those on its edge are scanned whole.
     double selectedShare = footprints.getSelectedShare(section);
@@ -87,6 +103,11 @@ final class TaskCutter {
             * (selectedShare + (1 - selectedShare) / Math.sqrt(sections.getChunkCount(section)));
     appendRange(tile, sections.getFirstChunk(section) + chunkOffset, chunkCount);
     footprints.visitBlocks(section, share, addToTask);
+  }
+
+  private long getWork(int section, long readingCount) {
+    int indexLength = tiles[sections.getTile(section)].indexLength();
+    return readingCount + Math.max(RANGE_OVERHEAD_READINGS, indexLength / 4);
   }
 
   private void addBlockReadings(int rasterIndex, double readingCount) {
@@ -130,7 +151,8 @@ final class TaskCutter {
             sliceOfBlock[centerBlock],
             slices,
             readingCounts,
-            blockCounts));
+            blockCounts,
+            sharedOrder == null ? null : sharedOrder.getKeyRange(firstPosition, lastPosition)));
     ranges.clear();
     touchedBlockCount = 0;
     scannedReadingCount = 0;

@@ -157,6 +157,10 @@ final class TrafficEstimator {
     }
 
     private int findHome(int task) {
+      Task.KeyRange keyRange = tasks.get(task).keyRange();
+      if (keyRange != null && distribution.groupCount() == 1 && homes.length == slices.size()) {
+        return keyRange.getNodeIndex(groups.length);
+      }
       return model.query().isEnabled(Optimization.TASK_LOCALITY)
           ? homes[Math.clamp(tasks.get(task).centerSlice() - firstSlice, 0, homes.length - 1)]
           : task % groups.length;

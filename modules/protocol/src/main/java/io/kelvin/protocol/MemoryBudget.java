@@ -7,6 +7,9 @@ package io.kelvin.protocol;
  * the pools cannot deadlock.
  */
 public record MemoryBudget(long totalBytes) {
+  /** The task pool holds the input of at least this many tasks per core. */
+  public static final int TASKS_PER_CORE = 4;
+
   private static final long AMPLE_BUFFER_BYTES = 128L << 20;
   private static final int MIN_FETCH_COUNT = 4;
   private static final int MAX_FETCH_COUNT = 32;
