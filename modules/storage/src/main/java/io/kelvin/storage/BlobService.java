@@ -27,6 +27,7 @@ import io.kelvin.transport.Payload;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 
 /** Serves {@link BlobMethods} from a blob store, on storage nodes and compute nodes alike. */
@@ -43,6 +44,7 @@ public final class BlobService {
   private final BlobReceiver receiver;
   private final BlobCopier copier;
   private final Inventory inventory;
+  private final AtomicLong servedBytes = new AtomicLong();
 
   /** Registers the methods with the context's transport. */
   public BlobService(BlobContext context) {
@@ -107,7 +109,7 @@ public final class BlobService {
 
   /** Starts rereading every tile in the background, at an average of {@code bytesPerSecond}. */
   public void startScrub(long bytesPerSecond) {
-    new Scrubber(context, verifier, bytesPerSecond).start();
+    new Scrubber(context, verifier, bytesPerSecond, servedBytes::get).start();
   }
 
   /** Returns whether the blob is intact. A corrupt one is removed, and a lost tile is reported. */
@@ -129,6 +131,7 @@ public final class BlobService {
     List<BlobStore.Range> ranges = parseRanges(request.message());
     ReadBlobsResponse.Builder response = ReadBlobsResponse.newBuilder();
     Payload payload = context.store().read(ranges, response::addMissingRangeIndices);
+    servedBytes.addAndGet(payload.getLength());
     for (int index : response.getMissingRangeIndicesList()) {
       verify(ranges.get(index).key());
     }

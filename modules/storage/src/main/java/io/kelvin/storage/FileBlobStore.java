@@ -7,6 +7,7 @@ import io.kelvin.protocol.proto.BlobKind;
 import io.kelvin.transport.FilePayload;
 import io.kelvin.transport.Payload;
 import io.kelvin.transport.PayloadPool;
+import io.kelvin.transport.Prefetcher;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -40,6 +41,7 @@ public final class FileBlobStore implements BlobStore, AutoCloseable {
   private final Limits limits;
   private final PayloadPool pool;
   private final OpenFileCache cache;
+  private final Prefetcher prefetcher = new Prefetcher();
   private final AtomicLong storedBytes = new AtomicLong();
   private final AtomicLong draftBytes = new AtomicLong();
   private final AtomicLong draftCount = new AtomicLong();
@@ -100,7 +102,7 @@ public final class FileBlobStore implements BlobStore, AutoCloseable {
 
   @Override
   public @Nullable Info getInfo(BlobKey key) {
-    OpenFileCache.Entry entry = open(key);
+    OpenFileCache.Entry entry = open(key, false);
     if (entry == null) {
       return null;
     }
@@ -134,14 +136,15 @@ public final class FileBlobStore implements BlobStore, AutoCloseable {
       releaseFiles.run();
       throw failure;
     }
-    FilePayload payload = new FilePayload(fileRanges, pool, releaseFiles);
-    payload.prefetchRanges();
-    return payload;
+    if (!fileRanges.isEmpty() && ranges.getFirst().key().isTile()) {
+      prefetcher.prefetchRanges(fileRanges, nowNanos);
+    }
+    return new FilePayload(fileRanges, pool, releaseFiles);
   }
 
   @Override
   public Condition verify(BlobKey key) {
-    OpenFileCache.Entry entry = open(key);
+    OpenFileCache.Entry entry = open(key, false);
     if (entry == null) {
       cache.remove(key);
       return Files.exists(getShard(key).getPath(key)) ? Condition.CORRUPT : Condition.MISSING;
@@ -221,7 +224,7 @@ public final class FileBlobStore implements BlobStore, AutoCloseable {
     }
     // The monitor keeps a concurrent deletion from leaving its file in the cache.
     synchronized (getShard(key)) {
-      entry = open(key);
+      entry = open(key, key.isTile());
       if (entry == null) {
         cache.remove(key);
       } else {
@@ -232,10 +235,14 @@ public final class FileBlobStore implements BlobStore, AutoCloseable {
   }
 
   /** Returns null if the file is absent or has no valid header; the caller releases the file. */
-  private OpenFileCache.@Nullable Entry open(BlobKey key) {
+  private OpenFileCache.@Nullable Entry open(BlobKey key, boolean isRandomAccess) {
     BlobFile file;
     try {
-      file = new BlobFile(FileChannel.open(getShard(key).getPath(key)));
+      FileChannel channel = FileChannel.open(getShard(key).getPath(key));
+      if (isRandomAccess) {
+        Prefetcher.disableReadAhead(channel);
+      }
+      file = new BlobFile(channel);
     } catch (NoSuchFileException _) {
       return null;
     } catch (IOException failure) {

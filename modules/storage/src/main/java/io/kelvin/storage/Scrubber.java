@@ -5,10 +5,14 @@ import io.kelvin.protocol.proto.BlobKind;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Verifies every tile in turn, without end, pausing after each to keep to an average rate. */
+/**
+ * Verifies every tile in turn, without end, pausing after each to keep to an average rate. It slows
+ * down while it would take a large share of the disk from queries.
+ */
 final class Scrubber {
   private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
   private static final long PASS_DELAY_MILLIS = 30_000;
@@ -16,13 +20,22 @@ final class Scrubber {
   /** A small file costs a seek, whatever its length. */
   private static final long MIN_CHARGED_BYTES = 128 * 1024;
 
+  /** While reads outpace the scrub, it verifies one byte for this many that they send. */
+  static final int SERVED_BYTES_PER_SCRUBBED_BYTE = 32;
+
+  /** The time until the next step, and the bytes that the last one read. */
+  private record Pause(long millis, long chargedBytes) {}
+
   private final BlobContext context;
   private final BlobVerifier verifier;
   private final long bytesPerSecond;
+  private final LongSupplier servedBytes;
   private final Queue<BlobKey> page = new ArrayDeque<>();
   private int position;
 
-  Scrubber(BlobContext context, BlobVerifier verifier, long bytesPerSecond) {
+  Scrubber(
+      BlobContext context, BlobVerifier verifier, long bytesPerSecond, LongSupplier servedBytes) {
+    this.servedBytes = servedBytes;
     this.context = context;
     this.verifier = verifier;
     this.bytesPerSecond = bytesPerSecond;
@@ -34,17 +47,32 @@ final class Scrubber {
 
   private void runStep() {
     CompletableFuture.supplyAsync(this::verifyNext, context.tileExecutor())
-        .thenCompose(delay -> delay)
+        .thenCompose(pause -> pause)
         .exceptionally(
             failure -> {
               LOG.warn("the scrub failed: {}", KelvinException.from(failure).getMessage());
-              return PASS_DELAY_MILLIS;
+              return new Pause(PASS_DELAY_MILLIS, 0);
             })
-        .thenAccept(delayMillis -> context.loop().schedule(delayMillis, this::runStep));
+        .thenAccept(pause -> scheduleStep(pause, servedBytes.getAsLong()));
   }
 
-  /** Returns the delay before the next step. */
-  private CompletableFuture<Long> verifyNext() {
+  private void scheduleStep(Pause pause, long servedBytesAtStep) {
+    long servedBytesAtPause = servedBytes.getAsLong();
+    Runnable endPause =
+        () -> {
+          long byteCount = servedBytes.getAsLong();
+          if (byteCount - servedBytesAtPause > pause.chargedBytes()
+              && byteCount - servedBytesAtStep
+                  < SERVED_BYTES_PER_SCRUBBED_BYTE * pause.chargedBytes()) {
+            scheduleStep(pause, servedBytesAtStep);
+          } else {
+            runStep();
+          }
+        };
+    context.loop().schedule(pause.millis(), endPause);
+  }
+
+  private CompletableFuture<Pause> verifyNext() {
     if (page.isEmpty()) {
       BlobStore.Page next = context.store().list(BlobKind.BLOB_KIND_TILE, position);
       page.addAll(next.keys());
@@ -53,10 +81,13 @@ final class Scrubber {
     BlobKey key = page.poll();
     long pauseMillis = page.isEmpty() && position == 0 ? PASS_DELAY_MILLIS : 0;
     if (key == null) {
-      return CompletableFuture.completedFuture(pauseMillis);
+      return CompletableFuture.completedFuture(new Pause(pauseMillis, 0));
     }
     BlobStore.Info info = context.store().getInfo(key);
     long chargedBytes = Math.max(MIN_CHARGED_BYTES, info == null ? 0 : info.length());
-    return verifier.verify(key).thenApply(_ -> pauseMillis + chargedBytes * 1000 / bytesPerSecond);
+    return verifier
+        .verify(key)
+        .thenApply(
+            _ -> new Pause(pauseMillis + chargedBytes * 1000 / bytesPerSecond, chargedBytes));
   }
 }

@@ -37,6 +37,8 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -184,9 +186,27 @@ class BlobServiceTest {
     write(first, TILE, BYTES).join();
     flipBit(first);
     BlobContext context = accelerate(first);
-    new Scrubber(context, new BlobVerifier(context), 1 << 20).start();
+    new Scrubber(context, new BlobVerifier(context), 1 << 20, () -> 0).start();
     assertEquals(TILE.id(), first.lostTileIds.take());
     assertNull(first.store.getInfo(TILE));
+  }
+
+  @Test
+  void scrubAdvancesUnderConstantReads() throws Exception {
+    write(first, TILE, BYTES).join();
+    BlobContext context = accelerate(first);
+    AtomicLong servedBytes = new AtomicLong();
+    CompletableFuture<Void> firstStep = new CompletableFuture<>();
+    LongSupplier serveBytes =
+        () -> {
+          firstStep.complete(null);
+          return servedBytes.addAndGet(Math.max(BYTES.length, 1 << 17) + 1);
+        };
+    new Scrubber(context, new BlobVerifier(context), 1 << 20, serveBytes).start();
+    firstStep.join();
+    flipBit(first);
+    assertEquals(TILE.id(), first.lostTileIds.take());
+    assertTrue(servedBytes.get() >= (long) Scrubber.SERVED_BYTES_PER_SCRUBBED_BYTE * BYTES.length);
   }
 
   @Test

@@ -47,24 +47,6 @@ public final class FilePayload implements Payload {
     length = totalLength;
   }
 
-  /**
-   * Unless a sampled byte is in the page cache, starts reading all ranges. The disk then has a deep
-   * queue of exact reads, where {@code sendfile} would wait for each and read ahead past its end.
-   */
-  public void prefetchRanges() {
-    if (ranges.size() < 2 || !NativeFiles.isAvailable()) {
-      return;
-    }
-    Range sample = ranges.getLast();
-    if (!NativeFiles.isCached(sample.file(), sample.offset() + sample.length() / 2)) {
-      for (Range range : ranges) {
-        if (range.length() > 0) {
-          NativeFiles.prefetchRange(range.file(), range.offset(), range.length());
-        }
-      }
-    }
-  }
-
   List<Range> getRanges() {
     return ranges;
   }

@@ -18,7 +18,9 @@ import java.nio.channels.FileChannel;
  * journal/transport.md. Callers check {@link #isAvailable} first, and keep the files open.
  */
 final class NativeFiles {
-  private static final int POSIX_FADV_WILLNEED = 3;
+  static final int POSIX_FADV_RANDOM = 1;
+  static final int POSIX_FADV_WILLNEED = 3;
+
   private static final int RWF_NOWAIT = 8;
   private static final long CHANNEL_DESCRIPTOR_OFFSET =
       findFieldOffset("sun.nio.ch.FileChannelImpl");
@@ -85,12 +87,10 @@ final class NativeFiles {
     }
   }
 
-  /** Starts reading a range, of positive {@code length}, into the page cache. */
-  static void prefetchRange(FileChannel file, long offset, long length) {
+  /** Calls {@code posix_fadvise}, for which a {@code length} of 0 means the rest of the file. */
+  static void adviseAccess(FileChannel file, long offset, long length, int advice) {
     try {
-      int descriptor = getDescriptor(file);
-      int _ =
-          (int) Calls.POSIX_FADVISE.invokeExact(descriptor, offset, length, POSIX_FADV_WILLNEED);
+      int _ = (int) Calls.POSIX_FADVISE.invokeExact(getDescriptor(file), offset, length, advice);
     } catch (Throwable failure) {
       throw new IllegalStateException("cannot call posix_fadvise", failure);
     }
