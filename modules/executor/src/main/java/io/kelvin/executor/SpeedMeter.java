@@ -17,6 +17,9 @@ final class SpeedMeter {
   private static final double CPU_QUANTILE = 0.25;
   private static final double LINK_QUANTILE = 0.05;
 
+  /** A query's first tasks wait for the compiler, so its sample is mostly that of its last ten. */
+  private static final double WEIGHT_DECAY_PER_JOB = 0.85;
+
   /** A smaller transfer measures latency, not bandwidth. */
   private static final long MIN_TRANSFER_BYTES = 128 << 10;
 
@@ -48,13 +51,14 @@ final class SpeedMeter {
         .build();
   }
 
-  private record Sample(double amount, long nanos) {
+  private record Sample(double amount, double nanos) {
     double getNanosPerUnit() {
-      return (double) nanos / amount;
+      return nanos / amount;
     }
 
-    Sample plus(Sample other) {
-      return new Sample(amount + other.amount, nanos + other.nanos);
+    Sample addLater(Sample later) {
+      return new Sample(
+          WEIGHT_DECAY_PER_JOB * amount + later.amount, WEIGHT_DECAY_PER_JOB * nanos + later.nanos);
     }
 
     Sample chooseFaster(Sample other) {
@@ -73,14 +77,15 @@ final class SpeedMeter {
 
     void add(long queryId, double amount, long nanos) {
       if (amount > 0 && nanos > 0) {
-        byQuery.merge(queryId, new Sample(amount, nanos), Sample::plus);
+        byQuery.merge(queryId, new Sample(amount, (double) nanos), Sample::addLater);
         dropOldest();
       }
     }
 
     void keepFastest(long queryId, long byteCount, long nanos) {
       if (nanos > 0) {
-        byQuery.merge(queryId, new Sample((double) byteCount, nanos), Sample::chooseFaster);
+        byQuery.merge(
+            queryId, new Sample((double) byteCount, (double) nanos), Sample::chooseFaster);
         dropOldest();
       }
     }

@@ -25,6 +25,14 @@ class SpeedMeterTest {
   }
 
   @Test
+  void ignoresTheColdStartOfTheFirstQuery() {
+    for (int task = 0; task < 60; task++) {
+      recordTask(1, task < 10 ? 50 : 1);
+    }
+    assertEquals(0.1, meter.getSpeed().getNanosPerCostUnit(), 0.01);
+  }
+
+  @Test
   void followsALastingSlowdown() {
     for (int query = 0; query < 64; query++) {
       recordTask(query, query < 32 ? 1 : 4);

@@ -14,13 +14,13 @@ import java.util.List;
  */
 public final class Calibrator {
   private static final int MAX_SAMPLE_COUNT = 96;
-  private static final double WEIGHT_DECAY_PER_SAMPLE = 0.975;
+  private static final double WEIGHT_DECAY_PER_SAMPLE = 0.95;
 
   /** The usual relative error of a time. Larger errors count linearly, not quadratically. */
   private static final double NOISE = 0.12;
 
   /** A pause or an overload only ever adds time, so a slow outlier says less than a fast one. */
-  private static final double SLOW_OUTLIER_WEIGHT = 0.6;
+  private static final double SLOW_OUTLIER_WEIGHT = 0.4;
 
   private static final int ITERATION_COUNT = 6;
   private static final double MAX_STEP = 1;

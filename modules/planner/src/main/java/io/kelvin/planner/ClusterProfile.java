@@ -13,8 +13,11 @@ import java.util.function.ToDoubleFunction;
 public final class ClusterProfile {
   // These hold only until some node has measured itself.
   private static final double DEFAULT_NANOS_PER_COST_UNIT = 0.05;
-  private static final double DEFAULT_COST_UNITS_PER_ENCODED_BYTE = 30;
   private static final double DEFAULT_LINK_BYTES_PER_SECOND = 1.25e9;
+
+  // A node's first slices are finished by cold code, hundreds of times more slowly than later ones.
+  private static final double MAX_COST_UNITS_PER_ENCODED_BYTE = 30;
+  private static final double MIN_PEER_TO_STORAGE_SPEED_RATIO = 1.0 / 16;
 
   final int computeNodeCount;
   final int storageNodeCount;
@@ -70,13 +73,15 @@ public final class ClusterProfile {
     double scanNanos =
         getMedian(compute, NodeSpeed::getNanosPerCostUnit, DEFAULT_NANOS_PER_COST_UNIT);
     double encodingNanos =
-        getMedian(
-            compute,
-            NodeSpeed::getNanosPerEncodedByte,
-            DEFAULT_COST_UNITS_PER_ENCODED_BYTE * scanNanos);
+        Math.min(
+            getMedian(compute, NodeSpeed::getNanosPerEncodedByte, Double.POSITIVE_INFINITY),
+            MAX_COST_UNITS_PER_ENCODED_BYTE * scanNanos);
     double storageSpeed =
         getMedian(compute, NodeSpeed::getStorageBytesPerSecond, DEFAULT_LINK_BYTES_PER_SECOND);
-    double peerSpeed = getMedian(compute, NodeSpeed::getPeerBytesPerSecond, storageSpeed);
+    double peerSpeed =
+        Math.max(
+            getMedian(compute, NodeSpeed::getPeerBytesPerSecond, storageSpeed),
+            MIN_PEER_TO_STORAGE_SPEED_RATIO * storageSpeed);
     return Arrays.stream(CostTerm.values())
         .mapToDouble(
             term ->

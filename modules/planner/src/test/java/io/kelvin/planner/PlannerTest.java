@@ -107,6 +107,25 @@ class PlannerTest {
   }
 
   @Test
+  void boundsTheEffectOfSpeedsThatWereMeasuredOnColdCode() {
+    QuerySpec spec = createGlobalSpec(0.1, ", \"strategy\": \"replicated\"");
+    ClusterState idle = ClusterState.getDefaultInstance();
+    NodeSpeed cold =
+        SPEED.toBuilder().setNanosPerEncodedByte(1000).setPeerBytesPerSecond(1e5).build();
+    assertTrue(
+        predictSeconds(spec, SECTIONS, cold, idle)
+            < 2 * predictSeconds(spec, SECTIONS, SPEED, idle));
+  }
+
+  @Test
+  void spreadsALargeAccumulatorWithFewReadingsOverManySlices() {
+    SectionTable sections = createSections(500, _ -> createBox(0, 0, 40));
+    QuerySpec spec = createSpec("\"bbox\": [0, 0, 40, 40], \"grid\": {\"resolution\": 0.016}");
+    Planner planner = planQuery(spec, sections, createCluster(16, BUDGET_BYTES));
+    assertTrue(planner.getDecomposition().slices().size() >= 4 * 16);
+  }
+
+  @Test
   void givesAForcedStrategyEveryNodeAndItsGroupsShare() {
     Planner planner =
         planQuery(createGlobalSpec(0.05, ", \"strategy\": \"hybrid\""), SECTIONS, CLUSTER);
