@@ -36,7 +36,7 @@ public final class ComputeNode {
     HttpRouter router = createDataRouter(runtime, blobs);
     runtime.startHttpServer(router);
     EventLoop loop = runtime.createEventLoop("query");
-    QueryExecutor executor = startQueryServices(runtime, loop);
+    QueryExecutor executor = startQueryServices(runtime, loop, blobs);
     HeartbeatSender heartbeats =
         new HeartbeatSender(
             runtime.getLeader(),
@@ -54,7 +54,8 @@ public final class ComputeNode {
   }
 
   /** Starts the driver service and the executor, and returns the latter. */
-  private static QueryExecutor startQueryServices(NodeRuntime runtime, EventLoop loop) {
+  private static QueryExecutor startQueryServices(
+      NodeRuntime runtime, EventLoop loop, BlobService blobs) {
     NodeConfig config = runtime.getConfig();
     SplittableRandom random = new SplittableRandom(runtime.getInfo().getIncarnation());
     var _ =
@@ -73,7 +74,8 @@ public final class ComputeNode {
             runtime.getTransport(),
             runtime.createThreadPool("worker", config.coreCount()),
             random,
-            DataDirectory.createEmptyDirectory(config.dataDirectory().resolve("spill"))));
+            DataDirectory.createEmptyDirectory(config.dataDirectory().resolve("spill")),
+            blobs::storePack));
   }
 
   private static HttpRouter createDataRouter(NodeRuntime runtime, BlobService blobs) {

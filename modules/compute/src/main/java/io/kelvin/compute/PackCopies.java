@@ -119,9 +119,50 @@ final class PackCopies {
     }
 
     CompletableFuture<T> tryNextCopy() {
-      if (attemptCount == addresses.size() * TIMEOUTS_MILLIS.length) {
+      if (attemptCount == addresses.size() * TIMEOUTS_MILLIS.length
+          || (attemptCount == addresses.size() && !isSlowCopyPossible())) {
         return recoverSlice();
       }
+      if (attemptCount == addresses.size()) {
+        return checkSlowCopies();
+      }
+      return readCopy();
+    }
+
+    private boolean isSlowCopyPossible() {
+      return failures.values().stream().anyMatch(error -> error.getCode() == ErrorCode.TIMEOUT);
+    }
+
+    /** Skips the long timeouts if the leader counts the silent nodes as dead. */
+    private CompletableFuture<T> checkSlowCopies() {
+      return context
+          .leader()
+          .call(LeaderMethods.RECOVER_SLICE, createRequest(false), TIMEOUTS_MILLIS[0])
+          .handle(
+              (response, failure) ->
+                  failure == null
+                      && !Set.copyOf(addresses).equals(Set.copyOf(response.getAddressesList())))
+          .thenCompose(isLost -> isLost ? recoverSlice() : readCopy());
+    }
+
+    private RecoverSliceRequest createRequest(boolean includesTimeouts) {
+      RecoverSliceRequest.Builder request = RecoverSliceRequest.newBuilder().setBlob(blob);
+      failures.forEach(
+          (address, error) -> {
+            switch (error.getCode()) {
+              case TIMEOUT -> {
+                if (includesTimeouts) {
+                  request.addUnreachableAddresses(address);
+                }
+              }
+              case UNAVAILABLE -> request.addUnreachableAddresses(address);
+              default -> request.addLackingAddresses(address);
+            }
+          });
+      return request.build();
+    }
+
+    private CompletableFuture<T> readCopy() {
       RemoteBlob copy =
           new RemoteBlob(context.transport(), addresses.get(copyIndex), BlobKey.of(blob));
       long timeoutMillis = TIMEOUTS_MILLIS[attemptCount++ / addresses.size()];
@@ -148,16 +189,8 @@ final class PackCopies {
         return CompletableFuture.failedFuture(
             createRetryError("its recomputation has yet to finish"));
       }
-      RecoverSliceRequest.Builder request = RecoverSliceRequest.newBuilder().setBlob(blob);
-      failures.forEach(
-          (address, error) -> {
-            if (error.getCode() == ErrorCode.UNAVAILABLE || error.getCode() == ErrorCode.TIMEOUT) {
-              request.addUnreachableAddresses(address);
-            } else {
-              request.addLackingAddresses(address);
-            }
-          });
-      return pollLeader(request.build(), nowMillis + POLL_PERIOD_MILLIS)
+      return pollLeader(
+              createRequest(attemptCount > addresses.size()), nowMillis + POLL_PERIOD_MILLIS)
           .whenComplete((_, _) -> environment.recoveryPermits().release())
           .thenCompose(
               found -> {

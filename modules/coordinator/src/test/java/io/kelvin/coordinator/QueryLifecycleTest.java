@@ -21,6 +21,7 @@ import io.kelvin.protocol.proto.StartDriverRequest;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -170,6 +171,17 @@ class QueryLifecycleTest {
     cluster.loop.runFor(12_000);
     assertTrue(query.getRecord().getIsReleased());
     assertTrue(storage.results.isEmpty() && compute.results.isEmpty());
+  }
+
+  @Test
+  void resultGetsItsSecondCopyOnlyIfItIsKept() {
+    cluster.await(query.finish(1, query.writeSlice(0, compute), query.writeSlice(1)));
+    IntSupplier copyCounter =
+        () -> cluster.storageNodes.stream().mapToInt(node -> node.results.size()).sum();
+    cluster.loop.runFor(4_000);
+    assertEquals(0, copyCounter.getAsInt());
+    cluster.loop.runFor(3_000);
+    assertEquals(1, copyCounter.getAsInt());
   }
 
   @Test

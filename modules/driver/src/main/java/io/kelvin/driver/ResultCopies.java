@@ -1,7 +1,5 @@
 package io.kelvin.driver;
 
-import io.kelvin.core.ErrorCode;
-import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.BlobMethods;
 import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.BlobId;
@@ -12,24 +10,28 @@ import io.kelvin.protocol.proto.NodeRole;
 import io.kelvin.protocol.proto.SliceResult;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Chooses where slice packs go, and keeps each on two live nodes until the query has finished. */
+/**
+ * Chooses where slice packs go, and keeps each on a live node until the query has finished. A pack
+ * gets its second copy only after a delay: most are downloaded and released before, and a lost one
+ * is recomputed. See journal/result-recovery.md.
+ */
 final class ResultCopies {
   private static final int COPY_COUNT = 2;
-  private static final int SPARE_TARGET_COUNT = 4;
+  private static final int SPARE_TARGET_COUNT = 3;
   private static final int MAX_PARALLEL_COPIES = 16;
-  private static final int MAX_FAILURES_PER_SLICE = 3;
+  private static final long COPY_DELAY_MILLIS = 4_000;
   private static final long COPY_TIMEOUT_MILLIS = 5_000;
-  private static final long NO_TARGET_TIMEOUT_MILLIS = 60_000;
 
   private final QueryScope scope;
   private final Members members;
@@ -37,10 +39,14 @@ final class ResultCopies {
   private final long planHash;
   private final Consumer<SliceResult> onCopied;
   private final Consumer<SliceState> onLost;
-  private final Map<Integer, SliceState> deficientSlices = new TreeMap<>();
-  private final Set<Integer> copyingSlices = new HashSet<>();
-  private final Map<Integer, Integer> failureCounts = new HashMap<>();
-  private long lastTargetMillis;
+
+  /** When each slice with one live copy is to get another, in ascending order. */
+  private final SequencedMap<SliceState, Long> dueMillisBySlice = new LinkedHashMap<>();
+
+  /** The slices without a live copy. */
+  private final Set<SliceState> unsafeSlices = new LinkedHashSet<>();
+
+  private final Set<SliceState> copyingSlices = new HashSet<>();
 
   ResultCopies(
       QueryScope scope,
@@ -67,110 +73,125 @@ final class ResultCopies {
   }
 
   boolean isSafe() {
-    return deficientSlices.isEmpty();
+    return unsafeSlices.isEmpty();
   }
 
   /** Notes whether the slice has a result that lacks a copy. */
   void checkSlice(SliceState slice) {
     SliceResult result = slice.result;
-    if (result != null && result.getLength() > 0 && findLiveCopies(result).size() < COPY_COUNT) {
-      deficientSlices.put(slice.index, slice);
+    int liveCount =
+        result == null || result.getLength() == 0 ? COPY_COUNT : findLiveCopies(result).size();
+    if (liveCount == 0) {
+      unsafeSlices.add(slice);
     } else {
-      deficientSlices.remove(slice.index);
-      failureCounts.remove(slice.index);
+      unsafeSlices.remove(slice);
+    }
+    if (liveCount == 1) {
+      dueMillisBySlice.putIfAbsent(slice, scope.getMillis() + COPY_DELAY_MILLIS);
+    } else {
+      dueMillisBySlice.remove(slice);
     }
   }
 
-  /** Starts copying the deficient slices. */
+  /** Starts copying, or has recomputed, the slices that are due. */
   void restoreCopies() {
-    if (deficientSlices.isEmpty()) {
-      lastTargetMillis = scope.getMillis();
-    }
-    for (SliceState slice : List.copyOf(deficientSlices.values())) {
-      if (copyingSlices.size() < MAX_PARALLEL_COPIES && !copyingSlices.contains(slice.index)) {
-        copySlice(slice, Objects.requireNonNull(slice.result));
-      }
+    List.copyOf(unsafeSlices).forEach(this::copySlice);
+    while (copyingSlices.size() < MAX_PARALLEL_COPIES
+        && !dueMillisBySlice.isEmpty()
+        && dueMillisBySlice.firstEntry().getValue() <= scope.getMillis()) {
+      copySlice(dueMillisBySlice.pollFirstEntry().getKey());
     }
   }
 
-  private void copySlice(SliceState slice, SliceResult result) {
+  private void copySlice(SliceState slice) {
+    SliceResult result = Objects.requireNonNull(slice.result);
     List<BlobCopy> liveCopies = findLiveCopies(result);
+    // A node that has restarted may still have its copy.
+    List<String> sourceAddresses =
+        result.getCopiesList().stream()
+            .filter(copy -> liveCopies.contains(copy) || findLiveMember(copy) != null)
+            .map(copy -> members.findById(copy.getNodeId()))
+            .filter(Objects::nonNull)
+            .map(member -> member.getInfo().getAddress())
+            .toList();
+    if (sourceAddresses.isEmpty()) {
+      handleFailure(slice, "no node that has it is live");
+      return;
+    }
+    if (copyingSlices.size() >= MAX_PARALLEL_COPIES || copyingSlices.contains(slice)) {
+      return;
+    }
     Member target =
         listTargets(Set.copyOf(liveCopies.stream().map(BlobCopy::getNodeId).toList()))
             .findFirst()
             .orElse(null);
     if (target == null) {
-      if (scope.getMillis() - lastTargetMillis > NO_TARGET_TIMEOUT_MILLIS) {
-        throw new KelvinException(
-            ErrorCode.INSUFFICIENT_NODES,
-            "no live node can take a second copy of the result; its copies are on "
-                + result.getCopiesList().stream().map(BlobCopy::getNodeId).toList());
-      }
+      handleFailure(slice, "no node can take a copy");
       return;
     }
-    lastTargetMillis = scope.getMillis();
-    CopyBlobRequest.Builder request =
+    CopyBlobRequest request =
         CopyBlobRequest.newBuilder()
             .setBlob(
                 BlobId.newBuilder()
                     .setKind(BlobKind.BLOB_KIND_RESULT)
                     .setId(planHash)
-                    .setPart(slice.index));
-    // A node that has restarted may still have its copy.
-    Stream.concat(liveCopies.stream(), result.getCopiesList().stream())
-        .map(copy -> members.findById(copy.getNodeId()))
-        .filter(Objects::nonNull)
-        .map(member -> member.getInfo().getAddress())
-        .distinct()
-        .forEach(request::addSourceAddresses);
-    copyingSlices.add(slice.index);
+                    .setPart(slice.index))
+            .addAllSourceAddresses(sourceAddresses)
+            .build();
+    copyingSlices.add(slice);
     scope.await(
         scope
             .context
             .transport()
             .call(
-                target.getInfo().getAddress(),
-                BlobMethods.COPY_BLOB,
-                request.build(),
-                COPY_TIMEOUT_MILLIS),
+                target.getInfo().getAddress(), BlobMethods.COPY_BLOB, request, COPY_TIMEOUT_MILLIS),
         copy -> acceptCopy(slice, result, liveCopies, copy),
         failure -> {
-          copyingSlices.remove(slice.index);
-          if (deficientSlices.containsKey(slice.index)
-              && failureCounts.merge(slice.index, 1, Integer::sum) >= MAX_FAILURES_PER_SLICE) {
-            scope.logInfo("recomputing slice " + slice.index + ": " + failure.getMessage());
-            onLost.accept(slice);
-            checkSlice(slice);
-          }
+          copyingSlices.remove(slice);
+          handleFailure(slice, failure.getMessage());
         });
+  }
+
+  private void handleFailure(SliceState slice, @Nullable String reason) {
+    checkSlice(slice);
+    if (unsafeSlices.contains(slice)) {
+      scope.logInfo("recomputing slice " + slice.index + ": " + reason);
+      onLost.accept(slice);
+      checkSlice(slice);
+    }
   }
 
   private void acceptCopy(
       SliceState slice, SliceResult result, List<BlobCopy> liveCopies, BlobCopy copy) {
-    copyingSlices.remove(slice.index);
-    if (!result.equals(slice.result)) {
-      return;
+    copyingSlices.remove(slice);
+    if (result.equals(slice.result)) {
+      slice.result =
+          result.toBuilder().clearCopies().addAllCopies(liveCopies).addCopies(copy).build();
+      onCopied.accept(slice.result);
     }
-    SliceResult copied =
-        result.toBuilder().clearCopies().addAllCopies(liveCopies).addCopies(copy).build();
-    slice.result = copied;
     checkSlice(slice);
     if (isLive(copy)) {
       restoreCopies();
     }
-    onCopied.accept(copied);
   }
 
   private List<BlobCopy> findLiveCopies(SliceResult result) {
     return result.getCopiesList().stream().filter(this::isLive).toList();
   }
 
+  /** A participant is live even if it cannot reach the leader, or its slices would never be. */
   private boolean isLive(BlobCopy copy) {
+    Member member = findLiveMember(copy);
+    return (member != null && member.getInfo().getIncarnation() == copy.getIncarnation())
+        || roster.getParticipants().stream()
+            .anyMatch(participant -> participant.node.getIncarnation() == copy.getIncarnation());
+  }
+
+  private @Nullable Member findLiveMember(BlobCopy copy) {
     Member member = members.findById(copy.getNodeId());
-    return member != null
-        && member.getIsLive()
-        && member.getInfo().getIncarnation() == copy.getIncarnation()
-        && !roster.isSuspected(copy.getNodeId());
+    return member != null && member.getIsLive() && !roster.isSuspected(copy.getNodeId())
+        ? member
+        : null;
   }
 
   /** Returns storage nodes in random order, and then compute nodes. */

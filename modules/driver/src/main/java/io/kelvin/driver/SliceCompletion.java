@@ -70,7 +70,7 @@ final class SliceCompletion {
     }
   }
 
-  /** Returns whether every slice is finished and on two live nodes. */
+  /** Returns whether every slice is finished and on a live node. */
   boolean isDone() {
     return ledger.isFinished() && copies.isSafe();
   }
@@ -100,7 +100,7 @@ final class SliceCompletion {
         ofSlice.slice().finishAttempt = null;
       }
     }
-    ledger.getSlices().forEach(copies::checkSlice);
+    restoreCopies(true);
   }
 
   void finishIfComplete(SliceState slice) {

@@ -7,16 +7,13 @@ import io.kelvin.result.SlicePackWriter;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
-import java.util.zip.CRC32C;
 
 /** Encodes the finished blocks of a slice. */
 final class PackEncoder {
-  /** A slice pack and its CRC32C. It has no bytes if every cell is empty. */
-  record Pack(ByteBuffer bytes, int checksum) {}
-
   private PackEncoder() {}
 
-  static Pack encodePack(QueryLayout layout, Map<Integer, BlockPartial> blocks) {
+  /** Returns the slice pack, which has no bytes if every cell is empty. */
+  static ByteBuffer encodePack(QueryLayout layout, Map<Integer, BlockPartial> blocks) {
     SlicePackWriter writer = new SlicePackWriter();
     List<ResultArray> arrays = layout.schema().getArrays();
     blocks.forEach(
@@ -30,9 +27,6 @@ final class PackEncoder {
             }
           }
         });
-    byte[] bytes = writer.getEntryCount() == 0 ? new byte[0] : writer.toByteArray();
-    CRC32C checksum = new CRC32C();
-    checksum.update(bytes);
-    return new Pack(ByteBuffer.wrap(bytes), (int) checksum.getValue());
+    return ByteBuffer.wrap(writer.getEntryCount() == 0 ? new byte[0] : writer.toByteArray());
   }
 }

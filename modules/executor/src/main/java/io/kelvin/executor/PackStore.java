@@ -2,24 +2,28 @@ package io.kelvin.executor;
 
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
-import io.kelvin.protocol.BlobMethods;
+import io.kelvin.protocol.BlobWriter;
 import io.kelvin.protocol.proto.AttemptReport;
 import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.BlobId;
 import io.kelvin.protocol.proto.BlobKind;
 import io.kelvin.protocol.proto.FinishSlice;
-import io.kelvin.protocol.proto.PutBlobRequest;
 import io.kelvin.protocol.proto.SliceResult;
-import io.kelvin.transport.Envelope;
-import io.kelvin.transport.Payload;
+import io.kelvin.transport.EventLoop;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 
-/** Stores a slice pack on two nodes, and puts the slice's result in the report. */
+/**
+ * Stores a slice pack on this node or, failing that, on another, and puts the slice's result in the
+ * report. The driver or the leader adds a second copy if the pack is kept for long.
+ */
 final class PackStore {
   private final QuerySession session;
-  private final int slice;
+  private final ExecutorContext context;
+  private final BlobId blob;
   private final AttemptReport.Builder report;
   private final Queue<String> targetAddresses = new ArrayDeque<>();
   private boolean isEveryFailureDiskFull = true;
@@ -27,75 +31,66 @@ final class PackStore {
   PackStore(QuerySession session, FinishSlice command, AttemptReport.Builder report) {
     this.session = session;
     this.report = report;
-    slice = command.getSlice();
-    Peers peers = session.resources.peers();
+    context = session.resources.context();
+    blob =
+        BlobId.newBuilder()
+            .setKind(BlobKind.BLOB_KIND_RESULT)
+            .setId(session.layout.planHash())
+            .setPart(command.getSlice())
+            .build();
     command.getTargetAddressesList().stream()
-        .filter(address -> !peers.isSuspected(address))
-        .forEach(targetAddresses::add);
-    command.getTargetAddressesList().stream()
-        .filter(peers::isSuspected)
+        .sorted(Comparator.comparing(session.resources.peers()::isSuspected))
         .forEach(targetAddresses::add);
   }
 
-  CompletableFuture<?> store(PackEncoder.Pack pack) {
+  CompletableFuture<?> store(ByteBuffer pack) {
     int[] starts = session.layout.sliceStarts();
+    int slice = blob.getPart();
     SliceResult.Builder result =
         SliceResult.newBuilder()
             .setSlice(slice)
             .setFirstBlock(starts[slice])
             .setBlockCount(starts[slice + 1] - starts[slice])
-            .setLength(pack.bytes().remaining());
+            .setLength(pack.remaining());
     if (result.getLength() == 0) {
       return CompletableFuture.completedFuture(report.setResult(result));
     }
     long startNanos = session.resources.getNanos();
     return putCopy(pack)
-        .thenAcceptBoth(
-            putCopy(pack),
-            (first, second) -> {
-              report.setResult(result.addCopies(first).addCopies(second));
+        .thenAccept(
+            copy -> {
+              report.setResult(result.addCopies(copy));
               report.getStatsBuilder().setStoreNanos(session.resources.getNanos() - startNanos);
             });
   }
 
   /** Puts the pack on the first of the remaining targets that takes it. */
-  private CompletableFuture<BlobCopy> putCopy(PackEncoder.Pack pack) {
+  private CompletableFuture<BlobCopy> putCopy(ByteBuffer pack) {
     String address = targetAddresses.poll();
     if (address == null) {
-      boolean isDiskFull = isEveryFailureDiskFull && report.getFailedAddressesCount() > 0;
       return CompletableFuture.failedFuture(
           new KelvinException(
-              isDiskFull ? ErrorCode.DISK_FULL : ErrorCode.UNAVAILABLE,
-              "fewer than 2 nodes could store slice %d of %d bytes; %s: %s"
+              isEveryFailureDiskFull ? ErrorCode.DISK_FULL : ErrorCode.UNAVAILABLE,
+              "no node could store slice %d of %d bytes; %s: %s"
                   .formatted(
-                      slice,
-                      pack.bytes().remaining(),
-                      isDiskFull ? "these disks are full" : "these nodes failed",
+                      blob.getPart(),
+                      pack.remaining(),
+                      isEveryFailureDiskFull ? "these disks are full" : "these nodes failed",
                       report.getFailedAddressesList())));
     }
-    PutBlobRequest request =
-        PutBlobRequest.newBuilder()
-            .setBlob(
-                BlobId.newBuilder()
-                    .setKind(BlobKind.BLOB_KIND_RESULT)
-                    .setId(session.layout.planHash())
-                    .setPart(slice))
-            .setTotalLength(pack.bytes().remaining())
-            .setChecksum(pack.checksum())
-            .build();
+    CompletableFuture<BlobCopy> write =
+        address.equals(context.node().getAddress())
+            ? writeLocally(pack)
+            : BlobWriter.write(context.transport(), address, blob, pack, Peers.CALL_TIMEOUT_MILLIS);
     return session
-        .callPeer(
+        .resources
+        .peers()
+        .watchCall(
             address,
-            BlobMethods.PUT_BLOB,
-            new Envelope<>(request, Payload.wrap(pack.bytes())),
-            !targetAddresses.isEmpty())
-        .thenApply(
-            response -> {
-              if (!response.message().getIsComplete()) {
-                throw new KelvinException(ErrorCode.UNAVAILABLE, "the blob is incomplete");
-              }
-              return response.message().getCopy();
-            })
+            write,
+            session.request.getPeerTimeoutMillis(),
+            !targetAddresses.isEmpty(),
+            _ -> {})
         .exceptionallyCompose(
             failure -> {
               isEveryFailureDiskFull &=
@@ -103,5 +98,18 @@ final class PackStore {
               report.addFailedAddresses(address);
               return putCopy(pack);
             });
+  }
+
+  private CompletableFuture<BlobCopy> writeLocally(ByteBuffer pack) {
+    CompletableFuture<BlobCopy> write = context.packWriter().apply(blob, pack);
+    EventLoop.Timer timer =
+        context
+            .loop()
+            .schedule(
+                Peers.CALL_TIMEOUT_MILLIS,
+                () ->
+                    write.completeExceptionally(
+                        new KelvinException(ErrorCode.TIMEOUT, "the local disk has stalled")));
+    return write.whenComplete((_, _) -> timer.cancel());
   }
 }

@@ -23,7 +23,7 @@ import java.util.function.Predicate;
  * node can serve. Confined to the event loop, on which its futures complete.
  */
 final class Peers {
-  private static final long CALL_TIMEOUT_MILLIS = 30_000;
+  static final long CALL_TIMEOUT_MILLIS = 30_000;
   private static final long PROBE_INTERVAL_MILLIS = 300;
   private static final long MIN_SUSPICION_MILLIS = 2_000;
   private static final int MAX_SUSPICION_DOUBLINGS = 3;
@@ -93,12 +93,31 @@ final class Peers {
       long probeTimeoutMillis,
       boolean hasAlternative,
       Consumer<Envelope<R>> onArrival) {
+    CompletableFuture<Envelope<R>> call =
+        transport
+            .exchange(address, method, request, CALL_TIMEOUT_MILLIS)
+            .thenApply(
+                response -> {
+                  onArrival.accept(response);
+                  return response;
+                });
+    return watchCall(
+        address, call, probeTimeoutMillis, hasAlternative, response -> response.payload().close());
+  }
+
+  /** Watches a call that has its own timeout. {@code onLateResponse} gets what nobody awaits. */
+  <T> CompletableFuture<T> watchCall(
+      String address,
+      CompletableFuture<T> call,
+      long probeTimeoutMillis,
+      boolean hasAlternative,
+      Consumer<T> onLateResponse) {
     Peer peer = peers.computeIfAbsent(address, key -> new Peer());
     if (peer.calls.isEmpty()) {
       peer.lastResponseMillis = loop.getMillis();
       peer.lastProgressMillis = loop.getMillis();
     }
-    CompletableFuture<Envelope<R>> result = new CompletableFuture<>();
+    CompletableFuture<T> result = new CompletableFuture<>();
     long callId = callCount++;
     peer.calls.put(callId, new Call(result, hasAlternative, loop.getMillis()));
     peer.probeTimeoutMillis = probeTimeoutMillis;
@@ -106,35 +125,28 @@ final class Peers {
       peer.isWatched = true;
       scheduleCheck(address, peer);
     }
-    transport
-        .exchange(address, method, request, CALL_TIMEOUT_MILLIS)
-        .thenApply(
-            response -> {
-              onArrival.accept(response);
-              return response;
-            })
-        .whenCompleteAsync(
-            (response, failure) -> {
-              boolean isAwaited = peer.calls.remove(callId) != null;
-              if (failure == null) {
-                peer.lastResponseMillis = loop.getMillis();
-                peer.lastProgressMillis = loop.getMillis();
-                peer.hasTimedOut = false;
-                peer.failureCount = 0;
-                peer.suspectedUntilMillis = Long.MIN_VALUE;
-                if (!result.complete(response)) {
-                  response.payload().close();
-                }
-              } else if (isAwaited) {
-                ErrorCode code = KelvinException.from(failure).getCode();
-                if (code == ErrorCode.UNAVAILABLE || code == ErrorCode.TIMEOUT) {
-                  suspectPeer(peer);
-                }
-                peer.hasTimedOut |= code == ErrorCode.TIMEOUT;
-                result.completeExceptionally(failure);
-              }
-            },
-            loop);
+    call.whenCompleteAsync(
+        (response, failure) -> {
+          boolean isAwaited = peer.calls.remove(callId) != null;
+          if (failure == null) {
+            peer.lastResponseMillis = loop.getMillis();
+            peer.lastProgressMillis = loop.getMillis();
+            peer.hasTimedOut = false;
+            peer.failureCount = 0;
+            peer.suspectedUntilMillis = Long.MIN_VALUE;
+            if (!result.complete(response)) {
+              onLateResponse.accept(response);
+            }
+          } else if (isAwaited) {
+            ErrorCode code = KelvinException.from(failure).getCode();
+            if (code == ErrorCode.UNAVAILABLE || code == ErrorCode.TIMEOUT) {
+              suspectPeer(peer);
+            }
+            peer.hasTimedOut |= code == ErrorCode.TIMEOUT;
+            result.completeExceptionally(failure);
+          }
+        },
+        loop);
     return result;
   }
 

@@ -79,14 +79,9 @@ final class QuerySession {
 
   <Q extends MessageLite, R extends MessageLite> CompletableFuture<Envelope<R>> callPeer(
       String address, Method<Q, R> method, Envelope<Q> message) {
-    return callPeer(address, method, message, false);
-  }
-
-  <Q extends MessageLite, R extends MessageLite> CompletableFuture<Envelope<R>> callPeer(
-      String address, Method<Q, R> method, Envelope<Q> message, boolean hasAlternative) {
     return resources
         .peers()
-        .exchange(address, method, message, request.getPeerTimeoutMillis(), hasAlternative);
+        .exchange(address, method, message, request.getPeerTimeoutMillis(), false);
   }
 
   private int getEpoch() {

@@ -175,7 +175,7 @@ final class SliceFinisher {
         block, key -> layout.newBlockPartial(session.partials.getAccount()));
   }
 
-  private CompletableFuture<PackEncoder.Pack> encodeSlice() {
+  private CompletableFuture<ByteBuffer> encodeSlice() {
     if (localSource == null) {
       return submitEncoding(Map.of());
     }
@@ -192,13 +192,12 @@ final class SliceFinisher {
                 .thenCompose(added -> submitEncoding(local.getBlocks())));
   }
 
-  private CompletableFuture<PackEncoder.Pack> submitEncoding(
-      Map<Integer, SharedBlock> localBlocks) {
+  private CompletableFuture<ByteBuffer> submitEncoding(Map<Integer, SharedBlock> localBlocks) {
     coverageCheck.checkComplete();
     return resources.workers().submitUrgent(session.flow, () -> encodeBlocks(localBlocks));
   }
 
-  private PackEncoder.Pack encodeBlocks(Map<Integer, SharedBlock> localBlocks) {
+  private ByteBuffer encodeBlocks(Map<Integer, SharedBlock> localBlocks) {
     long startNanos = resources.getNanos();
     Map<Integer, BlockPartial> finalBlocks = new TreeMap<>();
     localBlocks.forEach(
@@ -211,7 +210,7 @@ final class SliceFinisher {
           }
         });
     finalBlocks.putAll(mergedBlocks);
-    PackEncoder.Pack pack = PackEncoder.encodePack(layout, finalBlocks);
+    ByteBuffer pack = PackEncoder.encodePack(layout, finalBlocks);
     stats.setEncodeNanos(resources.getNanos() - startNanos);
     return pack;
   }

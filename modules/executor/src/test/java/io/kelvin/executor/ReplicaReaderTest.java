@@ -87,7 +87,8 @@ class ReplicaReaderTest {
               transport,
               Runnable::run,
               new SplittableRandom(1),
-              Path.of("")),
+              Path.of(""),
+              (_, _) -> new CompletableFuture<>()),
           new Peers(transport, clock));
   private final Storage fast = new Storage("fast", 40_000);
   private final Storage slow = new Storage("slow", 10_000);

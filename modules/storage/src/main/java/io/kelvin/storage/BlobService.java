@@ -24,11 +24,13 @@ import io.kelvin.transport.Envelope;
 import io.kelvin.transport.Failures;
 import io.kelvin.transport.Method;
 import io.kelvin.transport.Payload;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.zip.CRC32C;
 
 /** Serves {@link BlobMethods} from a blob store, on storage nodes and compute nodes alike. */
 public final class BlobService {
@@ -38,6 +40,7 @@ public final class BlobService {
   private static final int MAX_OPEN_RESULTS = 64;
   private static final int STORAGE_TILE_THREADS = 8;
   private static final int RESULT_THREADS = 2;
+  private static final int WRITE_PIECE_LENGTH = 256 << 10;
 
   private final BlobContext context;
   private final BlobVerifier verifier;
@@ -117,6 +120,21 @@ public final class BlobService {
     return verifier.verifyExpected(key);
   }
 
+  /** Stores a slice pack that this node has computed, unless it has an intact copy. No fsync. */
+  public CompletableFuture<BlobCopy> storePack(BlobId blob, ByteBuffer bytes) {
+    BlobKey key = BlobKey.of(blob);
+    return verifier
+        .verify(key)
+        .thenApplyAsync(
+            condition -> {
+              if (condition != BlobStore.Condition.INTACT) {
+                writeBlob(key, bytes);
+              }
+              return context.self();
+            },
+            context.resultExecutor());
+  }
+
   /** Returns a heartbeat with the node's description and disk usage. */
   public HeartbeatRequest.Builder createHeartbeat(NodeInfo info) {
     return HeartbeatRequest.newBuilder()
@@ -186,6 +204,21 @@ public final class BlobService {
             () -> inventory.raiseFence(request.getFence()), context.getExecutor(key.kind()))
         .thenCompose(_ -> copier.copy(key, request.getSourceAddressesList()))
         .thenApply(_ -> context.self());
+  }
+
+  /** Writes in pieces, because the JDK copies each heap buffer to a direct one that it keeps. */
+  private void writeBlob(BlobKey key, ByteBuffer bytes) {
+    int length = bytes.remaining();
+    CRC32C checksum = new CRC32C();
+    try (BlobStore.Draft draft = context.store().createDraft(length)) {
+      for (int offset = 0; offset < length; offset += WRITE_PIECE_LENGTH) {
+        ByteBuffer piece =
+            bytes.slice(bytes.position() + offset, Math.min(WRITE_PIECE_LENGTH, length - offset));
+        checksum.update(piece.duplicate());
+        draft.write(offset, piece);
+      }
+      draft.publish(key, (int) checksum.getValue(), false);
+    }
   }
 
   private StatBlobResponse statBlob(BlobId blob) {

@@ -74,6 +74,10 @@ public record LeaderServices(
   CompletableFuture<Empty> finishQuery(FinishQueryRequest request) {
     CompletableFuture<Empty> committed = queries.finishQuery(request);
     calibrator.addObservation(request.getObservation(), admission.getQueriesPerNode());
+    if (request.getEpoch() > 1) {
+      // It may end a recomputation, whose packs have one copy.
+      committed.thenRun(replication::requestResultRepair);
+    }
     return committed;
   }
 

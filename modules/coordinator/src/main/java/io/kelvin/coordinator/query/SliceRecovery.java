@@ -21,6 +21,7 @@ import io.kelvin.protocol.proto.RecoverSliceResponse;
 import io.kelvin.protocol.proto.SliceResult;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -92,7 +93,10 @@ public final class SliceRecovery {
     if (record == null || slice == null) {
       return completedFuture(RecoverSliceResponse.newBuilder().setIsUnknown(true).build());
     }
-    Set<String> unreachable = Set.copyOf(request.getUnreachableAddressesList());
+    Set<String> unreachable = new HashSet<>(request.getUnreachableAddressesList());
+    membership
+        .getNodes(node -> node.getState() == Node.State.DEAD)
+        .forEach(node -> unreachable.add(node.getAddress()));
     if (!getAddresses(slice).stream()
         .allMatch(
             address ->

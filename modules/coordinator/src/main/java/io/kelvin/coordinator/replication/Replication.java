@@ -65,6 +65,10 @@ public final class Replication {
     resultRepair.start(tryRecompute);
   }
 
+  public void requestResultRepair() {
+    resultRepair.requestPass();
+  }
+
   public TileIngest getIngest() {
     return ingest;
   }

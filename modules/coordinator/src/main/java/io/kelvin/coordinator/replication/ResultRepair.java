@@ -22,12 +22,20 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 
-/** Keeps two copies of each slice pack of the retained results, through failures and drains. */
+/**
+ * Keeps two copies of each slice pack of the retained results, through failures and drains. A new
+ * result gets its second copies after a delay, because most are released before.
+ */
 final class ResultRepair {
   private static final long CHECK_INTERVAL_MILLIS = 1_000;
   private static final long RETRY_DELAY_MILLIS = 30_000;
+  private static final long COPY_DELAY_MILLIS = 5_000;
+
+  /** Until this age, the lack of a second copy does not count as under-replication. */
+  private static final long FIRST_COPY_ALLOWANCE_MILLIS = 15_000;
+
   private static final int CONCURRENT_QUERY_COUNT = 8;
-  private static final int TRANSFERS_PER_QUERY = 4;
+  private static final int TRANSFERS_PER_QUERY = 16;
 
   private final LeaderTerm term;
   private final Membership membership;
@@ -39,6 +47,9 @@ final class ResultRepair {
   private long passMembersVersion;
   private long nextPassMillis;
 
+  /** The results that were published up to this Unix time have been queued once. */
+  private long queuedEndTimeMillis;
+
   ResultRepair(LeaderTerm term, Membership membership, Placement placement, BlobClient blobs) {
     this.term = term;
     this.membership = membership;
@@ -49,6 +60,11 @@ final class ResultRepair {
   void start(BiPredicate<Long, SliceResult> recomputer) {
     tryRecompute = recomputer;
     term.schedulePeriodic(CHECK_INTERVAL_MILLIS, this::checkResults);
+  }
+
+  /** Makes the next check a pass over all results, since one has slices with new copies. */
+  void requestPass() {
+    nextPassMillis = term.getMillis();
   }
 
   /** Returns whether a retained result names the node as a copy. */
@@ -70,25 +86,44 @@ final class ResultRepair {
             query ->
                 query.getSlicesList().stream()
                     .filter(slice -> slice.getLength() > 0)
-                    .anyMatch(slice -> getCopies(slice, isServed).size() < MIN_REPLICA_COUNT))
+                    .anyMatch(
+                        slice ->
+                            getCopies(slice, isServed).size()
+                                < getRequiredCopyCount(query, slice, FIRST_COPY_ALLOWANCE_MILLIS)))
         .count();
   }
 
+  private int getRequiredCopyCount(QueryRecord query, SliceResult slice, long minAgeMillis) {
+    boolean isNew = term.getLoop().getEpochMillis() - query.getEndTimeMillis() < minAgeMillis;
+    return isNew && slice.getCopiesCount() == 1 ? 1 : MIN_REPLICA_COUNT;
+  }
+
+  /** Queues every result if a pass is due, and otherwise those that have reached the delay. */
   private void checkResults() {
-    long nowMillis = term.getMillis();
-    if (workerCount > 0
-        || (passMembersVersion == membership.getVersion() && nowMillis < nextPassMillis)) {
+    if (workerCount > 0) {
       return;
     }
-    // The end of a grace period and a query that ends on a draining node change no version.
-    boolean isSettled =
-        membership.getNodes().stream()
-            .noneMatch(node -> membership.isInRepairGrace(node) || node.isDraining());
-    passMembersVersion = membership.getVersion();
-    nextPassMillis = nowMillis + (isSettled ? RETRY_DELAY_MILLIS : CHECK_INTERVAL_MILLIS);
-    term.getCatalog().getQueries().reversed().stream()
-        .filter(ResultCollector::isRetained)
-        .forEach(query -> pendingQueryIds.add(query.getSpec().getQueryId()));
+    long nowMillis = term.getMillis();
+    boolean isPassDue =
+        passMembersVersion != membership.getVersion() || nowMillis >= nextPassMillis;
+    if (isPassDue) {
+      // The end of a grace period and a query that ends on a draining node change no version.
+      boolean isSettled =
+          membership.getNodes().stream()
+              .noneMatch(node -> membership.isInRepairGrace(node) || node.isDraining());
+      passMembersVersion = membership.getVersion();
+      nextPassMillis = nowMillis + (isSettled ? RETRY_DELAY_MILLIS : CHECK_INTERVAL_MILLIS);
+    }
+    long dueEndTimeMillis = term.getLoop().getEpochMillis() - COPY_DELAY_MILLIS;
+    for (QueryRecord query : term.getCatalog().getQueries().reversed()) {
+      long endTimeMillis = query.getEndTimeMillis();
+      if (ResultCollector.isRetained(query)
+          && (isPassDue
+              || (endTimeMillis > queuedEndTimeMillis && endTimeMillis <= dueEndTimeMillis))) {
+        pendingQueryIds.add(query.getSpec().getQueryId());
+      }
+    }
+    queuedEndTimeMillis = dueEndTimeMillis;
     workerCount = CONCURRENT_QUERY_COUNT;
     for (int index = 0; index < CONCURRENT_QUERY_COUNT; index++) {
       repairNextQuery();
@@ -121,7 +156,9 @@ final class ResultRepair {
     int index = firstIndex;
     while (index < query.getSlicesCount() && transfers.size() < TRANSFERS_PER_QUERY) {
       SliceResult slice = query.getSlices(index++);
-      if (slice.getLength() > 0 && getCopies(slice, this::isIntact).size() < MIN_REPLICA_COUNT) {
+      if (slice.getLength() > 0
+          && getCopies(slice, this::isIntact).size()
+              < getRequiredCopyCount(query, slice, COPY_DELAY_MILLIS)) {
         startTransfer(query, slice, update, transfers);
       }
     }

@@ -4,20 +4,25 @@ import com.google.protobuf.MessageLite;
 import io.kelvin.fakes.FakeNetwork;
 import io.kelvin.fakes.FakeProcess;
 import io.kelvin.protocol.proto.AttemptReport;
+import io.kelvin.protocol.proto.CopyBlobRequest;
 import io.kelvin.protocol.proto.ExecutorCommand;
 import io.kelvin.protocol.proto.OpenQueryRequest;
 import io.kelvin.protocol.proto.PartialRef;
 import io.kelvin.protocol.proto.QueryPhase;
 import io.kelvin.protocol.proto.RunTask;
+import io.kelvin.protocol.proto.SliceResult;
 import io.kelvin.protocol.proto.StartDriverRequest;
 import io.kelvin.protocol.proto.SyncRequest;
 import io.kelvin.protocol.proto.SyncResponse;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
  * Checks, from the messages alone, that recovery redoes only what is missing: no driver runs a
- * (task, slice) pair that a live holder is known to contain, or that a finished slice does.
+ * (task, slice) pair that a live holder is known to contain, or that a slice pack on a live node
+ * does.
  */
 final class RedoChecker implements FakeNetwork.Observer {
   private record Pair(long planHash, int task, int slice) {}
@@ -33,7 +38,9 @@ final class RedoChecker implements FakeNetwork.Observer {
   private final Map<AttemptKey, Long> planHashesBySession = new HashMap<>();
   private final Map<AttemptKey, RunTask> attempts = new HashMap<>();
   private final Map<Pair, Location> locations = new HashMap<>();
-  private final Map<SliceKey, Long> finishMillis = new HashMap<>();
+  private final Map<SliceKey, List<Location>> packs = new HashMap<>();
+
+  private final Map<SliceKey, Long> emptySliceMillis = new HashMap<>();
 
   RedoChecker(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -70,14 +77,20 @@ final class RedoChecker implements FakeNetwork.Observer {
 
   @Override
   public void onResponse(FakeNetwork.Call call, MessageLite response) {
+    if (call.request() instanceof CopyBlobRequest copy) {
+      List<Location> copies =
+          packs.get(new SliceKey(copy.getBlob().getId(), copy.getBlob().getPart()));
+      // A copy that arrives after its source has died can be too late.
+      if (copies != null && copies.stream().anyMatch(this::isKnownAndLive)) {
+        copies.add(locateNode(cluster.getNode(call.to())));
+      }
+    }
     if (!(call.request() instanceof SyncRequest sync)) {
       return;
     }
     for (AttemptReport report : ((SyncResponse) response).getReportsList()) {
       if (report.hasResult()) {
-        finishMillis.putIfAbsent(
-            new SliceKey(getPlanHash(sync), report.getResult().getSlice()),
-            cluster.clock.getMillis());
+        recordPack(getPlanHash(sync), report.getResult());
       }
       RunTask task =
           attempts.getOrDefault(
@@ -88,8 +101,7 @@ final class RedoChecker implements FakeNetwork.Observer {
           SimulatedNode holder =
               cluster.getNode(binding.getAddress().isEmpty() ? call.to() : binding.getAddress());
           locations.putIfAbsent(
-              new Pair(getPlanHash(sync), task.getTask(), binding.getSlice()),
-              new Location(holder, holder.process, cluster.clock.getMillis()));
+              new Pair(getPlanHash(sync), task.getTask(), binding.getSlice()), locateNode(holder));
         }
       }
     }
@@ -99,10 +111,9 @@ final class RedoChecker implements FakeNetwork.Observer {
   private void forgetUnreportedSlices(StartDriverRequest start) {
     long planHash = start.getShape().getPlanHash();
     if (start.getEpoch() > 1) {
-      finishMillis.keySet().removeIf(key -> key.planHash() == planHash);
-      start
-          .getFinishedSlicesList()
-          .forEach(slice -> finishMillis.put(new SliceKey(planHash, slice.getSlice()), 0L));
+      packs.keySet().removeIf(key -> key.planHash() == planHash);
+      emptySliceMillis.keySet().removeIf(key -> key.planHash() == planHash);
+      start.getFinishedSlicesList().forEach(slice -> recordPack(planHash, slice));
     }
   }
 
@@ -116,14 +127,35 @@ final class RedoChecker implements FakeNetwork.Observer {
     return planHashesBySession.get(new AttemptKey(sync.getQueryId(), sync.getSessionId()));
   }
 
+  private void recordPack(long planHash, SliceResult slice) {
+    List<Location> copies =
+        packs.computeIfAbsent(new SliceKey(planHash, slice.getSlice()), _ -> new ArrayList<>());
+    slice
+        .getCopiesList()
+        .forEach(copy -> copies.add(locateNode(cluster.getNode(copy.getNodeId()))));
+    if (slice.getLength() == 0) {
+      emptySliceMillis.putIfAbsent(
+          new SliceKey(planHash, slice.getSlice()), cluster.clock.getMillis());
+    }
+  }
+
+  private Location locateNode(SimulatedNode node) {
+    return new Location(node, node.process, cluster.clock.getMillis());
+  }
+
+  private boolean isKnownAndLive(Location location) {
+    return location.process().isRunning() && location.sinceMillis() < cluster.clock.getMillis();
+  }
+
   private void checkMissing(Pair pair) {
     long nowMillis = cluster.clock.getMillis();
     Location location = locations.get(pair);
-    if (location != null && location.process().isRunning() && location.sinceMillis() < nowMillis) {
+    if (location != null && isKnownAndLive(location)) {
       cluster.reportFailure(pair + " is redone, although " + location.holder() + " has it");
     }
-    if (finishMillis.getOrDefault(new SliceKey(pair.planHash(), pair.slice()), nowMillis)
-        < nowMillis) {
+    SliceKey slice = new SliceKey(pair.planHash(), pair.slice());
+    if (emptySliceMillis.getOrDefault(slice, nowMillis) < nowMillis
+        || packs.getOrDefault(slice, List.of()).stream().anyMatch(this::isKnownAndLive)) {
       cluster.reportFailure(pair + " is redone, although its slice is finished");
     }
   }

@@ -86,7 +86,8 @@ final class SimulatedComputeNode extends SimulatedDataNode {
                 shrinking,
                 job -> workers.execute(() -> runJob(job)),
                 random,
-                spillDirectory));
+                spillDirectory,
+                blobs::storePack));
     uploader = new TileUploader(blobs.getContext(), RELAY_BYTES);
     downloader = new ResultDownloader(blobs, id, RELAY_BYTES);
     new HeartbeatSender(

@@ -164,7 +164,7 @@ final class Simulation {
     }
   }
 
-  /** Checks that a result, as it is published, is on two nodes. */
+  /** Checks that a result, as it is published, is on the nodes that it names. */
   private void checkResultCopies(Command command, CommandResult result) {
     QueryRecord query = result.getQuery();
     for (SliceResult slice :
@@ -180,7 +180,7 @@ final class Simulation {
                       faults.hasLostResults(id)
                           || ((SimulatedDataNode) cluster.getNode(id)).hasBlob(key))
               .count();
-      if (slice.getLength() > 0 && copyCount < 2) {
+      if (slice.getLength() > 0 && copyCount < Math.max(1, slice.getCopiesCount())) {
         cluster.reportFailure("a published slice is on " + copyCount + " nodes: " + key);
       }
     }
