@@ -84,6 +84,23 @@ class IngestTest {
   }
 
   @Test
+  void identicalContentRestoresALostTileUnderItsVersion() {
+    TestCluster cluster = new TestCluster(2, 0);
+    TileAcknowledgement first = cluster.await(cluster.uploadTile(cluster.createUpload("a", "01")));
+    for (FakeNode node : cluster.storageNodes) {
+      node.kill();
+      node.tiles.clear();
+    }
+    cluster.storageNodes.forEach(FakeNode::start);
+    cluster.loop.runFor(3_000);
+    assertEquals(0, cluster.getLiveTiles().getFirst().getReplicaNodeNumbersCount());
+
+    assertEquals(first, cluster.await(cluster.uploadTile(cluster.createUpload("a", "01"))));
+    assertEquals(first.getVersion(), cluster.catalog.getVersion());
+    cluster.assertReplication(2);
+  }
+
+  @Test
   void copyOnANodeThatWasWipedBeforeTheCommitDoesNotCount() {
     TestCluster cluster = new TestCluster(2, 0);
     TileUpload upload = cluster.createUpload("a", "01");

@@ -47,8 +47,8 @@ public final class Replication {
     BlobIdAllocator blobIds = new BlobIdAllocator(term);
     Placement placement = new Placement(term, membership);
     replicaSets = new ReplicaSets(term, membership);
-    ingest = new TileIngest(term, membership, placement, blobIds);
     TileCopier copier = new TileCopier(term, membership, replicaSets, blobs);
+    ingest = new TileIngest(term, membership, placement, blobIds, copier);
     repair = new Repair(term, membership, placement, replicaSets, copier);
     inventory = new Inventory(term, membership, replicaSets, blobs, repair::checkReplicas);
     trimmer = new Trimmer(term, membership, replicaSets, copier, inventory, blobs);

@@ -100,6 +100,32 @@ final class TileCopier {
     return completion;
   }
 
+  /**
+   * Records the replicas that an upload has written of a lost tile. An upload carries no fence, so
+   * each node is first asked to copy the tile from itself, which fences and verifies it.
+   */
+  CompletableFuture<Void> recordUploadedCopies(TileRecord tile, List<Node> nodes) {
+    long blobId = tile.getBlobId();
+    if (isLocked(blobId)) {
+      throw new KelvinException(
+          ErrorCode.UNAVAILABLE, "tile " + tile.getTileId() + " is being copied");
+    }
+    BlobId blob = BlobId.newBuilder().setKind(BlobKind.BLOB_KIND_TILE).setId(blobId).build();
+    lockTile(blobId);
+    List<CompletableFuture<BlobCopy>> copies =
+        nodes.stream()
+            .map(node -> blobs.copyBlob(blob, tile.getLength(), List.of(node), node))
+            .toList();
+    return CompletableFuture.allOf(copies.toArray(CompletableFuture<?>[]::new))
+        .thenCompose(
+            _ ->
+                CompletableFuture.allOf(
+                    copies.stream()
+                        .map(copy -> replicaSets.addReplicas(copy.resultNow(), List.of(blobId)))
+                        .toArray(CompletableFuture<?>[]::new)))
+        .whenComplete((_, failure) -> unlockTile(blobId));
+  }
+
   private int getSendCount(Node node) {
     return sendCounts.getOrDefault(node, 0);
   }

@@ -18,6 +18,7 @@ import io.kelvin.protocol.proto.TileSection;
 import io.kelvin.protocol.proto.TileUpload;
 import io.kelvin.protocol.proto.UploadedSection;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** The leader's part of an upload: placement before the copies are written, and the commit. */
@@ -26,8 +27,15 @@ public final class TileIngest {
   private final Membership membership;
   private final Placement placement;
   private final BlobIdAllocator blobIds;
+  private final TileCopier copier;
 
-  TileIngest(LeaderTerm term, Membership membership, Placement placement, BlobIdAllocator blobIds) {
+  TileIngest(
+      LeaderTerm term,
+      Membership membership,
+      Placement placement,
+      BlobIdAllocator blobIds,
+      TileCopier copier) {
+    this.copier = copier;
     this.term = term;
     this.membership = membership;
     this.placement = placement;
@@ -61,6 +69,22 @@ public final class TileIngest {
   }
 
   public CompletableFuture<TileAcknowledgement> commitUpload(CommitUploadRequest request) {
+    // A retry of a commit that took effect also names a known blob, but one with replicas.
+    Optional<TileRecord> restored =
+        findLostTile(request.getUpload(), request.getLength())
+            .filter(
+                tile ->
+                    tile.getBlobId() == request.getBlobId()
+                        && tile.getIndexLength() == request.getIndexLength());
+    if (restored.isPresent()) {
+      return copier
+          .recordUploadedCopies(restored.get(), membership.findNodes(request.getCopiesList()))
+          .thenCompose(_ -> commitTile(request));
+    }
+    return commitTile(request);
+  }
+
+  private CompletableFuture<TileAcknowledgement> commitTile(CommitUploadRequest request) {
     CommitTile.Builder command =
         createCommit(request.getUpload())
             .setBlobId(request.getBlobId())
@@ -91,9 +115,24 @@ public final class TileIngest {
     }
   }
 
+  /**
+   * Returns the live version if it has the upload's content and has lost every replica. The upload
+   * then restores its blob, unless the length shows that another version of Kelvin encoded that.
+   */
+  private Optional<TileRecord> findLostTile(TileUpload upload, long length) {
+    return term.getCatalog()
+        .findLiveTile(upload.getDataset(), upload.getTileId())
+        .filter(
+            tile ->
+                tile.getReplicaNodeNumbersCount() == 0
+                    && tile.getContentHash().equals(upload.getContentHash())
+                    && tile.getLength() == length);
+  }
+
   private CompletableFuture<PlaceTileResponse> chooseTargets(PlaceTileRequest request) {
-    return blobIds
-        .allocateBlobId()
+    return findLostTile(request.getUpload(), request.getLength())
+        .map(tile -> CompletableFuture.completedFuture(tile.getBlobId()))
+        .orElseGet(blobIds::allocateBlobId)
         .thenApply(
             blobId -> {
               List<Node> candidates =
