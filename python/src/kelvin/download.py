@@ -88,15 +88,22 @@ class SliceDownloader(Generic[Sink]):
 
     def _download_slice(self, urls: list[str], sink: Sink) -> None:
         timeout_seconds = (self._retry or Retry(0)).attempt_timeout_seconds
-        error = create_error("data_unavailable", "no compute node is live")
+        error = create_error("unavailable", "no compute node is live")
         # A silent host would otherwise cost a timeout for each of its slices.
         for url in sorted(urls, key=lambda url: self._failure_times.get(urlsplit(url).netloc, -math.inf)):
             try:
                 sink.add_chunks(parse_pack(self._transport.send_once("GET", url, timeout_seconds).data))
                 return
             except KelvinError as failure:
+                _raise_if_final(failure)
                 self._failure_times[urlsplit(url).netloc] = time.monotonic()
                 error = failure
+        raise error
+
+
+def _raise_if_final(error: KelvinError) -> None:
+    """Raise the error if it says that a slice is lost and could not be recomputed."""
+    if error.code == "data_unavailable":
         raise error
 
 
@@ -107,6 +114,7 @@ def _remove_failed_transfers(transfers: dict[int, Future[None]]) -> KelvinError 
         try:
             transfer.result()
         except KelvinError as failure:
+            _raise_if_final(failure)
             error = failure
             del transfers[index]
     return error

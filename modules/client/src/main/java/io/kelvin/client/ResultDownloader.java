@@ -183,6 +183,9 @@ public final class ResultDownloader {
         }
         transfers.remove();
         failure = KelvinException.from(transferFailure);
+        if (failure.getCode() == ErrorCode.DATA_UNAVAILABLE) {
+          throw failure;
+        }
       }
     }
     return failure;
@@ -209,7 +212,7 @@ public final class ResultDownloader {
 
   private void downloadSlice(
       PlanDownload plan, long index, List<String> urls, long length, int timeoutMillis) {
-    var failure = new KelvinException(ErrorCode.DATA_UNAVAILABLE, "no compute node is live");
+    var failure = new KelvinException(ErrorCode.UNAVAILABLE, "no compute node is live");
     for (String url : suspectHosts.filterUrls(urls)) {
       try (InputStream pack =
           query.getCoordinators().createCall("GET", url, timeoutMillis).send(null)) {
@@ -220,6 +223,9 @@ public final class ResultDownloader {
         failure = Retry.toException(url, networkFailure);
       } catch (KelvinException errorReply) {
         failure = errorReply;
+        if (failure.getCode() == ErrorCode.DATA_UNAVAILABLE) {
+          break; // the slice is lost, and could not be recomputed
+        }
       }
       suspectHosts.addFailure(url);
     }

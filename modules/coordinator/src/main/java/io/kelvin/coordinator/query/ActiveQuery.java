@@ -19,7 +19,7 @@ final class ActiveQuery {
   /** The query has succeeded, and runs again for the slices that it has lost since. */
   final boolean isRecomputation;
 
-  /** An earlier recomputation has failed or not helped, so clients are not told to wait for it. */
+  /** Earlier recomputations have not helped, so clients are not told to wait for it. */
   boolean isRecoveryFailing;
 
   int epoch;

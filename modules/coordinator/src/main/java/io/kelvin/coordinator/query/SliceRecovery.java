@@ -42,25 +42,29 @@ public final class SliceRecovery {
 
   private static final long HOLD_MILLIS = 1_000;
   private static final long CHECK_INTERVAL_MILLIS = 1_000;
+
+  /** For this long after a failure, readers get its error, and no recomputation starts. */
   private static final long RETRY_DELAY_MILLIS = 5_000;
+
   private static final long HISTORY_RETENTION_MILLIS = 600_000;
 
-  /** Longer than the clients' retry timeout, so that their downloads end with the failure. */
-  private static final long FAILURE_RETENTION_MILLIS = 90_000;
+  /** After a failure, a recomputation that no reader waits for is not repeated for this long. */
+  private static final long BACKGROUND_RETRY_DELAY_MILLIS = 120_000;
 
-  /** A slice that is lost more often than this is unreadable for another reason. */
+  /** Clients are not told to wait for a slice that has been lost more often than this. */
   private static final int MAX_EXPECTED_LOSS_COUNT = 3;
 
   /** No recomputation that no reader waits for starts while this many are in progress. */
   private static final int MAX_BACKGROUND_COUNT = 2;
 
-  private record Failure(String message, long millis, long membersVersion) {}
+  /** A lack of working compute nodes is not final, because it says nothing about the tiles. */
+  private record Failure(String message, boolean isFinal, long millis, long membersVersion) {}
 
   /** The recent recomputations of one query. */
   private static final class History {
     final Map<Integer, Integer> lossCounts = new HashMap<>();
     @Nullable Failure failure;
-    long notBeforeMillis = Long.MIN_VALUE;
+
     long lastUseMillis;
   }
 
@@ -121,7 +125,7 @@ public final class SliceRecovery {
   public boolean tryRecomputeSlice(long queryId, SliceResult lost) {
     QueryRecord record =
         term.getCatalog().findQuery(queryId).filter(ResultCollector::isRetained).orElse(null);
-    if (record == null || findFailure(queryId) != null) {
+    if (record == null || findFailure(queryId, BACKGROUND_RETRY_DELAY_MILLIS) != null) {
       return true;
     }
     if (table.findActiveQuery(queryId) == null
@@ -150,11 +154,9 @@ public final class SliceRecovery {
         "query {}: the recomputation failed: {}",
         QueryIds.format(queryId),
         request.getErrorMessage());
-    history.notBeforeMillis = term.getMillis() + RETRY_DELAY_MILLIS;
-    if (findFailure(queryId) == null) {
-      history.failure =
-          new Failure(request.getErrorMessage(), term.getMillis(), membership.getVersion());
-    }
+    boolean isFinal = !request.getErrorCode().equals(ErrorCode.INSUFFICIENT_NODES.getWireName());
+    history.failure =
+        new Failure(request.getErrorMessage(), isFinal, term.getMillis(), membership.getVersion());
     return term.yieldLoop().thenApply(_ -> table.getRecord(queryId));
   }
 
@@ -168,7 +170,7 @@ public final class SliceRecovery {
       return query;
     }
     boolean mayStart =
-        ResultCollector.isRetained(record) && term.getMillis() >= history.notBeforeMillis;
+        ResultCollector.isRetained(record) && findFailure(queryId, RETRY_DELAY_MILLIS) == null;
     Node driver = mayStart ? drivers.chooseNode(List.of()) : null;
     if (driver == null) {
       return null;
@@ -181,7 +183,7 @@ public final class SliceRecovery {
   }
 
   private void markLostSlices(ActiveQuery query, History history, Predicate<SliceResult> isLost) {
-    query.isRecoveryFailing |= findFailure(query.getId()) != null;
+
     List<Integer> indices = new ArrayList<>();
     for (SliceResult slice : query.slices.getSlicesAfter(0)) {
       if (slice.getLength() > 0 && !query.slices.isLost(slice.getSlice()) && isLost.test(slice)) {
@@ -205,8 +207,8 @@ public final class SliceRecovery {
     if (slice != null && !slice.equals(lost)) {
       return createResponse(slice);
     }
-    Failure failure = findFailure(queryId);
-    if (failure != null) {
+    Failure failure = findFailure(queryId, RETRY_DELAY_MILLIS);
+    if (failure != null && failure.isFinal()) {
       throw new KelvinException(
           ErrorCode.DATA_UNAVAILABLE,
           "no copy of slice %d of the result is readable, and its recomputation failed: %s"
@@ -249,12 +251,12 @@ public final class SliceRecovery {
   }
 
   /** A failure is obsolete once a node has changed its state, since that may have caused it. */
-  private @Nullable Failure findFailure(long queryId) {
+  private @Nullable Failure findFailure(long queryId, long maxAgeMillis) {
     History history = histories.get(queryId);
     Failure failure = history == null ? null : history.failure;
     return failure != null
             && failure.membersVersion() == membership.getVersion()
-            && term.getMillis() - failure.millis() < FAILURE_RETENTION_MILLIS
+            && term.getMillis() - failure.millis() < maxAgeMillis
         ? failure
         : null;
   }
