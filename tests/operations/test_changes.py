@@ -94,7 +94,6 @@ def test_leader_is_replaced(deployment: Deployment) -> None:
             deployment.run_command("cluster", "set-coordinators", *members)
         finally:
             old.stop_process()
-        wait_for(lambda: deployment.get_node_status(new)["state"] == "live", "the new coordinator has caught up")
     coordinators = {node["id"]: node["state"] for node in deployment.get_status()["nodes"] if "pid" not in node}
     assert coordinators == {node.id: "live" for node in deployment.get_nodes("coordinator")}
 

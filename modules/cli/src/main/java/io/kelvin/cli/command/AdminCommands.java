@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
@@ -23,6 +24,7 @@ final class AdminCommands {
   static final Flag ROLE = new Flag("role", "ROLE", "query, ingest or admin (query)");
 
   private static final long POLL_MILLIS = 250;
+  private static final long CATCH_UP_TIMEOUT_SECONDS = 300;
 
   private AdminCommands() {}
 
@@ -38,7 +40,26 @@ final class AdminCommands {
         throw Arguments.createError("'" + operand + "' is not ID=HOST:PORT with a distinct ID");
       }
     }
-    return client.getAdmin().setCoordinators(addresses);
+    Set<String> formerIds = ClusterStatus.indexNodes(client.getClusterStatus()).keySet();
+    Map<String, Object> reply = client.getAdmin().setCoordinators(addresses);
+    addresses.keySet().stream()
+        .filter(id -> !formerIds.contains(id))
+        .forEach(id -> waitUntilLive(client, id));
+    return reply;
+  }
+
+  /** Until a new coordinator has caught up it does not vote, so no other may be stopped. */
+  private static void waitUntilLive(KelvinClient client, String nodeId) {
+    long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(CATCH_UP_TIMEOUT_SECONDS);
+    while (!Json.getString(fetchNode(client, nodeId), "state").equals("live")) {
+      if (System.nanoTime() > deadlineNanos) {
+        throw new KelvinException(
+            ErrorCode.TIMEOUT,
+            "coordinator %s is a member, but has not caught up in %d s; see its log"
+                .formatted(nodeId, CATCH_UP_TIMEOUT_SECONDS));
+      }
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(POLL_MILLIS));
+    }
   }
 
   static Map<String, Object> writeBackup(KelvinClient client, Arguments arguments)
