@@ -73,8 +73,9 @@ final class Execution implements Roster.Listener {
     linkFaults = new LinkFaults(members);
   }
 
-  /** Starts from the slices that earlier drivers finished. */
-  void start(List<SliceResult> earlierResults) {
+  /** Starts from the slices that earlier drivers finished, without a silent node, if any. */
+  void start(List<SliceResult> earlierResults, String silentNodeId) {
+    roster.suspectNode(silentNodeId);
     completion.recordInitialResults(earlierResults);
     lastTickMillis = scope.getMillis();
     tick();

@@ -149,7 +149,8 @@ final class QueryDriver implements Execution.Listener {
         request.getShape().getPlanHash() == planned.getDecomposition().shape().getPlanHash();
     needsFullReport = true;
     execution = new Execution(running, members, planned, stats, this);
-    execution.start(hasSamePlan ? request.getFinishedSlicesList() : List.of());
+    execution.start(
+        hasSamePlan ? request.getFinishedSlicesList() : List.of(), request.getSilentNodeId());
     isReportDue = true;
     sendReport();
   }

@@ -9,6 +9,7 @@ import io.kelvin.planner.Planner;
 import io.kelvin.protocol.ExecutorMethods;
 import io.kelvin.protocol.LeaderMethods;
 import io.kelvin.protocol.proto.AttemptReport;
+import io.kelvin.protocol.proto.ExecutorCommand;
 import io.kelvin.protocol.proto.Member;
 import io.kelvin.protocol.proto.NodeInfo;
 import io.kelvin.protocol.proto.NodeRole;
@@ -157,7 +158,18 @@ final class Roster {
     if (participants.remove(participant)) {
       participant.channel.close();
       excludeNode(participant.node, true);
+      ExecutorCommand command =
+          ExecutorCommand.newBuilder().setAbandonedAddress(participant.node.getAddress()).build();
+      participants.forEach(other -> other.channel.send(command));
       listener.onEvicted(participant, reason);
+    }
+  }
+
+  /** Excludes a node as if it had been evicted, so that the first sessions do not wait for it. */
+  void suspectNode(String nodeId) {
+    Member member = members.findById(nodeId);
+    if (member != null) {
+      excludeNode(member.getInfo(), true);
     }
   }
 

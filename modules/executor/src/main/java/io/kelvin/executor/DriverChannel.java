@@ -85,6 +85,7 @@ final class DriverChannel {
   private void runCommand(ExecutorCommand command) {
     switch (command.getKindCase()) {
       case RUN_TASK -> {
+        session.restorePeers(command.getRunTask().getBindingsList());
         AttemptReport.Builder report = createReport(command.getRunTask().getAttemptId());
         unfinishedTaskCount++;
         // Only the tasks that wait for a slot can be matched with other queries' tasks.
@@ -95,6 +96,7 @@ final class DriverChannel {
             new TaskRun(session, contributions, command.getRunTask(), report).run(), report, true);
       }
       case FINISH_SLICE -> {
+        session.restorePeers(command.getFinishSlice().getSourcesList());
         AttemptReport.Builder report = createReport(command.getFinishSlice().getAttemptId());
         sendWhenDone(
             new SliceFinisher(session, command.getFinishSlice(), report).run(), report, false);
@@ -103,6 +105,7 @@ final class DriverChannel {
         PartialRef partial = command.getReleasePartial();
         session.partials.releasePartial(partial.getSlice(), partial.getPartialId());
       }
+      case ABANDONED_ADDRESS -> session.abandonPeer(command.getAbandonedAddress());
       case KIND_NOT_SET -> throw new IllegalArgumentException("command has no kind");
     }
   }

@@ -3,11 +3,17 @@ package io.kelvin.executor;
 import com.google.protobuf.MessageLite;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.ExecutorMethods;
 import io.kelvin.protocol.proto.OpenQueryRequest;
 import io.kelvin.protocol.proto.PartialKey;
 import io.kelvin.protocol.proto.PartialRef;
 import io.kelvin.transport.Envelope;
 import io.kelvin.transport.Method;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -26,6 +32,8 @@ final class QuerySession {
   final LongAdder receivedBytes = new LongAdder();
   final LongAdder applyNanos = new LongAdder();
 
+  private final Map<CompletableFuture<?>, String> addressesByCall = new LinkedHashMap<>();
+  private final Set<String> abandonedAddresses = new HashSet<>();
   private boolean isClosed;
 
   QuerySession(ExecutorResources resources, OpenQueryRequest request, PartialTable partials) {
@@ -79,9 +87,34 @@ final class QuerySession {
 
   <Q extends MessageLite, R extends MessageLite> CompletableFuture<Envelope<R>> callPeer(
       String address, Method<Q, R> method, Envelope<Q> message) {
-    return resources
-        .peers()
-        .exchange(address, method, message, request.getPeerTimeoutMillis(), false);
+    // A node that sends a contribution has rejoined, even if no command has named it since.
+    if (abandonedAddresses.contains(address)
+        && !method.equals(ExecutorMethods.FETCH_CONTRIBUTION)) {
+      message.payload().close();
+      return CompletableFuture.failedFuture(createAbandonedError(address));
+    }
+    CompletableFuture<Envelope<R>> call =
+        resources.peers().exchange(address, method, message, request.getPeerTimeoutMillis(), false);
+    addressesByCall.put(call, address);
+    return call.whenComplete((_, _) -> addressesByCall.remove(call));
+  }
+
+  /** Fails the calls to an evicted node, each of which would hold its buffers until a timeout. */
+  void abandonPeer(String address) {
+    abandonedAddresses.add(address);
+    addressesByCall.keySet().stream()
+        .filter(call -> address.equals(addressesByCall.get(call)))
+        .toList()
+        .forEach(call -> call.completeExceptionally(createAbandonedError(address)));
+  }
+
+  /** Permits calls to the holders that a new command names, since they have rejoined. */
+  void restorePeers(List<PartialRef> partials) {
+    partials.forEach(partial -> abandonedAddresses.remove(partial.getAddress()));
+  }
+
+  private static KelvinException createAbandonedError(String address) {
+    return new KelvinException(ErrorCode.UNAVAILABLE, "the driver has evicted " + address);
   }
 
   private int getEpoch() {

@@ -29,6 +29,10 @@ import org.slf4j.LoggerFactory;
 final class DriverSupervisor {
   private static final Logger LOG = LoggerFactory.getLogger(DriverSupervisor.class);
   static final long SILENCE_TIMEOUT_MILLIS = 2_000;
+
+  /** If the node's heartbeats have stopped too: as long as a driver waits for a participant. */
+  private static final long SILENT_NODE_TIMEOUT_MILLIS = 1_500;
+
   static final long NO_NODE_TIMEOUT_MILLIS = 15_000;
   static final int MAX_FAILED_DRIVER_COUNT = 10;
   private static final long CALL_TIMEOUT_MILLIS = 30_000;
@@ -103,7 +107,7 @@ final class DriverSupervisor {
   }
 
   /** Sends the committed epoch to its process. If that is lost, the driver's silence shows it. */
-  void startDriver(ActiveQuery query) {
+  void startDriver(ActiveQuery query, String silentNodeId) {
     pendingChoices.stream()
         .filter(choice -> choice.nodeId().equals(query.driver.getNodeId()))
         .findFirst()
@@ -117,7 +121,8 @@ final class DriverSupervisor {
         StartDriverRequest.newBuilder()
             .setSpec(query.spec)
             .setEpoch(epoch)
-            .setIncarnation(node.getIncarnation());
+            .setIncarnation(node.getIncarnation())
+            .setSilentNodeId(silentNodeId);
     if (query.slices.hasShape()) {
       request.setShape(query.slices.getShape());
       query.slices.getSlicesAfter(0).stream()
@@ -148,7 +153,8 @@ final class DriverSupervisor {
     for (ActiveQuery query : List.copyOf(queries)) {
       // Each failure lengthens the timeout, in case the query itself stalls its drivers.
       long timeoutMillis =
-          SILENCE_TIMEOUT_MILLIS * (1 + query.failedDriverNodeIds.size())
+          (isNodeSilent(query) ? SILENT_NODE_TIMEOUT_MILLIS : SILENCE_TIMEOUT_MILLIS)
+                  * (1 + query.failedDriverNodeIds.size())
               + detector.getExtensionMillis();
       long silenceMillis = detector.getObservedMillis() - query.lastReportMillis;
       if (findDriverNode(query) == null) {
@@ -159,6 +165,11 @@ final class DriverSupervisor {
         query.withoutDriverSinceMillis = -1;
       }
     }
+  }
+
+  private boolean isNodeSilent(ActiveQuery query) {
+    Node node = findDriverNode(query);
+    return node != null && node.isLive() && membership.isLate(node);
   }
 
   private boolean isSuspect(Node node) {
@@ -251,10 +262,14 @@ final class DriverSupervisor {
       return;
     }
     stopDriver(query);
+    String silentNodeId =
+        isNodeSilent(query) && !query.driver.equals(record.getDriver())
+            ? query.driver.getNodeId()
+            : "";
     query.epoch = record.getEpoch();
     query.driver = record.getDriver();
     query.hasFullReport = false;
     query.lastReportMillis = membership.getDetector().getObservedMillis();
-    startDriver(query);
+    startDriver(query, silentNodeId);
   }
 }

@@ -233,7 +233,7 @@ public final class QueryService {
         && table.findActiveQuery(record.getSpec().getQueryId()) == null) {
       ActiveQuery query = new ActiveQuery(record, getObservedMillis());
       table.addQuery(query);
-      drivers.startDriver(query);
+      drivers.startDriver(query, "");
       LOG.info(
           "query {}: accepted for user {} at snapshot {}, driver on node {}",
           query.getIdText(),
