@@ -17,9 +17,9 @@ from faults.checker import Checker
 from faults.history import History, get_time, read_history, wait_until
 from faults.injector import Injector
 from faults.network import enter_namespaces
-from faults.scenarios import SCENARIOS
+from faults.scenarios import SCENARIO_OPTIONS, SCENARIOS
 from faults.session import Session, Target
-from faults.testbed import Testbed, select_distribution
+from faults.testbed import Options, Testbed, select_distribution
 from faults.tiles import create_tiles
 
 _MAX_PRINTED_VIOLATIONS = 10
@@ -38,6 +38,8 @@ def create_parser() -> argparse.ArgumentParser:
     for command in (random_parser, load_parser):
         command.add_argument("--seconds", type=float, default=60, help="the duration of the load")
         command.add_argument("--seed", type=int, default=1)
+    random_parser.add_argument("--replicas", type=int, choices=(2, 3), default=2, help="the replicas of a tile")
+    random_parser.add_argument("--tls", action="store_true", help="use TLS for HTTP and between the nodes")
     scenario_parser.add_argument("names", nargs="*", help=f"by default all of {', '.join(SCENARIOS)}")
     scenario_parser.add_argument("--jobs", type=int, default=1, help="scenarios at a time")
     load_parser.add_argument("--endpoint", required=True, help="the coordinators' URLs, separated by commas")
@@ -67,8 +69,8 @@ def check_histories(paths: list[Path], outages: list[str]) -> bool:
     return not totals["violations"]
 
 
-def run_random_faults(directory: Path, seconds: float, seed: int) -> None:
-    testbed = Testbed(directory)
+def run_random_faults(directory: Path, seconds: float, seed: int, options: Options) -> None:
+    testbed = Testbed(directory, options)
     injector = Injector(testbed.cluster, testbed.history, seed)
     with load.run_load(testbed.target, seed), injector.inject_faults():
         wait_until(lambda: testbed.history.failure_count, seconds)
@@ -118,9 +120,10 @@ def run_command(arguments: argparse.Namespace) -> bool:
     if arguments.command == "load":
         run_remote_load(arguments)
     elif arguments.command == "random":
-        run_random_faults(directory, arguments.seconds, arguments.seed)
+        options = Options(arguments.replicas + 2, arguments.replicas, arguments.tls)
+        run_random_faults(directory, arguments.seconds, arguments.seed, options)
     else:
-        testbed = Testbed(directory)
+        testbed = Testbed(directory, SCENARIO_OPTIONS.get(arguments.names[0], Options()))
         SCENARIOS[arguments.names[0]](testbed)
         testbed.record_final_state()
     return check_histories([directory / "history.jsonl"], [])

@@ -82,6 +82,18 @@ class Checker:
             "results_after_node_loss": sum(result["stats"]["lost_node_count"] > 0 for result in results.values()),
             "results_after_driver_loss": sum(result["stats"]["driver_epoch"] > 1 for result in results.values()),
             "results_in_passes": sum(result["stats"]["pass_count"] > 1 for result in results.values()),
+            "results_in_passes_after_loss": sum(
+                result["stats"]["pass_count"] > 1 and _has_lost_node(result) for result in results.values()
+            ),
+            "results_rebalanced_after_loss": sum(
+                result["stats"].get("stolen_task_count", 0) > 0 and _has_lost_node(result)
+                for result in results.values()
+            ),
+            "results_with_shared_scans": Counter(
+                "after_loss" if _has_lost_node(result) else "healthy"
+                for result in results.values()
+                if result["stats"].get("shared_reading_count")
+            ),
             "queued_with_reason": len(
                 {reply["query_id"] for reply in replies if reply.get("state") == "queued" and "reason" in reply}
             ),
@@ -276,6 +288,10 @@ class Checker:
                 yield Violation("P3", "the query's snapshot_version has changed", request)
             if reply["state"] in _TERMINAL_STATES:
                 terminal_replies.setdefault(query_id, request)
+
+
+def _has_lost_node(result: Event) -> bool:
+    return bool(result["stats"]["lost_node_count"] > 0 or result["stats"]["driver_epoch"] > 1)
 
 
 def _is_refusal(event: Event) -> bool:

@@ -13,7 +13,7 @@ from pathlib import Path
 from faults.history import wait_until
 from faults.network import HTTP_PORT, NODE_PORT, Network, run_tool
 from kelvin.ingest import find_command
-from kelvin.transport import JsonObject, Transport
+from kelvin.transport import JsonObject, Retry, Transport
 
 RECOVERY_TIMEOUT_SECONDS = 90
 
@@ -85,7 +85,9 @@ class Node:
 class Cluster:
     """Needs enter_namespaces. The nodes' logs stay in directory/logs."""
 
-    def __init__(self, directory: Path, storage_count: int, compute_count: int, settings: JsonObject) -> None:
+    def __init__(
+        self, directory: Path, storage_count: int, compute_count: int, settings: JsonObject, uses_tls: bool = False
+    ) -> None:
         self.directory = directory
         self.disk_directory = directory / "disks"
         self.nodes = {
@@ -98,16 +100,17 @@ class Cluster:
         for path in (self.disk_directory, *(node.data_directory for node in self.nodes.values())):
             path.mkdir()
             run_tool("mount", "-t", "tmpfs", "-o", f"size={_DISK_BYTES}", "disk", str(path))
+        self.ca_file = self._create_certificates() if uses_tls else None
         self.token = secrets.token_hex(16)
         self.endpoints = [self.get_endpoint(node) for node in self.get_nodes("coordinator")]
-        self.transport = Transport(self.endpoints, self.token, None, True, 0)
+        self.transport = Transport(self.endpoints, self.token, self.ca_file, True, 0)
         self._write_configuration(settings)
 
     def get_nodes(self, role: str) -> list[Node]:
         return [node for node in self.nodes.values() if node.role == role]
 
     def get_endpoint(self, node: Node) -> str:
-        return f"http://{self.network.addresses[node.id]}:{HTTP_PORT}"
+        return f"{'https' if self.ca_file else 'http'}://{self.network.addresses[node.id]}:{HTTP_PORT}"
 
     def start_node(self, node: Node, *overrides: str) -> None:
         values = {
@@ -122,6 +125,10 @@ class Cluster:
         command = [*self.network.get_command_prefix(node.id), "taskset", "-c", ",".join(map(str, node.cores))]
         command += [find_command(), "node", str(self.disk_directory / "nodes.conf")]
         command += [f"node.{name}={value}" for name, value in values.items()]
+        if self.ca_file:
+            host_directory = self.ca_file.parent / self.network.addresses[node.id]
+            command += [f"tls.certificate_file={host_directory}/host.crt", f"tls.key_file={host_directory}/host.key"]
+            command += [f"tls.trust_file={self.ca_file}", "tls.between_nodes=true"]
         with (self.directory / "logs" / f"{node.id}.log").open("ab") as log:
             node.process = subprocess.Popen(
                 [*command, *overrides], stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True
@@ -134,6 +141,10 @@ class Cluster:
                 self.start_node(node)
         if not wait_until(lambda: self.has_recovered(list(self.nodes.values())), RECOVERY_TIMEOUT_SECONDS):
             raise TimeoutError(f"the cluster has not recovered in {RECOVERY_TIMEOUT_SECONDS} s: {self.get_status()}")
+
+    def set_draining(self, node: Node, is_draining: bool) -> None:
+        path = f"/v1/cluster/nodes/{node.id}/drain"
+        self.transport.request("PUT" if is_draining else "DELETE", path, retry=Retry(RECOVERY_TIMEOUT_SECONDS))
 
     def list_packs(self) -> list[Path]:
         return [path for node in self.nodes.values() for path in node.list_files("results")]
@@ -167,6 +178,13 @@ class Cluster:
             elif entries[node.id]["pid"] != node.process.pid:
                 return False
         return not (status["under_replicated_tile_count"] and any(node.role == "storage" for node in nodes))
+
+    def _create_certificates(self) -> Path:
+        """Return the authority's certificate."""
+        directory = self.disk_directory / "credentials"
+        script = Path(find_command()).resolve().parents[1] / "deploy/create-credentials"
+        run_tool(str(script), str(directory), *self.network.addresses.values())
+        return directory / "ca.crt"
 
     def _write_configuration(self, settings: JsonObject) -> None:
         (self.disk_directory / "token").write_text(self.token)

@@ -19,6 +19,7 @@ from kelvin.errors import KelvinError
 
 _DAMAGE_KINDS = ("wipe", "older_disk", "flip_bits")
 _OTHER_KINDS = ("kill", "pause", "isolate", "one_way", "pairwise", "full_disk")
+_DATA_NODE_KINDS = ("drain", "lost_packs")
 _DURATION_SECONDS = (0.2, 1, 2, 3, 4, 6)  # on both sides of each failure detector's timeout
 
 
@@ -76,7 +77,7 @@ class Injector:
         while not stop.wait(random.uniform(0, 1)):
             for node in self._cluster.get_nodes(role):
                 node.check_process()
-            kind = random.choice(_DAMAGE_KINDS + _OTHER_KINDS)
+            kind = random.choice(_DAMAGE_KINDS + _OTHER_KINDS + (_DATA_NODE_KINDS if role != "coordinator" else ()))
             with contextlib.ExitStack() as stack:
                 if kind in _DAMAGE_KINDS and role != "coordinator":
                     if not self._damage_lock.acquire(blocking=False):
@@ -87,11 +88,9 @@ class Injector:
                 self._run_fault(role, kind, random)
 
     def _has_full_redundancy(self) -> bool:
-        """Return whether every tile and result has two intact copies."""
+        """Return whether every tile has all its replicas intact."""
         with contextlib.suppress(KelvinError):
-            status = self._cluster.get_status()
-            is_short = status["under_replicated_tile_count"] or status["under_replicated_result_count"]
-            return not (is_short or self.find_corrupt_files())
+            return not (self._cluster.get_status()["under_replicated_tile_count"] or self.find_corrupt_files())
         return False
 
     def _run_fault(self, role: str, kind: str, random: Random) -> None:
@@ -139,6 +138,13 @@ class Injector:
             node.send_signal(signal.SIGSTOP)
             yield []
             node.send_signal(signal.SIGCONT)
+        elif kind == "drain":
+            self._cluster.set_draining(node, True)
+            yield []
+            self._cluster.set_draining(node, False)
+        elif kind == "lost_packs":
+            self._cluster.destroy_packs()
+            yield []
         elif kind == "full_disk":
             node.set_disk_full(True)
             yield []

@@ -3,10 +3,10 @@
 Each asserts what is particular to it. The checker then tests its history like any other.
 """
 
+import base64
 import signal
 import threading
 import time
-from collections import defaultdict
 from collections.abc import Callable, Iterable
 from random import Random
 
@@ -17,13 +17,16 @@ from faults.cluster import RECOVERY_TIMEOUT_SECONDS, Node
 from faults.history import Event, wait_until
 from faults.injector import flip_bit
 from faults.network import Block
-from faults.testbed import SNAPSHOT_RETENTION_SECONDS, Testbed
+from faults.testbed import SNAPSHOT_RETENTION_SECONDS, Options, Testbed
 from kelvin.errors import KelvinError
 
 ERROR_TIMEOUT_SECONDS = 60
 """The bound on the time until an explicit error."""
 
 SCENARIOS: dict[str, Callable[[Testbed], None]] = {}
+
+SCENARIO_OPTIONS = {"lose_two_of_three_replicas": Options(storage_count=5, replica_count=3)}
+"""The clusters of the scenarios that do not use the default one."""
 
 _NEW_CONTENT = model.BASE_CONTENT_COUNT
 
@@ -68,13 +71,16 @@ def wait_for_slices(testbed: Testbed, submit: Event) -> None:
     assert wait_until(lambda: testbed.session.transport.request_json("GET", path)["slices"], 60)
 
 
-def find_pack_nodes(testbed: Testbed) -> list[Node]:
-    """Return a compute node and a storage node that have the only copies of some slice pack."""
-    nodes_by_name = defaultdict(list)
-    for node in testbed.cluster.nodes.values():
-        for path in node.list_files("results"):
-            nodes_by_name[path.name].append(node)
-    return next(nodes for nodes in nodes_by_name.values() if [node.role for node in nodes] == ["storage", "compute"])
+def find_pack_nodes(testbed: Testbed, submit: Event) -> list[Node]:
+    """Return the compute node and the storage node that the URL of the result's first slice names as its copies."""
+    url = testbed.session.transport.request_json("GET", f"/v1/queries/{submit['query_id']}/slices")["slices"][0][
+        "urls"
+    ][0]
+    claims = base64.urlsafe_b64decode(url.split("ticket=")[1].split(".")[1] + "==").decode()
+    addresses = testbed.cluster.network.addresses
+    nodes = [node for node in testbed.cluster.nodes.values() if f" {addresses[node.id]}:" in claims]
+    assert [node.role for node in nodes] == ["storage", "compute"], claims
+    return nodes
 
 
 def block_connections(testbed: Testbed, node_ids: Iterable[str]) -> list[Block]:
@@ -125,7 +131,7 @@ def pause_both_replicas(testbed: Testbed) -> None:
 
 @register_scenario
 def corrupt_both_replicas(testbed: Testbed) -> None:
-    """The query fails, and ingesting the same file again restores the tile."""
+    """The query fails, and ingesting the same file again restores the tile under its version."""
     tile_bytes = testbed.target.tiles[0].encoded_bytes
     with testbed.record_fault("no_intact_replica", is_tolerated=False):
         for node in get_replica_nodes(testbed):
@@ -136,8 +142,8 @@ def corrupt_both_replicas(testbed: Testbed) -> None:
         assert_error(
             testbed.session.run_query_command("coarse", "auto"), ["data_unavailable", "corrupt_data"], "base-0"
         )
-        testbed.session.delete_tile("base-0")
-        testbed.session.put_tile("base-0", 0)
+        assert wait_until(lambda: not get_replica_nodes(testbed), RECOVERY_TIMEOUT_SECONDS)
+        assert len(testbed.session.run_ingest_command("base-0", 0, replace=False)["replicas"]) == 2
 
 
 @register_scenario
@@ -281,6 +287,19 @@ def lose_unsynced_results(testbed: Testbed) -> None:
 def recompute_lost_slices(testbed: Testbed) -> None:
     """Every copy is destroyed, or cut off, behind the leader's back. No kind of client notices."""
     session, cluster = testbed.session, testbed.cluster
+
+    def destroy_packs_of_running_query(stop: threading.Event) -> None:
+        for _ in range(8):
+            wait_until(lambda: stop.is_set() or cluster.list_packs(), 30)
+            cluster.destroy_packs()
+            stop.wait(0.3)
+
+    with (
+        testbed.record_fault("lost_packs", is_tolerated=True),
+        load.run_threads(testbed.history, [destroy_packs_of_running_query]),
+    ):
+        assert "digests" in session.run_query_command("large", "auto")
+
     submit = session.submit_query("medium", "partitioned")
     session.fetch_outcome(submit)
     session.delete_tile("base-1")  # only the result's snapshot has it from now on
@@ -295,20 +314,11 @@ def recompute_lost_slices(testbed: Testbed) -> None:
         headers = {"Authorization": f"Bearer {cluster.token}"}
         redirect = session.transport.send_once("GET", cluster.endpoints[0] + chunk_path, 10, headers)
         assert session.transport.send_once("GET", redirect.headers["location"], 60).data == expected_chunk
+        session.fetch_outcome(submit)
 
-        def destroy_packs_of_running_query(stop: threading.Event) -> None:
-            for _ in range(10):
-                known_count = len(cluster.list_packs())
-                wait_until(lambda count=known_count: stop.is_set() or len(cluster.list_packs()) != count, 10)
-                cluster.destroy_packs()
-
-        with load.run_threads(testbed.history, [destroy_packs_of_running_query]):
-            assert "digests" in session.run_query_command("large", "auto")
-
-    session.fetch_outcome(submit)
     assert wait_until(lambda: not cluster.get_status()["under_replicated_result_count"], 60)
     with testbed.record_fault("unreachable_copies", is_tolerated=True):
-        blocks = block_connections(testbed, [node.id for node in find_pack_nodes(testbed)])
+        blocks = block_connections(testbed, [node.id for node in find_pack_nodes(testbed, submit)])
         cluster.network.add_blocks(blocks)
         assert "digests" in session.fetch_outcome(submit)
         cluster.network.remove_blocks(blocks)
@@ -419,3 +429,72 @@ def block_incoming_connections(testbed: Testbed) -> None:
     """One node of each role can open connections, and so send heartbeats, but accepts none."""
     node_ids = ("compute-1", "storage-1", testbed.cluster.get_leader().id)
     run_queries_during_partition(testbed, block_connections(testbed, node_ids))
+
+
+@register_scenario
+def drain_nodes_during_faults(testbed: Testbed) -> None:
+    """A drain outlives its leader and a target of its copies, and the drained disks are then not needed."""
+    cluster = testbed.cluster
+    drained_nodes = [cluster.nodes["storage-1"], cluster.nodes["compute-1"]]
+
+    def are_nodes_drained() -> bool:
+        entries = {entry["id"]: entry for entry in cluster.get_status()["nodes"]}
+        return all(entries[node.id]["is_drained"] for node in drained_nodes)
+
+    with load.run_load(testbed.target, seed=1):
+        time.sleep(5)
+        with testbed.record_fault("drain", is_tolerated=True):
+            for node in drained_nodes:
+                cluster.set_draining(node, True)
+            failed_nodes = (cluster.get_leader(), cluster.nodes["storage-2"], cluster.nodes["compute-2"])
+            for node in failed_nodes:
+                node.kill_process()
+            time.sleep(4)
+            for node in failed_nodes:
+                cluster.start_node(node)
+            assert wait_until(are_nodes_drained, RECOVERY_TIMEOUT_SECONDS), cluster.get_status()
+            for node in drained_nodes:
+                node.kill_process()
+                node.wipe_disk()
+            time.sleep(4)
+            assert not cluster.get_status()["under_replicated_tile_count"]
+            for node in drained_nodes:
+                cluster.set_draining(node, False)
+
+
+@register_scenario
+def lose_two_of_three_replicas(testbed: Testbed) -> None:
+    """With replica_count=3, two disks that share a tile can be lost at once."""
+    with load.run_load(testbed.target, seed=1):
+        for _ in range(2):
+            time.sleep(5)
+            with testbed.record_fault("two_disks", is_tolerated=True):
+                for node in get_replica_nodes(testbed)[:2]:
+                    node.kill_process()
+                    node.wipe_disk()
+                time.sleep(8)
+
+
+@register_scenario
+def fail_nodes_of_queued_queries(testbed: Testbed) -> None:
+    """Queries in passes hold all memory. Those behind them keep their place through a new leader and driver."""
+    session, cluster = testbed.session, testbed.cluster
+    submits = [session.submit_query(*query) for query in [("passes", "auto")] * 2 + [("large", "partitioned")] * 5]
+
+    def find_queued_query() -> Event | None:
+        queries = session.transport.request_json("GET", "/v1/queries?state=queued")["queries"]
+        return next((query for query in queries if query["queue_position"]), None)
+
+    assert wait_until(find_queued_query, 30)
+    queued = find_queued_query()
+    assert queued
+    with testbed.record_fault("kill", is_tolerated=True):
+        cluster.nodes[queued["driver"]].kill_process()
+        cluster.get_leader().kill_process()
+        stats = {submit["query_id"]: session.fetch_outcome(submit)["stats"] for submit in submits}
+    assert stats[queued["query_id"]]["driver_epoch"] > 1
+    assert any(
+        entry["pass_count"] > 1 and entry["lost_node_count"] + entry["driver_epoch"] > 1 for entry in stats.values()
+    )
+    for submit in submits:
+        session.release_query(submit["query_id"])

@@ -24,14 +24,15 @@ from kelvin.client import Client
 from kelvin.connections import Response
 from kelvin.errors import KelvinError, parse_error
 from kelvin.ingest import find_command
-from kelvin.transport import Transport
+from kelvin.transport import TRANSIENT_CODES, Request, Transport
 
 OPERATION_TIMEOUT_SECONDS = 180
 """The harness abandons an operation after this time, which the checker reports."""
 
 _RETRY_TIMEOUT_SECONDS = 60  # the default of both clients
 _UPLOAD_TIMEOUT_SECONDS = 6
-_TRANSIENT_CODES = {"unavailable", "not_leader", "timeout", "fenced"}
+_TRANSIENT_UPLOAD_CODES = TRANSIENT_CODES | {"fenced"}
+_STATS_FIELDS = ("lost_node_count", "driver_epoch", "pass_count", "stolen_task_count", "shared_reading_count")
 _REPLY_FIELDS = ("query_id", "state", "reason", "snapshot_version", "version", "base_version", "epoch")
 
 
@@ -45,35 +46,29 @@ class Target:
     tiles: Sequence[Tile]
     history: History
     scratch_directory: Path
+    ca_file: Path | None = None
 
 
 class RecordingTransport(Transport):
     """Records every attempt. Its owner can fix the idempotency key, and set a deadline."""
 
-    def __init__(self, endpoints: Sequence[str], token: str, history: History) -> None:
-        super().__init__(endpoints, token, None, True, _RETRY_TIMEOUT_SECONDS)
+    def __init__(self, endpoints: Sequence[str], target: Target) -> None:
+        super().__init__(endpoints, target.token, target.ca_file, True, _RETRY_TIMEOUT_SECONDS)
         self.idempotency_key: str | None = None
         self.deadline = math.inf
-        self._history = history
+        self._history = target.history
         self._has_connected = True
 
-    def send_once(
-        self,
-        method: str,
-        url: str,
-        timeout_seconds: float,
-        headers: dict[str, str] | None = None,
-        body: bytes | None = None,
-    ) -> Response:
+    def send_request(self, request: Request) -> Response:
         start = get_time()
         if start > self.deadline:
             raise KelvinError(f"the operation has not ended in {OPERATION_TIMEOUT_SECONDS} s", "abandoned")
-        if self.idempotency_key and headers and "Idempotency-Key" in headers:
-            headers = headers | {"Idempotency-Key": self.idempotency_key}
-        parts = urlsplit(url)  # the query string can hold a ticket
-        fields = {"method": method, "host": parts.netloc, "path": parts.path}
+        if self.idempotency_key and "Idempotency-Key" in request.headers:
+            request = request._replace(headers=request.headers | {"Idempotency-Key": self.idempotency_key})
+        parts = urlsplit(request.url)  # the query string can hold a ticket
+        fields = {"method": request.method, "host": parts.netloc, "path": parts.path}
         try:
-            response = super().send_once(method, url, timeout_seconds, headers, body)
+            response = super().send_request(request)
         except KelvinError as error:
             self._history.record_event("request", start, **fields, error=describe_error(error))
             raise
@@ -91,7 +86,7 @@ class Session:
         self.target = target
         self.random = random
         self._endpoints = random.sample(target.endpoints, len(target.endpoints))
-        self.transport = RecordingTransport(self._endpoints, target.token, target.history)
+        self.transport = RecordingTransport(self._endpoints, target)
         self.client = Client(self.transport)
         self._dataset_path = f"/v1/datasets/{target.dataset}"
 
@@ -219,12 +214,14 @@ class Session:
                 response = self.transport.send_once("PUT", url, _UPLOAD_TIMEOUT_SECONDS, body=tile.encoded_bytes)
                 return json.loads(response.data)
             except KelvinError as error:
-                if error.code not in _TRANSIENT_CODES or get_time() > retry_deadline:
+                if error.code not in _TRANSIENT_UPLOAD_CODES or get_time() > retry_deadline:
                     raise
                 time.sleep(0.1)
 
     def _run_command(self, arguments: list[str], standard_input: str = "") -> Any:
         connection = ["--json", "--allow-plaintext", "--endpoint", ",".join(self._endpoints)]
+        if self.target.ca_file:
+            connection += ["--ca-file", str(self.target.ca_file)]
         try:
             process = subprocess.run(
                 [find_command(), *arguments, *connection],
@@ -267,5 +264,5 @@ def _describe_result(result: xr.Dataset) -> Event:
 
 
 def _describe_status(status: Event) -> Event:
-    stats = {name: status["stats"].get(name, 0) for name in ("lost_node_count", "driver_epoch", "pass_count")}
+    stats = {name: status["stats"].get(name, 0) for name in _STATS_FIELDS}
     return {"strategy": status["strategy"], "stats": stats}

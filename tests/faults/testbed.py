@@ -4,6 +4,7 @@ import contextlib
 import os
 import subprocess
 from collections.abc import Callable, Iterator
+from dataclasses import dataclass
 from pathlib import Path
 from random import Random
 
@@ -31,17 +32,28 @@ def select_distribution() -> None:
         os.environ["KELVIN_COMMAND"] = str((repository / "build/current/bin/kelvin").resolve())
 
 
+@dataclass(frozen=True)
+class Options:
+    storage_count: int = 4
+    replica_count: int = 2
+    uses_tls: bool = False
+    """For HTTP, and between the nodes."""
+
+
 class Testbed:
-    """Three coordinators, four storage nodes and four compute nodes."""
+    """Three coordinators, some storage nodes and four compute nodes."""
 
     __test__ = False
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, options: Options) -> None:
         self.history = History(directory / "history.jsonl")
-        self.cluster = cluster = Cluster(directory, 4, 4, _SETTINGS)
+        settings = _SETTINGS | {"replica_count": options.replica_count}
+        self.cluster = cluster = Cluster(directory, options.storage_count, 4, settings, options.uses_tls)
         tiles = create_tiles(cluster.disk_directory / "tiles")
         cluster.start_stopped_nodes()
-        self.target = Target(cluster.endpoints, cluster.token, "faults", tiles, self.history, cluster.disk_directory)
+        self.target = Target(
+            cluster.endpoints, cluster.token, "faults", tiles, self.history, cluster.disk_directory, cluster.ca_file
+        )
         self.session = Session(self.target, Random(0))
         load.ingest_base_tiles(self.session, SNAPSHOT_RETENTION_SECONDS)
 
@@ -59,7 +71,7 @@ class Testbed:
         load.record_final_state(self.session, lambda: self._find_surplus_files() + find_corrupt_files())
 
     def _find_surplus_files(self) -> list[str]:
-        """Compare the disks with the catalog: two files per live tile, and nothing else."""
+        """Compare the disks with the catalog: one file per replica of a live tile, and nothing else."""
         surplus_files = []
         tiles = list(self.session.client.list_tiles(self.target.dataset))
         for node in self.cluster.get_nodes("storage") + self.cluster.get_nodes("compute"):

@@ -8,7 +8,7 @@ import time
 import uuid
 from collections.abc import Sequence
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 from urllib.parse import urlsplit
 
 import urllib3
@@ -21,6 +21,20 @@ JsonObject = dict[str, Any]
 TRANSIENT_CODES = {"unavailable", "not_leader", "timeout"}
 _FIRST_CONNECT_TIMEOUT_SECONDS = 2.0
 _SUSPICION_SECONDS = 20.0
+
+
+class Request(NamedTuple):
+    """One attempt at one URL."""
+
+    method: str
+    url: str
+    timeout_seconds: float
+    headers: dict[str, str]
+    body: bytes | None
+
+    @property
+    def host(self) -> str:
+        return urlsplit(self.url).netloc
 
 
 class Retry:
@@ -130,20 +144,22 @@ class Transport:
         headers: dict[str, str] | None = None,
         body: bytes | None = None,
     ) -> Response:
+        return self.send_request(Request(method, url, timeout_seconds, headers or {}, body))
+
+    def send_request(self, request: Request) -> Response:
         """Make one attempt. Errors name only the host, since a URL can hold a ticket."""
-        response = self._exchange(method, url, timeout_seconds, headers or {}, body)
+        response = self._exchange(request)
         if response.status < 400:
             return response
         try:
             raise parse_error(json.loads(response.data)["error"])
         except (ValueError, KeyError, TypeError):
             code = "unavailable" if response.status in (502, 503, 504) else "internal"
-            raise create_error(code, f"{urlsplit(url).netloc} replied with HTTP status {response.status}") from None
+            raise create_error(code, f"{request.host} replied with HTTP status {response.status}") from None
 
-    def _exchange(
-        self, method: str, url: str, timeout_seconds: float, headers: dict[str, str], body: bytes | None
-    ) -> Response:
-        host = urlsplit(url).netloc
+    def _exchange(self, request: Request) -> Response:
+        method, url, timeout_seconds, headers, body = request
+        host = request.host
         try:
             if plain := self._plain_pool.try_request(method, url, headers, body or b"", timeout_seconds):
                 return plain

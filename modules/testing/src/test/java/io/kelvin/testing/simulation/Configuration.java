@@ -9,6 +9,7 @@ import java.util.random.RandomGenerator;
  * @param hasUnequalBudgets whether some compute nodes have twice {@code memoryBudgetBytes}
  * @param hotTileShare the share of tiles that lie in one small region
  * @param largeQueryShare the share of queries whose accumulators are about as large as a budget
+ * @param sharesScans whether the queries start together, and have one box and a shared scan order
  * @param maxJobMillis the longest time that a job takes on a healthy node
  * @param loadMillis the period in which queries, writes and faults start
  */
@@ -24,6 +25,7 @@ record Configuration(
     double hotTileShare,
     int queryCount,
     double largeQueryShare,
+    boolean sharesScans,
     int writeCount,
     int maxLatencyMillis,
     int maxJobMillis,
@@ -35,6 +37,7 @@ record Configuration(
         scenario == Scenario.NODE_LOSS || scenario == Scenario.PERMANENT_FAULT;
     int storageCount = random.nextInt(hasPermanentFault ? 3 : 2, 6);
     boolean isMemoryScarce = random.nextInt(8) == 0;
+    boolean sharesScans = !isMemoryScarce && random.nextInt(4) == 0;
     return new Configuration(
         scenario,
         storageCount,
@@ -45,8 +48,9 @@ record Configuration(
         random.nextInt(5) == 0,
         random.nextInt(3, 32),
         choose(random, List.of(0.0, 0.3, 0.9)),
-        isMemoryScarce ? random.nextInt(4, 8) : random.nextInt(1, 6),
+        isMemoryScarce ? random.nextInt(4, 8) : random.nextInt(sharesScans ? 3 : 1, 6),
         isMemoryScarce ? 0.6 : 0.05,
+        sharesScans,
         random.nextInt(10),
         choose(random, List.of(1, 3, 20)),
         choose(random, List.of(2, 30, 300)),

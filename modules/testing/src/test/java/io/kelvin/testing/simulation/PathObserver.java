@@ -5,6 +5,7 @@ import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
 import io.kelvin.fakes.FakeNetwork;
+import io.kelvin.protocol.proto.AttemptReport;
 import io.kelvin.protocol.proto.BlobKind;
 import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.CommandResult;
@@ -25,6 +26,8 @@ import io.kelvin.protocol.proto.ReportProgressRequest;
 import io.kelvin.protocol.proto.ReserveMemoryRequest;
 import io.kelvin.protocol.proto.ReserveMemoryResponse;
 import io.kelvin.protocol.proto.StartDriverRequest;
+import io.kelvin.protocol.proto.SyncRequest;
+import io.kelvin.protocol.proto.SyncResponse;
 import io.kelvin.protocol.proto.VerifyBlobRequest;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -39,6 +42,9 @@ final class PathObserver implements FakeNetwork.Observer {
 
   /** The coordinator and the epoch of each query whose last request for memory was queued. */
   private final Map<Long, QueuedRequest> queuedRequests = new HashMap<>();
+
+  /** The snapshot of each query that has shared a scan. */
+  private final Map<Long, Long> sharedSnapshotVersions = new HashMap<>();
 
   private final Set<Long> recomputingQueryIds = new HashSet<>();
 
@@ -68,6 +74,10 @@ final class PathObserver implements FakeNetwork.Observer {
       case OpenQueryRequest _ ->
           addIf(
               ((OpenQueryResponse) response).getPartialsCount() > 0, RecoveryPath.PARTIALS_ADOPTED);
+      case SyncRequest sync ->
+          ((SyncResponse) response)
+              .getReportsList()
+              .forEach(report -> recordReport(sync.getQueryId(), report));
       case FetchPartialRequest fetch ->
           addIf(fetch.getFirstFragment() > 0, RecoveryPath.MERGE_IN_PARTS);
       case FetchContributionRequest _ -> add(RecoveryPath.CONTRIBUTION_FETCHED);
@@ -107,6 +117,23 @@ final class PathObserver implements FakeNetwork.Observer {
     }
   }
 
+  private void recordReport(long queryId, AttemptReport report) {
+    if (report.getStats().getReadingsShared() > 0) {
+      add(RecoveryPath.SCAN_SHARED);
+      sharedSnapshotVersions.put(
+          queryId, cluster.catalog.findQuery(queryId).orElseThrow().getSpec().getSnapshotVersion());
+      addIf(
+          Set.copyOf(sharedSnapshotVersions.values()).size() > 1,
+          RecoveryPath.SCAN_SHARED_ACROSS_SNAPSHOTS);
+    }
+    if (sharedSnapshotVersions.containsKey(queryId)) {
+      addIf(report.getUnreadableBlobIdsCount() > 0, RecoveryPath.SCAN_SHARED_WITH_UNREADABLE_TILE);
+      addIf(
+          report.getErrorMessage().contains("cannot be written"),
+          RecoveryPath.SCAN_SHARED_WITH_FAILED_ACCUMULATOR);
+    }
+  }
+
   private void recordReservation(String leaderId, ReserveMemoryRequest request, boolean isQueued) {
     QueuedRequest earlier = queuedRequests.remove(request.getQueryId());
     addIf(
@@ -137,6 +164,10 @@ final class PathObserver implements FakeNetwork.Observer {
     addIf(
         command.getSetDraining().getIsDraining() && !cluster.catalog.getActiveQueries().isEmpty(),
         RecoveryPath.NODE_DRAINED_DURING_QUERY);
+    boolean hasSharedScan = sharedSnapshotVersions.containsKey(query.getSpec().getQueryId());
+    addIf(
+        hasSharedScan && query.getPhase() == QueryPhase.QUERY_PHASE_CANCELLED,
+        RecoveryPath.SCAN_SHARED_WITH_CANCELLED_QUERY);
     if (command.hasAssignRecomputation()) {
       addIf(
           !recomputingQueryIds.add(query.getSpec().getQueryId()),
@@ -149,6 +180,7 @@ final class PathObserver implements FakeNetwork.Observer {
     if (command.hasFinishQuery() && query.getPhase() == QueryPhase.QUERY_PHASE_SUCCEEDED) {
       Map<String, Object> stats = Json.parseObject(query.getStatsJson());
       boolean hasLostNode = Json.getLong(stats, "lost_node_count") > 0;
+      addIf(hasLostNode && hasSharedScan, RecoveryPath.SCAN_SHARED_WITH_NODE_LOSS);
       addIf(
           Json.getLong(stats, "pass_count") > 1,
           hasLostNode ? RecoveryPath.PASSES_AFTER_NODE_LOSS : RecoveryPath.SEVERAL_PASSES);

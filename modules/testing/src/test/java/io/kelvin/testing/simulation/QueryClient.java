@@ -41,7 +41,11 @@ final class QueryClient {
     this.writes = writes;
     this.faults = faults;
     this.key = key;
-    query = TestQuery.draw(cluster.random, cluster.configuration.largeQueryShare());
+    query =
+        TestQuery.draw(
+            cluster.random,
+            cluster.configuration.largeQueryShare(),
+            cluster.configuration.sharesScans());
   }
 
   void submit(boolean isSuccessRequired) {

@@ -20,7 +20,8 @@ import java.util.random.RandomGenerator;
  * what billions otherwise would. Most new drivers get a plan shape with tiny blocks, slices and
  * tasks, as if an earlier driver had fixed it, and some merges get tiny responses.
  */
-record ShrinkingTransport(Transport delegate, RandomGenerator random) implements Transport {
+record ShrinkingTransport(Transport delegate, RandomGenerator random, boolean sharesScans)
+    implements Transport {
   private static final long MAX_SLICE_BYTES = 64 << 10;
   private static final int MAX_BLOCK_COUNT = 300;
 
@@ -60,6 +61,9 @@ record ShrinkingTransport(Transport delegate, RandomGenerator random) implements
             .setStepsPerBlock(random.nextInt(grid.getStepCount()) + 1)
             .setTaskReadingCount(Configuration.choose(random, List.of(500, 2_500, 6_000)))
             .setSliceReadingCount(Configuration.choose(random, List.of(100, 500, 100_000)));
+    if (sharesScans) {
+      shape.setStepsPerBlock(grid.getStepCount()).setRegionColumnCount(4).setRegionRowCount(2);
+    }
     BlockLayout layout = BlockLayouts.create(grid, shape.build());
     long blockBytes = layout.getCellsPerBlock() * model.getBufferBytesPerCell();
     if (blockBytes > MAX_SLICE_BYTES

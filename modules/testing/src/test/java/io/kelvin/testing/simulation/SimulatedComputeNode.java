@@ -67,7 +67,8 @@ final class SimulatedComputeNode extends SimulatedDataNode {
     DataDirectory.createEmptyDirectory(spillDirectory);
     RandomGenerator random = cluster.random.split();
     int jobMillis = cluster.configuration.maxJobMillis();
-    Transport shrinking = new ShrinkingTransport(transport, random);
+    Transport shrinking =
+        new ShrinkingTransport(transport, random, cluster.configuration.sharesScans());
     drivers =
         new DriverService(
             new DriverContext(

@@ -106,10 +106,15 @@ final class Simulation {
 
   private void runUnderFaults() {
     long loadMillis = configuration.loadMillis();
+    long firstMillis = configuration.sharesScans() ? cluster.random.nextLong(loadMillis / 2) : 0;
+    long spreadMillis =
+        configuration.sharesScans()
+            ? Math.min(loadMillis / 2, 2L * configuration.maxJobMillis())
+            : loadMillis;
     for (int index = 0; index < configuration.queryCount(); index++) {
       QueryClient query = addQuery();
       clock.schedule(
-          cluster.random.nextLong(loadMillis),
+          firstMillis + cluster.random.nextLong(spreadMillis),
           () -> query.submit(configuration.scenario().isTolerated()));
     }
     for (int index = 0; index < configuration.writeCount(); index++) {

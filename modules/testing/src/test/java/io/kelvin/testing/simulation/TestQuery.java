@@ -12,6 +12,7 @@ import java.util.stream.Collectors;
 /**
  * A random query, and its expected result, which shares no code with the engine.
  *
+ * @param dayCount the length of the time range
  * @param stepDays the length of a time step, or 0 for none
  * @param minSst the lower bound of a filter, or NaN for none
  */
@@ -21,6 +22,7 @@ record TestQuery(
     int span,
     int width,
     int height,
+    int dayCount,
     int stepDays,
     double minSst,
     List<TestAggregate> aggregates,
@@ -33,10 +35,10 @@ record TestQuery(
 
   private record Cell(int step, int row, int column) {}
 
-  static TestQuery draw(RandomGenerator random, double largeShare) {
+  static TestQuery draw(RandomGenerator random, double largeShare, boolean sharesScans) {
     List<TestAggregate> aggregates = new ArrayList<>(TestAggregate.ALL);
     Collections.shuffle(aggregates, random);
-    boolean isWholeRegion = random.nextInt(3) > 0;
+    boolean isWholeRegion = sharesScans || random.nextInt(3) > 0;
     boolean isLarge = random.nextDouble() < largeShare;
     int maxSide = isLarge ? 500 : Configuration.choose(random, List.of(4, 24, 100));
     int minSide = isLarge ? 200 : 1;
@@ -46,12 +48,16 @@ record TestQuery(
         isWholeRegion ? 60 : random.nextInt(5, 40),
         random.nextInt(minSide, maxSide),
         random.nextInt(minSide, maxSide),
+        random.nextInt(3) == 0 ? random.nextInt(4, TestTile.DAY_COUNT) : TestTile.DAY_COUNT,
         random.nextInt(4) == 0 ? random.nextInt(2, 4) : 0,
         random.nextInt(4) == 0 ? random.nextInt(42) : Double.NaN,
         List.copyOf(aggregates.subList(0, random.nextInt(1, 4))),
         isLarge && random.nextInt(4) > 0
             ? "auto"
-            : Configuration.choose(random, List.of("auto", "replicated", "partitioned", "hybrid")));
+            : Configuration.choose(
+                random,
+                List.of("auto", "replicated", "partitioned", "hybrid")
+                    .subList(0, sharesScans ? 2 : 4)));
   }
 
   String toJson() {
@@ -69,7 +75,7 @@ record TestQuery(
             west + span,
             south + span,
             TestTile.FIRST_DAY,
-            TestTile.FIRST_DAY.plusSeconds(86_400L * TestTile.DAY_COUNT),
+            TestTile.FIRST_DAY.plusSeconds(86_400L * dayCount),
             width,
             height,
             stepDays == 0 ? "" : ", \"time_step\": \"P" + stepDays + "D\"",
@@ -110,7 +116,8 @@ record TestQuery(
         double x = (double) tile.lon()[index] - west;
         x += x < 0 ? 360 : 0;
         double lat = tile.lat()[index];
-        boolean passesFilter = Double.isNaN(minSst) || tile.sst()[index] >= minSst;
+        boolean passesFilter =
+            tile.day() < dayCount && (Double.isNaN(minSst) || tile.sst()[index] >= minSst);
         if (passesFilter && x >= 0 && x < span && lat >= south && lat < south + span) {
           Cell cell =
               new Cell(
