@@ -19,6 +19,9 @@ final class Participant implements LoadLimiter.Runner {
   int runningTaskCount;
   long readingCount;
 
+  /** Whether it has scanned one of the query's tasks together with another query's. */
+  boolean sharesScans;
+
   /** The tasks whose tiles it could not read since its last successful task. */
   final Set<Integer> unreadableTasks = new HashSet<>();
 

@@ -5,6 +5,7 @@ import io.kelvin.core.Query;
 import io.kelvin.planner.Task;
 import io.kelvin.protocol.proto.ExecutorCommand;
 import io.kelvin.protocol.proto.RunTask;
+import io.kelvin.protocol.proto.WorkStats;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -54,7 +55,6 @@ final class TaskDispatcher {
   private final Map<Integer, Integer> runningCounts = new HashMap<>();
   private final LoadLimiter limiter;
   private int queuedCount;
-  private boolean sharesScans;
   private long lastUnlimitedStartMillis;
   private double meanLatencyMillis = Double.NaN;
 
@@ -121,9 +121,10 @@ final class TaskDispatcher {
     runningCounts.computeIfPresent(task, (_, count) -> count == 1 ? null : count - 1);
   }
 
-  void endAttempt(Participant runner, Attempt.OfTask attempt, long scannedReadingCount) {
+  void endAttempt(Participant runner, Attempt.OfTask attempt, WorkStats work) {
     runner.runningTaskCount--;
-    addReadings(runner, scannedReadingCount - tasks.getTask(attempt.task()).readingCount());
+    runner.sharesScans |= work.getReadingsShared() > 0;
+    addReadings(runner, work.getReadingsScanned() - tasks.getTask(attempt.task()).readingCount());
     releaseTask(attempt.task());
     double latencyMillis = (double) (scope.getMillis() - attempt.startMillis());
     meanLatencyMillis =
@@ -214,8 +215,8 @@ final class TaskDispatcher {
     int coreCount = runner.node.getCoreCount();
     boolean isEnding = queuedCount < FINAL_WINDOW_PER_CORE * coreCount * participants.size();
     int queuedShare = Math.min(runner.queuedTasks.size(), queuedCount / participants.size());
-    int windowPerCore = sharesScans ? SHARED_WINDOW_PER_CORE : WINDOW_PER_CORE;
-    return (isEnding ? FINAL_WINDOW_PER_CORE : windowPerCore) * coreCount
+    int unsharedWindow = isEnding ? FINAL_WINDOW_PER_CORE : WINDOW_PER_CORE;
+    return (runner.sharesScans ? SHARED_WINDOW_PER_CORE : unsharedWindow) * coreCount
         + Math.min(MAX_BATCH_PER_CORE * coreCount, queuedShare / QUEUED_TASKS_PER_BATCHED);
   }
 
@@ -298,7 +299,6 @@ final class TaskDispatcher {
           .setFirstKey(keyRange.firstKey())
           .setLastKey(keyRange.lastKey())
           .setPosition((float) (keyRange.fraction() * participants.size()));
-      sharesScans = true;
     }
     locations.describeInput(tasks.getTask(task), command);
     runner.attempts.put(

@@ -19,7 +19,7 @@ record TaskOutcomes(
 
   void acceptReport(Participant runner, Attempt.OfTask attempt, AttemptReport report) {
     int task = attempt.task();
-    dispatcher.endAttempt(runner, attempt, report.getStats().getReadingsScanned());
+    dispatcher.endAttempt(runner, attempt, report.getStats());
     KelvinException error = FailureLimits.findError(report);
     if (error != null) {
       evictFailedHolder(runner, report, error);

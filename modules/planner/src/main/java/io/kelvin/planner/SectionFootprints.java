@@ -95,6 +95,20 @@ final class SectionFootprints {
     return extents[section * FIELD_COUNT + SELECTED_SHARE];
   }
 
+  /** Returns the number of blocks that {@link #visitBlocks} visits. */
+  long countBlocks(int section) {
+    int offset = section * FIELD_COUNT;
+    boolean isWrapped = extents[offset + WRAPPED_COLUMNS] != ABSENT;
+    return countSpanned(offset + GROUPS)
+        * countSpanned(offset + ROWS)
+        * (countSpanned(offset + COLUMNS)
+            + (isWrapped ? countSpanned(offset + WRAPPED_COLUMNS) : 0));
+  }
+
+  private long countSpanned(int interval) {
+    return (int) extents[interval + 1] - (int) extents[interval] + 1L;
+  }
+
   /** Visits a superset of the section's blocks, with {@code share} of its readings. */
   void visitBlocks(int section, double share, BlockVisitor visitor) {
     int offset = section * FIELD_COUNT;

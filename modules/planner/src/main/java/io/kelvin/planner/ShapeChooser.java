@@ -22,11 +22,19 @@ final class ShapeChooser {
 
   private static final long MAX_SLICE_BYTES = 4 << 20;
   private static final long MIN_TASK_READINGS = 1 << 15;
-  private static final long MAX_TASK_READINGS = 1 << 21;
+  private static final long MAX_TASK_READINGS = 1 << 23;
+
+  // While each core still gets this many, tasks grow by up to this factor; see
+  // journal/task-size.md.
+  private static final int AMPLE_TASKS_PER_CORE = 10;
+  private static final double MAX_TASK_GROWTH = 3;
+
   private static final int SLICES_PER_NODE = 8;
 
   /** The shared order cuts uneven tasks, which would lengthen the tail of a smaller query. */
-  private static final int MIN_SHARED_TASKS_PER_CORE = 12;
+  private static final int MIN_SHARED_TASKS_PER_CORE = 9;
+
+  private static final double MAX_SHARED_MEMORY_SHARE = 1.0 / 16;
 
   /** The planner keeps a few numbers per block. */
   static final int MAX_BLOCK_COUNT = 1 << 21;
@@ -70,18 +78,30 @@ final class ShapeChooser {
       sliceReadingCount = Long.MAX_VALUE;
     }
     if (!hasFewHolders
-        && model.query().isEnabled(Optimization.SHARED_SCANS)
-        && model.query().isEnabled(Optimization.TASK_LOCALITY)
         && shape.getStepsPerBlock() == model.query().grid().getStepCount()
-        && readingCount / taskReadingCount
-            >= (long) MIN_SHARED_TASKS_PER_CORE * cluster.getCoreCount()) {
+        && canShareScans(model, readingCount / taskReadingCount, cluster)) {
       SharedScanOrder.chooseRegions(model.query().grid(), shape);
     }
     return shape
         .setTaskReadingCount(taskReadingCount)
+        .setTaskRowCount(getMaxRowCount(model, cluster.budget))
+        .setTaskBlockCount(
+            Math.clamp(
+                cluster.budget.getReceivePoolBytes() / (cellsPerBlock * cellBytes),
+                1,
+                MAX_BLOCK_COUNT))
         .setSliceReadingCount(Math.max(1, sliceReadingCount))
         .setSliceBlockCount((int) Math.max(1, sliceBlockCount))
         .build();
+  }
+
+  /** The shared order is for queries of many tasks whose accumulator has room for replicas. */
+  private static boolean canShareScans(QueryModel model, long taskCount, ClusterProfile cluster) {
+    double capacityBytes = (double) cluster.budget.getAccumulatorBytes() * cluster.computeNodeCount;
+    return model.query().isEnabled(Optimization.SHARED_SCANS)
+        && model.query().isEnabled(Optimization.TASK_LOCALITY)
+        && taskCount >= (long) MIN_SHARED_TASKS_PER_CORE * cluster.getCoreCount()
+        && model.getDenseBytes() <= MAX_SHARED_MEMORY_SHARE * capacityBytes;
   }
 
   /** Returns the number of blocks if they are as large as {@code budget} allows. */
@@ -109,20 +129,28 @@ final class ShapeChooser {
       QueryModel model, long readingCount, ClusterProfile cluster) {
     double poolBytes = (double) cluster.budget.getTaskPoolBytes();
     double inputBytes = Math.max(1, model.storedBytesPerReading());
-    double rowBytes = model.accumulator().getRowBytes();
-    // Several tasks per core must fit in the pool, so that reading overlaps scanning. One task's
-    // contribution must fit in its holder's pool.
+    // Several tasks per core must fit in the pool, so that reading overlaps scanning.
     double memoryLimit =
         Math.min(
             poolBytes / (MemoryBudget.TASKS_PER_CORE * cluster.coresPerNode * inputBytes),
-            (double) cluster.budget.getReceivePoolBytes() / rowBytes);
+            model.isCombinable() ? Long.MAX_VALUE : getMaxRowCount(model, cluster.budget));
     // Smaller tasks cost more overhead, and larger ones a longer tail, which other queries fill.
-
     double overheadReadings = CostTerm.TASK.weight / model.costPerReading();
     double readingsPerCore = (double) readingCount / cluster.getCoreCount();
-    long bestCount = (long) Math.sqrt(overheadReadings * readingsPerCore * (1 + cluster.load));
+    double balancedCount = Math.sqrt(overheadReadings * readingsPerCore * (1 + cluster.load));
+    long bestCount =
+        (long)
+            Math.clamp(
+                readingsPerCore / AMPLE_TASKS_PER_CORE,
+                balancedCount,
+                MAX_TASK_GROWTH * balancedCount);
     return Math.clamp(
         (long) memoryLimit, 1, Math.clamp(bestCount, MIN_TASK_READINGS, MAX_TASK_READINGS));
+  }
+
+  /** Returns how many mapped readings fit in a holder's pool. */
+  private static long getMaxRowCount(QueryModel model, MemoryBudget budget) {
+    return Math.max(1, budget.getReceivePoolBytes() / model.accumulator().getRowBytes());
   }
 
   /** Grows a block, as square as the grid allows, to at most {@code maxCellCount} cells. */

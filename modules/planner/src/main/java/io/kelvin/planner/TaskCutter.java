@@ -13,6 +13,7 @@ final class TaskCutter {
 
   private final SectionTable sections;
   private final SectionFootprints footprints;
+  private final PlanShape shape;
   private final long taskReadingCount;
   private final @Nullable SharedScanOrder sharedOrder;
   private final int[] sliceOfBlock;
@@ -37,6 +38,7 @@ final class TaskCutter {
       SectionTable sections, SectionFootprints footprints, List<Slice> slices, PlanShape shape) {
     this.sections = sections;
     this.footprints = footprints;
+    this.shape = shape;
     taskReadingCount = shape.getTaskReadingCount();
     tiles = new Task.Tile[sections.getTileCount()];
     Arrays.setAll(tiles, sections::createTile);
@@ -68,11 +70,12 @@ final class TaskCutter {
       int section = order[position];
       int chunkCount = sections.getChunkCount(section);
       long readingCount = sections.getReadingCount(section);
-      if (readingCount <= taskReadingCount) {
+      long maxCount = getMaxWork(footprints.countBlocks(section));
+      if (readingCount <= maxCount) {
         addRange(position, section, 0, chunkCount);
         continue;
       }
-      long partCount = Math.min(Math.ceilDiv(readingCount, taskReadingCount), chunkCount);
+      long partCount = Math.min(Math.ceilDiv(readingCount, maxCount), chunkCount);
       for (long part = 0; part < partCount; part++) {
         int start = (int) (part * chunkCount / partCount);
         addRange(position, section, start, (int) ((part + 1) * chunkCount / partCount) - start);
@@ -87,7 +90,7 @@ final class TaskCutter {
     double readingCount = share * (double) sections.getReadingCount(section);
     Task.Tile tile = tiles[sections.getTile(section)];
     long rangeWork = getWork(section, (long) readingCount);
-    if (work + rangeWork > taskReadingCount) {
+    if (work + rangeWork > getMaxWork(touchedBlockCount + footprints.countBlocks(section))) {
       closeTask();
     }
     if (work <= taskReadingCount / 2) {
@@ -103,6 +106,13 @@ final class TaskCutter {
             * (selectedShare + (1 - selectedShare) / Math.sqrt(sections.getChunkCount(section)));
     appendRange(tile, sections.getFirstChunk(section) + chunkOffset, chunkCount);
     footprints.visitBlocks(section, share, addToTask);
+  }
+
+  /** A task of few blocks can have more readings than a holder has room for: it combines them. */
+  private long getMaxWork(long blockCount) {
+    return shape.getTaskRowCount() == 0 || blockCount <= shape.getTaskBlockCount()
+        ? taskReadingCount
+        : Math.min(taskReadingCount, shape.getTaskRowCount());
   }
 
   private long getWork(int section, long readingCount) {

@@ -19,7 +19,7 @@ final class TrafficEstimator {
   private static final int CACHE_LINE_BYTES = 64;
 
   // Of more tasks than this, only an even sample is placed.
-  private static final int MIN_SAMPLE_COUNT = 8192;
+  static final int MIN_SAMPLE_COUNT = 8192;
   private static final int MIN_SAMPLES_PER_SLICE = 8;
 
   /**

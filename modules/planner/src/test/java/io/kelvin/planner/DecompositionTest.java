@@ -17,8 +17,10 @@ import io.kelvin.core.Bounds;
 import io.kelvin.protocol.BlockLayouts;
 import io.kelvin.protocol.proto.PlanShape;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
@@ -60,6 +62,10 @@ class DecompositionTest {
               .setBlockHeightLog2(random.nextInt(2, 8))
               .setStepsPerBlock(random.nextInt(1, 4))
               .setTaskReadingCount(1L << random.nextInt(10, 21))
+              .setTaskRowCount(1L << random.nextInt(10, 21))
+              .setTaskBlockCount(random.nextInt(1, 20))
+              .setRegionColumnCount(4 * random.nextInt(3))
+              .setRegionRowCount(random.nextInt(1, 5))
               .setSliceReadingCount(1L << random.nextInt(10, 24))
               .setSliceBlockCount(random.nextInt(1, 40))
               .build();
@@ -151,6 +157,68 @@ class DecompositionTest {
       assertEquals(shape, planner.getDecomposition().shape());
       assertTrue(planner.getPlan().prediction().seconds() > 0);
     }
+  }
+
+  @Property(tries = 300)
+  void boundsTheRowsOrTheBlocksOfATask(@ForAll long seed) {
+    Example example = Example.draw(seed);
+    PlanShape shape = example.shape();
+    for (Task task : example.decompose().tasks()) {
+      long chunkCount = task.ranges().stream().mapToLong(Task.ChunkRange::chunkCount).sum();
+      assertTrue(
+          task.readingCount() <= shape.getTaskRowCount() + CHUNK_READINGS
+              || Arrays.stream(task.sliceBlockCounts()).sum() <= shape.getTaskBlockCount(),
+          task.readingCount() + " readings in " + chunkCount + " chunks");
+    }
+  }
+
+  @Test
+  void tasksOfOneBoxNestWhateverTheResolutionAndTaskSize() {
+    SplittableRandom random = new SplittableRandom(1);
+    SectionTable sections =
+        createSections(
+            20_000,
+            _ -> {
+              Bounds box = createBox(random.nextDouble(-180, 175), random.nextDouble(-90, 85), 5);
+              long millis = START_MILLIS + random.nextLong(14 * DAY_MILLIS);
+              return new Bounds(box.west(), box.south(), box.east(), box.north(), millis, millis);
+            });
+    List<Task> largeTasks = cutSharedTasks(sections, 1, 2_000_000);
+    List<Task> smallTasks = cutSharedTasks(sections, 0.05, 300_000);
+    Map<Integer, Integer> largeTaskOfTile = new HashMap<>();
+    for (int task = 0; task < largeTasks.size(); task++) {
+      for (Task.ChunkRange range : largeTasks.get(task).ranges()) {
+        largeTaskOfTile.put(getTileIndex(range), task);
+      }
+    }
+    assertTrue(smallTasks.size() > 4 * largeTasks.size());
+    for (Task small : smallTasks) {
+      List<Integer> parents =
+          small.ranges().stream()
+              .map(range -> largeTaskOfTile.get(getTileIndex(range)))
+              .distinct()
+              .toList();
+      assertEquals(1, parents.size());
+      Task.KeyRange parentKeys = largeTasks.get(parents.getFirst()).keyRange();
+      assertTrue(parentKeys.firstKey() <= small.keyRange().firstKey());
+      assertTrue(parentKeys.lastKey() >= small.keyRange().lastKey());
+      assertEquals(parentKeys.fraction(), small.keyRange().fraction(), 0.01);
+    }
+  }
+
+  private static List<Task> cutSharedTasks(
+      SectionTable sections, double resolution, long taskReadingCount) {
+    QueryModel model = QueryModel.create(Fixtures.createGlobalSpec(resolution, ""));
+    PlanShape.Builder shape =
+        PlanShape.newBuilder()
+            .setBlockWidthLog2(8)
+            .setBlockHeightLog2(8)
+            .setStepsPerBlock(1)
+            .setTaskReadingCount(taskReadingCount)
+            .setSliceReadingCount(1L << 24)
+            .setSliceBlockCount(4);
+    SharedScanOrder.chooseRegions(model.query().grid(), shape);
+    return Decomposition.create(model, sections, shape.build()).tasks();
   }
 
   @Test

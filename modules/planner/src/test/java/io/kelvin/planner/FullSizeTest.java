@@ -32,10 +32,11 @@ class FullSizeTest {
 
   @Test
   void sampledTasksPredictAllBytesRead() {
-    int tileCount = 20_000;
+    int tileCount = 20_480;
     Planner planner = FullSizeArchive.planMean(tileCount, 1000);
 
-    assertTrue(planner.getDecomposition().tasks().size() > 40_000);
+    int taskCount = planner.getDecomposition().tasks().size();
+    assertTrue(taskCount >= 2 * TrafficEstimator.MIN_SAMPLE_COUNT, "tasks: " + taskCount);
     double expectedBytes =
         (double) (tileCount * FullSizeArchive.READINGS_PER_TILE)
             * planner.getModel().storedBytesPerReading();
