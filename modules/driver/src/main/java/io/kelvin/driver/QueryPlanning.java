@@ -63,12 +63,10 @@ final class QueryPlanning {
 
   private CompletableFuture<Planner> planFirstWindow(
       ClusterProfile cluster, TilePage firstPage, @Nullable PlanShape earlierShape) {
-    // A shape from a release without windows describes other tasks.
-    PlanShape shape =
-        earlierShape != null && earlierShape.getWindowPageCount() > 0 ? earlierShape : null;
     int pageCount = firstPage.getPageCount();
-    if (shape != null) {
-      pageCount = shape.getWindowPageCount();
+    // A shape from a release without windows keeps its blocks, which are a result's Zarr chunks.
+    if (earlierShape != null && earlierShape.getWindowPageCount() > 0) {
+      pageCount = earlierShape.getWindowPageCount();
     } else if (pageCount > 1) {
       SectionTable sample = new SectionTable(List.of(firstPage));
       pageCount =
@@ -77,7 +75,7 @@ final class QueryPlanning {
     List<CompletableFuture<TilePage>> pages = fetchPages(1, pageCount);
     pages.addFirst(CompletableFuture.completedFuture(firstPage));
     return planPages(
-        pages, sections -> new Planner(QueryModel.create(spec), sections, cluster, shape));
+        pages, sections -> new Planner(QueryModel.create(spec), sections, cluster, earlierShape));
   }
 
   private <T> CompletableFuture<T> planPages(

@@ -9,7 +9,8 @@ import java.util.random.RandomGenerator;
  * @param hasUnequalBudgets whether some compute nodes have twice {@code memoryBudgetBytes}
  * @param hotTileShare the share of tiles that lie in one small region
  * @param largeQueryShare the share of queries whose accumulators are about as large as a budget
- * @param sharesScans whether the queries start together, and have one box and a shared scan order
+ * @param sharesScans whether the queries start together, and have one box, a shared scan order and
+ *     more tasks than there are slots
  * @param maxJobMillis the longest time that a job takes on a healthy node
  * @param loadMillis the period in which queries, writes and faults start
  */
@@ -41,12 +42,13 @@ record Configuration(
     return new Configuration(
         scenario,
         storageCount,
-        random.nextInt(hasPermanentFault ? 2 : 1, random.nextInt(8) == 0 ? 10 : 6),
+        random.nextInt(
+            hasPermanentFault ? 2 : 1, sharesScans ? 4 : random.nextInt(8) == 0 ? 10 : 6),
         storageCount > 2 && random.nextInt(4) == 0 ? 3 : 2,
-        random.nextInt(1, 4),
+        sharesScans ? 1 : random.nextInt(1, 4),
         (isMemoryScarce ? 5 : choose(random, List.of(4L, 6L, 16L))) << 20,
         random.nextInt(5) == 0,
-        random.nextInt(3, 32),
+        random.nextInt(sharesScans ? 20 : 3, 32),
         choose(random, List.of(0.0, 0.3, 0.9)),
         isMemoryScarce ? random.nextInt(4, 8) : random.nextInt(sharesScans ? 3 : 1, 6),
         isMemoryScarce ? 0.6 : 0.05,

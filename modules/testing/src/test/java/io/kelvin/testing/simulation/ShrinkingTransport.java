@@ -62,7 +62,11 @@ record ShrinkingTransport(Transport delegate, RandomGenerator random, boolean sh
             .setTaskReadingCount(Configuration.choose(random, List.of(500, 2_500, 6_000)))
             .setSliceReadingCount(Configuration.choose(random, List.of(100, 500, 100_000)));
     if (sharesScans) {
-      shape.setStepsPerBlock(grid.getStepCount()).setRegionColumnCount(4).setRegionRowCount(2);
+      shape
+          .setStepsPerBlock(grid.getStepCount())
+          .setRegionColumnCount(4)
+          .setRegionRowCount(2)
+          .setTaskReadingCount(Configuration.choose(random, List.of(50, 200, 500)));
     }
     BlockLayout layout = BlockLayouts.create(grid, shape.build());
     long blockBytes = layout.getCellsPerBlock() * model.getBufferBytesPerCell();
