@@ -80,6 +80,17 @@ public final class AccumulatorLayout {
     return new CompositePartial(this, cellCount, accumulators);
   }
 
+  /**
+   * Lets later calls of {@link BlockPartial#finish} reuse the memory of {@code results}, which one
+   * of them returned. The caller must not access the buffers afterwards.
+   */
+  @SuppressWarnings("ByteBufferBackingArray") // Each result wraps a whole array.
+  public static void releaseResults(ByteBuffer[] results) {
+    for (ByteBuffer result : results) {
+      ArrayPool.releaseArray(result.array());
+    }
+  }
+
   public RowBuffer newRowBuffer() {
     return rowCodec.createBuffer();
   }

@@ -10,7 +10,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reuses the element arrays of closed partials. Thread-safe.
+ * Reuses the element arrays of closed partials, and the arrays of encoded results. Thread-safe.
  *
  * <p>An accumulator outlives the young generation, so the collector copies a new array once or
  * twice, and a reused one never (journal/accumulator-memory.md). The references are weak, so the
@@ -25,6 +25,15 @@ final class ArrayPool {
   private static final Map<Shape, Deque<WeakReference<Object>>> FREE_ARRAYS = new HashMap<>();
 
   private ArrayPool() {}
+
+  static byte[] allocateBytes(int length) {
+    byte[] reused = pollArray(byte[].class, length);
+    if (reused == null) {
+      return new byte[length];
+    }
+    Arrays.fill(reused, (byte) 0);
+    return reused;
+  }
 
   static int[] allocateInts(int length, int initialValue) {
     int[] reused = pollArray(int[].class, length);

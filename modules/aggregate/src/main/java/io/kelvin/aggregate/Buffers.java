@@ -11,6 +11,12 @@ final class Buffers {
     return ByteBuffer.allocate(Math.toIntExact(byteCount)).order(ByteOrder.LITTLE_ENDIAN);
   }
 
+  /** Like {@link #allocate}, for a result array, whose memory may have been used before. */
+  static ByteBuffer allocateResult(long byteCount) {
+    return ByteBuffer.wrap(ArrayPool.allocateBytes(Math.toIntExact(byteCount)))
+        .order(ByteOrder.LITTLE_ENDIAN);
+  }
+
   /** Returns a view of the remaining bytes of {@code buffer}, with its own position. */
   static ByteBuffer viewRemaining(ByteBuffer buffer) {
     return buffer.slice().order(ByteOrder.LITTLE_ENDIAN);

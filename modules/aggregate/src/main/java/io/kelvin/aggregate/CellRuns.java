@@ -24,8 +24,10 @@ final class CellRuns {
   /** Longer runs are cut, which bounds their sums. */
   static final int MAX_LENGTH = 128;
 
-  /** The mean run length below which the runs are not listed. */
-  private static final int MIN_MEAN_LENGTH = INT_LANES == 16 ? 3 : 4;
+  /** The mean run length from which listing repays itself, for one accumulator and for several. */
+  private static final double MIN_MEAN_LENGTH = INT_LANES == 16 ? 3 : 4;
+
+  private static final double MIN_SHARED_MEAN_LENGTH = MIN_MEAN_LENGTH * 2 / 3;
 
   /** The number of vectors of a batch from which the mean run length is estimated. */
   private static final int SAMPLE_COUNT = 8;
@@ -57,14 +59,15 @@ final class CellRuns {
     return species.shuffleFromOp(lane -> Math.max(0, lane - distance));
   }
 
-  void findRuns(int[] readingCells, int readingCount) {
+  void findRuns(int[] readingCells, int readingCount, int accumulatorCount) {
     this.readingCells = readingCells;
     this.readingCount = readingCount;
-    isListed = HAS_KERNELS && hasLongRuns(readingCells, readingCount);
+    double minLength = accumulatorCount > 2 ? MIN_SHARED_MEAN_LENGTH : MIN_MEAN_LENGTH;
+    isListed = HAS_KERNELS && hasLongRuns(readingCells, readingCount, minLength);
     runCount = isListed ? listRuns(readingCells, readingCount) : readingCount;
   }
 
-  private static boolean hasLongRuns(int[] cells, int length) {
+  private static boolean hasLongRuns(int[] cells, int length, double minMeanLength) {
     if (length <= INT_LANES) {
       return false;
     }
@@ -76,7 +79,7 @@ final class CellRuns {
               .compare(VectorOperators.NE, IntVector.fromArray(INTS, cells, sample * step + 1))
               .trueCount();
     }
-    return endCount * MIN_MEAN_LENGTH <= SAMPLE_COUNT * INT_LANES;
+    return endCount * minMeanLength <= SAMPLE_COUNT * INT_LANES;
   }
 
   private int listRuns(int[] cells, int length) {
@@ -166,6 +169,7 @@ final class CellRuns {
    * Writes the sum of {@code values[i] * scale} over each listed run. Every product is an integer,
    * and the sum of {@link #MAX_LENGTH} of them fits in an int.
    */
+  @SuppressWarnings("IntLongMath") // Prefix sums wrap around, and so must their differences.
   void sumByRun(float[] values, float scale, int[] scratch, long[] sums) {
     computePrefixSums(values, scale, readingCount, scratch);
     int[] lastIndices = this.lastIndices;

@@ -37,7 +37,7 @@ final class CompositePartial implements BlockPartial {
     }
     assert layout.checkInputRanges(batch);
     Workspace workspace = Workspace.getForCurrentThread();
-    workspace.setBatch(batch);
+    workspace.setBatch(batch, accumulators.length);
     for (Accumulator accumulator : accumulators) {
       accumulator.add(workspace);
     }

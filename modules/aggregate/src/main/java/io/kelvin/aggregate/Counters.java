@@ -191,7 +191,7 @@ final class Counters implements Accumulator {
   }
 
   ByteBuffer finishCounts(DataType dataType) {
-    ByteBuffer result = Buffers.allocate((long) counterCount * dataType.getByteCount());
+    ByteBuffer result = Buffers.allocateResult((long) counterCount * dataType.getByteCount());
     if (dataType == DataType.UINT64) {
       for (int counter = 0; counter < counterCount; counter++) {
         result.putLong(counter * Long.BYTES, getCount(counter));

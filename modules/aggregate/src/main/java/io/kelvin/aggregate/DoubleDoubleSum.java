@@ -46,7 +46,8 @@ final class DoubleDoubleSum extends SumAccumulator {
       replaceMissingTerms(terms, batch.count, workspace.doubles);
       terms = workspace.doubles;
     }
-    if (!workspace.getRuns().isListed() || !tryAddRuns(workspace, terms)) {
+    if (!(workspace.getRuns().isListed() && tryAddRuns(workspace, terms))
+        && !overflow.tryAddTerms(batch.cells, terms, batch.count, cellCount)) {
       addTerms(batch.cells, terms, batch.count);
     }
   }
@@ -60,7 +61,7 @@ final class DoubleDoubleSum extends SumAccumulator {
     }
   }
 
-  private static double findMaxMagnitude(double[] terms, int length) {
+  static double findMaxMagnitude(double[] terms, int length) {
     // Magnitudes have the order of their bits.
     LongVector maxima = LongVector.zero(LONGS);
     int index = 0;

@@ -84,7 +84,7 @@ final class FloatExtreme implements Accumulator {
   }
 
   ByteBuffer finishValues() {
-    ByteBuffer result = Buffers.allocate((long) cellCount * Float.BYTES);
+    ByteBuffer result = Buffers.allocateResult((long) cellCount * Float.BYTES);
     for (int cell = 0; cell < cellCount; cell++) {
       field.putValue(result, cell, maxima[cell]);
     }

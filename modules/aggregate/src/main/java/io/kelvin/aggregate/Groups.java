@@ -40,6 +40,11 @@ final class Groups {
   }
 
   static void exportElements(int[] elements, int start, long mask, ByteBuffer target) {
+    if (mask == -1) {
+      target.asIntBuffer().put(elements, start, GROUP_SIZE);
+      Buffers.skipBytes(target, GROUP_SIZE * Integer.BYTES);
+      return;
+    }
     int position = target.position();
     for (; mask != 0; mask &= mask - 1, position += Integer.BYTES) {
       target.putInt(position, elements[start + Long.numberOfTrailingZeros(mask)]);
@@ -48,6 +53,11 @@ final class Groups {
   }
 
   static void exportElements(long[] elements, int start, long mask, ByteBuffer target) {
+    if (mask == -1) {
+      target.asLongBuffer().put(elements, start, GROUP_SIZE);
+      Buffers.skipBytes(target, GROUP_SIZE * Long.BYTES);
+      return;
+    }
     int position = target.position();
     for (; mask != 0; mask &= mask - 1, position += Long.BYTES) {
       target.putLong(position, elements[start + Long.numberOfTrailingZeros(mask)]);

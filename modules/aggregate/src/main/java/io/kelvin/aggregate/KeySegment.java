@@ -1,8 +1,14 @@
 package io.kelvin.aggregate;
 
+import static io.kelvin.aggregate.Species.DOUBLE_LANES;
+import static io.kelvin.aggregate.Species.INTS;
+import static io.kelvin.aggregate.Species.LONGS;
+
 import io.kelvin.core.Batch;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.LongVector;
 
 /**
  * The (cell, key, repeat count) rows of one batch, and their little-endian encoding.
@@ -41,7 +47,12 @@ final class KeySegment {
     } else {
       field.encodeLongKeys(batch, keys);
     }
-    removeMissingKeys(batch, field.isFloat32() ? Integer.MIN_VALUE : Long.MIN_VALUE);
+    if (batch.mayBeMissing(field.input())) {
+      removeMissingKeys(batch, field.isFloat32() ? Integer.MIN_VALUE : Long.MIN_VALUE);
+    } else {
+      System.arraycopy(batch.cells, 0, cells, 0, batch.count);
+      rowCount = batch.count;
+    }
     encoded.clear();
     if (rowCount == 0) {
       return encoded.flip();
@@ -92,12 +103,21 @@ final class KeySegment {
     rowCount = keptCount;
   }
 
+  /** Counts the rows that equal their predecessor, except in the last partial vector. */
   private int countRepeatedRows() {
-    int distinctCount = 1;
-    for (int row = 1; row < rowCount; row++) {
-      distinctCount += isNonZero((keys[row] ^ keys[row - 1]) | (cells[row] ^ cells[row - 1]));
+    int repeatedCount = 0;
+    for (int row = 1; row <= rowCount - DOUBLE_LANES; row += DOUBLE_LANES) {
+      long equalKeys =
+          LongVector.fromArray(LONGS, keys, row)
+              .eq(LongVector.fromArray(LONGS, keys, row - 1))
+              .toLong();
+      long equalCells =
+          IntVector.fromArray(INTS, cells, row)
+              .eq(IntVector.fromArray(INTS, cells, row - 1))
+              .toLong();
+      repeatedCount += Long.bitCount(equalKeys & equalCells);
     }
-    return rowCount - distinctCount;
+    return repeatedCount;
   }
 
   private void combineRepeatedRows() {

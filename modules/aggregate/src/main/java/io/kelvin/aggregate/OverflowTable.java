@@ -4,6 +4,7 @@ import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import java.nio.ByteBuffer;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 
 /**
  * Sparse exact sums, by element index, of whatever does not fit in an accumulator's elements.
@@ -13,10 +14,13 @@ import java.util.function.IntConsumer;
  * chained by element, so one chain has all limbs of a sum. Slot i holds entry i and the head of
  * chain i; entries count from 1, so that a new table is all zeros. A piece is a sequence of the
  * limbs that are not zero (int32 element, int32 limb, int64 value).
+ *
+ * <p>Once many elements have entries, whole batches go to a {@link LimbWindow} instead. An
+ * element's sum is that of its entries and its limbs in the window.
  */
 final class OverflowTable implements VariableState {
-  private static final int LIMB_BITS = 32;
-  private static final long LIMB_MASK = (1L << LIMB_BITS) - 1;
+  static final int LIMB_BITS = 32;
+  static final long LIMB_MASK = (1L << LIMB_BITS) - 1;
   private static final long MAX_LIMB_VALUE = 1L << 61;
 
   /** A shifted mantissa of at most this many bits is added to one limb. */
@@ -32,10 +36,17 @@ final class OverflowTable implements VariableState {
   private static final int NO_ENTRY = 0;
   private static final int EXPORTED_LIMB_BYTES = 16;
   private static final int ENTRIES_PER_PIECE = 7_500;
+  private static final int WINDOW_ELEMENTS_PER_PIECE =
+      ENTRIES_PER_PIECE * LIMBS_PER_ENTRY / LimbWindow.MAX_LIMB_COUNT;
+
+  /** The window is used from one entry per this many elements. */
+  private static final int MAX_ELEMENTS_PER_ENTRY = 8;
+
   private static final int INITIAL_CAPACITY = 4;
   private static final int MAX_CAPACITY = 1 << 24;
 
   private final PartialContext context;
+  private final LimbWindow window;
   private SpillableBuffer storage = SpillableBuffer.EMPTY;
   private ByteBuffer slots = storage.getBytes();
   private int capacity;
@@ -43,6 +54,22 @@ final class OverflowTable implements VariableState {
 
   OverflowTable(PartialContext context) {
     this.context = context;
+    window = new LimbWindow(context);
+  }
+
+  /**
+   * Adds the finite {@code terms[i]} to {@code elements[i]}, and returns true, if overflows have
+   * been so common that this is faster than a compact element's arithmetic.
+   */
+  boolean tryAddTerms(int[] elements, double[] terms, int length, int elementCount) {
+    if ((long) entryCount * MAX_ELEMENTS_PER_ENTRY < elementCount) {
+      return false;
+    }
+    if (window.isFull()) {
+      window.forEachLimb(0, elementCount, this::addToLimb);
+      window.clear();
+    }
+    return window.tryAddTerms(elements, terms, length, elementCount);
   }
 
   void addDouble(int element, double value) {
@@ -99,22 +126,37 @@ final class OverflowTable implements VariableState {
   }
 
   boolean containsElement(int element) {
-    return findFirstEntry(element) != NO_ENTRY;
+    return findFirstEntry(element) != NO_ENTRY || window.containsElement(element);
   }
 
   ExactNumber getSum(int element) {
-    ExactNumber sum = ExactNumber.ZERO;
+    LimbSum sum = new LimbSum();
+    window.forEachLimb(element, element + 1, sum);
     int entry = findFirstEntry(element);
     for (; entry != NO_ENTRY; entry = findEntry(element, getField(entry, NEXT_OFFSET))) {
-      int firstLimb = getField(entry, FIRST_LIMB_OFFSET);
-      for (int limb = firstLimb; limb < firstLimb + LIMBS_PER_ENTRY; limb++) {
-        long value = slots.getLong(getValueOffset(entry, limb));
-        if (value != 0) {
-          sum = sum.add(ExactNumber.valueOf(value, limb * LIMB_BITS));
-        }
+      forEachLimb(entry, sum);
+    }
+    return sum.total;
+  }
+
+  private static final class LimbSum implements LimbWindow.LimbConsumer {
+    ExactNumber total = ExactNumber.ZERO;
+
+    @Override
+    public void accept(int element, int limb, long value) {
+      total = total.add(ExactNumber.valueOf(value, limb * LIMB_BITS));
+    }
+  }
+
+  /** Visits the limbs of {@code entry} that are not 0. */
+  private void forEachLimb(int entry, LimbWindow.LimbConsumer action) {
+    int firstLimb = getField(entry, FIRST_LIMB_OFFSET);
+    for (int limb = firstLimb; limb < firstLimb + LIMBS_PER_ENTRY; limb++) {
+      long value = slots.getLong(getValueOffset(entry, limb));
+      if (value != 0) {
+        action.accept(getField(entry, ELEMENT_OFFSET), limb, value);
       }
     }
-    return sum;
   }
 
   /** Returns the sum of an element to which only counts were added. */
@@ -127,10 +169,11 @@ final class OverflowTable implements VariableState {
   void forEachElement(IntConsumer action) {
     for (int entry = 1; entry <= entryCount; entry++) {
       int element = getField(entry, ELEMENT_OFFSET);
-      if (findFirstEntry(element) == entry) {
+      if (findFirstEntry(element) == entry && !window.containsElement(element)) {
         action.accept(element);
       }
     }
+    IntStream.range(0, window.getElementCount()).filter(window::containsElement).forEach(action);
   }
 
   private int getField(int slot, int offset) {
@@ -205,26 +248,33 @@ final class OverflowTable implements VariableState {
 
   @Override
   public int getPieceCount() {
-    return Math.ceilDiv(entryCount, ENTRIES_PER_PIECE);
+    return Math.ceilDiv(entryCount, ENTRIES_PER_PIECE)
+        + Math.ceilDiv(window.getElementCount(), WINDOW_ELEMENTS_PER_PIECE);
   }
 
   @Override
   public ByteBuffer exportPiece(int pieceIndex, int headerBytes) {
-    int skippedCount = pieceIndex * ENTRIES_PER_PIECE;
-    int count = Math.min(ENTRIES_PER_PIECE, entryCount - skippedCount);
-    ByteBuffer piece =
-        Buffers.allocate(headerBytes + (long) count * LIMBS_PER_ENTRY * EXPORTED_LIMB_BYTES);
+    int[] limbCount = {0};
+    forEachLimbOfPiece(pieceIndex, (_, _, _) -> limbCount[0]++);
+    ByteBuffer piece = Buffers.allocate(headerBytes + (long) limbCount[0] * EXPORTED_LIMB_BYTES);
     piece.position(headerBytes);
-    for (int entry = 1 + skippedCount; entry <= skippedCount + count; entry++) {
-      int firstLimb = getField(entry, FIRST_LIMB_OFFSET);
-      for (int limb = firstLimb; limb < firstLimb + LIMBS_PER_ENTRY; limb++) {
-        long value = slots.getLong(getValueOffset(entry, limb));
-        if (value != 0) {
-          piece.putInt(getField(entry, ELEMENT_OFFSET)).putInt(limb).putLong(value);
-        }
-      }
-    }
+    forEachLimbOfPiece(
+        pieceIndex, (element, limb, value) -> piece.putInt(element).putInt(limb).putLong(value));
     return piece.flip();
+  }
+
+  private void forEachLimbOfPiece(int pieceIndex, LimbWindow.LimbConsumer action) {
+    int windowPiece = pieceIndex - Math.ceilDiv(entryCount, ENTRIES_PER_PIECE);
+    if (windowPiece >= 0) {
+      int start = windowPiece * WINDOW_ELEMENTS_PER_PIECE;
+      int end = Math.min(window.getElementCount(), start + WINDOW_ELEMENTS_PER_PIECE);
+      window.forEachLimb(start, end, action);
+      return;
+    }
+    int lastEntry = Math.min(entryCount, (pieceIndex + 1) * ENTRIES_PER_PIECE);
+    for (int entry = 1 + pieceIndex * ENTRIES_PER_PIECE; entry <= lastEntry; entry++) {
+      forEachLimb(entry, action);
+    }
   }
 
   @Override
@@ -236,6 +286,7 @@ final class OverflowTable implements VariableState {
 
   @Override
   public void close() {
+    window.clear();
     storage.close();
     storage = SpillableBuffer.EMPTY;
   }

@@ -3,6 +3,7 @@ package io.kelvin.aggregate;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * Finds the key of a given rank in every cell, with memory that is independent of the row count.
@@ -22,6 +23,12 @@ final class PercentileSelector {
   private static final int UNRESERVED_WORK_LENGTH = 1 << 17;
 
   private static final int MAX_WORK_LENGTH = 1 << 22;
+  private static final int MIN_WORK_LENGTH = 1 << 12;
+  private static final int MAX_NARROWED_PERCENT_COUNT = 2;
+
+  /** With up to this many candidates per cell, a quickselect is faster than another pass. */
+  private static final int NARROWED_LENGTH = 32;
+
   private static final int MAX_BUCKET_BITS = 16;
   private static final int MAX_SORTED_LENGTH = 12;
 
@@ -44,6 +51,9 @@ final class PercentileSelector {
 
   /** The base-2 logarithm of the width of each cell's subintervals. */
   private final byte[] shifts;
+
+  /** Whether any row lies outside its cell's interval, or in a cell that is not open. */
+  private boolean hasRejectedRows;
 
   private long reservedBytes;
 
@@ -69,9 +79,14 @@ final class PercentileSelector {
     ByteBuffer[] results = new ByteBuffer[percents.length];
     try {
       measureCells();
-      long[] work = allocateWork(countOpenCandidates());
-      // If all rows fit, they are gathered once for every percentile.
-      boolean isGatheredOnce = countOpenCandidates() <= work.length;
+      long rowCount = countOpenCandidates();
+      // Many percentiles share one gather of all rows. For few, narrowing first is faster.
+      long maxCandidateCount =
+          percents.length > MAX_NARROWED_PERCENT_COUNT
+              ? rowCount
+              : (long) cellCount * NARROWED_LENGTH;
+      long[] work = allocateWork(Math.min(rowCount, Math.max(maxCandidateCount, MIN_WORK_LENGTH)));
+      boolean isGatheredOnce = rowCount <= work.length;
       for (int index = 0; index < percents.length; index++) {
         if (index > 0 && !isGatheredOnce) {
           measureCells();
@@ -133,6 +148,8 @@ final class PercentileSelector {
             candidateCounts[cell] += segment.repeatCounts[row];
           }
         });
+    hasRejectedRows =
+        IntStream.range(0, cellCount).anyMatch(cell -> lowKeys[cell] == highKeys[cell]);
   }
 
   /** Returns whether the cell's interval has more than one key. */
@@ -140,10 +157,34 @@ final class PercentileSelector {
     return lowKeys[cell] < highKeys[cell];
   }
 
-  private boolean isCandidate(int cell, long key) {
-    // One unsigned comparison tests both ends, so the branch is predictable in late passes.
-    return Long.compareUnsigned(key - lowKeys[cell], highKeys[cell] - lowKeys[cell]) <= 0
-        && isOpen(cell);
+  /** Like {@link #forEachSegment}, with only the rows that are candidates of an open cell. */
+  private void forEachCandidateSegment(Consumer<KeySegment> action) {
+    forEachSegment(
+        segment -> {
+          if (hasRejectedRows) {
+            removeRejectedRows(segment);
+          }
+          action.accept(segment);
+        });
+  }
+
+  private void removeRejectedRows(KeySegment segment) {
+    int[] cells = segment.cells;
+    long[] keys = segment.keys;
+    char[] repeatCounts = segment.repeatCounts;
+    int keptCount = 0;
+    for (int row = 0; row < segment.rowCount; row++) {
+      int cell = cells[row];
+      long key = keys[row];
+      long width = highKeys[cell] - lowKeys[cell];
+      // One unsigned comparison tests both ends, so the branch is predictable in late passes.
+      if (Long.compareUnsigned(key - lowKeys[cell], width) <= 0 && width != 0) {
+        cells[keptCount] = cell;
+        keys[keptCount] = key;
+        repeatCounts[keptCount++] = repeatCounts[row];
+      }
+    }
+    segment.rowCount = keptCount;
   }
 
   private long countOpenCandidates() {
@@ -173,15 +214,12 @@ final class PercentileSelector {
       }
     }
     Arrays.fill(buckets, 0, length, 0);
-    forEachSegment(
+    forEachCandidateSegment(
         segment -> {
           for (int row = 0; row < segment.rowCount; row++) {
             int cell = segment.cells[row];
-            long key = segment.keys[row];
-            if (isCandidate(cell, key)) {
-              int bucket = (int) ((key - lowKeys[cell]) >>> shifts[cell]);
-              buckets[offsets[cell] + bucket] += segment.repeatCounts[row];
-            }
+            int bucket = (int) ((segment.keys[row] - lowKeys[cell]) >>> shifts[cell]);
+            buckets[offsets[cell] + bucket] += segment.repeatCounts[row];
           }
         });
     for (int cell = 0; cell < cellCount; cell++) {
@@ -189,6 +227,7 @@ final class PercentileSelector {
         keepBucketOfRank(cell, buckets);
       }
     }
+    hasRejectedRows = true;
   }
 
   private void keepBucketOfRank(int cell, long[] buckets) {
@@ -214,23 +253,20 @@ final class PercentileSelector {
     if (length == 0) {
       return;
     }
-    forEachSegment(
+    forEachCandidateSegment(
         segment -> {
           for (int row = 0; row < segment.rowCount; row++) {
-            int cell = segment.cells[row];
-            long key = segment.keys[row];
-            if (isCandidate(cell, key)) {
-              int repeatCount = segment.repeatCounts[row];
-              do {
-                work[--offsets[cell]] = key;
-              } while (--repeatCount > 0);
-            }
+            int repeatCount = segment.repeatCounts[row];
+            do {
+              work[--offsets[segment.cells[row]]] = segment.keys[row];
+            } while (--repeatCount > 0);
           }
         });
   }
 
   private ByteBuffer selectKeys(long[] work) {
-    ByteBuffer result = Buffers.allocate((long) cellCount * field.getDataType().getByteCount());
+    ByteBuffer result =
+        Buffers.allocateResult((long) cellCount * field.getDataType().getByteCount());
     long missingKey = field.isFloat32() ? Integer.MIN_VALUE : Long.MIN_VALUE;
     for (int cell = 0; cell < cellCount; cell++) {
       long key = candidateCounts[cell] == 0 ? missingKey : lowKeys[cell];

@@ -7,7 +7,7 @@ import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorShape;
 import jdk.incubator.vector.VectorSpecies;
 
-/** The vector species of the kernels. A half species has as many lanes as {@link #DOUBLES}. */
+/** The vector species of the kernels. A half species has half as many bits. */
 final class Species {
   static final VectorSpecies<Double> DOUBLES = DoubleVector.SPECIES_PREFERRED;
   static final VectorSpecies<Long> LONGS = LongVector.SPECIES_PREFERRED;
@@ -16,6 +16,7 @@ final class Species {
   static final VectorSpecies<Float> HALF_FLOATS =
       FloatVector.SPECIES_PREFERRED.withShape(VectorShape.forBitSize(DOUBLES.vectorBitSize() / 2));
   static final VectorSpecies<Integer> HALF_INTS = HALF_FLOATS.withLanes(int.class);
+  static final VectorSpecies<Short> HALF_SHORTS = HALF_FLOATS.withLanes(short.class);
   static final int DOUBLE_LANES = DOUBLES.length();
   static final int INT_LANES = INTS.length();
 

@@ -25,7 +25,7 @@ abstract sealed class SumAccumulator implements Accumulator permits FixedPointSu
   }
 
   final ByteBuffer finishSums() {
-    ByteBuffer result = Buffers.allocate((long) cellCount * Double.BYTES);
+    ByteBuffer result = Buffers.allocateResult((long) cellCount * Double.BYTES);
     for (int cell = 0; cell < cellCount; cell++) {
       result.putDouble(cell * Double.BYTES, getRoundedElement(cell));
     }

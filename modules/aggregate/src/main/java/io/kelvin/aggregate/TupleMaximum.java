@@ -263,7 +263,8 @@ final class TupleMaximum implements Accumulator {
     KeyField keyField = fields.get(field);
     int position = fieldPositions[field];
     long[] column = words[position / 2];
-    ByteBuffer result = Buffers.allocate((long) cellCount * keyField.getDataType().getByteCount());
+    ByteBuffer result =
+        Buffers.allocateResult((long) cellCount * keyField.getDataType().getByteCount());
     for (int cell = 0; cell < cellCount; cell++) {
       long key = column[cell];
       if (keyField.isFloat32()) {

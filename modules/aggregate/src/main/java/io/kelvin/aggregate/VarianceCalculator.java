@@ -28,7 +28,7 @@ record VarianceCalculator(
   private static final double RELATIVE_ERROR_BOUND = 0x1p-96;
 
   ByteBuffer finishCells(boolean isStandardDeviation) {
-    ByteBuffer result = Buffers.allocate((long) sums.cellCount * Double.BYTES);
+    ByteBuffer result = Buffers.allocateResult((long) sums.cellCount * Double.BYTES);
     for (int cell = 0; cell < sums.cellCount; cell++) {
       long count = counters.getCount(cell);
       double value = Double.NaN;

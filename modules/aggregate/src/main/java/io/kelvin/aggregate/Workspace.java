@@ -9,12 +9,14 @@ final class Workspace {
 
   final int[] ints = new int[LENGTH];
   final int[] secondInts = new int[LENGTH];
+  final short[] shorts = new short[LENGTH];
   final float[] floats = new float[LENGTH];
   final double[] doubles = new double[LENGTH];
   private long[][] longColumns = new long[2][LENGTH];
 
   private final CellRuns runs = new CellRuns();
   private boolean areRunsCurrent;
+  private int accumulatorCount;
   private Batch rowBatch = new Batch(0);
   private Batch batch = rowBatch;
 
@@ -22,7 +24,8 @@ final class Workspace {
     return INSTANCES.get();
   }
 
-  void setBatch(Batch batch) {
+  void setBatch(Batch batch, int accumulatorCount) {
+    this.accumulatorCount = accumulatorCount;
     this.batch = batch;
     areRunsCurrent = false;
   }
@@ -34,7 +37,7 @@ final class Workspace {
   /** Returns the runs of the current batch, which are found once for all accumulators. */
   CellRuns getRuns() {
     if (!areRunsCurrent) {
-      runs.findRuns(batch.cells, batch.count);
+      runs.findRuns(batch.cells, batch.count, accumulatorCount);
       areRunsCurrent = true;
     }
     return runs;

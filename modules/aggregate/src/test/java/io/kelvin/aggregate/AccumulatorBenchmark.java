@@ -44,6 +44,7 @@ final class AccumulatorBenchmark {
           new Case("mean", 0.2, "quality >= 4", "'op': 'mean', 'value': 'sst'"),
           new Case("sum", 0.1, "1", "'op': 'sum', 'value': 'radiance'"),
           new Case("sum", 0.02, "1", "'op': 'sum', 'value': 'radiance'"),
+          new Case("sum-wide", 0.1, "1", "'op': 'sum', 'value': 'wide'"),
           new Case("mean64", 180, "1", "'op': 'mean', 'value': '" + NDVI + "'"),
           new Case("mean64", 1, "1", "'op': 'mean', 'value': '" + NDVI + "'"),
           new Case("mean64", 0.25, "1", "'op': 'mean', 'value': '" + NDVI + "'"),
@@ -128,9 +129,10 @@ final class AccumulatorBenchmark {
     }
     double[] times = new double[5];
     Batch batch = new Batch(swath.batches.getFirst().inputs().length);
+    float[][] floatInputs = new float[batch.inputs.length][Workspace.LENGTH];
     for (SwathBatches.StoredBatch stored : swath.batches) {
       BlockPartial partial = partials.get(stored.block());
-      stored.copyTo(batch);
+      stored.copyTo(batch, floatInputs);
       long start = System.nanoTime();
       partial.add(batch);
       times[0] += (double) (System.nanoTime() - start) / (double) swath.readingCount;

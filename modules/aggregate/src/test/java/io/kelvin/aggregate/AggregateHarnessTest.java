@@ -56,6 +56,7 @@ final class AggregateHarnessTest {
     FLOAT64_NORMAL(Random::nextGaussian),
     FLOAT64_CLUSTERED(random -> 1e9 + random.nextInt(8) * 0x1p-23),
     CANCELLING(random -> pickValue(random, 1e30, -1e30, 1, 1e-30, -1e-30, 0.1)),
+    WIDE(random -> random.nextInt(-1, 2) * Math.pow(10, random.nextDouble(-30, 30))),
     SUBNORMAL(random -> random.nextInt(-9, 10) * Double.MIN_VALUE),
     NEAR_OVERFLOW(random -> pickValue(random, Double.MAX_VALUE, -Double.MAX_VALUE, 1e292, 3)),
     FLOAT64_ANY(random -> Double.longBitsToDouble(random.nextLong()));
@@ -144,7 +145,9 @@ final class AggregateHarnessTest {
     for (int routing = 0; routing < ROUTING_COUNT; routing++) {
       try (BlockPartial partial =
           routeRandomly(query, layout, readings, cellCount, context, random)) {
-        assertArrayEquals(expected, partial.finish());
+        ByteBuffer[] results = partial.finish();
+        assertArrayEquals(expected, results);
+        AccumulatorLayout.releaseResults(results);
       }
       Collections.shuffle(readings, random);
     }

@@ -11,7 +11,9 @@ import io.kelvin.core.KelvinException;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -234,6 +236,41 @@ final class OverflowTest {
       KelvinException failure =
           assertThrows(KelvinException.class, () -> addWideValues(partial, 1000));
       assertEquals(ErrorCode.DISK_FULL, failure.getCode());
+    }
+    assertEquals(0, context.reservedBytes);
+  }
+
+  /** Each batch reaches further in both directions, until no dense range of limbs covers them. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1 << 20, 1 << 30})
+  void sumsOfWideningMagnitudesStayExact(long budgetBytes) {
+    int cellCount = 2000;
+    AccumulatorLayout layout = Fixtures.createLayout(SUM, 1 << 20, -0x1p900, 0x1p-900, 0x1p900);
+    BudgetContext context = createContext(budgetBytes);
+    Random random = new Random(5);
+    double[] expected = new double[cellCount];
+    List<Batch> batches = new ArrayList<>();
+    for (int maxExponent = 100; maxExponent < 700; maxExponent += 20) {
+      double[] values = new double[Batch.CAPACITY - 3];
+      int bound = maxExponent;
+      Arrays.setAll(values, _ -> Math.scalb(random.nextGaussian(), random.nextInt(-bound, bound)));
+      Batch batch = Fixtures.createBatch(0, values);
+      Arrays.setAll(batch.cells, _ -> random.nextInt(cellCount));
+      batches.add(batch);
+    }
+    try (BlockPartial partial = layout.newPartial(cellCount, context);
+        BlockPartial total = layout.newPartial(cellCount, context)) {
+      batches.forEach(partial::add);
+      importPieces(total, partial);
+      // Every value but each batch's first is cancelled, so that an error in any limb shows.
+      for (Batch batch : batches) {
+        expected[batch.cells[0]] += batch.inputs[0][0];
+        Arrays.setAll(batch.inputs[0], index -> index == 0 ? 0 : -batch.inputs[0][index]);
+        partial.add(batch);
+        total.add(batch);
+      }
+      assertArrayEquals(expected, Fixtures.readArray(layout, partial.finish(), 0));
+      assertArrayEquals(expected, Fixtures.readArray(layout, total.finish(), 0));
     }
     assertEquals(0, context.reservedBytes);
   }

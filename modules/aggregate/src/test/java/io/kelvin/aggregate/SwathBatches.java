@@ -16,16 +16,22 @@ import java.util.TreeMap;
  */
 final class SwathBatches {
   private static final int CHUNK_SIDE = 128;
-  private static final int SCAN_BATCH_SIZE = 1024;
   private static final double SQUARE_DEGREES = 5;
 
-  /** A batch without padding. */
-  record StoredBatch(int block, int[] cells, double[][] inputs) {
-    void copyTo(Batch batch) {
+  /** A batch without padding. An input that float32 represents has {@code floats} as well. */
+  record StoredBatch(
+      int block, int[] cells, double[][] inputs, float[][] floats, boolean mayBeMissing) {
+    void copyTo(Batch batch, float[][] floatInputs) {
       batch.count = cells.length;
       System.arraycopy(cells, 0, batch.cells, 0, cells.length);
       for (int input = 0; input < inputs.length; input++) {
-        System.arraycopy(inputs[input], 0, batch.inputs[input], 0, cells.length);
+        if (floats[input] != null) {
+          System.arraycopy(floats[input], 0, floatInputs[input], 0, cells.length);
+          batch.setInput(input, floatInputs[input], mayBeMissing);
+        } else {
+          System.arraycopy(inputs[input], 0, batch.inputs[input], 0, cells.length);
+          batch.setInput(input, null, mayBeMissing);
+        }
       }
     }
   }
@@ -80,7 +86,7 @@ final class SwathBatches {
                 (row >> blockSideLog2 << 16) | (column >> blockSideLog2), _ -> new ArrayList<>())
             .add(new Reading(((row & mask) << blockSideLog2) | (column & mask), values));
       }
-      if ((index + 1) % SCAN_BATCH_SIZE == 0) {
+      if ((index + 1) % Batch.CAPACITY == 0) {
         readingsByBlock.forEach(this::storeBatch);
         readingsByBlock.clear();
       }
@@ -100,18 +106,27 @@ final class SwathBatches {
     variables.put("nir", (double) (((int) random.nextGaussian(3500 + 3000 * haze, 50)) * 1e-4f));
     variables.put("radiance", (double) (float) Math.exp(random.nextGaussian(3 * cloud, 0.3)));
     variables.put("quality", Math.clamp(Math.rint(3.5 - 4 * cloud), 0, 5));
+    variables.put("wide", Math.pow(10, random.nextDouble(-30, 30)));
     return variables;
   }
 
   private void storeBatch(int block, List<Reading> readings) {
     double[][] columns = new double[inputs.size()][readings.size()];
-    for (int index = 0; index < readings.size(); index++) {
-      for (int input = 0; input < columns.length; input++) {
-        columns[input][index] = readings.get(index).inputs()[input];
+    float[][] floats = new float[inputs.size()][readings.size()];
+    boolean mayBeMissing = false;
+    for (int input = 0; input < columns.length; input++) {
+      boolean isFloat32 = true;
+      for (int index = 0; index < readings.size(); index++) {
+        double value = readings.get(index).inputs()[input];
+        columns[input][index] = value;
+        floats[input][index] = (float) value;
+        isFloat32 &= Double.compare((float) value, value) == 0;
+        mayBeMissing |= Double.isNaN(value);
       }
+      floats[input] = isFloat32 ? floats[input] : null;
     }
-    batches.add(
-        new StoredBatch(block, readings.stream().mapToInt(Reading::cell).toArray(), columns));
+    int[] cells = readings.stream().mapToInt(Reading::cell).toArray();
+    batches.add(new StoredBatch(block, cells, columns, floats, mayBeMissing));
     readingCount += readings.size();
   }
 }

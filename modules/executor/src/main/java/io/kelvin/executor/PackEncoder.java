@@ -1,5 +1,6 @@
 package io.kelvin.executor;
 
+import io.kelvin.aggregate.AccumulatorLayout;
 import io.kelvin.aggregate.BlockPartial;
 import io.kelvin.core.ResultArray;
 import io.kelvin.result.ChunkEncoder;
@@ -26,6 +27,7 @@ final class PackEncoder {
                   ChunkEncoder.encode(arrays.get(index), values[index]));
             }
           }
+          AccumulatorLayout.releaseResults(values);
         });
     return ByteBuffer.wrap(writer.getEntryCount() == 0 ? new byte[0] : writer.toByteArray());
   }
