@@ -1,10 +1,13 @@
 package io.kelvin.compute;
 
 import io.kelvin.core.DatasetStats;
+import io.kelvin.core.Query;
 import io.kelvin.core.QueryParser;
+import io.kelvin.format.TileIndex;
 import io.kelvin.format.TileValidator;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -13,24 +16,32 @@ import java.util.List;
  */
 public final class KernelWarmup {
   /** Vector code that is not yet optimized allocates tens of bytes per reading. */
-  private static final long MAX_ALLOCATED_BYTES_PER_ROUND = 400_000;
+  private static final long MAX_ALLOCATED_BYTES_PER_ROUND = 1_000_000;
 
   /** Enough rounds for the methods that run once per page to be optimized as well. */
   private static final int MIN_ROUND_COUNT = 40;
 
   /** Rows and finishing are exercised in one of this many rounds, for each query. */
-  private static final int FINISH_INTERVAL = 8;
+  private static final int FINISH_INTERVAL = 4;
+
+  private static final int MIN_BLOCK_SIDE_LOG2 = 4;
 
   /** Between them, these take every common branch of the scan and of the accumulators. */
   private static final List<String> QUERY_MEMBERS =
       List.of(
           """
-          "bbox": [-8, -8, 24, 24], "grid": {"resolution": 1}, "where": "quality >= 3",
+          "bbox": [-180, -90, 180, 90], "grid": {"resolution": 1}, "where": "quality >= 3",
           "aggregates": {"a": {"op": "mean", "value": "sst"}, "b": {"op": "max", "value": "sst"},
             "c": {"op": "mean", "value": "sqrt(abs(lat - red)) * nir / (1 + radiance)"}}""",
           """
-          "bbox": [-8, -8, 24, 24], "grid": {"resolution": 0.1},
+          "bbox": [-180, -8, 180, 90], "grid": {"resolution": 0.1},
           "aggregates": {"a": {"op": "min", "value": "sst"}}""",
+          """
+          "bbox": [150, -40, 10, 80], "grid": {"resolution": 0.5},
+          "aggregates": {"a": {"op": "sum", "value": "radiance"}}""",
+          """
+          "bbox": [-180, -90, 180, 90], "grid": {"resolution": 2}, "where": "sst > 301",
+          "aggregates": {"a": {"op": "best", "score": "-red", "values": ["nir", "lat"]}}""",
           """
           "bbox": [1, 1, 20, 20], "grid": {"width": 131, "height": 127},
           "aggregates": {"a": {"op": "sum", "value": "radiance"}, "b": {"op": "count"}}""",
@@ -68,9 +79,13 @@ public final class KernelWarmup {
       }
       // The blocks are recreated here, so that the next round's allocation is the kernels' alone.
       for (int index = round % FINISH_INTERVAL; index < queries.size(); index += FINISH_INTERVAL) {
-        queries.get(index).finishBlocks();
-        tiles.forEach(queries.get(index)::addAsRows);
+        WarmupQuery query = queries.get(index);
+        WarmupQuery other = queries.get((index + 1 + round % 3) % queries.size());
+        query.finishBlocks();
+        tiles.forEach(query::addAsRows);
+        tiles.forEach(tile -> query.addShared(tile, other));
       }
+      tiles.forEach(tile -> TileIndex.parse(tile.bytes()));
       // The validator of uploads has vector kernels of its own; see journal/ingest-speed.md.
       TileValidator.validate(tiles.get(round % tiles.size()).bytes());
     }
@@ -79,9 +94,11 @@ public final class KernelWarmup {
 
   static List<WarmupQuery> createQueries(List<WarmupTiles.Tile> tiles) {
     DatasetStats stats = WarmupTiles.summarizeTiles(tiles);
-    return QUERY_MEMBERS.stream()
-        .map(members -> QueryParser.parse("{\"dataset\": \"warmup\", " + members + "}"))
-        .map(query -> new WarmupQuery(query, stats))
-        .toList();
+    List<WarmupQuery> queries = new ArrayList<>();
+    for (String members : QUERY_MEMBERS) {
+      Query query = QueryParser.parse("{\"dataset\": \"warmup\", " + members + "}");
+      queries.add(new WarmupQuery(query, stats, MIN_BLOCK_SIDE_LOG2 + queries.size() % 3));
+    }
+    return queries;
   }
 }

@@ -4,6 +4,7 @@ import io.kelvin.aggregate.AccumulatorLayout;
 import io.kelvin.aggregate.BlockPartial;
 import io.kelvin.aggregate.PartialContext;
 import io.kelvin.aggregate.RowBuffer;
+import io.kelvin.core.Batch;
 import io.kelvin.core.BlockLayout;
 import io.kelvin.core.DatasetStats;
 import io.kelvin.core.Query;
@@ -11,26 +12,35 @@ import io.kelvin.core.ResultArray;
 import io.kelvin.format.TileIndex;
 import io.kelvin.result.ChunkEncoder;
 import io.kelvin.scan.BatchSink;
+import io.kelvin.scan.ChunkReader;
 import io.kelvin.scan.ChunkScanner;
 import io.kelvin.scan.ScanPlan;
 import io.kelvin.scan.TileScan;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 
-/** Runs the worker threads' share of one query on {@link WarmupTiles}. */
+/**
+ * Runs the worker threads' share of one query on {@link WarmupTiles}. It uses three classes of sink
+ * and both kinds of buffer, because code that is compiled for fewer is discarded at the first
+ * query.
+ */
 final class WarmupQuery implements PartialContext {
-  private static final int BLOCK_SIDE_LOG2 = 6;
-
   private final BlockLayout blocks;
   private final AccumulatorLayout layout;
   private final ScanPlan plan;
   private final ChunkScanner scanner;
   private final Map<Integer, BlockPartial> partials = new HashMap<>();
+  private final ChunkReader reader = new ChunkReader();
+  private ByteBuffer directBuffer = ByteBuffer.allocateDirect(0);
+  private int copyCount;
 
-  WarmupQuery(Query query, DatasetStats stats) {
-    blocks = new BlockLayout(query.grid(), BLOCK_SIDE_LOG2, BLOCK_SIDE_LOG2, 1);
+  WarmupQuery(Query query, DatasetStats stats, int blockSideLog2) {
+    blocks = new BlockLayout(query.grid(), blockSideLog2, blockSideLog2, 1);
     layout = AccumulatorLayout.create(query, stats);
     plan = new ScanPlan(query, blocks);
     scanner = plan.newScanner();
@@ -38,21 +48,26 @@ final class WarmupQuery implements PartialContext {
 
   /** Adds the tile's readings directly, as a holder's own task does. */
   void addLocally(WarmupTiles.Tile tile) {
-    scanTile(tile, (block, batch) -> getPartial(block).add(batch));
+    scanTile(tile, Map.of(this, (block, batch) -> getPartial(block).add(batch)));
+  }
+
+  /** Adds the tile's readings to this query and to {@code other}, in one shared scan. */
+  void addShared(WarmupTiles.Tile tile, WarmupQuery other) {
+    scanTile(tile, Map.of(this, this::addBatch, other, other::addBatch));
   }
 
   /** Adds the tile's readings as encoded rows, as another node's task does. */
   void addAsRows(WarmupTiles.Tile tile) {
     RowBuffer rows = layout.newRowBuffer();
-    scanTile(
-        tile,
+    BatchSink sink =
         (block, batch) -> {
           rows.clear();
           rows.append(batch);
           ByteBuffer bytes = ByteBuffer.allocate(rows.getByteCount());
           rows.writeTo(bytes);
-          getPartial(block).importRows(bytes.flip());
-        });
+          getPartial(block).importRows(copyAsPayload(bytes.flip()));
+        };
+    scanTile(tile, Map.of(this, sink));
   }
 
   /** Merges, encodes and drops the blocks, as their owner does; returns the encoded bytes. */
@@ -62,8 +77,7 @@ final class WarmupQuery implements PartialContext {
       try (partial;
           BlockPartial merged = layout.newPartial(blocks.getCellsPerBlock(), this)) {
         for (int piece = 0; piece < partial.getPieceCount(); piece++) {
-          ByteBuffer bytes = partial.exportPiece(piece);
-          merged.importPiece(ByteBuffer.allocateDirect(bytes.remaining()).put(bytes).flip());
+          merged.importPiece(copyAsPayload(partial.exportPiece(piece)));
         }
         merged.merge(partial);
         ByteBuffer[] values = merged.finish();
@@ -83,20 +97,51 @@ final class WarmupQuery implements PartialContext {
     return partials.computeIfAbsent(block, _ -> layout.newPartial(blocks.getCellsPerBlock(), this));
   }
 
-  private void scanTile(WarmupTiles.Tile tile, BatchSink sink) {
-    TileIndex index = tile.index();
-    TileScan scan = plan.bind(index);
-    for (int chunk = 0; chunk < index.getChunkCount(); chunk++) {
-      int[] columns = scan.getColumns(chunk);
-      ByteBuffer[] slices = new ByteBuffer[columns.length];
-      for (int position = 0; position < columns.length; position++) {
-        int column = columns[position];
-        slices[position] =
-            tile.bytes().slice(index.getOffset(chunk, column), index.getLength(chunk, column));
-        index.verify(chunk, column, slices[position]);
-      }
-      scanner.scanChunk(scan, chunk, slices, sink);
+  private void addBatch(int block, Batch batch) {
+    getPartial(block).add(batch);
+  }
+
+  /** Returns the bytes on the heap and in a direct buffer in turn; valid until the next call. */
+  private ByteBuffer copyAsPayload(ByteBuffer bytes) {
+    if (copyCount++ % 2 == 0) {
+      return bytes.slice();
     }
+    if (directBuffer.capacity() < bytes.remaining()) {
+      directBuffer = ByteBuffer.allocateDirect(2 * bytes.remaining());
+    }
+    return directBuffer.clear().put(bytes).flip().slice();
+  }
+
+  private void scanTile(WarmupTiles.Tile tile, Map<WarmupQuery, BatchSink> sinks) {
+    TileIndex index = tile.index();
+    Map<WarmupQuery, TileScan> scans = new HashMap<>();
+    sinks.keySet().forEach(query -> scans.put(query, query.plan.bind(index)));
+    for (int chunk = 0; chunk < index.getChunkCount(); chunk++) {
+      openChunk(tile, chunk, scans.values());
+      scans.forEach(
+          (query, scan) ->
+              reader.addQuery(query.scanner, scan, Objects.requireNonNull(sinks.get(query))));
+      reader.scanChunk();
+    }
+  }
+
+  private void openChunk(WarmupTiles.Tile tile, int chunk, Collection<TileScan> scans) {
+    TileIndex index = tile.index();
+    BitSet neededColumns = new BitSet();
+    for (TileScan scan : scans) {
+      for (int column : scan.getColumns(chunk)) {
+        neededColumns.set(column);
+      }
+    }
+    int[] columns = neededColumns.stream().toArray();
+    ByteBuffer[] slices = new ByteBuffer[columns.length];
+    for (int position = 0; position < columns.length; position++) {
+      int column = columns[position];
+      slices[position] =
+          tile.bytes().slice(index.getOffset(chunk, column), index.getLength(chunk, column));
+      index.verify(chunk, column, slices[position]);
+    }
+    reader.openChunk(index, chunk, columns, slices);
   }
 
   /** The queries keep no values, and their sums overflow by a few entries at most. */

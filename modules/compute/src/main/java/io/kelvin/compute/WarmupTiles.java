@@ -16,9 +16,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Small generated tiles of every layout, within {@link #BOX}, for {@link KernelWarmup}. */
+/**
+ * Small generated tiles of every layout, all but the swaths within {@link #BOX}, for {@link
+ * KernelWarmup}.
+ */
 final class WarmupTiles {
   private static final Box BOX = new Box(0, 0, 16, 16);
+
+  private static final int POLAR_SWATH_INDEX = 4;
+  private static final int NIGHT_SWATH_INDEX = 10;
 
   /** Any count above 2^16 gives the accumulators of a large dataset. */
   private static final long DATASET_READING_COUNT = 1L << 30;
@@ -29,8 +35,11 @@ final class WarmupTiles {
   private WarmupTiles() {}
 
   static List<Tile> createTiles() {
+    var swaths = SyntheticDataset.ofSwaths(NIGHT_SWATH_INDEX + 1, 160, 1);
     return List.of(
         encodeTile(generateTile(Layout.UNIFORM, 256)),
+        encodeTile(swaths.generateTile(POLAR_SWATH_INDEX)),
+        encodeTile(swaths.generateTile(NIGHT_SWATH_INDEX)),
         encodeTile(generateTile(Layout.GRID, 100)),
         encodeTile(widenCoordinates(generateTile(Layout.POINTS, 48))));
   }

@@ -16,9 +16,14 @@ class KernelWarmupTest {
   @Test
   void everyQueryScansAndFinishesEveryTile() {
     var tiles = WarmupTiles.createTiles();
-    for (WarmupQuery query : KernelWarmup.createQueries(tiles)) {
+    var queries = KernelWarmup.createQueries(tiles);
+    for (WarmupQuery query : queries) {
       tiles.forEach(query::addLocally);
       tiles.forEach(query::addAsRows);
+      tiles.forEach(
+          tile ->
+              query.addShared(
+                  tile, queries.getLast().equals(query) ? queries.getFirst() : queries.getLast()));
       assertTrue(query.finishBlocks() > 0);
     }
   }
