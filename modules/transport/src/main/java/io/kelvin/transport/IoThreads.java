@@ -42,10 +42,12 @@ public final class IoThreads implements AutoCloseable {
   private final EventLoopGroup bulkGroup;
   private final PayloadPool pool;
 
-  /** Creates threads whose pool keeps up to {@code maxRetainedBytes} of unused buffers. */
-  public IoThreads(int bulkThreadCount, long maxRetainedBytes) {
+  /**
+   * Creates threads whose pool keeps unused buffers while it has under {@code maxPoolBytes} in all.
+   */
+  public IoThreads(int bulkThreadCount, long maxPoolBytes) {
     bulkGroup = createGroup("bulk-io", bulkThreadCount);
-    pool = new PayloadPool(allocator, maxRetainedBytes);
+    pool = new PayloadPool(allocator, maxPoolBytes);
     controlGroup.scheduleWithFixedDelay(
         pool::trimIfIdle, TRIM_INTERVAL_SECONDS, TRIM_INTERVAL_SECONDS, TimeUnit.SECONDS);
   }

@@ -19,14 +19,16 @@ public final class PayloadPool {
   private static final ByteBufAllocator LARGE_ALLOCATOR = new UnpooledByteBufAllocator(true, true);
 
   private final ByteBufAllocator smallAllocator;
-  private final long maxRetainedBytes;
+  private final long maxBytes;
   private final ArrayDeque<ByteBuf> retained = new ArrayDeque<>();
   private long retainedBytes;
+  private long usedBytes;
   private boolean wasUsedSinceTrim;
 
-  PayloadPool(ByteBufAllocator smallAllocator, long maxRetainedBytes) {
+  /** Unused buffers are retained only while they and those in use fit in {@code maxBytes}. */
+  PayloadPool(ByteBufAllocator smallAllocator, long maxBytes) {
     this.smallAllocator = smallAllocator;
-    this.maxRetainedBytes = maxRetainedBytes;
+    this.maxBytes = maxBytes;
   }
 
   /** Returns a direct payload with undefined contents, to be filled through its buffer. */
@@ -41,8 +43,13 @@ public final class PayloadPool {
       // Four capacities per doubling.
       int granularity = Integer.highestOneBit(length) / 4;
       memory = LARGE_ALLOCATOR.directBuffer(Math.ceilDiv(length, granularity) * granularity);
+      addUsedBytes(memory.capacity());
     }
     return new PooledPayload(memory, length, onClose);
+  }
+
+  synchronized long getRetainedBytes() {
+    return retainedBytes;
   }
 
   /** Frees the retained buffers if none was requested since the previous call. */
@@ -53,8 +60,8 @@ public final class PayloadPool {
     wasUsedSinceTrim = false;
   }
 
-  synchronized void trim(long maxBytes) {
-    while (retainedBytes > maxBytes || retained.size() > MAX_RETAINED_COUNT) {
+  synchronized void trim(long maxRetainedBytes) {
+    while (retainedBytes > maxRetainedBytes || retained.size() > MAX_RETAINED_COUNT) {
       ByteBuf oldest = retained.removeLast();
       retainedBytes -= oldest.capacity();
       oldest.release();
@@ -68,6 +75,7 @@ public final class PayloadPool {
       if (memory.capacity() >= length && memory.capacity() / 2 <= length) {
         candidates.remove();
         retainedBytes -= memory.capacity();
+        usedBytes += memory.capacity();
         return memory;
       }
     }
@@ -77,7 +85,12 @@ public final class PayloadPool {
   private synchronized void retain(ByteBuf memory) {
     retained.addFirst(memory);
     retainedBytes += memory.capacity();
-    trim(maxRetainedBytes);
+    addUsedBytes(-memory.capacity());
+  }
+
+  private synchronized void addUsedBytes(long byteCount) {
+    usedBytes += byteCount;
+    trim(Math.max(0, maxBytes - usedBytes));
   }
 
   /** A payload whose memory returns to the pool. */

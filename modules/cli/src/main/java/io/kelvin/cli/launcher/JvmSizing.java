@@ -25,7 +25,7 @@ public record JvmSizing(Role role, long memoryBytes, int coreCount) {
    * Heap beyond the budget, for garbage, plans, connections and the JDK. It is small because the
    * collector fills the whole heap with garbage before its first full collection.
    */
-  private static final long COMPUTE_BASE_HEAP_BYTES = 36 * MIB;
+  private static final long COMPUTE_BASE_HEAP_BYTES = 28 * MIB;
 
   /** Beyond this budget, a full collection on one thread would pause a node for too long. */
   private static final long MAX_SERIAL_GC_BYTES = 2048 * MIB;
@@ -124,6 +124,9 @@ public record JvmSizing(Role role, long memoryBytes, int coreCount) {
             List.of(
                 "-Djdk.incubator.vector.VECTOR_ACCESS_OOB_CHECK=0",
                 "-XX:FreqInlineSize=100",
+                "-XX:-UseProfiledLoopPredicate",
+                // Optimized code then reuses the memory of the profiling code that it replaces.
+                "-XX:-SegmentedCodeCache",
                 "-XX:Tier4BackEdgeThreshold=2000000",
                 "-XX:CompileThresholdScaling=0.1"));
     // The directives reserve the optimizing compiler for code that runs per reading, byte or tile.
