@@ -1,5 +1,7 @@
 package io.kelvin.planner;
 
+import java.util.Locale;
+
 /**
  * The terms of the time model. A plan has an amount of each, and a cluster has a rate for each.
  *
@@ -75,6 +77,10 @@ enum CostTerm {
       case LOAD -> 0.4;
       default -> 0.8;
     };
+  }
+
+  String getWireName() {
+    return name().toLowerCase(Locale.ROOT);
   }
 
   /** Returns the index of this term in arrays of amounts and rates. */

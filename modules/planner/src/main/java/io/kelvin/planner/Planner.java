@@ -5,6 +5,7 @@ import io.kelvin.planner.CostModel.Candidate;
 import io.kelvin.protocol.proto.PlanShape;
 import io.kelvin.protocol.proto.QueryObservation;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -61,9 +62,19 @@ public final class Planner {
     return explain(List.of());
   }
 
-  /** Like {@link #explain()}, but also evaluates each forced strategy, which can take long. */
+  /**
+   * Like {@link #explain()}, but with the model's rates and each forced strategy, which can take
+   * long.
+   */
   public Map<String, Object> explainWithForcedStrategies() {
-    return explain(List.of(Strategy.REPLICATED, Strategy.HYBRID, Strategy.PARTITIONED));
+    Map<String, Object> description =
+        explain(List.of(Strategy.REPLICATED, Strategy.HYBRID, Strategy.PARTITIONED));
+    Map<String, Object> rates = new LinkedHashMap<>();
+    for (CostTerm term : CostTerm.values()) {
+      rates.put(term.getWireName(), cluster.rates[term.getIndex()]);
+    }
+    description.put("rates", rates);
+    return description;
   }
 
   private Map<String, Object> explain(List<Strategy> forcedStrategies) {

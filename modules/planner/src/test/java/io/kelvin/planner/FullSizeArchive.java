@@ -31,7 +31,7 @@ final class FullSizeArchive {
 
   /** Plans a global mean over tiles at random positions, with one section each. */
   static Planner planMean(int tileCount, int gridWidth) {
-    return planMean(tileCount, gridWidth, createCluster());
+    return planMean(tileCount, gridWidth, createCluster(List.of()));
   }
 
   static Planner planMean(int tileCount, int gridWidth, ClusterProfile cluster) {
@@ -92,7 +92,8 @@ final class FullSizeArchive {
     return page.build();
   }
 
-  private static ClusterProfile createCluster() {
+  /** Uses the default rates if {@code fittedRates} is empty. */
+  static ClusterProfile createCluster(List<Double> fittedRates) {
     List<Member> members = new ArrayList<>();
     for (int number = 0; number < STORAGE_NODE_COUNT + COMPUTE_NODE_COUNT; number++) {
       NodeInfo.Builder info =
@@ -105,6 +106,7 @@ final class FullSizeArchive {
               .setMemoryBudgetBytes(16_000_000_000L);
       members.add(Member.newBuilder().setInfo(info).setNodeNumber(number).setIsLive(true).build());
     }
-    return new ClusterProfile(members, ClusterState.getDefaultInstance());
+    return new ClusterProfile(
+        members, ClusterState.newBuilder().addAllFittedRates(fittedRates).build());
   }
 }

@@ -1,14 +1,43 @@
 package io.kelvin.planner;
 
-/** Prints the cost model's predictions for {@link FullSizeArchive}, and what planning costs. */
+import io.kelvin.core.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Prints the cost model's predictions for {@link FullSizeArchive}, and what planning costs. The
+ * argument is a file with the {@code rates} of {@code kelvin explain --json} on a calibrated
+ * cluster.
+ */
 public final class FullSizePrediction {
   private FullSizePrediction() {}
 
-  public static void main(String[] arguments) {
-    for (int tileCount : new int[] {1_000, 10_000, 100_000, 1_000_000}) {
+  /** Returns the fitted rates of CPU time and latency, with the archive's own links and cores. */
+  private static List<Double> readRates(Path file) throws IOException {
+    Map<?, ?> fitted = (Map<?, ?>) ((Map<?, ?>) Json.parse(Files.readString(file))).get("rates");
+    double scale = ((Number) fitted.get(CostTerm.SCALE.getWireName())).doubleValue();
+    double[] defaults = FullSizeArchive.createCluster(List.of()).rates;
+    List<Double> rates = new ArrayList<>();
+    for (CostTerm term : CostTerm.values()) {
+      rates.add(
+          switch (term.basis) {
+            case SCAN, ENCODING -> scale * ((Number) fitted.get(term.getWireName())).doubleValue();
+            default -> defaults[term.getIndex()];
+          });
+    }
+    return rates;
+  }
+
+  public static void main(String[] arguments) throws IOException {
+    ClusterProfile cluster = FullSizeArchive.createCluster(readRates(Path.of(arguments[0])));
+    for (int tileCount : new int[] {1_000, 10_000, 100_000, 1_000_000, 10_000_000}) {
       for (int gridWidth : new int[] {3_500, 16_000, 50_000, 140_000}) {
         long startNanos = System.nanoTime();
-        Planner planner = FullSizeArchive.planMean(tileCount, gridWidth);
+        Planner planner = FullSizeArchive.planMean(tileCount, gridWidth, cluster);
         double planningSeconds = (double) (System.nanoTime() - startNanos) / 1e9;
         System.gc();
         long heapBytes = Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
@@ -22,7 +51,10 @@ public final class FullSizePrediction {
             plan.prediction().seconds(),
             plan.prediction().bytesRead() / 1e9,
             (plan.prediction().bytesShuffled() + plan.prediction().bytesMerged()) / 1e9,
-            planner.getDecomposition().tasks().size(),
+            planner
+                .getDecomposition()
+                .sections()
+                .extrapolateCount(planner.getDecomposition().tasks().size()),
             planningSeconds,
             heapBytes / 1_000_000);
       }
