@@ -107,7 +107,7 @@ class LivenessTest {
     IntStream.range(0, 990).forEach(index -> cluster.addComputeNode());
     cluster.loop.runFor(3_000);
     long intervalMillis = cluster.getLeader().membership().getDetector().getIntervalMillis();
-    assertTrue(intervalMillis > smallIntervalMillis && intervalMillis < 1_000);
+    assertTrue(intervalMillis > smallIntervalMillis && intervalMillis < 2_000);
     assertEquals(996, cluster.getLeader().membership().getLiveComputeNodes().size());
   }
 }

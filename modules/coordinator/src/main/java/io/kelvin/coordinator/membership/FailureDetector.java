@@ -19,7 +19,10 @@ public final class FailureDetector {
 
   private static final long MAX_TICK_CREDIT_MILLIS = 2 * TICK_MILLIS;
   private static final long MIN_INTERVAL_MILLIS = 400;
-  private static final long MAX_HEARTBEATS_PER_SECOND = 1_400;
+
+  /** A heartbeat can cost the leader's machine 1 ms of CPU; see journal/liveness.md. */
+  private static final long MAX_HEARTBEATS_PER_SECOND = 600;
+
   private static final long TIMEOUT_MARGIN_MILLIS = 1_500;
   private static final long LATENESS_FACTOR = 8;
   private static final long MAX_EXTENSION_MILLIS = 12_000;
