@@ -15,6 +15,10 @@ interface Accumulator {
   /**
    * A scatter loop makes this many passes over a batch, each over every n-th reading. Neighbouring
    * readings often share a cell, and each update of a cell waits for the one before.
+   *
+   * <p>A method with a scatter loop is named {@code scatter...}, which compiler-directives.json
+   * keeps from being inlined: inside a caller, its counter can be spilled, and it then runs at a
+   * third of the speed (journal/accumulator-kernels.md).
    */
   int SCATTER_STRIDE = 4;
 

@@ -36,10 +36,10 @@ record CountIndexer(int input) implements CounterIndexer {
     } else if (runs.isListed()) {
       runs.computeLengths(amounts);
     } else {
-      counters.incrementWords(batch.cells, batch.count);
+      counters.scatterIncrements(batch.cells, batch.count);
       return;
     }
-    counters.addToWords(runs.getCells(), amounts, runs.getRunCount());
+    counters.scatterAmounts(runs.getCells(), amounts, runs.getRunCount());
   }
 
   private static boolean hasMissingValue(double[] values, int length) {

@@ -87,7 +87,7 @@ final class Counters implements Accumulator {
   }
 
   /** Adds 1 to each of the words {@code indices[0..length)}, for the current batch. */
-  void incrementWords(int[] indices, int length) {
+  void scatterIncrements(int[] indices, int length) {
     int[] words = this.words;
     for (int position = 0; position < length; position++) {
       words[indices[position]]++;
@@ -95,7 +95,7 @@ final class Counters implements Accumulator {
   }
 
   /** Adds {@code amounts[i]} to word {@code indices[i]}, for the current batch. */
-  void addToWords(int[] indices, int[] amounts, int length) {
+  void scatterAmounts(int[] indices, int[] amounts, int length) {
     int[] words = this.words;
     for (int first = 0; first < SCATTER_STRIDE; first++) {
       for (int position = first; position < length; position += SCATTER_STRIDE) {

@@ -48,7 +48,7 @@ final class DoubleDoubleSum extends SumAccumulator {
     }
     if (!(workspace.getRuns().isListed() && tryAddRuns(workspace, terms))
         && !overflow.tryAddTerms(batch.cells, terms, batch.count, cellCount)) {
-      addTerms(batch.cells, terms, batch.count);
+      scatterTerms(batch.cells, terms, batch.count);
     }
   }
 
@@ -89,12 +89,12 @@ final class DoubleDoubleSum extends SumAccumulator {
     CellRuns runs = workspace.getRuns();
     runs.sumByRun(limbs[0]);
     runs.sumByRun(limbs[1]);
-    addLimbs(runs.getCells(), limbs[0], limbs[1], runs.getRunCount(), highExponent);
+    scatterLimbs(runs.getCells(), limbs[0], limbs[1], runs.getRunCount(), highExponent);
     return true;
   }
 
   /** Adds both limbs of each run in one update: the low limb goes straight to the error. */
-  private void addLimbs(
+  private void scatterLimbs(
       int[] cells, long[] highLimbs, long[] lowLimbs, int length, int highExponent) {
     double[] pairs = this.pairs;
     double highUnit = Math.scalb(1.0, highExponent);
@@ -151,7 +151,7 @@ final class DoubleDoubleSum extends SumAccumulator {
   }
 
   /** Repeats the common case of {@link #addToElement}, which is too long to be inlined. */
-  private void addTerms(int[] cells, double[] terms, int length) {
+  private void scatterTerms(int[] cells, double[] terms, int length) {
     double[] pairs = this.pairs;
     for (int first = 0; first < SCATTER_STRIDE; first++) {
       for (int index = first; index < length; index += SCATTER_STRIDE) {

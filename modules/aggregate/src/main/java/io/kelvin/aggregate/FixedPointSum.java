@@ -89,7 +89,7 @@ final class FixedPointSum extends SumAccumulator {
       headroom = fullHeadroom;
     }
     headroom -= batch.count;
-    addTerms(cells, terms, length);
+    scatterTerms(cells, terms, length);
   }
 
   private void evictLargeElements() {
@@ -131,7 +131,7 @@ final class FixedPointSum extends SumAccumulator {
     }
   }
 
-  private void addTerms(int[] cells, long[] terms, int length) {
+  private void scatterTerms(int[] cells, long[] terms, int length) {
     long[] sums = this.sums;
     for (int first = 0; first < SCATTER_STRIDE; first++) {
       for (int index = first; index < length; index += SCATTER_STRIDE) {

@@ -24,10 +24,10 @@ final class FloatExtreme implements Accumulator {
     field.encodeIntKeys(batch, keys);
     CellRuns runs = workspace.getRuns();
     runs.maximizeByRun(keys);
-    addKeys(runs.getCells(), keys, runs.getRunCount());
+    scatterKeys(runs.getCells(), keys, runs.getRunCount());
   }
 
-  private void addKeys(int[] cells, int[] keys, int length) {
+  private void scatterKeys(int[] cells, int[] keys, int length) {
     int[] maxima = this.maxima;
     for (int first = 0; first < SCATTER_STRIDE; first++) {
       for (int index = first; index < length; index += SCATTER_STRIDE) {

@@ -39,7 +39,7 @@ record HistogramIndexer(
       computeBins(batch.getValues(input), batch.count, workspace.ints);
     }
     locateCounters(batch, counters.getPackingLog2(), workspace.ints, workspace.secondInts);
-    counters.addToWords(workspace.ints, workspace.secondInts, batch.count);
+    counters.scatterAmounts(workspace.ints, workspace.secondInts, batch.count);
   }
 
   /** Writes each value's bin: {@code binCount} may stand for the last one, and -1 means none. */

@@ -68,7 +68,7 @@ final class LimbWindow {
       return false;
     }
     termCount += length;
-    addTerms(elements, terms, length);
+    scatterTerms(elements, terms, length);
     return true;
   }
 
@@ -110,7 +110,7 @@ final class LimbWindow {
     return true;
   }
 
-  private void addTerms(int[] elements, double[] terms, int length) {
+  private void scatterTerms(int[] elements, double[] terms, int length) {
     long[] limbs = this.limbs;
     int limbCount = this.limbCount;
     int firstExponent = firstLimb * LIMB_BITS;

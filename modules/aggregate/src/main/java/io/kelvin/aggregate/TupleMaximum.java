@@ -103,14 +103,14 @@ final class TupleMaximum implements Accumulator {
     long[][] columns = getScratchColumns(workspace);
     long[] offered = columns[0];
     long[] previous = columns[words.length];
-    raiseWords(words[0], cells, offered, length, previous);
+    scatterMaxima(words[0], cells, offered, length, previous);
     if (words.length == 1) {
       return;
     }
     int[] rows = workspace.ints;
     int winnerCount = listWinners(offered, previous, length, rows);
     for (int word = 1; word < words.length; word++) {
-      copyWinners(rows, winnerCount, cells, columns[word], words[word]);
+      scatterWinners(rows, winnerCount, cells, columns[word], words[word]);
     }
     for (int start = 0; start < length; start += GROUP_SIZE) {
       long mask = findTies(offered, previous, start) & getRowMask(start, length);
@@ -122,7 +122,7 @@ final class TupleMaximum implements Accumulator {
   }
 
   /** Raises each cell's word without a branch, and records the word that each row met. */
-  private static void raiseWords(
+  private static void scatterMaxima(
       long[] words, int[] cells, long[] offered, int length, long[] previous) {
     for (int row = 0; row < length; row++) {
       int cell = cells[row];
@@ -172,7 +172,7 @@ final class TupleMaximum implements Accumulator {
     return mask;
   }
 
-  private static void copyWinners(
+  private static void scatterWinners(
       int[] rows, int length, int[] cells, long[] source, long[] target) {
     for (int index = 0; index < length; index++) {
       target[cells[rows[index]]] = source[rows[index]];
