@@ -73,6 +73,7 @@ public final class ComputeNode {
             loop,
             runtime.getTransport(),
             runtime.createThreadPool("worker", config.coreCount()),
+            runtime.createThreadPool("express", config.coreCount()),
             random,
             DataDirectory.createEmptyDirectory(config.dataDirectory().resolve("spill")),
             blobs::storePack));

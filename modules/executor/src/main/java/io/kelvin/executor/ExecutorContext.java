@@ -16,6 +16,7 @@ import java.util.random.RandomGenerator;
  * The environment of an executor.
  *
  * @param threads runs CPU-bound jobs, on as many threads as the node has cores
+ * @param expressThreads as many threads again, of a higher priority, for short queries
  * @param random used on {@code loop} only
  * @param spillDirectory an existing directory for temporary files
  * @param packWriter stores a slice pack on this node's disk
@@ -25,6 +26,7 @@ public record ExecutorContext(
     EventLoop loop,
     Transport transport,
     Executor threads,
+    Executor expressThreads,
     RandomGenerator random,
     Path spillDirectory,
     BiFunction<BlobId, ByteBuffer, CompletableFuture<BlobCopy>> packWriter) {}

@@ -23,7 +23,7 @@ record ExecutorResources(
     Peers peers = new Peers(context.transport(), context.loop());
     return new ExecutorResources(
         context,
-        new Workers(context.threads(), context.loop()),
+        new Workers(context),
         peers,
         new ReplicaReader(context, peers),
         new IndexCache(budget.getIndexCacheBytes()),

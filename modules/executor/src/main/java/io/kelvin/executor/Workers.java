@@ -15,6 +15,9 @@ import java.util.function.Supplier;
  * <p>A job's deadline grows with the size of its query, so short queries overtake long ones. It
  * stays within a fraction of a second, because a queued job holds a task slot or a buffer that a
  * short query may need. The queues of those resources decide the users' shares.
+ *
+ * <p>A job cannot be interrupted, so one that would wait behind a far larger query runs on an
+ * express thread, which the operating system prefers to a worker. See journal/scheduling.md.
  */
 final class Workers {
   private static final double DEFERRAL_MILLIS_PER_DOUBLING = 20;
@@ -22,30 +25,41 @@ final class Workers {
   /** A scan lets the urgent jobs of its own and of slightly larger queries pass. */
   private static final double SCAN_DEFERRAL_MILLIS = 40;
 
+  /** A query of at most a quarter of another's size may take a core from it. */
+  private static final double EXPRESS_RANK_DIFFERENCE = 2;
+
   private record Job(long deadlineMillis, long sequence, Runnable action) {}
 
   private final Executor threads;
+  private final Executor expressThreads;
+  private final int threadCount;
   private final EventLoop loop;
   private final AtomicBoolean hasStepped = new AtomicBoolean();
   private final Queue<Job> jobs =
       new PriorityQueue<>(
           Comparator.comparingLong(Job::deadlineMillis).thenComparingLong(Job::sequence));
   private long nextSequence;
-  private int pendingJobCount;
   private long lastProgressMillis;
 
-  Workers(Executor threads, EventLoop loop) {
-    this.threads = threads;
-    this.loop = loop;
+  /** The size ranks of the workers' queued and running jobs. */
+  private final Queue<Double> pendingRanks = new PriorityQueue<>(Comparator.reverseOrder());
+
+  private int expressJobCount;
+
+  Workers(ExecutorContext context) {
+    threads = context.threads();
+    expressThreads = context.expressThreads();
+    threadCount = context.node().getCoreCount();
+    loop = context.loop();
   }
 
   /** Runs a job that frees memory or that a peer waits for, ahead of its query's recent scans. */
   <T> CompletableFuture<T> submitUrgent(QueryFlow flow, Supplier<T> job) {
-    return submit(DEFERRAL_MILLIS_PER_DOUBLING * flow.sizeRank, job);
+    return submit(flow, 0, job);
   }
 
   <T> CompletableFuture<T> submitScan(QueryFlow flow, Supplier<T> job) {
-    return submit(DEFERRAL_MILLIS_PER_DOUBLING * flow.sizeRank + SCAN_DEFERRAL_MILLIS, job);
+    return submit(flow, SCAN_DEFERRAL_MILLIS, job);
   }
 
   /** Shows that a long job is advancing. Any thread can call it. */
@@ -58,18 +72,31 @@ final class Workers {
     if (hasStepped.getAndSet(false)) {
       lastProgressMillis = loop.getMillis();
     }
-    return pendingJobCount == 0 ? 0 : loop.getMillis() - lastProgressMillis;
+    return isIdle() ? 0 : loop.getMillis() - lastProgressMillis;
   }
 
-  private <T> CompletableFuture<T> submit(double deferralMillis, Supplier<T> job) {
-    if (pendingJobCount++ == 0) {
+  private boolean isIdle() {
+    return pendingRanks.isEmpty() && expressJobCount == 0;
+  }
+
+  private <T> CompletableFuture<T> submit(QueryFlow flow, double deferralMillis, Supplier<T> job) {
+    if (isIdle()) {
       lastProgressMillis = loop.getMillis();
     }
     CompletableFuture<T> future = new CompletableFuture<>();
+    if (expressJobCount < threadCount
+        && !pendingRanks.isEmpty()
+        && flow.sizeRank + EXPRESS_RANK_DIFFERENCE <= pendingRanks.element()) {
+      expressJobCount++;
+      expressThreads.execute(() -> runJob(job, future, () -> expressJobCount--));
+      return future;
+    }
+    pendingRanks.add(flow.sizeRank);
+    long deadlineMillis =
+        loop.getMillis() + (long) (deferralMillis + DEFERRAL_MILLIS_PER_DOUBLING * flow.sizeRank);
+    Runnable action = () -> runJob(job, future, () -> pendingRanks.remove(flow.sizeRank));
     synchronized (this) {
-      jobs.add(
-          new Job(
-              loop.getMillis() + (long) deferralMillis, nextSequence++, () -> runJob(job, future)));
+      jobs.add(new Job(deadlineMillis, nextSequence++, action));
     }
     threads.execute(() -> takeJob().run());
     return future;
@@ -79,20 +106,23 @@ final class Workers {
     return jobs.remove().action();
   }
 
-  private <T> void runJob(Supplier<T> job, CompletableFuture<T> future) {
-    Runnable completion;
-    try {
-      T value = job.get();
-      completion = () -> future.complete(value);
-    } catch (RuntimeException failure) {
-      completion = () -> future.completeExceptionally(failure);
-    }
-    loop.execute(this::recordProgress);
-    loop.execute(completion);
+  /** Runs {@code job}, and then on the event loop {@code onEnd} and the future's dependents. */
+  private <T> void runJob(Supplier<T> job, CompletableFuture<T> future, Runnable onEnd) {
+    Runnable completion = computeCompletion(job, future);
+    loop.execute(
+        () -> {
+          onEnd.run();
+          lastProgressMillis = loop.getMillis();
+          completion.run();
+        });
   }
 
-  private void recordProgress() {
-    pendingJobCount--;
-    lastProgressMillis = loop.getMillis();
+  private static <T> Runnable computeCompletion(Supplier<T> job, CompletableFuture<T> future) {
+    try {
+      T value = job.get();
+      return () -> future.complete(value);
+    } catch (RuntimeException failure) {
+      return () -> future.completeExceptionally(failure);
+    }
   }
 }

@@ -86,6 +86,7 @@ class ReplicaReaderTest {
               clock,
               transport,
               Runnable::run,
+              Runnable::run,
               new SplittableRandom(1),
               Path.of(""),
               (_, _) -> new CompletableFuture<>()),

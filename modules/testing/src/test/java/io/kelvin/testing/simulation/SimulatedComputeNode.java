@@ -79,6 +79,7 @@ final class SimulatedComputeNode extends SimulatedDataNode {
                 createThreads(info.getCoreCount(), jobMillis),
                 random));
     Executor workers = createThreads(info.getCoreCount(), jobMillis);
+    Executor expressWorkers = createThreads(info.getCoreCount(), jobMillis);
     executor =
         new QueryExecutor(
             new ExecutorContext(
@@ -86,6 +87,7 @@ final class SimulatedComputeNode extends SimulatedDataNode {
                 process,
                 shrinking,
                 job -> workers.execute(() -> runJob(job)),
+                job -> expressWorkers.execute(() -> runJob(job)),
                 random,
                 spillDirectory,
                 blobs::storePack));
