@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReplicaReader {
   /** Keeps response buffers small enough to pool, and to verify while they are in cache. */
-  static final int MAX_REQUEST_BYTES = 2 << 20;
+  static final int MAX_REQUEST_BYTES = 4 << 20;
 
   private static final int MAX_REQUEST_RANGES = 1024;
   private static final long VERIFY_TIMEOUT_MILLIS = 10_000;
@@ -110,14 +110,22 @@ final class ReplicaReader {
       Map<Replica, Request> requests = new LinkedHashMap<>();
       List<TileRange> ranges = unsentRanges;
       unsentRanges = new ArrayList<>();
+      Request request = null;
       for (TileRange range : ranges) {
+        if (request != null
+            && request.ranges.getLast().tile == range.tile
+            && request.hasRoom(range)
+            && request.replica.hasRoom(range.length)) {
+          request.addRange(range);
+          continue;
+        }
         hasUnreadableTile |= range.tile.usableReplicas.isEmpty();
         Replica replica = hasUnreadableTile ? null : chooseReplica(range, requests);
         if (replica == null) {
           unsentRanges.add(range);
           continue;
         }
-        Request request = requests.get(replica);
+        request = requests.get(replica);
         if (request == null || !request.hasRoom(range)) {
           if (request != null) {
             request.send();

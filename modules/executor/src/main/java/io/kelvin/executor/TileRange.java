@@ -33,7 +33,7 @@ abstract sealed class TileRange {
     @Override
     @Nullable Runnable verifyBytes(ByteBuffer bytes) {
       try {
-        TileIndex index = TileIndex.parse(bytes);
+        TileIndex index = TileIndex.parseValidated(bytes);
         return () -> tile.setIndex(index);
       } catch (KelvinException failure) {
         if (failure.getCode() != ErrorCode.CORRUPT_DATA) {

@@ -6,9 +6,7 @@ import io.kelvin.core.VariableStats;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.zip.CRC32C;
 
@@ -63,7 +61,7 @@ public final class TileIndex {
   private final int sourceReadingCount;
   private final int entriesStart;
   private final ColumnDescriptor[] descriptors;
-  private final Map<String, Integer> columnIndices = new HashMap<>();
+  private final ColumnTable columnTable;
 
   private TileIndex(ByteBuffer bytes) {
     this.bytes = bytes;
@@ -81,17 +79,10 @@ public final class TileIndex {
         Corruption.checkRange("the reading count", input.readInt(), 0, Shape.MAX_READING_COUNT);
     input.skipBytes(chunkCount * CHUNK_BYTES);
     entriesStart = input.skipBytes(chunkCount * columnCount * ENTRY_BYTES);
-    descriptors = new ColumnDescriptor[columnCount];
-    for (int column = 0; column < columnCount; column++) {
-      descriptors[column] = ColumnDescriptor.readFrom(input);
-      String name = descriptors[column].name();
-      if (columnIndices.put(name, column) != null
-          || (column < FIRST_VARIABLE_COLUMN && !name.equals(COORDINATE_NAMES.get(column)))) {
-        throw Corruption.createError("column " + column + " has a repeated or unexpected name");
-      }
-    }
-    Corruption.checkRange(
-        "the index's trailing byte count", input.getRemainingLength() - Integer.BYTES, 0, 0);
+    int tableLength = input.getRemainingLength() - Integer.BYTES;
+    columnTable =
+        ColumnTable.parse(bytes.slice(input.skipBytes(tableLength), tableLength), columnCount);
+    descriptors = columnTable.descriptors;
   }
 
   /** Returns the length of the index, from at least {@link #PREFIX_LENGTH} bytes of a tile. */
@@ -112,6 +103,16 @@ public final class TileIndex {
 
   /** Copies and checks the index at the buffer's position; bytes after the index are ignored. */
   public static TileIndex parse(ByteBuffer indexBytes) {
+    TileIndex index = parseValidated(indexBytes);
+    TileIndexChecker.checkIndex(index);
+    return index;
+  }
+
+  /**
+   * Like {@link #parse}, for a tile that {@link TileValidator} accepted before it was stored. The
+   * checksum then shows that its records are still consistent.
+   */
+  public static TileIndex parseValidated(ByteBuffer indexBytes) {
     int length = getIndexLength(indexBytes);
     Corruption.checkRange("the index length", length, 0, indexBytes.remaining());
     ByteBuffer copy = ByteBuffer.allocate(length).order(ByteOrder.LITTLE_ENDIAN);
@@ -120,9 +121,7 @@ public final class TileIndex {
     if (computeChecksum(copy.slice(0, checksumOffset)) != copy.getInt(checksumOffset)) {
       throw Corruption.createError("the index does not match its checksum");
     }
-    TileIndex index = new TileIndex(copy);
-    TileIndexChecker.checkIndex(index);
-    return index;
+    return new TileIndex(copy);
   }
 
   public int getTileLength() {
@@ -139,7 +138,7 @@ public final class TileIndex {
 
   /** Returns the index of the named column, or -1 if the tile has none. */
   public int getColumnIndex(String name) {
-    return columnIndices.getOrDefault(name, -1);
+    return columnTable.getColumnIndex(name);
   }
 
   public String getColumnName(int column) {

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
+import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
 /**
@@ -35,6 +36,8 @@ record Frame(int type, int methodId, int callId, byte[] message, Payload payload
   static final int MAX_MESSAGE_LENGTH = 64 << 20;
   static final int MAX_PAYLOAD_LENGTH = 1 << 30;
 
+  private static final ScratchBuffers HEAD_BUFFERS = new ScratchBuffers(16 << 10);
+
   boolean isWithinLimits() {
     return message.length <= MAX_MESSAGE_LENGTH && payload.getLength() <= MAX_PAYLOAD_LENGTH;
   }
@@ -47,17 +50,26 @@ record Frame(int type, int methodId, int callId, byte[] message, Payload payload
   /** Sends the frame and closes its payload. Runs on the channel's thread. */
   ChannelFuture writeTo(Channel channel, PayloadPool pool) {
     boolean isPayloadChecked = !(payload instanceof FilePayload);
-    ByteBuf head = channel.alloc().ioBuffer(HEADER_LENGTH + message.length);
-    head.writeByte(type).writeByte(isPayloadChecked ? PAYLOAD_CHECKSUM_FLAG : 0);
-    head.writeShort(methodId).writeInt(callId);
-    head.writeInt(message.length).writeInt(payload.getLength());
+    ByteBuffer header = ByteBuffer.allocate(HEADER_LENGTH);
+    header.put((byte) type).put((byte) (isPayloadChecked ? PAYLOAD_CHECKSUM_FLAG : 0));
+    header.putShort((short) methodId).putInt(callId);
+    header.putInt(message.length).putInt(payload.getLength());
     CRC32C checksum = new CRC32C();
-    checksum.update(head.nioBuffer());
+    checksum.update(header.array(), 0, CHECKSUM_OFFSET);
     checksum.update(message);
-    if (isPayloadChecked) {
+    if (isPayloadChecked && payload.getLength() > 0) {
       checksum.update(payload.getBuffer());
     }
-    head.writeInt((int) checksum.getValue()).writeBytes(message);
+    header.putInt((int) checksum.getValue());
+    ByteBuf head =
+        HEAD_BUFFERS
+            .allocate(channel.alloc(), HEADER_LENGTH + message.length)
+            .writeBytes(header.array())
+            .writeBytes(message);
+    if (payload.getLength() == 0) {
+      payload.close();
+      return channel.writeAndFlush(head).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+    }
     channel.write(head, channel.voidPromise());
     return PayloadWriter.writeAndFlush(channel, payload, pool)
         .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);

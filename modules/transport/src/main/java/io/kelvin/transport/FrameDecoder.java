@@ -29,6 +29,7 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
   /** Once a peer hangs up, Netty reads all that it sent, even from a paused connection. */
   private static final int MAX_PAUSED_INPUT_BYTES = 4 * HEAD_READ_LENGTH + MAX_MESSAGE_READ_LENGTH;
 
+  private static final ScratchBuffers HEAD_BUFFERS = new ScratchBuffers(HEAD_READ_LENGTH);
   private static final byte[] NO_BYTES = {};
 
   private enum State {
@@ -79,7 +80,7 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
           @Override
           public ByteBuf allocate(ByteBufAllocator allocator) {
             directTarget = payload == null ? null : payload.getWritableSlice(filledLength);
-            return directTarget == null ? allocator.ioBuffer(guess()) : directTarget;
+            return directTarget == null ? HEAD_BUFFERS.allocate(allocator, guess()) : directTarget;
           }
         };
       }

@@ -1,0 +1,56 @@
+package io.kelvin.format;
+
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The column descriptors at the end of a tile's index. Immutable. Most tiles of a dataset have the
+ * same bytes there, so their indexes share one instance.
+ */
+final class ColumnTable {
+  private static final int MAX_SHARED_LENGTH = 4096;
+
+  /** Recent tables, by the hash of their bytes. A race only parses one again. */
+  private static final @Nullable ColumnTable[] RECENT_TABLES = new ColumnTable[64];
+
+  final ColumnDescriptor[] descriptors;
+
+  private final ByteBuffer bytes;
+  private final Map<String, Integer> columnIndices = new HashMap<>();
+
+  private ColumnTable(ByteBuffer source, int columnCount) {
+    bytes = ByteBuffer.allocate(source.remaining()).put(source).flip();
+    ByteReader input = new ByteReader(bytes);
+    descriptors = new ColumnDescriptor[columnCount];
+    for (int column = 0; column < columnCount; column++) {
+      descriptors[column] = ColumnDescriptor.readFrom(input);
+      String name = descriptors[column].name();
+      if (columnIndices.put(name, column) != null
+          || (column < TileIndex.FIRST_VARIABLE_COLUMN
+              && !name.equals(TileIndex.COORDINATE_NAMES.get(column)))) {
+        throw Corruption.createError("column " + column + " has a repeated or unexpected name");
+      }
+    }
+    Corruption.checkRange("the index's trailing byte count", input.getRemainingLength(), 0, 0);
+  }
+
+  /** Returns the table of {@code columnCount} descriptors that fill {@code source}. */
+  static ColumnTable parse(ByteBuffer source, int columnCount) {
+    int slot = TileIndex.computeChecksum(source) & (RECENT_TABLES.length - 1);
+    ColumnTable table = RECENT_TABLES[slot];
+    if (table == null || table.descriptors.length != columnCount || !table.bytes.equals(source)) {
+      table = new ColumnTable(source.duplicate(), columnCount);
+      if (source.remaining() <= MAX_SHARED_LENGTH) {
+        RECENT_TABLES[slot] = table;
+      }
+    }
+    return table;
+  }
+
+  /** Returns the index of the named column, or -1. */
+  int getColumnIndex(String name) {
+    return columnIndices.getOrDefault(name, -1);
+  }
+}
