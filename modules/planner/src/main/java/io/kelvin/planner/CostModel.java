@@ -9,6 +9,11 @@ final class CostModel {
   /** Stolen tasks add replicas beyond those of the first placement. */
   private static final double REPLICA_SLACK = 1.4;
 
+  /** A node that runs out of room shuffles, so a small reservation gets more slack. */
+  private static final double AMPLE_REPLICA_SLACK = 3;
+
+  private static final double SMALL_MEMORY_SHARE = 1.0 / 32;
+
   /** The share of a task's duration for which the mean core is idle at the end of a pass. */
   private static final double TAIL_SHARE = 0.7;
 
@@ -61,9 +66,13 @@ final class CostModel {
     double hotReadingCount = selectedReadingCount / (2.0 * nodeCount);
     Distribution distribution = new Distribution(nodeCount, groupCount, hotReadingCount, limit);
     TrafficEstimator traffic = new TrafficEstimator(model, decomposition, distribution);
-    long nodeBytes =
-        Math.min(
-            Math.min(denseBytes, limit), (long) (REPLICA_SLACK * (double) traffic.peakNodeBytes));
+    double peakBytes = (double) traffic.peakNodeBytes;
+    double slackBytes =
+        Math.clamp(
+            SMALL_MEMORY_SHARE * (double) capacityBytes,
+            REPLICA_SLACK * peakBytes,
+            AMPLE_REPLICA_SLACK * peakBytes);
+    long nodeBytes = Math.min(Math.min(denseBytes, limit), (long) slackBytes);
     long minBytes = Math.min(nodeBytes, Math.max(2 * largestSliceBytes, nodeBytes / 4));
     Strategy strategy =
         groupCount == 1

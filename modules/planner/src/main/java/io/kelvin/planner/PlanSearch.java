@@ -16,6 +16,9 @@ final class PlanSearch {
   /** A query can reserve this fraction of a node's memory without delaying others. */
   private static final double FAIR_MEMORY_SHARE = 1.0 / 12;
 
+  /** The part of a reservation that is for slices. The rest is for state that grows. */
+  private static final double DENSE_MEMORY_SHARE = 0.9;
+
   /** The most that a query reserves if that lets it run in one pass, and if it does not. */
   private static final double MAX_SINGLE_PASS_MEMORY_SHARE = 0.75;
 
@@ -26,6 +29,12 @@ final class PlanSearch {
 
   /** The search over node counts ends at a score this much worse than the best. */
   private static final double MAX_SCORE_RATIO = 1.2;
+
+  /**
+   * A plan with several groups must be predicted to be this much better. Its tasks wait for other
+   * nodes' workers and links, which the model does not see, and it shares no scans.
+   */
+  private static final double SHUFFLE_SCORE_FACTOR = 1.06;
 
   private static final int GROUP_COUNT_RATIO = 4;
 
@@ -59,7 +68,7 @@ final class PlanSearch {
     Plan best = getBestCandidate().plan();
     long fairBytes =
         Math.max(
-            (long) (FAIR_MEMORY_SHARE * capacityBytes),
+            (long) (DENSE_MEMORY_SHARE * FAIR_MEMORY_SHARE * capacityBytes),
             costModel.getSinglePassBytes(nodeCount) * 5 / 4);
     if (best.denseBytes() > fairBytes) {
       evaluate(nodeCount, best.groupCount(), fairBytes);
@@ -94,6 +103,7 @@ final class PlanSearch {
         Math.max(0, (double) plan.getReservationBytes() / capacityBytes - FAIR_MEMORY_SHARE);
     double delaySeconds =
         plan.prediction().coreSeconds() / cluster.getCoreCount() + excessMemoryShare * seconds;
-    return seconds + Math.max(MIN_LOAD, cluster.load) * delaySeconds;
+    return (seconds + Math.max(MIN_LOAD, cluster.load) * delaySeconds)
+        * (plan.groupCount() > 1 ? SHUFFLE_SCORE_FACTOR : 1);
   }
 }
