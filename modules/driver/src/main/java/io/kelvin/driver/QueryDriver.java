@@ -160,6 +160,7 @@ final class QueryDriver implements Execution.Listener {
       stop();
       return;
     }
+    stats.queriesPerNode.accept(members.getState().getQueriesPerNode());
     statsJson = Json.write(stats.describe());
     isReportDue = true;
     sendReport();
@@ -239,7 +240,8 @@ final class QueryDriver implements Execution.Listener {
           .addAllSlices(error == null ? execution.getResults() : List.of());
     }
     if (planner != null && error == null && stats.lostNodeCount == 0 && !request.hasShape()) {
-      finish.setObservation(planner.createObservation(stats.getActualSeconds()));
+      finish.setObservation(
+          planner.createObservation(stats.getActualSeconds(), stats.queriesPerNode.getAverage()));
     }
     if (error != null) {
       finish.setErrorCode(error.getCode().getWireName()).setErrorMessage(error.getMessage());

@@ -5,6 +5,7 @@ import io.kelvin.planner.Planner;
 import io.kelvin.protocol.proto.SyncResponse;
 import io.kelvin.protocol.proto.WorkStats;
 import io.kelvin.transport.EventLoop;
+import java.util.DoubleSummaryStatistics;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
@@ -29,6 +30,9 @@ final class QueryStats {
 
   /** An estimate of the readings whose contributions were lost with their holders. */
   double redoneReadingCount;
+
+  /** Samples of the cluster's load. */
+  final DoubleSummaryStatistics queriesPerNode = new DoubleSummaryStatistics();
 
   private final EventLoop loop;
   private final int epoch;

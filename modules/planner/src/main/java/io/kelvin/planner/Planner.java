@@ -93,14 +93,20 @@ public final class Planner {
   /**
    * Returns what {@link Calibrator} learns from an undisturbed run of this plan. It is empty if the
    * nodes had yet to run any query, or if the time model does not cover the plan.
+   *
+   * @param meanQueriesPerNode the cluster's load during the run, this query included
    */
-  public QueryObservation createObservation(double seconds) {
+  public QueryObservation createObservation(double seconds, double meanQueriesPerNode) {
     if (!cluster.isMeasured || !model.query().disabledOptimizations().isEmpty()) {
       return QueryObservation.getDefaultInstance();
     }
     Workload workload = chosen.workload();
+    // The queries of a burst are planned on an idle cluster, and the last one also ends on one.
+    double ownLoad = (double) chosen.plan().nodeCount() / cluster.computeNodeCount;
+    double[] amounts = workload.amounts().clone();
+    amounts[CostTerm.LOAD.getIndex()] = Math.max(cluster.load, meanQueriesPerNode - ownLoad);
     return QueryObservation.newBuilder()
-        .addAllAmounts(Arrays.stream(workload.amounts()).boxed().toList())
+        .addAllAmounts(Arrays.stream(amounts).boxed().toList())
         .addAllInitialRates(Arrays.stream(cluster.initialRates).boxed().toList())
         .setScanCoreCount(workload.scanCoreCount())
         .setFinishCoreCount(workload.finishCoreCount())

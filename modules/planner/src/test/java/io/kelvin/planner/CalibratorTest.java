@@ -44,6 +44,20 @@ class CalibratorTest {
   }
 
   @Test
+  void attributesTheSlownessOfABurstToItsLoad() {
+    SectionTable sections = createSections(4096, drawUniformBoxes());
+    Planner planner = planQuery(createGlobalSpec(0.5, ""), sections, CLUSTER);
+    double idleSeconds = planner.getPlan().prediction().seconds();
+    for (int index = 0; index < 12; index++) {
+      calibrator.addObservation(planner.createObservation(7 * idleSeconds, 10), 0);
+      calibrator.fitRates();
+    }
+
+    double[] rates = Calibrator.toArray(calibrator.getRates());
+    assertEquals(1, predictSeconds(planner.createObservation(1, 0), rates) / idleSeconds, 0.2);
+  }
+
+  @Test
   void ignoresIncompleteObservations() {
     calibrator.addObservation(QueryObservation.getDefaultInstance(), 0);
     calibrator.addObservation(drawObservation().toBuilder().setScanCoreCount(0).build(), 0);
@@ -55,7 +69,7 @@ class CalibratorTest {
   private QueryObservation drawObservation() {
     double resolution = List.of(2.0, 0.5, 0.1, 0.04).get(random.nextInt(4));
     SectionTable sections = createSections(1 << random.nextInt(4, 14), drawUniformBoxes());
-    return planQuery(createGlobalSpec(resolution, ""), sections, CLUSTER).createObservation(1);
+    return planQuery(createGlobalSpec(resolution, ""), sections, CLUSTER).createObservation(1, 0);
   }
 
   private static double predictSeconds(QueryObservation observation, double[] rates) {
