@@ -45,9 +45,9 @@ DATASETS = {
     # Two large tiles, which are on at most four storage nodes.
     "concentrated": Dataset(REGION, 0, "--layout uniform --size 4096"),
     # The cost model was developed without these.
-    "held_out_swath": Dataset(GLOBE, 1.4, "--size 400 --seed 91 --hot-spot -70,-30,-20,5 --hot-spot-density 12"),
-    "held_out_points": Dataset((20, -35, 110, 45), 0.8, "--layout points --size 350 --seed 92"),
-    "held_out_grid": Dataset((-130, 20, -60, 55), 0.4, "--layout grid --size 700 --seed 93"),
+    "held_out_swath": Dataset(GLOBE, 1, "--size 480 --seed 61 --hot-spot 60,-40,120,-10 --hot-spot-density 10"),
+    "held_out_points": Dataset((-80, -50, 10, 20), 1.2, "--layout points --size 270 --seed 62"),
+    "held_out_grid": Dataset((70, 5, 140, 50), 0.5, "--layout grid --size 600 --seed 63"),
 }
 
 HELD_OUT_AGGREGATES: list[JsonObject] = [
