@@ -28,9 +28,14 @@ counted dead after about 14 s. One killed storage node of four took 2.2 s.
 
 ## Cost
 
-The interval is 400 ms up to 560 nodes, and then grows to keep 1,400 heartbeats a second. With `HeartbeatBenchmark`
+The interval is 400 ms up to 240 nodes, and then grows to keep 600 heartbeats a second. The limit was 1,400 at first. With `HeartbeatBenchmark`
 (1,000 idle nodes in one process, each with its own connection; shared machine at load 20), the leader used 0.22 cores in
 the first 15 s and 0.10 to 0.12 afterwards, with no false detection. Queries at that size are not measured here.
+
+That figure misled. On virtual machines whose traffic goes through tunnels, 600 heartbeats a second and 12 queries took 0.30 cores of the
+leader's process and 0.72 of its machine, and the 1,400 of 1,000 machines took 1.6 cores. The load hardly depended on the size of the
+queries, so it is the heartbeats: about 1 ms each. The lower limit delays the leader's verdict among 1,000 nodes from 2.9 to 4.8 s.
+Drivers detect failures by themselves, with a longer timeout at that size.
 
 ## Failover
 
