@@ -25,7 +25,7 @@ public record JvmSizing(Role role, long memoryBytes, int coreCount) {
    * Heap beyond the budget, for garbage, plans, connections and the JDK. It is small because the
    * collector fills the whole heap with garbage before its first full collection.
    */
-  private static final long COMPUTE_BASE_HEAP_BYTES = 28 * MIB;
+  private static final long COMPUTE_BASE_HEAP_BYTES = 24 * MIB;
 
   /** Beyond this budget, a full collection on one thread would pause a node for too long. */
   private static final long MAX_SERIAL_GC_BYTES = 2048 * MIB;
@@ -114,9 +114,9 @@ public record JvmSizing(Role role, long memoryBytes, int coreCount) {
   }
 
   /**
-   * Gets all code compiled early, and each kernel by itself; see journal/jit-warm-up.md. The
-   * kernels' vector accesses are to padded scratch arrays at validated lengths, and are
-   * bounds-checked only in tests, which saves 8% (journal/scan-passes.md).
+   * Ends the profiling of all code early, and compiles each kernel by itself; see
+   * journal/jit-warm-up.md. The kernels' vector accesses are to padded scratch arrays at validated
+   * lengths, and are bounds-checked only in tests, which saves 8% (journal/scan-passes.md).
    */
   private static List<String> getCompilerOptions() {
     List<String> options =
@@ -127,8 +127,12 @@ public record JvmSizing(Role role, long memoryBytes, int coreCount) {
                 "-XX:-UseProfiledLoopPredicate",
                 // Optimized code then reuses the memory of the profiling code that it replaces.
                 "-XX:-SegmentedCodeCache",
-                "-XX:Tier4BackEdgeThreshold=2000000",
-                "-XX:CompileThresholdScaling=0.1"));
+                "-XX:Tier3BackEdgeThreshold=6000",
+                "-XX:Tier3InvokeNotifyFreqLog=7",
+                "-XX:Tier4InvocationThreshold=500",
+                "-XX:Tier4MinInvocationThreshold=60",
+                "-XX:Tier4CompileThreshold=1500",
+                "-XX:Tier4BackEdgeThreshold=200000"));
     // The directives reserve the optimizing compiler for code that runs per reading, byte or tile.
     // All else is too rarely run to repay it, and would delay the kernels in its queue.
     Path directives = Installation.getCompilerDirectives();

@@ -77,7 +77,6 @@ public record Machine(int coreCount, long memoryBytes, long maxThreadCount) {
         ? List.of(
             "-XX:+UnlockDiagnosticVMOptions",
             "-XX:-AOTReplayTraining",
-            "-XX:CompileThresholdScaling=1",
             "-XX:Tier4InvocationThreshold=200000",
             "-XX:Tier4MinInvocationThreshold=24000",
             "-XX:Tier4CompileThreshold=600000",
