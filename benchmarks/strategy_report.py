@@ -32,6 +32,19 @@ def summarize_auto(runs: pd.DataFrame) -> pd.DataFrame:
     )
 
 
+def summarize_skew(runs: pd.DataFrame) -> pd.DataFrame:
+    """Compare each skewed dataset's wait with the uniform one's, and give its busiest node's share."""
+    runs = runs[(runs.part == "skew") & runs.variant.isin(["uniform", "hot", "one_cell", "selective"])]
+    cases = runs.groupby(KEYS).agg(
+        node_count=("node_count", "median"),
+        wait_millis=("wait_millis", "median"),
+        busiest_readings=("busiest_readings", "median"),
+        worst_busiest_readings=("busiest_readings", "max"),
+        busiest_cpu=("busiest_cpu", "median"),
+    )
+    return cases.assign(wait_ratio=cases.wait_millis / cases.wait_millis.xs("uniform", level="variant"))
+
+
 def plot_sweep(runs: pd.DataFrame, path: Path) -> None:
     runs = runs[runs.part == "sweep"].copy()
     runs[["dataset", "megabytes", "cost"]] = runs.case.str.split(expand=True)
@@ -65,6 +78,7 @@ def main() -> None:
     runs = pd.read_csv(options.csv, dtype={"case": str})
     print(runs.groupby(KEYS, sort=False).median(numeric_only=True).to_csv(float_format="%g"))
     print(summarize_auto(runs).round(2).to_string())
+    print(summarize_skew(runs).round(2).to_string())
     if options.plot:
         plot_sweep(runs, options.plot)
 

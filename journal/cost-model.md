@@ -53,3 +53,36 @@ CPU time of one thread, compiled, for random sections, on a machine with a load 
 
 Nine tenths of the 20 ms is the pass over sections, not the search. The aim of a few milliseconds is missed. The last row visits
 about 400 blocks per section, twice; a difference array would remove one of those passes.
+
+## Predictions on a young cluster, and after a burst
+
+The public queries, one at a time, on the peer set-up with 4 vCPUs. Single runs.
+
+| Fault | Predicted, actual | Cause | Change | Then |
+|---|---|---|---|---|
+| A cluster's second query | 41 s, 5.9 s | The only sample of the encoding speed was 1,356 ns a byte, from cold code; later ones are 1 to 2 | The encoding and peer speeds are bounded by the scan and storage speeds, and a query's scan speed is that of its last tasks | Not measured by itself |
+| The first query after three bursts | 15.3 s, 2.1 s | A burst's last queries are planned and end on an idle cluster, so their load was recorded as 0 | The driver samples the load during the run | 3.0 s, 1.8 s |
+
+Variants of the fit were compared by replaying two recorded series (59 and 66 queries, from a cold start). The figures are the mean absolute
+error of the logarithm, for queries 13 to 36; later it is 0.07 to 0.2 under every variant.
+
+| Variant | Public queries | Small random queries |
+|---|---|---|
+| As it was | 0.14 | 0.38 |
+| A shared error for all terms of one kind (kernels, messages, links) | 0.15 | 0.37 |
+| That, and slow outliers weighted 0.3 instead of 0.6 | 0.15 | 0.30 |
+| That, and a decay of 0.93 per query instead of 0.975 | 0.14 | 0.32 |
+
+The guess was that faster kernels would leave all the message terms too low together, and that a correlated prior would find that sooner. It
+gained nothing, and was removed: early errors come from the compiler, which makes a query's first run up to twice as slow. The weight
+is now 0.4 and the decay 0.95.
+
+## Near ties
+
+On compact tiles the predictions for one group and for several are often within 2%, so the choice followed the noise of the fit. Measured,
+the plans that shuffle were usually 5 to 15% slower, because a task keeps its place in the window while a holder's worker is busy. They
+now have to win by 6%. Under load, total CPU time did not separate the two: 12 queries at once took 48 and 53 core-seconds on the compute
+nodes under `auto`, and 52 and 52 under `replicated`, with all four cores busy to the end. Merged and shuffled bytes are 3% of the bytes read.
+
+`auto` also lost 18% on a sparse accumulator of 100 MB, because its floor on a slice's readings left about 25 slices for 16 nodes. A slice is
+now also at most a quarter of a node's share of the accumulator, or 1 MiB.
