@@ -95,6 +95,7 @@ class Cluster:
             for role, count in (("coordinator", 3), ("storage", storage_count), ("compute", compute_count))
             for number in range(1, count + 1)
         }
+        self.max_core_count = 2
         self.network = Network(self.nodes)
         (directory / "logs").mkdir(parents=True)
         for path in (self.disk_directory, *(node.data_directory for node in self.nodes.values())):
@@ -120,7 +121,7 @@ class Cluster:
             "host": self.network.addresses[node.id],
             "port": NODE_PORT,
             "http_port": HTTP_PORT,
-            "core_count": min(2, len(node.cores)),
+            "core_count": min(self.max_core_count, len(node.cores)),
         }
         command = [*self.network.get_command_prefix(node.id), "taskset", "-c", ",".join(map(str, node.cores))]
         command += [find_command(), "node", str(self.disk_directory / "nodes.conf")]

@@ -25,7 +25,10 @@ ERROR_TIMEOUT_SECONDS = 60
 
 SCENARIOS: dict[str, Callable[[Testbed], None]] = {}
 
-SCENARIO_OPTIONS = {"lose_two_of_three_replicas": Options(storage_count=5, replica_count=3)}
+SCENARIO_OPTIONS = {
+    "lose_two_of_three_replicas": Options(storage_count=5, replica_count=3),
+    "share_scans_during_faults": Options(core_count=1),
+}
 """The clusters of the scenarios that do not use the default one."""
 
 _NEW_CONTENT = model.BASE_CONTENT_COUNT
@@ -69,6 +72,11 @@ def split_coordinators(testbed: Testbed) -> tuple[Node, list[Node]]:
 def wait_for_slices(testbed: Testbed, submit: Event) -> None:
     path = f"/v1/queries/{submit['query_id']}/slices?wait_millis=500"
     assert wait_until(lambda: testbed.session.transport.request_json("GET", path)["slices"], 60)
+
+
+def wait_for_shared_scan(testbed: Testbed, submits: list[Event]) -> None:
+    queries = [testbed.session.client.get_query(submit["query_id"]) for submit in submits]
+    assert wait_until(lambda: any(query.get_status()["stats"].get("shared_reading_count") for query in queries), 30)
 
 
 def find_pack_nodes(testbed: Testbed, submit: Event) -> list[Node]:
@@ -498,3 +506,27 @@ def fail_nodes_of_queued_queries(testbed: Testbed) -> None:
     )
     for submit in submits:
         session.release_query(submit["query_id"])
+
+
+@register_scenario
+def share_scans_during_faults(testbed: Testbed) -> None:
+    """Queries on different snapshots share scans while one is cancelled, and a node of each data role fails."""
+    session, cluster = testbed.session, testbed.cluster
+    for index, number in enumerate((signal.SIGKILL, signal.SIGSTOP, signal.SIGKILL)):
+        nodes = [cluster.get_nodes(role)[index] for role in ("compute", "storage")]
+        submits = []
+        for shape in ("coarse", "median", "coarse", "coarse"):
+            session.put_tile("new", _NEW_CONTENT + len(submits), replace=True)
+            submits.append(session.submit_query(shape, "replicated"))
+        *kept_submits, cancelled_submit = submits
+        wait_for_shared_scan(testbed, kept_submits)
+        with testbed.record_fault(number.name, is_tolerated=True):
+            for node in nodes:
+                node.send_signal(number)
+            session.release_query(cancelled_submit["query_id"])
+            session.fetch_outcome(cancelled_submit, is_cancelled=True)
+            for submit in kept_submits:
+                session.fetch_outcome(submit)
+                session.release_query(submit["query_id"])
+            for node in nodes:
+                node.kill_process()

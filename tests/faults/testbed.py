@@ -36,6 +36,8 @@ def select_distribution() -> None:
 class Options:
     storage_count: int = 4
     replica_count: int = 2
+    core_count: int = 2
+    """Of each node, at most. Queries share scans only if they have many tasks per core."""
     uses_tls: bool = False
     """For HTTP, and between the nodes."""
 
@@ -49,6 +51,7 @@ class Testbed:
         self.history = History(directory / "history.jsonl")
         settings = _SETTINGS | {"replica_count": options.replica_count}
         self.cluster = cluster = Cluster(directory, options.storage_count, 4, settings, options.uses_tls)
+        cluster.max_core_count = options.core_count
         tiles = create_tiles(cluster.disk_directory / "tiles")
         cluster.start_stopped_nodes()
         self.target = Target(

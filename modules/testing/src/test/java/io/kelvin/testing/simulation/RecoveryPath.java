@@ -1,5 +1,7 @@
 package io.kelvin.testing.simulation;
 
+import java.util.Set;
+
 /** What a seed can reach. The test fails if no seed reaches one of them. */
 enum RecoveryPath {
   RESULT_CHECKED,
@@ -62,6 +64,17 @@ enum RecoveryPath {
   DISK_RECONCILED("lacks", "of its"),
   COMMIT_FENCED,
   LEADER_CHANGED_DURING_QUERY;
+
+  /** Many seeds reach each of these, unless the load or the shrunk plan shapes have lost effect. */
+  static final Set<RecoveryPath> COMMON =
+      Set.of(
+          RESULT_CHECKED,
+          SEVERAL_PASSES,
+          TASK_STOLEN,
+          PAIRS_REDONE,
+          PARTIALS_ADOPTED,
+          PUBLISHED_SLICE_RECOMPUTED,
+          SCAN_SHARED);
 
   private final String logEvent;
   private final String logReason;

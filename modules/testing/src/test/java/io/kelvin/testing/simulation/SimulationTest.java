@@ -28,6 +28,8 @@ class SimulationTest {
   /** With fewer seeds than this, a rare path can be missed by chance. */
   private static final int MIN_SEEDS_FOR_ALL_PATHS = 6_000;
 
+  private static final int MIN_SEEDS_FOR_COMMON_PATHS = 200;
+
   private record SlowestSeed(long seed, long queryMillis) {}
 
   @TempDir Path directory;
@@ -62,8 +64,11 @@ class SimulationTest {
               .formatted(failures.size(), seed),
           failures.get(seed));
     }
-    if (SEED_COUNT >= MIN_SEEDS_FOR_ALL_PATHS) {
-      Set<RecoveryPath> missedPaths = EnumSet.allOf(RecoveryPath.class);
+    if (SEED_COUNT >= MIN_SEEDS_FOR_COMMON_PATHS) {
+      Set<RecoveryPath> missedPaths =
+          SEED_COUNT >= MIN_SEEDS_FOR_ALL_PATHS
+              ? EnumSet.allOf(RecoveryPath.class)
+              : EnumSet.copyOf(RecoveryPath.COMMON);
       missedPaths.removeAll(pathCounts.keySet());
       assertEquals(Set.of(), missedPaths, "no seed reached these paths");
     }
