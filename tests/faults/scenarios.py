@@ -512,9 +512,11 @@ def fail_nodes_of_queued_queries(testbed: Testbed) -> None:
 def share_scans_during_faults(testbed: Testbed) -> None:
     """Queries on different snapshots share scans while one is cancelled, and a node of each data role fails."""
     session, cluster = testbed.session, testbed.cluster
+    for index in range(2 * model.BASE_CONTENT_COUNT):  # only large queries share scans
+        session.put_tile(f"extra-{index}", index % model.BASE_CONTENT_COUNT)
     for index, number in enumerate((signal.SIGKILL, signal.SIGSTOP, signal.SIGKILL)):
         nodes = [cluster.get_nodes(role)[index] for role in ("compute", "storage")]
-        submits = []
+        submits: list[Event] = []
         for shape in ("coarse", "median", "coarse", "coarse"):
             session.put_tile("new", _NEW_CONTENT + len(submits), replace=True)
             submits.append(session.submit_query(shape, "replicated"))
