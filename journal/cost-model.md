@@ -84,5 +84,5 @@ the plans that shuffle were usually 5 to 15% slower, because a task keeps its pl
 now have to win by 6%. Under load, total CPU time did not separate the two: 12 queries at once took 48 and 53 core-seconds on the compute
 nodes under `auto`, and 52 and 52 under `replicated`, with all four cores busy to the end. Merged and shuffled bytes are 3% of the bytes read.
 
-`auto` also lost 18% on a sparse accumulator of 100 MB, because its floor on a slice's readings left about 25 slices for 16 nodes. A slice is
-now also at most a quarter of a node's share of the accumulator, or 1 MiB.
+`auto` also lost 18% on a sparse accumulator of 100 MB, probably because its floor on a slice's readings left too few slices for 16 nodes. A
+slice is now also at most a quarter of a node's share of the accumulator, or 1 MiB.

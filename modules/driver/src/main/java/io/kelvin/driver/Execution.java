@@ -8,6 +8,7 @@ import io.kelvin.protocol.proto.OpenQueryResponse;
 import io.kelvin.protocol.proto.SliceProgress;
 import io.kelvin.protocol.proto.SliceResult;
 import io.kelvin.protocol.proto.SyncResponse;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.roaringbitmap.RoaringBitmap;
@@ -126,9 +127,12 @@ final class Execution implements Roster.Listener {
     if (storageFaults.recordState(runner, response.getReadState(), scope.getMillis())) {
       scope.execute(() -> roster.evict(runner, "it is cut off from the storage nodes"));
     }
+    List<String> unreachableAddresses = new ArrayList<>();
     for (AttemptReport report : reports) {
       stats.addWork(runner.node.getNodeId(), report.getStats());
-      switch (Objects.requireNonNull(runner.attempts.remove(report.getAttemptId()))) {
+      Attempt ended = Objects.requireNonNull(runner.attempts.remove(report.getAttemptId()));
+      unreachableAddresses.addAll(LinkFaults.findUnreachableAddresses(ended, report));
+      switch (ended) {
         case Attempt.OfTask attempt -> acceptTaskReport(runner, attempt, report);
         case Attempt.OfSlice attempt -> completion.acceptReport(attempt, report);
       }
@@ -138,10 +142,7 @@ final class Execution implements Roster.Listener {
     }
     dispatcher.fillWindow(runner, true);
     openPassIfDue();
-    reports.stream()
-        .filter(report -> !report.hasResult() && report.getErrorCode().isEmpty())
-        .forEach(
-            report -> report.getFailedAddressesList().forEach(to -> recordLinkFailure(runner, to)));
+    unreachableAddresses.forEach(address -> recordLinkFailure(runner, address));
     finishIfDone();
   }
 

@@ -1,7 +1,9 @@
 package io.kelvin.driver;
 
+import io.kelvin.protocol.proto.AttemptReport;
 import io.kelvin.protocol.proto.Member;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +19,17 @@ final class LinkFaults {
 
   LinkFaults(Members members) {
     this.members = members;
+  }
+
+  /**
+   * Returns the peers whose links the report casts doubt on. A superseded merge fails at healthy
+   * holders, once they have released the slice.
+   */
+  static List<String> findUnreachableAddresses(Attempt attempt, AttemptReport report) {
+    boolean isSuperseded = attempt instanceof Attempt.OfSlice ofSlice && !ofSlice.isCurrent();
+    return isSuperseded || report.hasResult() || !report.getErrorCode().isEmpty()
+        ? List.of()
+        : report.getFailedAddressesList();
   }
 
   /** Records a failed call, and returns the end to evict if the link has failed before. */
