@@ -107,17 +107,27 @@ final class TupleMaximum implements Accumulator {
     if (words.length == 1) {
       return;
     }
+    // Rows that won by their first word fill this list from the start, and ties from the end.
     int[] rows = workspace.ints;
-    int winnerCount = listWinners(offered, previous, length, rows);
+    int winnerCount = 0;
+    int tieStart = rows.length;
+    for (int start = 0; start < length; start += GROUP_SIZE) {
+      long mask = findCandidates(offered, previous, start);
+      mask &= -1L >>> Math.max(0, start + GROUP_SIZE - length);
+      for (; mask != 0; mask &= mask - 1) {
+        int row = start + Long.numberOfTrailingZeros(mask);
+        if (offered[row] > previous[row]) {
+          rows[winnerCount++] = row;
+        } else {
+          rows[--tieStart] = row;
+        }
+      }
+    }
     for (int word = 1; word < words.length; word++) {
       scatterWinners(rows, winnerCount, cells, columns[word], words[word]);
     }
-    for (int start = 0; start < length; start += GROUP_SIZE) {
-      long mask = findTies(offered, previous, start) & getRowMask(start, length);
-      for (; mask != 0; mask &= mask - 1) {
-        int row = start + Long.numberOfTrailingZeros(mask);
-        offerTuple(cells[row], columns, row);
-      }
+    for (int index = tieStart; index < rows.length; index++) {
+      offerTuple(cells[rows[index]], columns, rows[index]);
     }
   }
 
@@ -138,36 +148,13 @@ final class TupleMaximum implements Accumulator {
     }
   }
 
-  /** Lists the rows that raised their cell's first word, in order, and returns their number. */
-  private static int listWinners(long[] offered, long[] previous, int length, int[] rows) {
-    int winnerCount = 0;
-    for (int start = 0; start < length; start += GROUP_SIZE) {
-      long mask = findGreater(offered, previous, start) & getRowMask(start, length);
-      for (; mask != 0; mask &= mask - 1) {
-        rows[winnerCount++] = start + Long.numberOfTrailingZeros(mask);
-      }
-    }
-    return winnerCount;
-  }
-
-  private static long getRowMask(int start, int length) {
-    return -1L >>> Math.max(0, start + GROUP_SIZE - length);
-  }
-
-  private static long findGreater(long[] offered, long[] previous, int start) {
+  /** Returns the mask of the 64 rows from {@code start} that the first word does not reject. */
+  private static long findCandidates(long[] offered, long[] previous, int start) {
     long mask = 0;
     for (int offset = 0; offset < GROUP_SIZE; offset += DOUBLE_LANES) {
       LongVector left = LongVector.fromArray(LONGS, offered, start + offset);
-      mask |= LongVector.fromArray(LONGS, previous, start + offset).lt(left).toLong() << offset;
-    }
-    return mask;
-  }
-
-  private static long findTies(long[] offered, long[] previous, int start) {
-    long mask = 0;
-    for (int offset = 0; offset < GROUP_SIZE; offset += DOUBLE_LANES) {
-      LongVector left = LongVector.fromArray(LONGS, offered, start + offset);
-      mask |= LongVector.fromArray(LONGS, previous, start + offset).eq(left).toLong() << offset;
+      LongVector right = LongVector.fromArray(LONGS, previous, start + offset);
+      mask |= left.compare(VectorOperators.GE, right).toLong() << offset;
     }
     return mask;
   }
