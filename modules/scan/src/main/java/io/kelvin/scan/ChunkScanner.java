@@ -4,7 +4,6 @@ import static io.kelvin.format.TileIndex.LAT_COLUMN;
 import static io.kelvin.format.TileIndex.LON_COLUMN;
 import static io.kelvin.format.TileIndex.TIME_COLUMN;
 
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
@@ -24,7 +23,6 @@ public final class ChunkScanner {
   private final PageFilter filter;
   private final CellMapper mapper;
   private final BatchSplitter splitter;
-  private final ChunkReader ownReader = new ChunkReader();
   private ChunkPlan chunkPlan = ChunkPlan.SKIPPED;
 
   ChunkScanner(ScanPlan plan) {
@@ -35,12 +33,6 @@ public final class ChunkScanner {
     filter = new PageFilter(plan.whereProgram, columns);
     mapper = new CellMapper(plan.layout);
     splitter = new BatchSplitter(plan, columns, mapper);
-  }
-
-  public void scanChunk(TileScan scan, int chunk, ByteBuffer[] bytes, BatchSink sink) {
-    ownReader.openChunk(scan.index, chunk, scan.getColumns(chunk), bytes);
-    ownReader.addQuery(this, scan, sink);
-    ownReader.scanChunk();
   }
 
   void beginChunk(ChunkReader reader, ChunkPlan newPlan, BatchSink sink) {

@@ -90,8 +90,7 @@ class ScanPropertyTest {
     TileScan scan = plan.bind(tile.index);
     for (int chunk = 0; chunk < tile.index.getChunkCount(); chunk++) {
       if (scan.isChunkNeeded(chunk)) {
-        ByteBuffer[] bytes = tile.sliceColumns(scan.getColumns(chunk), chunk);
-        scanner.scanChunk(scan, chunk, bytes, createSink(plan, tile, chunk, rows));
+        tile.scanChunk(scanner, scan, chunk, createSink(plan, tile, chunk, rows));
       }
     }
     assertRowsEqual(query, plan, tile, rows);

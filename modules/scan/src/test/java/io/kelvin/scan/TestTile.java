@@ -21,6 +21,7 @@ final class TestTile {
   final Map<String, double[]> variables;
   final TileIndex index;
   private final ByteBuffer bytes;
+  private final ChunkReader reader = new ChunkReader();
 
   TestTile(
       Shape shape,
@@ -69,9 +70,16 @@ final class TestTile {
     TileScan scan = plan.bind(index);
     for (int chunk = 0; chunk < index.getChunkCount(); chunk++) {
       if (scan.isChunkNeeded(chunk)) {
-        scanner.scanChunk(scan, chunk, sliceColumns(scan.getColumns(chunk), chunk), sink);
+        scanChunk(scanner, scan, chunk, sink);
       }
     }
+  }
+
+  void scanChunk(ChunkScanner scanner, TileScan scan, int chunk, BatchSink sink) {
+    int[] columns = scan.getColumns(chunk);
+    reader.openChunk(index, chunk, columns, sliceColumns(columns, chunk));
+    reader.addQuery(scanner, scan, sink);
+    reader.scanChunk();
   }
 
   ByteBuffer[] sliceColumns(int[] columns, int chunk) {
