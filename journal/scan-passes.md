@@ -52,7 +52,7 @@ Three quarters of the scatter is the load, and Java has no prefetch instruction,
 ## Alignment
 
 A loop of two loads and a store takes 0.050 ns per value on Java arrays, and 0.032 where its accesses are aligned to 64 bytes (0.063 and 0.037
-from the L2 cache). Alignment needs native memory or an offset in every kernel, and was not built. It is the largest known gain left in the decoder.
+from the L2 cache). Alignment needs native memory or an offset in every kernel, and was not built. In the decoder itself it later gained [8 to 17%](float32-batches.md).
 
 ## Wide sums
 

@@ -1,8 +1,8 @@
 package io.kelvin.executor;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -39,7 +39,7 @@ final class ScanMatcher<T> {
 
   private final int maxGroupSize;
   private final List<Waiting<T>> waitingTasks = new ArrayList<>();
-  private final Map<QueryFlow, Integer> turnCredits = new IdentityHashMap<>();
+  private final Map<QueryFlow, Integer> turnCredits = new HashMap<>();
 
   ScanMatcher(int maxGroupSize) {
     this.maxGroupSize = maxGroupSize;

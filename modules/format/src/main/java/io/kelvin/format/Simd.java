@@ -36,7 +36,7 @@ final class Simd {
 
   /**
    * Changes no index into a chunk. It proves to the compiler that adding a constant cannot
-   * overflow, so that the constant becomes part of the address (journal/scan-passes.md).
+   * overflow, so that the constant becomes part of the address (journal/float32-batches.md).
    */
   static final int INDEX_MASK = 0xFFFF;
 

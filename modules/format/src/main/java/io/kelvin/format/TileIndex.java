@@ -145,7 +145,7 @@ public final class TileIndex {
     return descriptors[column].name();
   }
 
-  /** Returns whether {@link ColumnDecoder#read(float[])} can decode the column. */
+  /** Returns whether {@link ColumnDecoder#convertPresent} can decode the column. */
   public boolean isFloat32(int column) {
     return getConverter(column).isFloat32();
   }

@@ -133,7 +133,9 @@ final class ShapeChooser {
     double memoryLimit =
         Math.min(
             poolBytes / (MemoryBudget.TASKS_PER_CORE * cluster.coresPerNode * inputBytes),
-            model.isCombinable() ? Long.MAX_VALUE : getMaxRowCount(model, cluster.budget));
+            model.isCombinable()
+                ? Double.MAX_VALUE
+                : (double) getMaxRowCount(model, cluster.budget));
     // Smaller tasks cost more overhead, and larger ones a longer tail, which other queries fill.
     double overheadReadings = CostTerm.TASK.weight / model.costPerReading();
     double readingsPerCore = (double) readingCount / cluster.getCoreCount();

@@ -1,0 +1,29 @@
+# The size of a task
+
+## Problem
+
+After the kernels and [shared scans](shared-scans.md), more than half of a round of the 12 public queries was outside the workers. The
+profile of those threads was flat: no method had 3%. The code runs once per message, after a worker has emptied the core's caches.
+
+## Experiment
+
+Two clusters ran side by side on the same 8 vCPUs of a busy machine, one round each. One had its limits on task size lifted.
+
+| Tasks in a round | Bytes read | Compute nodes' I/O and event loop, and storage nodes |
+|---|---|---|
+| About 4,200 | 7.8 GB | 19.7 core-s |
+| About 990 | 8.5 GB (less was shared) | 14.3 core-s |
+
+So a task costs about 1.7 ms, as much as scanning 400,000 readings. The planner's rule, which balances that cost against the tail of
+a query, gave tasks of 0.5 to 2 million readings.
+
+## Decision
+
+- A task grows up to threefold while each core still gets 10, so that small queries and the balance of skewed ones are unchanged.
+- The limit of 2 million readings came from the holder's buffers, which must have room for a task's rows. A task of few blocks combines
+  its rows, so a task may now exceed either the rows or the blocks that fit, but not both.
+- The input of four tasks per core must still fit in the node's pool. At 1 GiB and 2 cores, that is what limits most of the public queries.
+
+A round now has about 3,000 tasks, which run as about 1,900 jobs. The gain by itself was within the noise of single runs on a busy machine
+(from 17.8 and 18.3 to 15.9 core-seconds outside the workers, with the cores per node changed too). A larger pool would gain about 2 more, at the expense of
+accumulators, and was not tried.
