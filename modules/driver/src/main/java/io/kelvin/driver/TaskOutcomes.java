@@ -99,15 +99,19 @@ record TaskOutcomes(
   private void retryReading(Attempt.OfTask attempt, Participant runner, List<Long> blobIds) {
     int task = attempt.task();
     runner.unreadableTasks.add(task);
-    if (limits.recordFailure(
-            "task " + task, attempt, () -> locations.createUnavailableError(task, blobIds))
-        > 1) {
-      roster.requireSecondNode();
-    }
     dispatcher.holdTask(task);
     locations.relocateTiles(
         blobIds,
         () -> {
+          // A read from outdated replicas does not count, or it could end the query.
+          if (locations.isAnyUnchangedSince(blobIds, attempt.startMillis())
+              && limits.recordFailure(
+                      "task " + task,
+                      attempt,
+                      () -> locations.createUnavailableError(task, blobIds))
+                  > 1) {
+            roster.requireSecondNode();
+          }
           dispatcher.releaseTask(task);
           retryLater(task, runner);
         });

@@ -25,6 +25,7 @@ final class TileLocations {
   private final Members members;
   private final TaskTable tasks;
   private final Map<Long, TileLocation> relocatedTiles = new HashMap<>();
+  private final Map<Long, Long> changeMillisByBlob = new HashMap<>();
 
   TileLocations(QueryScope scope, Members members, TaskTable tasks) {
     this.scope = scope;
@@ -70,10 +71,22 @@ final class TileLocations {
     scope.await(
         scope.context.leader().call(LeaderMethods.LOCATE_TILES, request, LEADER_TIMEOUT_MILLIS),
         response -> {
-          response.getTilesList().forEach(tile -> relocatedTiles.put(tile.getBlobId(), tile));
+          response.getTilesList().forEach(this::recordLocation);
           next.run();
         },
         failure -> next.run());
+  }
+
+  /** Returns whether an attempt that started at {@code millis} knew the replicas of any tile. */
+  boolean isAnyUnchangedSince(List<Long> blobIds, long millis) {
+    return blobIds.stream()
+        .anyMatch(blobId -> changeMillisByBlob.getOrDefault(blobId, Long.MIN_VALUE) <= millis);
+  }
+
+  private void recordLocation(TileLocation tile) {
+    if (!tile.equals(relocatedTiles.put(tile.getBlobId(), tile))) {
+      changeMillisByBlob.put(tile.getBlobId(), scope.getMillis());
+    }
   }
 
   KelvinException createUnavailableError(int task, List<Long> blobIds) {
