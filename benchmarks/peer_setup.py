@@ -31,7 +31,7 @@ from harness import (
     summarize_seconds,
 )
 
-STEPS = ("concurrent", "alone", "python", "strategies", "cached")
+STEPS = ("concurrent", "alone", "python", "strategies", "unshared", "cached")
 FORCED_STRATEGIES = ("replicated", "partitioned", "hybrid")
 
 
@@ -123,6 +123,8 @@ class PeerBenchmark:
         steps = self.options.steps
         self.ingest_granules()
         self.warm_up()
+        if "concurrent" in steps:
+            self.measure_queries("concurrent auto", self.queries)
         for name, query in self.queries.items() if "alone" in steps else ():
             self.measure_queries(f"alone {name}", {name: query})
         if "python" in steps:
@@ -130,8 +132,10 @@ class PeerBenchmark:
         for strategy in FORCED_STRATEGIES if "strategies" in steps else ():
             forced = {name: query | {"strategy": strategy} for name, query in self.queries.items()}
             self.measure_queries(f"concurrent {strategy}", forced)
-        if "concurrent" in steps:
-            self.measure_queries("concurrent auto", self.queries)
+        if "unshared" in steps:
+            settings = {"strategy": "replicated", "disabled_optimizations": ["shared_scans"]}
+            unshared = {name: query | settings for name, query in self.queries.items()}
+            self.measure_queries("concurrent unshared", unshared)
         if "cached" in steps:
             cached = {name: query | {"cache": True} for name, query in self.queries.items()}
             self.time_queries(cached)
