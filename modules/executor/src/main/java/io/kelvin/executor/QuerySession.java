@@ -19,6 +19,8 @@ import java.util.concurrent.atomic.LongAdder;
 
 /** One driver's use of this node for one query. Confined to the event loop. */
 final class QuerySession {
+  private record PeerCall(String address, CompletableFuture<?> response) {}
+
   final ExecutorResources resources;
   final OpenQueryRequest request;
   final PartialTable partials;
@@ -32,8 +34,9 @@ final class QuerySession {
   final LongAdder receivedBytes = new LongAdder();
   final LongAdder applyNanos = new LongAdder();
 
-  private final Map<CompletableFuture<?>, String> addressesByCall = new LinkedHashMap<>();
+  private final Map<Long, PeerCall> peerCalls = new LinkedHashMap<>();
   private final Set<String> abandonedAddresses = new HashSet<>();
+  private long callCount;
   private boolean isClosed;
 
   QuerySession(ExecutorResources resources, OpenQueryRequest request, PartialTable partials) {
@@ -95,17 +98,19 @@ final class QuerySession {
     }
     CompletableFuture<Envelope<R>> call =
         resources.peers().exchange(address, method, message, request.getPeerTimeoutMillis(), false);
-    addressesByCall.put(call, address);
-    return call.whenComplete((_, _) -> addressesByCall.remove(call));
+    long callId = callCount++;
+    peerCalls.put(callId, new PeerCall(address, call));
+    return call.whenComplete((_, _) -> peerCalls.remove(callId));
   }
 
   /** Fails the calls to an evicted node, each of which would hold its buffers until a timeout. */
   void abandonPeer(String address) {
     abandonedAddresses.add(address);
-    addressesByCall.keySet().stream()
-        .filter(call -> address.equals(addressesByCall.get(call)))
-        .toList()
-        .forEach(call -> call.completeExceptionally(createAbandonedError(address)));
+    for (PeerCall call : List.copyOf(peerCalls.values())) {
+      if (call.address().equals(address)) {
+        call.response().completeExceptionally(createAbandonedError(address));
+      }
+    }
   }
 
   /** Permits calls to the holders that a new command names, since they have rejoined. */
