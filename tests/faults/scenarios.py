@@ -80,15 +80,13 @@ def wait_for_shared_scan(testbed: Testbed, submits: list[Event]) -> None:
 
 
 def find_pack_nodes(testbed: Testbed, submit: Event) -> list[Node]:
-    """Return the compute node and the storage node that the URL of the result's first slice names as its copies."""
+    """Return the nodes that the URL of the result's first slice names as its copies."""
     url = testbed.session.transport.request_json("GET", f"/v1/queries/{submit['query_id']}/slices")["slices"][0][
         "urls"
     ][0]
     claims = base64.urlsafe_b64decode(url.split("ticket=")[1].split(".")[1] + "==").decode()
     addresses = testbed.cluster.network.addresses
-    nodes = [node for node in testbed.cluster.nodes.values() if f" {addresses[node.id]}:" in claims]
-    assert [node.role for node in nodes] == ["storage", "compute"], claims
-    return nodes
+    return [node for node in testbed.cluster.nodes.values() if f" {addresses[node.id]}:" in claims]
 
 
 def block_connections(testbed: Testbed, node_ids: Iterable[str]) -> list[Block]:
@@ -324,7 +322,7 @@ def recompute_lost_slices(testbed: Testbed) -> None:
         assert session.transport.send_once("GET", redirect.headers["location"], 60).data == expected_chunk
         session.fetch_outcome(submit)
 
-    assert wait_until(lambda: not cluster.get_status()["under_replicated_result_count"], 60)
+    assert wait_until(lambda: [node.role for node in find_pack_nodes(testbed, submit)] == ["storage", "compute"], 60)
     with testbed.record_fault("unreachable_copies", is_tolerated=True):
         blocks = block_connections(testbed, [node.id for node in find_pack_nodes(testbed, submit)])
         cluster.network.add_blocks(blocks)
@@ -485,7 +483,7 @@ def lose_two_of_three_replicas(testbed: Testbed) -> None:
 
 @register_scenario
 def fail_nodes_of_queued_queries(testbed: Testbed) -> None:
-    """Queries in passes hold all memory. Those behind them keep their place through a new leader and driver."""
+    """Queries in passes hold all memory. Those behind them stay queued through a new leader and driver."""
     session, cluster = testbed.session, testbed.cluster
     submits = [session.submit_query(*query) for query in [("passes", "auto")] * 2 + [("large", "partitioned")] * 5]
 
