@@ -17,8 +17,11 @@ final class ShapeChooser {
   /** Slices with few holders must be fine enough to spread the load. */
   private static final long MIN_PARTITIONED_BLOCK_BYTES = 4 << 10;
 
+  /** A query with less than a slice per node gains nothing from finer blocks. */
+  private static final long MIN_SMALL_QUERY_BLOCK_BYTES = 256 << 10;
+
   /** A slice costs a merge, two stores and a download, about as much as these readings' scan. */
-  private static final long MIN_SLICE_READINGS = 1 << 19;
+  private static final long MIN_SLICE_READINGS = 1 << 21;
 
   private static final long MAX_SLICE_BYTES = 4 << 20;
   private static final long MIN_TASK_READINGS = 1 << 15;
@@ -56,12 +59,14 @@ final class ShapeChooser {
         (double) model.query().grid().getCellCount()
             * (double) cellBytes
             / (4.0 * (double) nodeCount);
+    long minBlockBytes = hasFewHolders ? MIN_PARTITIONED_BLOCK_BYTES : MIN_BLOCK_BYTES;
+    if (strategy == Strategy.AUTO && readingCount < MIN_SLICE_READINGS * nodeCount) {
+      minBlockBytes = MIN_SMALL_QUERY_BLOCK_BYTES;
+    }
     long blockBytes =
         Math.min(
             Math.min(MAX_BLOCK_BYTES, maxSliceBytes),
-            Math.max(
-                hasFewHolders ? MIN_PARTITIONED_BLOCK_BYTES : MIN_BLOCK_BYTES,
-                (long) evenBlockBytes));
+            Math.max(minBlockBytes, (long) evenBlockBytes));
     PlanShape.Builder shape =
         chooseBlock(model.query().grid(), Math.max(1, blockBytes / cellBytes));
     long cellsPerBlock = getCellsPerBlock(shape);
