@@ -21,6 +21,11 @@ public final class KernelWarmup {
   /** Enough rounds for the methods that run once per page to be optimized as well. */
   private static final int MIN_ROUND_COUNT = 40;
 
+  /**
+   * An optimized kernel can still allocate, so this many rounds without less allocation suffice.
+   */
+  private static final int MAX_STABLE_ROUND_COUNT = 80;
+
   /** Rows and finishing are exercised in one of this many rounds, for each query. */
   private static final int FINISH_INTERVAL = 4;
 
@@ -63,18 +68,24 @@ public final class KernelWarmup {
   /**
    * Runs on the calling thread, for at most about {@code timeout}.
    *
-   * @return whether the scan has stopped allocating, which shows that the kernels are optimized
+   * @return whether the scan allocates as little as it ever will, which shows that the kernels are
+   *     optimized
    */
   public static boolean warmUpKernels(Duration timeout) {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     List<WarmupTiles.Tile> tiles = WarmupTiles.createTiles();
     List<WarmupQuery> queries = createQueries(tiles);
     var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long leastBytes = Long.MAX_VALUE;
+    int stableRoundCount = 0;
     for (int round = 0; System.nanoTime() - deadlineNanos < 0; round++) {
       long startBytes = threads.getCurrentThreadAllocatedBytes();
       queries.forEach(query -> tiles.forEach(query::addLocally));
       long allocatedBytes = threads.getCurrentThreadAllocatedBytes() - startBytes;
-      if (round >= MIN_ROUND_COUNT && allocatedBytes < MAX_ALLOCATED_BYTES_PER_ROUND) {
+      stableRoundCount = allocatedBytes < leastBytes ? 0 : stableRoundCount + 1;
+      leastBytes = Math.min(leastBytes, allocatedBytes);
+      if (stableRoundCount == MAX_STABLE_ROUND_COUNT
+          || (round >= MIN_ROUND_COUNT && allocatedBytes < MAX_ALLOCATED_BYTES_PER_ROUND)) {
         return true;
       }
       // The blocks are recreated here, so that the next round's allocation is the kernels' alone.
