@@ -60,9 +60,10 @@ public final class NodeRuntime implements AutoCloseable {
       // A storage node's threads block on the disk, so it has several even on one core.
       int threadCount =
           isStorage ? MAX_BULK_THREADS : Math.clamp(config.coreCount() / 2, 1, MAX_BULK_THREADS);
-      // The rest of a compute node's buffers is on the heap.
+      // The rest of a compute node's buffers is on the heap. Other roles retain as much as they
+      // use.
       long poolBytes =
-          config.role() == NodeRole.NODE_ROLE_COMPUTE ? bufferBytes * 5 / 8 : bufferBytes;
+          config.role() == NodeRole.NODE_ROLE_COMPUTE ? bufferBytes * 5 / 8 : bufferBytes * 2;
       threads = own(new IoThreads(threadCount, poolBytes));
       NettyTransport.Options options =
           new NettyTransport.Options(

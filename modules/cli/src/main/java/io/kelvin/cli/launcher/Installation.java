@@ -19,9 +19,18 @@ public final class Installation {
     return Path.of(System.getProperty("java.home"), "bin", "java").toString();
   }
 
-  /** By default glibc keeps up to 8 arenas per core, each with its own free memory. */
+  /**
+   * By default glibc keeps up to 8 arenas per core, each with its own free memory, and keeps freed
+   * payload buffers in a fragmented heap.
+   */
   public static Map<String, String> getNodeEnvironment() {
-    return Map.of("CLASSPATH", getNodeClassPath(), "MALLOC_ARENA_MAX", "1");
+    return Map.of(
+        "CLASSPATH",
+        getNodeClassPath(),
+        "MALLOC_ARENA_MAX",
+        "1",
+        "MALLOC_MMAP_THRESHOLD_",
+        "131072");
   }
 
   /** Returns the server's jars alone, or this JVM's class path if no start script was used. */
