@@ -21,7 +21,8 @@ final class FullSizeArchive {
   static final long READINGS_PER_TILE = 6_000_000;
 
   private static final long ARCHIVE_READING_COUNT = 10_000_000 * READINGS_PER_TILE;
-  private static final int CHUNKS_PER_TILE = 368;
+  private static final int SECTIONS_PER_TILE = 16;
+  private static final int CHUNKS_PER_SECTION = 23;
   private static final int STORAGE_NODE_COUNT = 40;
   private static final int COMPUTE_NODE_COUNT = 200;
   private static final double TILE_DEGREES = 20;
@@ -29,7 +30,7 @@ final class FullSizeArchive {
 
   private FullSizeArchive() {}
 
-  /** Plans a global mean over tiles at random positions, with one section each. */
+  /** Plans a global mean over tiles at random positions, with 4 x 4 sections each. */
   static Planner planMean(int tileCount, int gridWidth) {
     return planMean(tileCount, gridWidth, createCluster(List.of()));
   }
@@ -79,15 +80,20 @@ final class FullSizeArchive {
           .addReplicaCounts(2)
           .addReplicaNodeNumbers(tile % STORAGE_NODE_COUNT)
           .addReplicaNodeNumbers((tile + 1) % STORAGE_NODE_COUNT)
-          .addSectionCounts(1)
-          .addFirstChunks(0)
-          .addChunkCounts(CHUNKS_PER_TILE)
-          .addReadingCounts(READINGS_PER_TILE)
-          .addBoxes(
-              PackedBox.pack(
-                  new Bounds(west, south, west + TILE_DEGREES, south + TILE_DEGREES, 0, 0)))
-          .addMinTimeMillis(0)
-          .addMaxTimeMillis(0);
+          .addSectionCounts(SECTIONS_PER_TILE);
+      for (int section = 0; section < SECTIONS_PER_TILE; section++) {
+        int row = section / 4;
+        double size = TILE_DEGREES / 4;
+        double left = west + size * (section % 4);
+        double bottom = south + size * row;
+        page.addFirstChunks(section * CHUNKS_PER_SECTION)
+            .addChunkCounts(CHUNKS_PER_SECTION)
+            .addReadingCounts(READINGS_PER_TILE / SECTIONS_PER_TILE)
+            .addBoxes(
+                PackedBox.pack(Bounds.normalize(left, bottom, left + size, bottom + size, 0, 0)))
+            .addMinTimeMillis(0)
+            .addMaxTimeMillis(0);
+      }
     }
     return page.build();
   }
