@@ -41,7 +41,9 @@ Drivers detect failures by themselves, with a longer timeout at that size.
 
 A new leader that counted nodes dead until it heard them would make every driver abandon its holders. So deaths are
 committed, and a new leader presumes the other nodes live for readers. It grants no memory until each compute node is
-heard or has timed out, and counts no replica on a node that it has not heard. A heartbeat says whether its process has
+heard or has timed out, or until two intervals have passed and it has heard ten for each silent one. (Without the second rule, queries
+waited in the queue until 7 s after the leader and 10 of 200 compute nodes were killed together; the gain has not been measured on
+machines.) It counts no replica on a node that it has not heard. A heartbeat says whether its process has
 been live, which spares a new inventory; after a catalog restore that claim is ignored.
 
 Incarnations are random, so they have no order, and the catalog rejects one that has been superseded. A delayed first

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.kelvin.coordinator.membership.Node;
 import io.kelvin.coordinator.query.QueryStatus;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
@@ -116,6 +117,18 @@ class QueryLifecycleTest {
     assertEquals(1, query.getRecord().getEpoch());
     assertEquals(QueryStatus.State.RUNNING, query.getStatus().state());
     assertTrue(cluster.await(query.reportSlices(1)).getNeedsFullReport());
+  }
+
+  @Test
+  void newLeaderGrantsMemoryBeforeAFewSilentNodesHaveTimedOut() {
+    TestCluster large = new TestCluster(3, 20);
+    large.ingestTiles(1);
+    FakeNode lost = large.computeNodes.getLast();
+    lost.kill();
+    large.electLeader(1);
+    CompletableFuture<ReserveMemoryResponse> grant = TestQuery.submit(large, "ada").reserveMemory();
+    assertEquals(19, large.await(grant).getNodesCount());
+    assertEquals(Node.State.PRESUMED_LIVE, large.getState(lost));
   }
 
   @Test

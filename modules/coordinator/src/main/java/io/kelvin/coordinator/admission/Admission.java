@@ -43,7 +43,7 @@ public final class Admission {
     /** Returns the live compute nodes that take new queries. */
     List<NodeInfo> getSchedulableComputeNodes();
 
-    /** Returns whether every registered compute node has sent a heartbeat or is counted dead. */
+    /** Returns whether nearly every compute node has sent a heartbeat or is counted dead. */
     boolean isComputeViewComplete();
   }
 

@@ -46,16 +46,21 @@ public final class Membership implements Admission.ComputeNodes {
 
   private static final int MAX_NAMED_NODE_COUNT = 20;
 
+  /** A new leader does not keep queries waiting for this few silent nodes per live one. */
+  private static final double MAX_UNHEARD_RATIO = 0.1;
+
   private final LeaderTerm term;
   private final FailureDetector detector;
   private final Map<String, Node> nodesById = new TreeMap<>();
   private final List<@Nullable Node> nodesByNumber = new ArrayList<>();
   private final Set<String> registeringNodeIds = new HashSet<>();
   private final List<Consumer<Node>> listeners = new ArrayList<>();
+  private final long startMillis;
   private long version;
 
   public Membership(LeaderTerm term) {
     this.term = term;
+    startMillis = term.getMillis();
     detector = new FailureDetector(term.getLoop());
     version = term.getRandom().nextLong(1, Long.MAX_VALUE / 2);
     for (NodeRecord record : term.getCatalog().getNodes()) {
@@ -173,8 +178,10 @@ public final class Membership implements Admission.ComputeNodes {
 
   @Override
   public boolean isComputeViewComplete() {
-    return nodesById.values().stream()
-        .noneMatch(node -> !node.isStorage() && node.state == Node.State.PRESUMED_LIVE);
+    int unheardCount = getComputeNodeInfos(node -> node.state == Node.State.PRESUMED_LIVE).size();
+    return unheardCount == 0
+        || (term.getMillis() - startMillis > 2 * detector.getIntervalMillis()
+            && unheardCount <= MAX_UNHEARD_RATIO * getLiveComputeNodes().size());
   }
 
   /** Registers the sender if needed, and returns it; a starting node is held until it is live. */
