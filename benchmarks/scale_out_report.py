@@ -12,11 +12,12 @@ BENCHMARKS = Path(__file__).resolve().parent
 def main() -> None:
     runs = pd.read_csv(BENCHMARKS / "results" / "scale_out.csv")
     smallest = runs.iloc[0]
+    runs = runs.sort_values("node_count")
     linear = runs.storage_count * smallest.million_readings_per_second / smallest.storage_count
     figure, axes = plt.subplots(figsize=(6, 4), layout="constrained")
     axes.loglog(runs.node_count, linear, "--", color="gray", label="linear in the storage nodes")
-    for drivers, group in runs.groupby("drivers"):
-        axes.loglog(group.node_count, group.million_readings_per_second, "o", label=f"drivers {drivers}")
+    for build, group in runs.groupby("build"):
+        axes.loglog(group.node_count, group.million_readings_per_second, "o", label=build)
     axes.set(xlabel="machines", ylabel="million readings per second", title="12 queries at once")
     axes.legend()
     figure.savefig(BENCHMARKS.parent / "docs" / "images" / "scale-out.png", dpi=100)

@@ -52,8 +52,7 @@ In a profile of planning 1 million tiles (167,000 tasks), placing every task for
 third of that was one loop-invariant call. The estimator now places an even sample of at least 8,192 tasks; the predicted time changed by
 0.04%, and the reservation by 20%. What remains is mostly cache misses in `TaskCutter`, which visits sections in curve order.
 
-The plan is not hierarchical: the driver holds every task, at about 350 bytes each. That heap is not reserved. A plan larger than the
-heap would end its driver and then each replacement, so it is now refused. Several large plans on one node can still end that node.
+That was not enough, and large queries are now [planned in windows](plan-windows.md).
 
 ## One node drove a whole burst
 
@@ -62,10 +61,36 @@ compute node was at 100%, and the leader's log showed 11 of the 12 drivers on it
 committed, so a burst saw every node as idle, and the preference for the latest driver's node chose the same one each time. With pending
 choices counted, the run took 59 s instead of 154 s; its JVMs were also warmer.
 
+## The tail of a large query
+
+One driver dispatched about 1,900 tasks a second, so the query with the most tasks ran alone at the end of each round.
+[Batches of tasks](task-batches.md) removed that tail, and raised 240 machines from 60% to 77% of linear.
+
+## What the tunnels cost
+
+Each machine recorded its CPU time by process and thread, its packets and its new connections once a second.
+
+| Suspect | Finding on 40 + 200 machines, in a warm round |
+|---|---|
+| Connections and handshakes | Not the cause: about 220 per storage node in the first round, and under 20 afterwards |
+| Tiny requests | Not the cause: the bytes per packet were alike at both sizes (34 and 40 KB; 26 and 30 KB in a later build) |
+| The leader | 0.3 cores, nearly all [heartbeats](liveness.md#cost), which are now limited to 600 a second |
+| Compute nodes | Two thirds idle |
+| Storage machines | Saturated at both sizes: 0.16 cores for Kelvin, 0.26 for the tunnel process, 0.2 in the kernel, and 0.2 to 0.3 taken by the host |
+
+`network_ceiling.py` then replayed the traffic without Kelvin. A storage machine delivered 254 MB/s to 25 readers and 169 MB/s to 200, so
+the network alone scales at 67%. With each reader using only 2 storage machines it delivered 221 MB/s (and 191 against 202 on other
+machines). So the loss comes with the number of peers, not with the size of the cluster.
+
+Wrong guess: larger tasks would raise the ratio further. With a third of the tasks, planning fell from 0.9 to 0.3 s, but the round stayed
+at 21 s while the small cluster gained 5%, and the ratio was 70%. That was another set of machines, and their speeds differ by more than that.
+
 ## Not solved
 
-- One driver on one core dispatched about 1,900 tasks a second, and the query with 106,000 tasks took 55 s. Whether the driver was the
-  limit was not profiled. Larger tasks, or drivers of drivers, are the options.
-- `auto` gave a query 52 to 208 of the 831 compute nodes. Forced strategies were not run at that size.
-- With capped links and cold caches, storage reached 59 to 81% of the cap. Cold reads that block the sending thread, and the tail of
-  the busiest node, are the guesses; neither was tested.
+- Placing each task on a compute node that reads from few storage nodes should recover most of the loss above. It was not built. It works
+  only for replicated plans, multiplies their merge, and gives up the choice of replica that evens out storage machines: the fastest sent 2.4
+  to 3.3 times as much as the slowest.
+- 1,000 machines have not been run since release 0.1.0. There the tunnels also set up each pair of peers on demand.
+- `auto` gives concurrent queries different subsets of a large cluster, so they share fewer scans there.
+- With capped links, `partitioned` and `hybrid` ended with 3 to 5 s of idle storage. The cause is unknown.
+- A small query whose driver died together with the leader took 11.5 s. The new leader waits for its own timeout before it replaces a driver.
