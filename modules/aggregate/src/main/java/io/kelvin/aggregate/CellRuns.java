@@ -11,14 +11,15 @@ import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
-import jdk.incubator.vector.VectorShuffle;
-import jdk.incubator.vector.VectorSpecies;
 
 /**
  * The runs of consecutive readings in one cell, within a batch.
  *
  * <p>Each update of a cell waits for the previous store to that cell, so on a coarse grid it is
  * faster to reduce a run in registers and update the cell once. See journal/accumulator-kernels.md.
+ *
+ * <p>The scans move lanes with index vectors, because a constant shuffle is loaded anew after each
+ * store to an array.
  */
 final class CellRuns {
   /** Longer runs are cut, which bounds their sums. */
@@ -35,17 +36,6 @@ final class CellRuns {
   /** The kernels are written for these sizes; smaller vectors have no fast compression. */
   private static final boolean HAS_KERNELS = INT_LANES == 8 || INT_LANES == 16;
 
-  // Each shuffle gives a lane the value of the lane that is 1, 2, 4 or 8 before it, or of lane 0.
-  private static final VectorShuffle<Integer> INTS_BY_1 = createShift(INTS, 1);
-  private static final VectorShuffle<Integer> INTS_BY_2 = createShift(INTS, 2);
-  private static final VectorShuffle<Integer> INTS_BY_4 = createShift(INTS, 4);
-  private static final VectorShuffle<Integer> INTS_BY_8 = createShift(INTS, 8);
-  private static final VectorShuffle<Long> LONGS_BY_1 = createShift(LONGS, 1);
-  private static final VectorShuffle<Long> LONGS_BY_2 = createShift(LONGS, 2);
-  private static final VectorShuffle<Long> LONGS_BY_4 = createShift(LONGS, 4);
-  private static final VectorShuffle<Integer> LAST_INT = INTS.shuffleFromOp(_ -> INT_LANES - 1);
-  private static final VectorShuffle<Long> LAST_LONG = LONGS.shuffleFromOp(_ -> DOUBLE_LANES - 1);
-
   /** The index of each run's last reading. */
   private final int[] lastIndices = new int[Workspace.LENGTH];
 
@@ -54,10 +44,6 @@ final class CellRuns {
   private int readingCount;
   private int runCount;
   private boolean isListed;
-
-  private static <E> VectorShuffle<E> createShift(VectorSpecies<E> species, int distance) {
-    return species.shuffleFromOp(lane -> Math.max(0, lane - distance));
-  }
 
   void findRuns(int[] readingCells, int readingCount, int accumulatorCount) {
     this.readingCells = readingCells;
@@ -152,16 +138,20 @@ final class CellRuns {
     VectorMask<Long> from1 = lanes.compare(VectorOperators.GE, 1);
     VectorMask<Long> from2 = lanes.compare(VectorOperators.GE, 2);
     VectorMask<Long> from4 = lanes.compare(VectorOperators.GE, 4);
+    LongVector back1 = lanes.sub(1);
+    LongVector back2 = lanes.sub(2);
+    LongVector back4 = lanes.sub(4);
+    LongVector last = lanes.broadcast(DOUBLE_LANES - 1);
     LongVector carry = LongVector.zero(LONGS);
     for (int index = 0; index < length; index += DOUBLE_LANES) {
       LongVector sums = LongVector.fromArray(LONGS, terms, index);
-      sums = sums.add(sums.rearrange(LONGS_BY_1), from1);
-      sums = sums.add(sums.rearrange(LONGS_BY_2), from2);
+      sums = sums.add(back1.selectFrom(sums), from1);
+      sums = sums.add(back2.selectFrom(sums), from2);
       if (DOUBLE_LANES > 4) {
-        sums = sums.add(sums.rearrange(LONGS_BY_4), from4);
+        sums = sums.add(back4.selectFrom(sums), from4);
       }
       sums.add(carry).intoArray(terms, index);
-      carry = carry.add(sums.rearrange(LAST_LONG));
+      carry = carry.add(last.selectFrom(sums));
     }
   }
 
@@ -187,6 +177,11 @@ final class CellRuns {
     VectorMask<Integer> from2 = lanes.compare(VectorOperators.GE, 2);
     VectorMask<Integer> from4 = lanes.compare(VectorOperators.GE, 4);
     VectorMask<Integer> from8 = lanes.compare(VectorOperators.GE, 8);
+    IntVector back1 = lanes.sub(1);
+    IntVector back2 = lanes.sub(2);
+    IntVector back4 = lanes.sub(4);
+    IntVector back8 = lanes.sub(8);
+    IntVector last = lanes.broadcast(INT_LANES - 1);
     IntVector carry = IntVector.zero(INTS);
     for (int index = 0; index < length; index += INT_LANES) {
       IntVector sums =
@@ -194,15 +189,14 @@ final class CellRuns {
               FloatVector.fromArray(FLOATS, values, index)
                   .mul(scale)
                   .convert(VectorOperators.F2I, 0);
-      sums = sums.add(sums.rearrange(INTS_BY_1), from1);
-      sums = sums.add(sums.rearrange(INTS_BY_2), from2);
-      sums = sums.add(sums.rearrange(INTS_BY_4), from4);
+      sums = sums.add(back1.selectFrom(sums), from1);
+      sums = sums.add(back2.selectFrom(sums), from2);
+      sums = sums.add(back4.selectFrom(sums), from4);
       if (INT_LANES > 8) {
-        sums = sums.add(sums.rearrange(INTS_BY_8), from8);
+        sums = sums.add(back8.selectFrom(sums), from8);
       }
-      sums = sums.add(carry);
-      sums.intoArray(target, index);
-      carry = sums.rearrange(LAST_INT);
+      sums.add(carry).intoArray(target, index);
+      carry = carry.add(last.selectFrom(sums));
     }
   }
 
@@ -220,21 +214,27 @@ final class CellRuns {
 
   /** Raises each key to the maximum of its run so far, or to an earlier key of the same cell. */
   private static void computeRunningMaxima(int[] cells, int[] keys, int length) {
+    IntVector lanes = IntVector.zero(INTS).addIndex(1);
+    IntVector back1 = lanes.sub(1).max(0);
+    IntVector back2 = lanes.sub(2).max(0);
+    IntVector back4 = lanes.sub(4).max(0);
+    IntVector back8 = lanes.sub(8).max(0);
+    IntVector last = lanes.broadcast(INT_LANES - 1);
     IntVector carryCell = IntVector.broadcast(INTS, -1);
     IntVector carryKey = carryCell;
     for (int index = 0; index < length; index += INT_LANES) {
       IntVector cell = IntVector.fromArray(INTS, cells, index);
       IntVector key = IntVector.fromArray(INTS, keys, index);
-      key = key.blend(key.max(key.rearrange(INTS_BY_1)), cell.eq(cell.rearrange(INTS_BY_1)));
-      key = key.blend(key.max(key.rearrange(INTS_BY_2)), cell.eq(cell.rearrange(INTS_BY_2)));
-      key = key.blend(key.max(key.rearrange(INTS_BY_4)), cell.eq(cell.rearrange(INTS_BY_4)));
+      key = key.blend(key.max(back1.selectFrom(key)), cell.eq(back1.selectFrom(cell)));
+      key = key.blend(key.max(back2.selectFrom(key)), cell.eq(back2.selectFrom(cell)));
+      key = key.blend(key.max(back4.selectFrom(key)), cell.eq(back4.selectFrom(cell)));
       if (INT_LANES > 8) {
-        key = key.blend(key.max(key.rearrange(INTS_BY_8)), cell.eq(cell.rearrange(INTS_BY_8)));
+        key = key.blend(key.max(back8.selectFrom(key)), cell.eq(back8.selectFrom(cell)));
       }
       key = key.blend(key.max(carryKey), cell.eq(carryCell));
       key.intoArray(keys, index);
-      carryCell = cell.rearrange(LAST_INT);
-      carryKey = key.rearrange(LAST_INT);
+      carryCell = last.selectFrom(cell);
+      carryKey = last.selectFrom(key);
     }
   }
 }
