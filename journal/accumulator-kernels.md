@@ -54,8 +54,8 @@ at 0.25 degrees, 1.78 against 1.36 at 0.05), and at 0.25 degrees it lost with AV
 ## Runs
 
 On a coarse grid many consecutive readings share a cell, and each update waits for the previous
-store. `CellRuns` lists the runs once per batch. Sums take a per-lane suffix sum and one horizontal
-reduction per run, which needs no shuffle, no compress and no loop of unpredictable length.
+store. `CellRuns` lists the runs once per batch. At first, sums took a per-lane suffix sum and one
+horizontal reduction per run; the second pass, below, replaced that.
 
 | With the first scatter loops | Without runs | With runs |
 |---|---|---|
@@ -64,7 +64,7 @@ reduction per run, which needs no shuffle, no compress and no loop of unpredicta
 | Maximum, 1 degree | 2.68 | 0.86 |
 | Mean, 0.2 degrees | 3.32 | 2.91 |
 
-These rows come from separate processes. Runs are listed from a mean length of 6. With 10, many
+These rows come from separate processes. Runs were listed from a mean length of 6. With 10, many
 batches of the 1-degree workload fell back to the scatter; 4 and 10 were otherwise within the noise.
 
 ## Best
@@ -85,9 +85,51 @@ are separate runs, and the gain in adding is within their noise.
   than any loop above.
 - Transparent huge pages made no difference beyond the noise.
 
-## What remains
+## Second pass, on recorded batches
 
-Fixed-point sums and counts on coarse and medium grids are near 1 ns. Histograms (2 to 4 ns), sums
-in two doubles (3.5) and `best` on fine grids (4 to 7) are not; on fine grids the limit is cache
-misses. Not tried: summing a batch's two fixed-point limbs in a small integer table before they
-enter the two doubles, and counting in the spare bits of a sum.
+The batches of every 40th task of the public queries were recorded on a cluster, joined to full batches, and replayed through two builds in
+one process, alternately. Times are ns per reading on one thread, while the machine's other vCPUs were busy; a sibling thread's load
+changes them by up to 2 times, so compare only within a row.
+
+| Query | Mean run | Before | After | What changed |
+|---|---|---|---|---|
+| 01: mean, 1 degree | 9.7 | 1.21 | 0.79 | Runs listed by vector compression; prefix sums in 32-bit lanes. With 64-bit lanes, 1.14 against 1.29 |
+| 02: max, 0.05 | 1.2 | 1.98 | 1.78 | Keys from float32; two operations if no value is negative or missing |
+| 03: sum, 0.1 | 1.8 | 1.11 | 1.00 | Conversion from float32; a vector scan for large elements |
+| 04: histogram, 0.25 | 3.9 | 1.78 | 1.48 | Bins in float32. A strided scatter then gave 1.03 against 1.20 |
+| 05: best, 0.025 | 1.0 | 5.77 | 5.45 | The first word is raised without a branch. Other runs gave from 0.8 to 1.1 times the old time, and one 1.56 |
+| 06: sum and count, 0.02 | 1.0 | 1.96 | 1.79 | As 03 |
+| 07: histogram of a float64 | 1.6 | 1.78 | 1.81 | Nothing |
+| 08: mean, 0.2 | 3.7 | 2.29 | 1.73 | As 01; runs are listed from a mean length of 3 |
+| 10: mean in two doubles | 4.4 | 4.48 | 3.46 | Runs; both limbs of a run in one update; no copy if nothing is missing |
+
+**The cost model.** On a busy core, a 512-bit operation took 0.28 ns and a load, add and store 0.6 to 0.8, aligned or not. So a pass costs by
+its operations and lanes, and 32-bit lanes are the main gain. A scalar update costs 0.45 (add) to 0.65 (max) on an idle core, against 0.35
+for only loading the cell.
+
+**Bins in float32.** The definition is in float64. Both formulas are monotonic, so comparing them at each edge proves that they agree for
+every float32. That holds when the range is narrow beside its distance from 0, or its edges are exact. Otherwise the float64 kernel runs.
+
+**Inlining spoiled the scatter.** The maximum at 0.05 degrees took 0.8 alone, but 1.9 to 2.9 after other queries had run in the process. C2 had
+inlined the loop beside others, and kept its counter in a vector register, with two moves around every use. With inlining forbidden it took
+0.8 to 1.3 in the same runs. The compiler directives now name these loops.
+
+**Task shape.** A task of query 02 touched 400,000 cells, with 3.5 readings each, because its chunks were ordered by tile. Merely loading each
+reading's cell then took 1.45, against 0.56 for a compact task. Chunks are now scanned along a space-filling curve.
+
+| Tried without gain | Result, against the strided scalar loop |
+|---|---|
+| `Unsafe` in place of the bounds check | 1.02 against 1.05 (query 02) |
+| Loading every 8th cell first, as a prefetch | 1.00 against 1.05. On the cluster, the time only moved to the loads |
+| Scalar loads, then a vector comparison and updates of the winners | 1.32 against 1.05; 54% of the readings win |
+| The same with a vector gather | 2.89 |
+| Dropping readings that a neighbour in the same cell exceeds | 1.25 against 1.05 |
+| Listing runs from a mean length of 2 | Query 03: 0.89 against 0.78. It is kept for more than two accumulators, which share the list: 24 against 29 for 20 aggregates, from a length of 1.5 |
+| An outer loop per 128 readings, in place of a mask that cuts runs | Query 01: 0.94 against 0.84 |
+| Listing `best`'s candidates by vector compression | 4 to 13% less, but a second path for processors without it |
+
+Not built: state in the stored 16-bit integers, because the catalog has no packing per snapshot and the keys cost only 0.05 to 0.1; tiled cell
+order, because a batch touches the same cache lines in either order; a count in the spare bits of a sum, which could save the 0.2 core-seconds
+of query 06's counter.
+
+@CLUSTER@

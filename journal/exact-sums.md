@@ -30,6 +30,15 @@ At first a denied reservation failed the query. That was wrong: admitted queries
 whole budget, and no plan can foresee one overflow. The table now moves to a mapped file. Its blocks
 are written before it is mapped, so that a full disk is an exception and not a fault.
 
+## Sums of many magnitudes
+
+With values from 1e-30 to 1e30, nearly every addition left a remainder for the hash table: 90 ns per reading on the cluster, in dependent
+cache misses and mispredicted branches. Choosing dense limbs from the dataset's statistics would charge every cell for one outlier, and would
+miss expressions of unknown range. So the choice is made at run time: once a block has an entry per 8 cells, whole batches go to a
+`LimbWindow`, which has the same limbs for every cell. An addition is then three integer additions, without a lookup or a branch. That takes
+21 ns, of which the additions are 9; the rest is the hash table before the switch and in merges, and `BigInteger` in the finish. The window
+has at most 32 limbs, and is refused without harm if the budget lacks room.
+
 ## Variance
 
 Welford's update depends on the order, so the state is the count and the exact sums of x and x^2. A

@@ -48,3 +48,18 @@ and 6.3 s to finish, and gave the right median.
 
 The last row is slow because most blocks get no page, and open their file for each batch. Keeping
 the files open would need a descriptor for each of thousands of blocks.
+
+## Narrowing before gathering
+
+Gathering all rows of a block scatters them over up to 32 MiB, and the quickselect then passes over each about three times. One counting
+pass into 32 buckets per cell is cheaper, so for one or two percentiles the work array has only 32 entries per cell. On a cluster, a median
+of 260 readings per cell went from 20 to 17 ns per reading in the workers, and the collector from 7 to 1.4, because the large work arrays
+had caused full collections. Then the first pass lost its test of candidates, and cell indices got vector kernels.
+
+| Grid | Add | Finish |
+|---|---|---|
+| One cell | 1.1 | 8.4 |
+| 1 degree | 1.2 | 7.6 |
+| 0.05 degrees | 2.1 | 17 |
+
+These are comparable with the table above only within the machine's noise, and the batches are now twice as long.

@@ -41,5 +41,15 @@ also checks the compressor in the tests.
 The guess that a bit shuffle would win on floats was wrong: it saves 3 to 10% on most of them, takes
 longer, and doubles the size of the 64-bin histogram.
 
-The shuffle works in 64-bit registers at 0.2 ns per byte, and is now half of the encoding time. A
-vector form could save at most 0.15 s of the benchmark's 32 core-seconds, and was not written.
+## A vector shuffle
+
+The first shuffle worked in 64-bit registers through `ByteBuffer`, and was half of the encoding time. It is now two or three passes that
+each separate even and odd bytes by narrowing 16-bit lanes, which every vector size can do. The frame is built in a buffer of the thread, and
+copied once. The bytes are the same. Both changes together, in ns per cell of real blocks, alternately in one process:
+
+| Query | Before | After |
+|---|---|---|
+| 02: float32 | 1.55 | 0.73 |
+| 03: float64 | 2.87 | 1.52 |
+| 04: 64 counts | 139 | 59 |
+| 06: float64 and a count | 4.85 | 2.41 |
