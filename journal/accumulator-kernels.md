@@ -132,4 +132,18 @@ Not built: state in the stored 16-bit integers, because the catalog has no packi
 order, because a batch touches the same cache lines in either order; a count in the spare bits of a sum, which could save the 0.2 core-seconds
 of query 06's counter.
 
-@CLUSTER@
+## Result, and what remains
+
+Core-seconds of a round of the 12 public queries, from async-profiler: everything that workers do after mapping, and the collector. The nodes
+ran on 4 of 32 vCPUs, the builds alternately, three times each. The new build also has the scanner's full batches and chunk order.
+
+| Set-up | 20aa34f | f387468 |
+|---|---|---|
+| 8 compute nodes, all queries at once | 4.76, 4.90, 4.91 | 3.92, 4.03, 3.86 |
+| The collector, in those rounds | 0.75, 0.71, 0.73 | 0.37, 0.49, 0.32 |
+| 2 compute nodes of 2 workers, the queries in four groups | 4.85, 4.64, 4.58 | 3.97, 3.68, 3.91 |
+
+An hour earlier, the same old build took 10.9 on the same vCPUs, and a build close to the new one 7.2 to 9.2, so the host's state matters
+more than this work. The gain is a fifth; the aim had been more than half. The guess that 2 ns per reading meant avoidable cache misses was
+mostly wrong: it was one scalar update per reading, on a busy host (probably through shared cores). These updates are now half of the time, at about 0.6 ns
+each for a maximum. On a fine grid nearly every reading has its own cell, and no vector form that was tried is faster.

@@ -37,7 +37,8 @@ cache misses and mispredicted branches. Choosing dense limbs from the dataset's 
 miss expressions of unknown range. So the choice is made at run time: once a block has an entry per 8 cells, whole batches go to a
 `LimbWindow`, which has the same limbs for every cell. An addition is then three integer additions, without a lookup or a branch. That takes
 21 ns, of which the additions are 9; the rest is the hash table before the switch and in merges, and `BigInteger` in the finish. The window
-has at most 32 limbs, and is refused without harm if the budget lacks room.
+has at most 32 limbs, and is refused without harm if the budget lacks room. Those times are from a busy host. On an idle one, all
+CPU time of the compute nodes fell from 41 to 45 ns per reading to 16 to 20 (three alternating runs of 42 million readings).
 
 ## Variance
 

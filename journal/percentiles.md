@@ -62,4 +62,5 @@ had caused full collections. Then the first pass lost its test of candidates, an
 | 1 degree | 1.2 | 7.6 |
 | 0.05 degrees | 2.1 | 17 |
 
-These are comparable with the table above only within the machine's noise, and the batches are now twice as long.
+These are comparable with the table above only within the machine's noise, and the batches are now twice as long. In three
+alternating runs, all CPU time of the compute nodes for that median fell from 21 to 27 ns per reading to 10 to 18, with the scanner's gains.
