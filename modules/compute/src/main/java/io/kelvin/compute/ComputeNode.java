@@ -72,7 +72,7 @@ public final class ComputeNode {
             runtime.getInfo(),
             loop,
             runtime.getTransport(),
-            runtime.createThreadPool("worker", config.coreCount()),
+            ThreadPriority.lowerThreads(runtime.createThreadPool("worker", config.coreCount())),
             runtime.createThreadPool("express", config.coreCount()),
             random,
             DataDirectory.createEmptyDirectory(config.dataDirectory().resolve("spill")),

@@ -29,6 +29,7 @@ record ExecutorResources(
         new IndexCache(budget.getIndexCacheBytes()),
         new TaskScheduler<>(
             getTaskSlotCount(context),
+            2 * context.node().getCoreCount(),
             MemoryBudget.TASKS_PER_CORE * context.node().getCoreCount(),
             runs -> new ScanJob(runs).run()),
         new SpeedMeter(),

@@ -85,6 +85,11 @@ final class FairQueue<T> {
     return findNextUser().findNextQuery().entries.element().item();
   }
 
+  /** Returns the query of {@link #getNext}. */
+  QueryFlow getNextFlow() {
+    return findNextUser().findNextQuery().flow;
+  }
+
   T removeNext() {
     UserState<T> user = findNextUser();
     QueryState<T> query = user.findNextQuery();

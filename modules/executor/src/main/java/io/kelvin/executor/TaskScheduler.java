@@ -13,12 +13,22 @@ final class TaskScheduler<T> {
   private final FairQueue<T> tasks = new FairQueue<>();
   private final ScanMatcher<T> matcher;
   private final Function<List<T>, CompletableFuture<?>> startJob;
-  private int freeSlotCount;
+  private final int slotCount;
+  private final int expressSlotCount;
+  private final ActiveFlows runningFlows = new ActiveFlows();
   private boolean isStarting;
 
-  /** A job has a slot until the future from {@code startJob} completes. */
-  TaskScheduler(int slotCount, int maxGroupSize, Function<List<T>, CompletableFuture<?>> startJob) {
-    freeSlotCount = slotCount;
+  /**
+   * A job has a slot until the future from {@code startJob} completes. The further {@code
+   * expressSlotCount} slots are for queries that would wait for a far larger one.
+   */
+  TaskScheduler(
+      int slotCount,
+      int expressSlotCount,
+      int maxGroupSize,
+      Function<List<T>, CompletableFuture<?>> startJob) {
+    this.slotCount = slotCount;
+    this.expressSlotCount = expressSlotCount;
     matcher = new ScanMatcher<>(maxGroupSize);
     this.startJob = startJob;
   }
@@ -43,13 +53,17 @@ final class TaskScheduler<T> {
       return;
     }
     isStarting = true;
-    while (freeSlotCount > 0 && !tasks.isEmpty()) {
-      freeSlotCount--;
+    while (!tasks.isEmpty() && runningFlows.getCount() < slotCount + expressSlotCount) {
+      QueryFlow flow = tasks.getNextFlow();
+      if (runningFlows.getCount() >= slotCount && !runningFlows.hasFarLargerThan(flow)) {
+        break;
+      }
+      runningFlows.add(flow);
       startJob
           .apply(removeNextGroup())
           .whenComplete(
               (value, failure) -> {
-                freeSlotCount++;
+                runningFlows.remove(flow);
                 startJobs();
               });
     }

@@ -25,9 +25,6 @@ final class Workers {
   /** A scan lets the urgent jobs of its own and of slightly larger queries pass. */
   private static final double SCAN_DEFERRAL_MILLIS = 40;
 
-  /** A query of at most a quarter of another's size may take a core from it. */
-  private static final double EXPRESS_RANK_DIFFERENCE = 2;
-
   private record Job(long deadlineMillis, long sequence, Runnable action) {}
 
   private final Executor threads;
@@ -41,8 +38,8 @@ final class Workers {
   private long nextSequence;
   private long lastProgressMillis;
 
-  /** The size ranks of the workers' queued and running jobs. */
-  private final Queue<Double> pendingRanks = new PriorityQueue<>(Comparator.reverseOrder());
+  /** The queries of the workers' queued and running jobs. */
+  private final ActiveFlows pendingFlows = new ActiveFlows();
 
   private int expressJobCount;
 
@@ -76,7 +73,7 @@ final class Workers {
   }
 
   private boolean isIdle() {
-    return pendingRanks.isEmpty() && expressJobCount == 0;
+    return pendingFlows.getCount() == 0 && expressJobCount == 0;
   }
 
   private <T> CompletableFuture<T> submit(QueryFlow flow, double deferralMillis, Supplier<T> job) {
@@ -84,17 +81,15 @@ final class Workers {
       lastProgressMillis = loop.getMillis();
     }
     CompletableFuture<T> future = new CompletableFuture<>();
-    if (expressJobCount < threadCount
-        && !pendingRanks.isEmpty()
-        && flow.sizeRank + EXPRESS_RANK_DIFFERENCE <= pendingRanks.element()) {
+    if (expressJobCount < threadCount && pendingFlows.hasFarLargerThan(flow)) {
       expressJobCount++;
       expressThreads.execute(() -> runJob(job, future, () -> expressJobCount--));
       return future;
     }
-    pendingRanks.add(flow.sizeRank);
+    pendingFlows.add(flow);
     long deadlineMillis =
         loop.getMillis() + (long) (deferralMillis + DEFERRAL_MILLIS_PER_DOUBLING * flow.sizeRank);
-    Runnable action = () -> runJob(job, future, () -> pendingRanks.remove(flow.sizeRank));
+    Runnable action = () -> runJob(job, future, () -> pendingFlows.remove(flow));
     synchronized (this) {
       jobs.add(new Job(deadlineMillis, nextSequence++, action));
     }

@@ -19,7 +19,8 @@ class TaskSchedulerTest {
 
   private record Task(QueryFlow flow, int index) {}
 
-  private final TaskScheduler<Task> scheduler = new TaskScheduler<>(SLOT_COUNT, 4, this::startJob);
+  private final TaskScheduler<Task> scheduler =
+      new TaskScheduler<>(SLOT_COUNT, 0, 4, this::startJob);
   private final List<List<Task>> startedJobs = new ArrayList<>();
   private final Queue<CompletableFuture<Boolean>> runningTasks = new ArrayDeque<>();
   private final List<QueryFlow> startedFlows = new ArrayList<>();
@@ -42,6 +43,17 @@ class TaskSchedulerTest {
     finishTasks(100);
     int longCount = Collections.frequency(startedFlows, longQuery);
     assertTrue(longCount > SLOT_COUNT && longCount < 25, "tasks of the long query: " + longCount);
+  }
+
+  @Test
+  void onlyAFarShorterQueryGetsAnExpressSlot() {
+    TaskScheduler<Task> express = new TaskScheduler<>(1, 1, 4, this::startJob);
+    QueryFlow longQuery = new QueryFlow("ada", 20);
+    QueryFlow shortQuery = new QueryFlow("ada", 1);
+    for (QueryFlow flow : List.of(longQuery, longQuery, shortQuery, shortQuery)) {
+      express.submit(flow, 0.1, null, new Task(flow, 0));
+    }
+    assertEquals(List.of(longQuery, shortQuery), startedFlows);
   }
 
   @Test
