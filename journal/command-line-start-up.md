@@ -3,8 +3,8 @@
 ## Problem
 
 Twelve `kelvin query` processes share 16 cores with the cluster, and all must end within about 2 s. Every 100 ms of CPU in
-one process is then 4% of the machine. The goal was 150 ms of wall time for a small query. **It was missed:** the median is
-about 190 ms, including the query itself.
+one process is then 4% of the machine. The goal was 150 ms of wall time for a small query. The first design missed it, at about
+190 ms including the query itself; [the second](#without-http-and-json-libraries) is just above it on a busy machine.
 
 All figures are from JDK 25 on a shared 32-core virtual machine with a load average of 2 (first table) to 48. Variants ran
 alternately, so compare within a table only.
@@ -23,8 +23,8 @@ Medians of 10 runs of a program that does only the one thing; Serial GC, C1 only
 | One GET on a plain socket | 101 / 132 | 80 / 119 |
 
 The guess was that the cache would make picocli cheap. It does nothing for it: picocli is Java 5 bytecode, which JDK 25
-leaves out of the cache ("Old class has been linked"). Commons CLI replaced it. A hand-written HTTP client would save 3 ms
-of wall time over `HttpURLConnection`, which does not pay for its code.
+leaves out of the cache ("Old class has been linked"). Commons CLI replaced it. This table suggested that a hand-written HTTP
+client would save only 3 ms. That was wrong: it measures one request, and a large query makes over a hundred.
 
 ## The real command
 
@@ -65,9 +65,37 @@ Against 182 / 263 ms:
 
 `-Xint`, transparent huge pages and `-XX:-UseContainerSupport` gained nothing either.
 
-What remains in a profile: the JVM itself and C1, about half; `BigDecimal`'s static initializer, which Jackson triggers,
-15 ms; the service lookup, 10 ms. A hand-written JSON parser would remove the 15 ms, and was rejected to keep parsing in a
-library. A result of 78 MB in 126 files raises the CPU time to about 600 ms.
+## Without HTTP and JSON libraries
+
+The 12 commands of a round took 5.8 core-seconds. A profile of the largest download (56 MB, 64 slices) gave 31% to C1 and 28% to the main
+thread, most of that in about 65 long polls. The kernel's copies, the only necessary work, were 13%. `HttpURLConnection` cost about 1 ms
+per request while interpreted, and a service lookup of 10 ms. Jackson triggers `BigDecimal`'s static initializer, which squares large
+integers for 15 ms and gets `BigInteger` compiled.
+
+CPU ms of one command on 4 of 32 vCPUs of a shared AMD EPYC. Each row includes those above it. The first two rows are 2 to 4 runs, and
+the others medians of 13 alternating runs, in which the first row took 190.
+
+| Change | Query 12 | Query 06 |
+|---|---|---|
+| Before | 180 to 185 | 552, 553 |
+| `HttpCall` on plain sockets, and a 128 KiB buffer from socket to file | 154 to 186 | 396 to 443 |
+| `JsonReader` in place of Jackson | 156 | |
+| `-XX:CompileThresholdScaling=10`, or 30 (20 is chosen) | 130, 123 | 363 to 369 at 20, with Jackson |
+| `-Xint` instead | 120 | 391, 399 with Jackson |
+
+`-XX:-AOTCacheParallelRelocation` by itself took 156 to 145 ms, and is on. The higher thresholds had gained little before, while more code
+was hot. `-Xint` would make TLS and long listings very slow. The JVM's own start, about 50 ms, is what remains.
+
+Two changes on the server cut the number of requests. They were not measured apart.
+
+- **Batches of finished slices.** The driver reported each slice at once, and each report woke the long poll, at the price of a read barrier
+  and a status to parse. A batch now waits until it is a third of the unfinished slices, which makes about 15 reports of 64. A fixed delay was
+  rejected, because it would hold back the last slices, whose download is the tail of the wait.
+- **`Kelvin-Leader`.** Two thirds of the clients talk to a follower, which forwarded every poll. They now move to the leader after the first reply,
+  unless the leader has failed them in the last 20 s.
+
+On 16 vCPUs of an idle machine, the 12 commands now take 2.7 to 2.9 core-seconds, through the checkout's script, and the coordinators about 1.
+The goals were 2.5 and 0.6. Fewer files per result were not tried: opening all 1,700 costs about 0.1 core-seconds.
 
 ## Training
 

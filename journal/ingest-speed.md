@@ -72,6 +72,31 @@ memory that had never been touched, was CPU-bound, and its storage nodes used 11
 touches predicts. The second used 328 s of CPU against 414 s for `baseline`, but left half of the cores idle. It followed the deletion of 22 GB on a
 disk mounted with `discard`, so the disk may have been the limit there; that was not measured.
 
+## The disk is what varies
+
+Three more ingests on 16 vCPUs of an idle machine, two of them with `vmstat`. Compute nodes no longer give their control path to C2
+([jit-warm-up.md](jit-warm-up.md)); the encoder is unchanged.
+
+| State of the machine | Wall, s | CPU, s: client, compute, storage, coordinators |
+|---|---|---|
+| After an earlier ingest was deleted | 24.8 | 167, 96, 50, 20 |
+| Just after generating 13 GB of granules, and `sync` | 40.4 | 177, 114, 110, 19 |
+| The same without `sync` | 50.5 | 188 in the client |
+
+The first run keeps the 16 cores busy and writes 1.1 GB/s. In the second, the virtual disk took only 440 MB/s for 24 s, with 20 threads blocked, and then
+950 MB/s. No saving of CPU shortens such a run: two replicas are 22 GB, and the spool never reaches the disk.
+
+The client needs 2.8 s for its first tile, until C2 has compiled the encoder. Nothing shortened that. 640 granules to a server that discards them, on 4 shared vCPUs,
+one run each:
+
+| Client | First tile, s | Wall, s | CPU, s |
+|---|---|---|---|
+| As built, twice | 2.8, 2.8 | 8.8, 9.0 | 30.5, 31.4 |
+| C2 only for the encoder and the readers | 3.5 | 9.1 | 28.1 |
+| That, without vector bounds checks | 3.0 | 8.5 | 26.4 |
+| That, with the encoder's thresholds x 0.1 | 2.5 | 15.3 | 54.6 |
+| That, with all thresholds x 0.1 instead | 3.9 | 10.0 | 31.1 |
+
 ## Not built
 
 - Sending a client's tiles through fewer compute nodes would save their compilation, but a small node admits only 4 uploads at a

@@ -7,7 +7,7 @@ per operation until C2 has compiled it, every JVM compiles everything, and real 
 
 ## Warm-up before joining
 
-`KernelWarmup` runs six queries on three generated tiles, including rows, merging and encoding, until a round stops allocating. It runs
+`KernelWarmup` runs eight queries on five generated tiles, including rows, shared scans, merging and encoding, until its allocation stops falling. It runs
 before the node joins, and `cluster start` therefore waits for it. A background warm-up was not built: a node that takes tasks early runs them
 tens of times slower, and delays the whole query. The price is about 7 CPU-seconds per node; a cluster of 8 nodes on 6 busy cores started in
 9 to 14 s instead of 6. Nodes under 64 MiB skip it, since they exist to run by the hundred on one machine.
@@ -51,11 +51,57 @@ The memory fell because nodes above 256 MiB now charge up to 64 MiB more of thei
 | Experiment | Result |
 |---|---|
 | No uncommon traps (`PerMethodTrapLimit=0`, `PerBytecodeTrapLimit=0`) | The scan took 1.5 times as long, the costly expression 2.7 times |
-| Netty, Protobuf, executor and driver compiled by C1 only | C2 fell from 3.1 to 0.6 s in round 4, while the event loops and C1 rose by 0.8 s. The gain is temporary and the loss is not |
+| Netty, Protobuf, executor and driver compiled by C1 only | C2 fell from 3.1 to 0.6 s in round 4, while the event loops and C1 rose by 0.8 s. It was dropped then, and adopted later (below) |
 | The AOT cache of large clusters, with method profiles | Compute nodes took 43.5 s in round 1 against 46.7, which is within the noise |
+
+## C2 for the kernels only
+
+The compilers still took 5 core-seconds in round 6. By compilation time, 54% of C2's work during queries was the control path, and nearly all of it
+from round 4 on. A method that runs once per task needs about 25 rounds to reach C2's threshold, and runs with profiling until then.
+
+Variants ran side by side in one cluster, two of the 8 compute nodes each, on 4 of 32 vCPUs of a shared AMD EPYC. The figures are core-seconds
+of all threads but the workers and the collector, scaled to 8 nodes, from one run. Differences under 1.5 are noise.
+
+| Variant | Round 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| Before | 81.6 | 33.1 | 26.8 | 23.2 | 21.8 | 17.4 |
+| C2 only for listed classes, all thresholds x 0.1 | 74.3 | 27.8 | 17.1 | 19.5 | 19.0 | 17.2 |
+| That, with Netty and the transport listed | 82.5 | 30.2 | 21.0 | 18.6 | 18.7 | 16.7 |
+| **C2 only for listed classes, profiling starts as usual and ends at x 0.1** | 75.2 | 26.7 | 20.2 | 18.3 | 20.6 | 17.6 |
+
+In another such run, the list alone, at the usual thresholds, took C2 from 12.1 to 1.0 in round 3, and raised the event loops from 11.3 to 16.4; by
+round 6 the gap in the loops was 2. C2 without inlining for the control path was worse than both, at 19.1 in round 6 against 15.6 and 14.2.
+
+**This is a trade-off.** The event loops stay about 15% slower for good, and from about round 7 the old setting would be ahead by up to 2 core-seconds
+a round. Against that, the kernels no longer queue behind the control path, and a node that serves a few hundred queries a day does not
+run profiling code for days. Listing Netty gains about 0.7 in the long run, and costs 3 to 4 in each of the first two rounds; it is left out. The last row was
+chosen over the second because it takes about 10 MiB less ([jvm-sizing.md](jvm-sizing.md)).
+
+A wrong pattern in the directives file only prints an error and is skipped: a wildcard may stand only at either end of a class name.
+
+## Fewer recompilations
+
+Half of the kernels' compilation in round 1 was recompilation. `-Xlog:deoptimization` showed class checks, because the warm-up had two classes of sink and
+one kind of buffer per call, and untaken branches, because it had no swath near a pole or at night. With those added, and without profiled loop
+predicates, one node had 43 deoptimizations in its first three rounds instead of 121. The two changes were not measured apart. The warm-up takes 6.1
+against 6.6 s on two idle cores, and reaches its limit of 8 s when a whole cluster starts on 16.
+
+## Boxing that remains
+
+In about half of all JVMs one optimized kernel still allocates a vector per iteration. `FloatVector.mul(float)` and the conversions have one type
+profile for all callers. When the half-width species is its most frequent receiver, C2 inlines both classes, and keeps the box. The warm-up then never
+reached its allocation limit, so it now also ends after 80 rounds without progress. Four JVMs per row:
+
+| Option | JVMs that box | CPU ms per 100 warm-up rounds |
+|---|---|---|
+| None (chosen) | 2 | 774 and 790; 753 and 757 for those that box |
+| `-XX:-UseBimorphicInlining` | 0 | 846 to 920 |
+| `-XX:+IncrementalInlineForceCleanup` | 4 | 748 to 764 |
+| `-XX:TypeProfileLevel=0` | 3 | |
+| `-XX:Tier3DelayOn=1000` | 1 | |
+| Longer profiling of the Vector API | 4 | |
 
 ## What remains
 
-Round 1 still costs compute nodes about twice a later round. Most of the excess is compiling and interpreting the control path (transport,
-executor, driver, planner), which the warm-up does not run; that would need a whole query through a node's own sockets. Callers in the scan are
-also still recompiled two or three times for branches that the warm-up's tiles do not take.
+The compilers take about 2 core-seconds in round 6, half of it C1; the goal was 1. On 16 vCPUs of an idle machine the first four rounds took 5.0, 3.2, 3.0 and
+3.0 s. A warm-up of the control path was not built: it needs a stand-in for the leader and for storage inside every compute node, and would shorten only round 1.

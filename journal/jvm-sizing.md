@@ -30,6 +30,27 @@ half times, since three quarters of them can be on the heap and three quarters d
 afterwards. Cutting more would let a node whose budget is fully reserved run out of heap, which is worse than the miss; the
 rest has to come from the accumulators' share of the budget.
 
+## Nodes of 256 MiB
+
+One such node of 200 had peaked at 467 MiB, against a limit of 456. A harder load shows the miss on every node: the 12 public queries at once on the
+full dataset, on 8 nodes with two workers each. The figures are the range of the 8 peaks in MiB, after two or three rounds, from one run each. Other
+changes arrived between the rows.
+
+| Change | Peak |
+|---|---|
+| Before, with native memory tracking | 487 to 502 |
+| The payload pool counts buffers in use against its limit, now 5/8 of the buffers; 8 MiB less heap; one code heap; no C2 for the parser of tile pages | 449 to 455 |
+| Profiling starts after 200 calls instead of 20; 4 MiB less heap | 433 to 439 |
+| The same, on a later build whose rounds are twice as fast | 439 to 457 |
+| That, with `-XX:C1MaxInlineSize=12` (dropped) | 438 to 451 |
+| **That, with `MALLOC_MMAP_THRESHOLD_=131072` instead** | **431 to 439** |
+
+The pool had kept a whole buffer budget of unused buffers, so direct memory peaked at 73 MiB; now it peaks at 46. The last 20 MiB were first blamed on
+C2, but its largest compilation during queries takes 13 MiB. They were freed buffers: glibc raises its mapping threshold after the first free, and its heap
+then fragments between trims. The fixed threshold costs about 0.3 core-seconds of page faults a round. Nodes of 1 GiB peak at 1,171 to 1,177 MiB.
+
+The accumulators keep their 192 MiB, since less would refuse queries that run today.
+
 ## AOT caches
 
 A cache per role is recorded from a small cluster that ingests and runs queries. With `-XX:ArchiveRelocationMode=0` all

@@ -45,4 +45,30 @@ and 12 slices to 3 and 1 (256 x 256 tiles). Its time was not measured by itself.
 round would do. The tenth percentile of 150 runs was 56 and 50 ms before, and 59 and 47 ms after; for query 11, 97 and 77 against 97 and
 85 ms. That is noise, so the minimum stayed.
 
-The end-to-end times have not been measured again on a quiet machine with these changes.
+## Fewer blocks and slices
+
+On 16 vCPUs of an idle machine, queries 12 and 11 then took 46 and 94 ms, and 9 runs were as fast as 40, so warm-up was not the limit. A slice costs the
+Python client 1.5 to 2.5 ms, and a small task costs the nodes about 2 ms of CPU in four or five reads. Medians in ms, on 4 shared vCPUs:
+
+| Floors under `auto` | Query 12 | Query 11 |
+|---|---|---|
+| Before | 45 | 104 |
+| 2^18 readings per task | 43 | 107 |
+| That, 2^22 readings per slice, and blocks of 256 KiB | 36 | 97 |
+
+A slice now has at least 2^21 readings, and a query with less than a slice per node has blocks of at least 256 KiB. With these and the other changes of
+the release, the idle machine gives 34 and 55 ms (medians of 13 and 7). **Query 12 still misses its 25 ms.** Its execution takes 18 ms, and the rest is
+acceptance (5), planning and reservation (6), and the report, the commit and the download.
+
+Nothing else in the plan's shape matters. On the idle machine:
+
+| Variant | Query 12: tasks, nodes | ms | Query 11: tasks, nodes | ms |
+|---|---|---|---|---|
+| As built | 29, 4 | 34 | 75, 4 | 55 |
+| Two more tasks in flight per core | 29, 4 | 33 | 75, 4 | 55 |
+| 2^18 readings per task | 11, 3 | 32 | 43, 4 | 59 |
+| 2^19 readings per task | 6, 2 | 33 | 22, 4 | 56 |
+| 2^17 per task, one more in flight, as many nodes as possible | 21, 4 | 33 | 75, 8 | 54 |
+
+A floor on the task size also made the calibration less exact, by 22% on one synthetic query, so it failed a second time. Returning from Python before the
+final commit was not built: the last download ends only 1 to 2 ms before it.
