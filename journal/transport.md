@@ -48,8 +48,8 @@ byte, which is near the noise. Fixed socket buffers gain nothing over the kernel
 | 8,000 bytes | 1.5 to 1.7 | 1.3 to 1.8 |
 | 250,000 bytes | 0.45 to 0.52 | 0.69 to 0.75 |
 
-A response whose mean range is under 8 KiB, such as tile indexes, is therefore read into one buffer. At most 4 MiB is held that way,
-so that slow readers cannot fill a storage node; beyond it, `sendfile` is used.
+A response whose mean range was under 8 KiB, such as tile indexes, was therefore read into one buffer. That path went when all ranges
+became one write (see [below](#the-cost-is-per-request)).
 
 ## The roofline
 
@@ -105,3 +105,47 @@ tried on the 12 queries (6 compute nodes on 12 shared vCPUs; core-seconds per ro
 
 The guess was that the fixed cost of a request or a range dominates. Longer ranges save under a tenth on storage nodes, and the workers
 lose that again, because a task then touches more cells than its core's cache holds.
+
+## The cost is per request
+
+With 10.2 GB a round, storage nodes' bulk threads still took 8.4 core-seconds, compute nodes' 5.2 and their `query` loops 6.0. The figures
+here are for the 12 queries on 3 + 4 + 8 nodes that share 4 of 32 vCPUs of an AMD EPYC; rounds of one build differ by about 10%.
+
+The floor, from a C program on the same files with blocking sockets, in ns a byte:
+
+| Socket | Range | Request | Sender | Receiver |
+|---|---|---|---|---|
+| TCP | 30 KB | 250 KB | 0.26 | 0.24 |
+| TCP | 30 KB | 3 MB | 0.22 | 0.17 |
+| TCP, `splice` through a pipe | 30 KB | 1 MB | 0.19 | 0.18 |
+| TCP | 120 KB | 1 MB | 0.17 | 0.17 |
+| Unix domain | 30 KB | 1 MB | 0.14 | 0.18 |
+
+A storage node spent 4.8 s in user mode for 333,000 ranges, and the guess was Netty's objects and pipeline call for each. Sending all ranges
+from one loop of native `sendfile` calls (`RangeRegion`) saved only 0.5 s. Counting system calls then showed about one wake-up and 270
+microseconds of user time per request, spread evenly over hundreds of methods: `processReady` alone took 4 microseconds a call. The likely
+cause, which could not be confirmed without hardware counters, is that workers evict a network thread's code and data between two
+requests. The earlier test of larger requests had found nothing because a task had under 1 MiB for each storage node anyway.
+
+Core-seconds a round. Each row includes those above it; the third and fourth also include changes to the workers and the JIT options.
+
+| Change | GB | Requests | Storage, bulk | Compute, bulk | `query` loop |
+|---|---|---|---|---|---|
+| Before | 10.2 | Not counted | 8.4 | 5.2 | 6.0 |
+| One write per response; a task prefers a replica that it already asks; checksums and index parsing on the bulk thread | 10.2 | Not counted | 8.0 | 6.3 | 5.9 |
+| Shared scans | 7.9 | 12,400 | 6.3 | 5.6 | 5.1 |
+| Larger tasks, and requests of 4 MiB | 8.4 | 6,800 | 4.4, 4.7 | 4.1, 4.5 | 3.7, 3.9 |
+| Frame heads in a buffer of the thread; shared column tables; no structural check of a stored index | 8.4 | | 3.9, 4.3 | 3.6, 4.3 | 3.3, 3.8 |
+| Not kept: Unix domain sockets | 8.5 | 7,000 | 3.7 to 3.9 | 4.5, 4.6 | 4.1, 4.2 |
+
+- The checksums cost the bulk thread 0.5 s. They were moved there to spare the workers a pass over bytes that had left the cache, but the
+  workers' time did not fall (29.5 s and 30.7 s), presumably because the decoder then takes the same misses. The move stays, since a
+  scan can no longer fail halfway on a corrupt range.
+- The last kept row is within the noise in total. In the profile, Netty's buffers fell from 0.59 to 0.32 s and the format module's code from 0.21 to 0.10 s.
+- Unix domain sockets saved the sender 0.4 s and cost the receiver as much.
+- C1 allocates a capturing lambda through a native call. Letting C2 compile `DirectMethodHandle.allocateInstance` moved that time (0.08 s on
+  the `query` loops) and did not remove it.
+- Tile indexes are not kept for a later query with `"cache": false`, which promises to ignore all caches. Fetching the indexes of
+  waiting tasks in bulk would save an estimated fifth of the requests, and was not built.
+
+What remains is 4.4 s in the kernel, against 3.3 s for the C program, and about 4 s of user time in the bulk threads.
