@@ -68,7 +68,7 @@ Against 182 / 263 ms:
 ## Without HTTP and JSON libraries
 
 The 12 commands of a round took 5.8 core-seconds. A profile of the largest download (56 MB, 64 slices) gave 31% to C1 and 28% to the main
-thread, most of that in about 65 long polls. The kernel's copies, the only necessary work, were 13%. `HttpURLConnection` cost about 1 ms
+thread, most of that in about 65 long polls. The kernel's copies, the only necessary work, were 12%. `HttpURLConnection` cost about 1 ms
 per request while interpreted, and a service lookup of 10 ms. Jackson triggers `BigDecimal`'s static initializer, which squares large
 integers for 15 ms and gets `BigInteger` compiled.
 

@@ -69,10 +69,10 @@ of all threads but the workers and the collector, scaled to 8 nodes, from one ru
 | That, with Netty and the transport listed | 82.5 | 30.2 | 21.0 | 18.6 | 18.7 | 16.7 |
 | **C2 only for listed classes, profiling starts as usual and ends at x 0.1** | 75.2 | 26.7 | 20.2 | 18.3 | 20.6 | 17.6 |
 
-In another such run, the list alone, at the usual thresholds, took C2 from 12.1 to 1.0 in round 3, and raised the event loops from 11.3 to 16.4; by
+In another such run, whose baseline also logged its compilations, the list alone, at the usual thresholds, took C2 from 12.1 to 1.0 in round 3, and raised the event loops from 11.3 to 16.4; by
 round 6 the gap in the loops was 2. C2 without inlining for the control path was worse than both, at 19.1 in round 6 against 15.6 and 14.2.
 
-**This is a trade-off.** The event loops stay about 15% slower for good, and from about round 7 the old setting would be ahead by up to 2 core-seconds
+**This is a trade-off.** The event loops stay up to 20% slower for good, and from about round 7 the old setting would be ahead by up to 2 core-seconds
 a round. Against that, the kernels no longer queue behind the control path, and a node that serves a few hundred queries a day does not
 run profiling code for days. Listing Netty gains about 0.7 in the long run, and costs 3 to 4 in each of the first two rounds; it is left out. The last row was
 chosen over the second because it takes about 10 MiB less ([jvm-sizing.md](jvm-sizing.md)).
@@ -83,8 +83,8 @@ A wrong pattern in the directives file only prints an error and is skipped: a wi
 
 Half of the kernels' compilation in round 1 was recompilation. `-Xlog:deoptimization` showed class checks, because the warm-up had two classes of sink and
 one kind of buffer per call, and untaken branches, because it had no swath near a pole or at night. With those added, and without profiled loop
-predicates, one node had 43 deoptimizations in its first three rounds instead of 121. The two changes were not measured apart. The warm-up takes 6.1
-against 6.6 s on two idle cores, and reaches its limit of 8 s when a whole cluster starts on 16.
+predicates, one node had 43 deoptimizations in its first three rounds instead of 121. The two changes were not measured apart. The warm-up takes 6 to
+7 s on two idle cores, as before, and reaches its limit of 8 s when a whole cluster starts on 16.
 
 ## Boxing that remains
 
