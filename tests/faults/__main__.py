@@ -120,7 +120,9 @@ def run_command(arguments: argparse.Namespace) -> bool:
     if arguments.command == "load":
         run_remote_load(arguments)
     elif arguments.command == "random":
-        options = Options(arguments.replicas + 2, arguments.replicas, arguments.tls)
+        options = Options(
+            storage_count=arguments.replicas + 2, replica_count=arguments.replicas, uses_tls=arguments.tls
+        )
         run_random_faults(directory, arguments.seconds, arguments.seed, options)
     else:
         testbed = Testbed(directory, SCENARIO_OPTIONS.get(arguments.names[0], Options()))

@@ -32,7 +32,7 @@ def select_distribution() -> None:
         os.environ["KELVIN_COMMAND"] = str((repository / "build/current/bin/kelvin").resolve())
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, kw_only=True)
 class Options:
     storage_count: int = 4
     replica_count: int = 2
