@@ -44,6 +44,7 @@ changes arrived between the rows.
 | The same, on a later build whose rounds are twice as fast | 439 to 457 |
 | That, with `-XX:C1MaxInlineSize=12` (dropped) | 438 to 451 |
 | **That, with `MALLOC_MMAP_THRESHOLD_=131072` instead** | **431 to 439** |
+| The same, with express slots for short queries | 436 to 442 |
 
 The pool had kept a whole buffer budget of unused buffers, so direct memory peaked at 73 MiB; now it peaks at 46. The last 20 MiB were first blamed on
 C2, but its largest compilation during queries takes 13 MiB. They were freed buffers: glibc raises its mapping threshold after the first free, and its heap
