@@ -57,7 +57,9 @@ The scrub, at 8 MiB/s, then took a sixth of a capped disk. While reads outpace i
 
 - A query that needs 1.4 s of the links spends 0.45 s or more outside that: starting the command, planning, the last tasks, merging and
   the download.
-- On 40 + 200 machines, `partitioned` and `hybrid` had read everything after about 13 s, like the others, and ended 3 to 6 s later. The
-  cluster was nearly idle then, and the client opened 600 connections. The cause was not found.
+- On 40 + 200 machines, `partitioned` and `hybrid` had read nearly everything after about 13 s, like the others, and ended 3 to 6 s
+  later, with the cluster almost idle and 17 to 31 tasks duplicated. Each storage machine had retransmitted over 3,000 segments, against
+  23 with capped disks. The untested guess is that a few connections are in TCP's retransmission backoff, and that a task is duplicated
+  only after four mean latencies, about 4 s there. Repeating an overdue request at the other replica has not been tried.
 - A storage node serves its connections equally, whatever their queries' sizes. A short query's wait at a saturated storage node was
   not measured.
