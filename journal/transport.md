@@ -149,3 +149,7 @@ Core-seconds a round. Each row includes those above it; the third and fourth als
   waiting tasks in bulk would save an estimated fifth of the requests, and was not built.
 
 What remains is 4.4 s in the kernel, against 3.3 s for the C program, and about 4 s of user time in the bulk threads.
+
+The host's other load changes all these times by a factor of two, so the rows above are comparable only roughly. In a quiet period, with the
+builds run in turn (new, old, new; five rounds in all), the three columns fell from 3.5, 2.4 to 2.5 and 2.6 s to 2.1 to 2.2, 2.2 to 2.3
+and 1.9 to 2.0 s.
