@@ -103,7 +103,11 @@ public record Decomposition(
       List<Task> tasks) {
     long hash = mixHash(0, model.spec().getQueryId());
     hash = mixHash(hash, (long) sections.getTotalPageCount() << 32 | sections.getPageCount());
+    // These cut the later windows, whose tasks are not hashed.
     hash = mixHash(hash, shape.getTaskReadingCount());
+    hash = mixHash(hash, shape.getTaskRowCount());
+    hash = mixHash(hash, shape.getTaskBlockCount());
+    hash = mixHash(hash, (long) shape.getRegionColumnCount() << 32 | shape.getRegionRowCount());
     hash = mixHash(hash, shape.getBlockWidthLog2());
     hash = mixHash(hash, shape.getBlockHeightLog2());
     hash = mixHash(hash, shape.getStepsPerBlock());

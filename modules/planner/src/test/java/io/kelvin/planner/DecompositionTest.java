@@ -10,6 +10,7 @@ import static io.kelvin.planner.Fixtures.createSections;
 import static io.kelvin.planner.Fixtures.createSpec;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.kelvin.core.BlockLayout;
@@ -170,6 +171,30 @@ class DecompositionTest {
               || Arrays.stream(task.sliceBlockCounts()).sum() <= shape.getTaskBlockCount(),
           task.readingCount() + " readings in " + chunkCount + " chunks");
     }
+  }
+
+  @Test
+  void planHashCoversTheLimitsThatCutOnlyALaterWindow() {
+    QueryModel model = QueryModel.create(Fixtures.createGlobalSpec(1, ""));
+    SectionTable firstWindow = createSections(1, _ -> createBox(1, 1, 1));
+    SectionTable laterWindow = createSections(100, tile -> createBox(tile, 0, 20));
+    PlanShape.Builder shape =
+        PlanShape.newBuilder()
+            .setBlockWidthLog2(3)
+            .setBlockHeightLog2(3)
+            .setStepsPerBlock(1)
+            .setTaskReadingCount(1L << 23)
+            .setTaskBlockCount(4)
+            .setSliceReadingCount(1L << 24)
+            .setSliceBlockCount(4);
+    Decomposition first =
+        Decomposition.create(model, firstWindow, shape.setTaskRowCount(1 << 18).build());
+    Decomposition second =
+        Decomposition.create(model, firstWindow, shape.setTaskRowCount(1 << 20).build());
+
+    assertNotEquals(
+        first.cutTasks(model, laterWindow).size(), second.cutTasks(model, laterWindow).size());
+    assertNotEquals(first.shape().getPlanHash(), second.shape().getPlanHash());
   }
 
   @Test
