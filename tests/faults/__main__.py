@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from random import Random
 
-from faults import load
+from faults import load, model
 from faults.checker import Checker
 from faults.history import History, get_time, read_history, wait_until
 from faults.injector import Injector
@@ -38,6 +38,7 @@ def create_parser() -> argparse.ArgumentParser:
     for command in (random_parser, load_parser):
         command.add_argument("--seconds", type=float, default=60, help="the duration of the load")
         command.add_argument("--seed", type=int, default=1)
+        command.add_argument("--dataset", choices=model.EXTRA_CONTENTS, default="default", help="the tiles to query")
     random_parser.add_argument("--replicas", type=int, choices=(2, 3), default=2, help="the replicas of a tile")
     random_parser.add_argument("--tls", action="store_true", help="use TLS for HTTP and between the nodes")
     scenario_parser.add_argument("names", nargs="*", help=f"by default all of {', '.join(SCENARIOS)}")
@@ -69,10 +70,11 @@ def check_histories(paths: list[Path], outages: list[str]) -> bool:
     return not totals["violations"]
 
 
-def run_random_faults(directory: Path, seconds: float, seed: int, options: Options) -> None:
+def run_random_faults(directory: Path, seconds: float, seed: int, dataset_name: str, options: Options) -> None:
     testbed = Testbed(directory, options)
+    load.ingest_extra_tiles(testbed.target, dataset_name)
     injector = Injector(testbed.cluster, testbed.history, seed)
-    with load.run_load(testbed.target, seed), injector.inject_faults():
+    with load.run_load(testbed.target, seed, dataset_name=dataset_name), injector.inject_faults():
         wait_until(lambda: testbed.history.failure_count, seconds)
     testbed.record_final_state(injector.find_corrupt_files)
 
@@ -90,8 +92,9 @@ def run_remote_load(arguments: argparse.Namespace) -> None:
     )
     session = Session(target, Random(arguments.seed))
     load.ingest_base_tiles(session, arguments.snapshot_retention)
+    load.ingest_extra_tiles(target, arguments.dataset)
     print(f"the load starts at {get_time():.0f}, on the dataset {target.dataset}", flush=True)
-    with load.run_load(target, arguments.seed, arguments.clients):
+    with load.run_load(target, arguments.seed, arguments.clients, arguments.dataset):
         wait_until((directory / _STOP_FILE_NAME).exists, arguments.seconds)
     load.record_final_state(session)
 
@@ -123,7 +126,7 @@ def run_command(arguments: argparse.Namespace) -> bool:
         options = Options(
             storage_count=arguments.replicas + 2, replica_count=arguments.replicas, uses_tls=arguments.tls
         )
-        run_random_faults(directory, arguments.seconds, arguments.seed, options)
+        run_random_faults(directory, arguments.seconds, arguments.seed, arguments.dataset, options)
     else:
         testbed = Testbed(directory, SCENARIO_OPTIONS.get(arguments.names[0], Options()))
         SCENARIOS[arguments.names[0]](testbed)

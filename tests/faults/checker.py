@@ -94,6 +94,12 @@ class Checker:
                 for result in results.values()
                 if result["stats"].get("shared_reading_count")
             ),
+            "shared_scans_by_shape": Counter(
+                result["shape"] for result in results.values() if result["stats"].get("shared_reading_count")
+            ),
+            "results_recomputed": len(
+                results.keys() & {reply["query_id"] for reply in replies if reply.get("is_recomputing")}
+            ),
             "queued_with_reason": len(
                 {reply["query_id"] for reply in replies if reply.get("state") == "queued" and "reason" in reply}
             ),
@@ -259,7 +265,7 @@ class Checker:
         contents = sorted(commit.content for commit in live_commits if commit.content is not None)
         if outcome["snapshot_version"] != version:
             yield Violation("P3", f"expected the snapshot_version {version} in the result", outcome)
-        elif outcome["contents"] != contents:
+        elif model.SHAPES[outcome["shape"]].selects_all_readings() and outcome["contents"] != contents:
             expected, actual = Counter(contents), Counter[int](outcome["contents"])
             difference = f"lacks the contents {list(expected - actual)} and adds {list(actual - expected)}"
             yield Violation("P3", f"the grid {difference}", outcome)

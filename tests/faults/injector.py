@@ -109,6 +109,7 @@ class Injector:
         elif self._corrupt_node and self._corrupt_node.role == role and self.find_corrupt_files():
             node = self._corrupt_node  # another node can hold the only intact replica
         start = get_time()
+        blocks: list[Block] = []
         try:
             with self._apply_fault(node, kind, random) as blocks:
                 time.sleep(random.choice(_DURATION_SECONDS))

@@ -1,11 +1,13 @@
 """The load generator: concurrent queries, and continuous ingest with replaces, deletes and delayed retries."""
 
 import contextlib
+import functools
 import threading
 import time
 import traceback
 from collections import deque
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from random import Random
 
 from faults import model
@@ -16,9 +18,11 @@ QUERY_CLIENT_COUNT = 12
 RELEASE_TIMEOUT_SECONDS = 120
 
 _WRITER_COUNT = 4
+_EXTRA_WRITER_COUNT = 8
 _WRITE_INTERVAL_SECONDS = 0.3
 _COMMAND_INTERVAL_SECONDS = 10
 _RESULT_HOLD_SECONDS = 8
+_BURST_QUERY_COUNT = 4
 
 
 def ingest_base_tiles(session: Session, snapshot_retention_seconds: float | None) -> None:
@@ -27,8 +31,25 @@ def ingest_base_tiles(session: Session, snapshot_retention_seconds: float | None
     fields = {"dataset": target.dataset, "snapshot_retention_seconds": snapshot_retention_seconds}
     target.history.record_event("setup", get_time(), **fields)
     for content in range(model.BASE_CONTENT_COUNT):
-        if error := session.put_tile(f"base-{content}", content).get("error"):
-            raise RuntimeError(f"the upload of content {content} failed: {error}")
+        _ingest_tile(session, f"base-{content}", content)
+
+
+def ingest_extra_tiles(target: Target, dataset_name: str) -> None:
+    """Add the tiles of model.EXTRA_CONTENTS[dataset_name]."""
+    contents = model.EXTRA_CONTENTS[dataset_name]
+
+    def ingest_share(writer_index: int) -> None:
+        session = Session(target, Random(writer_index))
+        for index in range(writer_index, len(contents), _EXTRA_WRITER_COUNT):
+            _ingest_tile(session, f"extra-{index}", contents[index])
+
+    with ThreadPoolExecutor(_EXTRA_WRITER_COUNT) as executor:
+        list(executor.map(ingest_share, range(_EXTRA_WRITER_COUNT)))
+
+
+def _ingest_tile(session: Session, tile_id: str, content: int) -> None:
+    if error := session.put_tile(tile_id, content).get("error"):
+        raise RuntimeError(f"the upload of content {content} as {tile_id} failed: {error}")
 
 
 @contextlib.contextmanager
@@ -54,13 +75,32 @@ def run_threads(history: History, functions: list[Callable[[threading.Event], No
 
 
 def run_load(
-    target: Target, seed: int, query_client_count: int = QUERY_CLIENT_COUNT
+    target: Target, seed: int, query_client_count: int = QUERY_CLIENT_COUNT, dataset_name: str = "default"
 ) -> contextlib.AbstractContextManager[None]:
     """Run the load during a with block. Client 0 of each kind uses the command line, the others HTTP."""
     readers = [QueryClient(Session(target, Random(f"{seed} query {i}")), i) for i in range(query_client_count)]
     writers = [Writer(Session(target, Random(f"{seed} write {i}")), i) for i in range(_WRITER_COUNT)]
     functions: list[Callable[[threading.Event], None]] = [reader.run_queries for reader in readers]
+    if dataset_name == "large":
+        functions.append(functools.partial(_run_bursts, Session(target, Random(f"{seed} burst"))))
     return run_threads(target.history, functions + [writer.run_writes for writer in writers])
+
+
+def _run_bursts(session: Session, stop: threading.Event) -> None:
+    """Submit queries that can share scans at the same time, and cancel one of every other burst."""
+    random = session.random
+    while not stop.wait(0.1):
+        shapes = random.choices(model.OVERLAPPING_SHAPES, k=_BURST_QUERY_COUNT)
+        submits = [session.submit_query(shape, random.choice(("auto", "replicated"))) for shape in shapes]
+        submits = [submit for submit in submits if "error" not in submit]
+        if submits and random.random() < 0.5:
+            cancelled_submit = submits.pop(random.randrange(len(submits)))
+            time.sleep(random.uniform(0, 1))
+            session.release_query(cancelled_submit["query_id"])
+            session.fetch_outcome(cancelled_submit, is_cancelled=True)
+        for submit in submits:
+            session.fetch_outcome(submit)
+            session.release_query(submit["query_id"])
 
 
 def record_final_state(session: Session, find_files: Callable[[], list[str]] = list) -> None:

@@ -1,12 +1,14 @@
 """The tiles and queries of the workload, and their results as NumPy computes them.
 
 A content is a numbered set of readings. Each has one marker reading, in a 2-degree cell south of 80 S that no other
-reading falls in, so a grid shows how many times it contains each content. Coordinates are multiples of 1/64 degree
-and values are integers, so the expected results involve no rounding but the division of `mean`.
+reading falls in, so a grid of all readings shows how many times it contains each content. Coordinates are multiples of
+1/64 degree and values are integers, so the expected results involve no rounding but the division of `mean`.
 """
 
 import functools
 import hashlib
+import math
+from collections import Counter
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from typing import Any
@@ -21,11 +23,22 @@ BASE_CONTENT_COUNT = 24
 
 MUTABLE_TILE_COUNT = 16
 CONTENTS_PER_TILE = 3
-CONTENT_COUNT = BASE_CONTENT_COUNT + MUTABLE_TILE_COUNT * CONTENTS_PER_TILE
+_FIRST_SMALL_CONTENT = BASE_CONTENT_COUNT + MUTABLE_TILE_COUNT * CONTENTS_PER_TILE
+CONTENT_COUNT = _FIRST_SMALL_CONTENT + 20
+
+EXTRA_CONTENTS = {
+    "default": [],
+    "large": list(range(BASE_CONTENT_COUNT)) * 2,
+    "many_tiles": list(range(_FIRST_SMALL_CONTENT, CONTENT_COUNT)) * 850,
+}
+"""By dataset, its further tiles. Queries share scans of `large`, and plan the 17,000 of `many_tiles` in windows."""
 
 _VALUE_LIMIT = 4096
 _BIN_COUNT = 4
+_DAY_COUNT = 8
+_GLOBE = (-180, -90, 180, 90)
 _MARKER_DEGREES = 2
+_MAX_MARKER_COUNT = 1000
 _COSTLY_CONDITION = "sin(value) + cos(value) + atan(value) < 4"  # true for every reading
 
 
@@ -38,12 +51,24 @@ class Readings:
 
 @dataclass(frozen=True)
 class Shape:
-    """A global query. Each operation gives the array of its name; weight is its share of the workload."""
+    """A query. Each operation gives the array of its name; weight is its share of the workload."""
 
     resolution: float
     operations: tuple[str, ...]
     strategies: tuple[str, ...]
     weight: int
+    box: tuple[int, int, int, int] = _GLOBE
+    days: range | None = None
+    """The selected values of get_day."""
+    min_value: int = 0
+
+    def selects_all_readings(self) -> bool:
+        return (self.box, self.days, self.min_value) == (_GLOBE, None, 0)
+
+    def get_grid_size(self) -> tuple[int, int]:
+        """Return the width and the height."""
+        west, south, east, north = self.box
+        return round(((east - west) % 360 or 360) / self.resolution), round((north - south) / self.resolution)
 
 
 _ALL_STRATEGIES = ("auto", "replicated", "partitioned", "hybrid")
@@ -56,7 +81,15 @@ SHAPES = {
     "large": Shape(0.25, ("count", "sum"), ("auto", "partitioned"), 2),
     "passes": Shape(0.125, ("count", "sum", "max"), ("auto",), 1),
     "oversized": Shape(0.002, ("count", "sum", "max"), ("replicated",), 1),
+    "small": Shape(1, ("count", "max"), ("auto",), 4, (10, -10, 30, 10), range(2, 6)),
+    "filtered": Shape(2, ("count", "max"), _ALL_STRATEGIES, 1, days=range(1, 7), min_value=1000),
+    "east": Shape(1, ("count", "sum"), _ALL_STRATEGIES, 1, (-60, -70, 180, 60)),
+    "pacific": Shape(2, ("count", "histogram"), _ALL_STRATEGIES, 1, (41, -61, -19, 75), min_value=100),
+    "tropics": Shape(1, ("count", "min"), _ALL_STRATEGIES, 1, (0, -45, 360, 35), range(7)),
 }
+
+OVERLAPPING_SHAPES = ("coarse", "coarse", "median", "filtered", "east", "pacific", "tropics")
+"""The shapes that select enough readings, into few enough cells, to share scans."""
 
 
 def create_query(dataset: str, shape_name: str, strategy: str) -> dict[str, Any]:
@@ -64,14 +97,22 @@ def create_query(dataset: str, shape_name: str, strategy: str) -> dict[str, Any]
     aggregates: dict[str, dict[str, Any]] = {name: {"op": name, "value": "value"} for name in shape.operations}
     if "histogram" in aggregates:
         aggregates["histogram"] |= {"range": [0, _VALUE_LIMIT], "bins": _BIN_COUNT}
-    return {
+    query = {
         "dataset": dataset,
-        "bbox": [-180, -90, 180, 90],
+        "bbox": shape.box,
         "grid": {"resolution": shape.resolution},
-        "where": _COSTLY_CONDITION,
+        "where": _COSTLY_CONDITION + (f" and value >= {shape.min_value}" if shape.min_value else ""),
         "aggregates": aggregates,
         "strategy": strategy,
     }
+    if shape.days:
+        query["time"] = [f"2026-01-{day + 1:02}" for day in (shape.days.start, shape.days.stop)]
+    return query
+
+
+def get_day(content: int) -> int:
+    """Return the time of the content's readings, in days since 2026-01-01."""
+    return content % _DAY_COUNT
 
 
 @functools.cache
@@ -79,6 +120,8 @@ def create_readings(content: int) -> Readings:
     """Return a sheared swath. Some cross the antimeridian, and content 0 reaches the pole."""
     random = np.random.default_rng(content)
     size, spacing = (384, 8) if content < BASE_CONTENT_COUNT else (96, 40)
+    if content >= _FIRST_SMALL_CONTENT:
+        size, spacing = 8, 64
     rows, columns = np.indices((size, size))
     south = 90 * 64 - (size - 1) * spacing if content == 0 else random.integers(-78 * 64, 28 * 64)
     lat = (south + rows * spacing) / 64
@@ -92,7 +135,8 @@ def identify_contents(count: Array) -> list[int]:
     """Return each content as many times as its marker appears in a global grid of counts."""
     factor = count.shape[1] * _MARKER_DEGREES // 360
     markers = count[: 5 * factor].reshape(5, factor, -1, factor).sum(axis=(1, 3)).ravel()
-    return [int(content) for content in np.repeat(np.arange(markers.size), np.minimum(markers, 10).astype(int))]
+    marker_counts = np.minimum(markers, _MAX_MARKER_COUNT).astype(int)
+    return [int(content) for content in np.repeat(np.arange(markers.size), marker_counts)]
 
 
 def hash_arrays(arrays: Mapping[str, Array]) -> dict[str, str]:
@@ -103,20 +147,27 @@ def hash_arrays(arrays: Mapping[str, Array]) -> dict[str, str]:
     }
 
 
-def _map_readings(resolution: float, contents: Iterable[int]) -> tuple[Array, Array]:
-    """Return the cell index and value of each reading."""
-    width, height = round(360 / resolution), round(180 / resolution)
+def _map_readings(shape: Shape, contents: Iterable[int]) -> tuple[Array, Array]:
+    """Return the cell index and value of each selected reading."""
+    width, height = shape.get_grid_size()
+    west, south, _, north = shape.box
     cells, values = [np.zeros(0, int)], [np.zeros(0)]
-    for readings in map(create_readings, contents):
-        rows = np.minimum(((readings.lat + 90) / resolution).astype(int), height - 1)
-        cells.append((rows * width + ((readings.lon + 180) / resolution).astype(int)).ravel())
-        values.append(readings.value.ravel())
+    for content, tile_count in Counter(contents).items():
+        if shape.days and get_day(content) not in shape.days:
+            continue
+        readings = create_readings(content)
+        rows = np.minimum(((readings.lat - south) / shape.resolution).astype(int), height - 1)
+        columns = ((readings.lon - west) % 360 / shape.resolution).astype(int)
+        is_selected = (readings.lat >= south) & ((readings.lat < north) | (north == 90))
+        is_selected &= (columns < width) & (readings.value >= shape.min_value)
+        cells += [(rows * width + columns)[is_selected]] * tile_count
+        values += [readings.value[is_selected]] * tile_count
     return np.concatenate(cells), np.concatenate(values)
 
 
 def _add_contents(shape: Shape, state: dict[str, Array], contents: Iterable[int]) -> dict[str, Array]:
     """Return a copy of state that includes contents."""
-    cells, values = _map_readings(shape.resolution, contents)
+    cells, values = _map_readings(shape, contents)
     state = {name: array.copy() for name, array in state.items()}
     np.add.at(state["count"], cells, 1.0)
     for name, function in (("sum", np.add), ("min", np.minimum), ("max", np.maximum)):
@@ -132,7 +183,7 @@ def _add_contents(shape: Shape, state: dict[str, Array], contents: Iterable[int]
 
 @functools.lru_cache(maxsize=16)
 def _compute_base_state(shape: Shape, contents: tuple[int, ...]) -> dict[str, Array]:
-    cell_count = round(360 / shape.resolution) * round(180 / shape.resolution)
+    cell_count = math.prod(shape.get_grid_size())
     state: dict[str, Array] = {
         "count": np.zeros(cell_count),
         "sum": np.zeros(cell_count),

@@ -7,7 +7,8 @@ import base64
 import signal
 import threading
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
+from pathlib import Path
 from random import Random
 
 import pytest
@@ -28,6 +29,8 @@ SCENARIOS: dict[str, Callable[[Testbed], None]] = {}
 SCENARIO_OPTIONS = {
     "lose_two_of_three_replicas": Options(storage_count=5, replica_count=3),
     "share_scans_during_faults": Options(core_count=1),
+    "share_scans_between_boxes": Options(core_count=1),
+    "fail_one_sharing_query": Options(core_count=1),
 }
 """The clusters of the scenarios that do not use the default one."""
 
@@ -62,6 +65,10 @@ def get_replica_nodes(testbed: Testbed) -> list[Node]:
     """Return the nodes that hold the tile base-0."""
     tile = next(testbed.session.client.list_tiles(testbed.target.dataset))
     return [testbed.cluster.nodes[node_id] for node_id in tile["replicas"]]
+
+
+def find_replica_file(node: Node, tile_bytes: bytes) -> Path:
+    return next(path for path in node.list_files("tiles") if path.read_bytes().endswith(tile_bytes))
 
 
 def split_coordinators(testbed: Testbed) -> tuple[Node, list[Node]]:
@@ -141,8 +148,7 @@ def corrupt_both_replicas(testbed: Testbed) -> None:
     tile_bytes = testbed.target.tiles[0].encoded_bytes
     with testbed.record_fault("no_intact_replica", is_tolerated=False):
         for node in get_replica_nodes(testbed):
-            path = next(path for path in node.list_files("tiles") if path.read_bytes().endswith(tile_bytes))
-            with path.open("r+b") as file:
+            with find_replica_file(node, tile_bytes).open("r+b") as file:
                 file.seek(-len(tile_bytes) // 2, 2)
                 file.write(bytes(len(tile_bytes) // 4))
         assert_error(
@@ -506,16 +512,14 @@ def fail_nodes_of_queued_queries(testbed: Testbed) -> None:
         session.release_query(submit["query_id"])
 
 
-@register_scenario
-def share_scans_during_faults(testbed: Testbed) -> None:
-    """Queries on different snapshots share scans while one is cancelled, and a node of each data role fails."""
+def run_shared_scans(testbed: Testbed, shapes: Sequence[str]) -> None:
+    """Queries on different snapshots share scans while the last is cancelled, and a node of each data role fails."""
     session, cluster = testbed.session, testbed.cluster
-    for index in range(2 * model.BASE_CONTENT_COUNT):  # only large queries share scans
-        session.put_tile(f"extra-{index}", index % model.BASE_CONTENT_COUNT)
+    load.ingest_extra_tiles(testbed.target, "large")
     for index, number in enumerate((signal.SIGKILL, signal.SIGSTOP, signal.SIGKILL)):
         nodes = [cluster.get_nodes(role)[index] for role in ("compute", "storage")]
         submits: list[Event] = []
-        for shape in ("coarse", "median", "coarse", "coarse"):
+        for shape in shapes:
             session.put_tile("new", _NEW_CONTENT + len(submits), replace=True)
             submits.append(session.submit_query(shape, "replicated"))
         *kept_submits, cancelled_submit = submits
@@ -530,3 +534,38 @@ def share_scans_during_faults(testbed: Testbed) -> None:
                 session.release_query(submit["query_id"])
             for node in nodes:
                 node.kill_process()
+
+
+@register_scenario
+def share_scans_during_faults(testbed: Testbed) -> None:
+    run_shared_scans(testbed, ("coarse", "median", "coarse", "coarse"))
+
+
+@register_scenario
+def share_scans_between_boxes(testbed: Testbed) -> None:
+    """The queries' boxes, time ranges and filters overlap, but differ."""
+    run_shared_scans(testbed, ("coarse", "east", "filtered", "pacific", "tropics", "east"))
+
+
+@register_scenario
+def fail_one_sharing_query(testbed: Testbed) -> None:
+    """A tile that only one of the queries selects has no intact replica. That query alone fails."""
+    session, cluster = testbed.session, testbed.cluster
+    load.ingest_extra_tiles(testbed.target, "large")
+    content = _NEW_CONTENT + 7  # its day is outside the time ranges of "filtered" and "tropics"
+    tile_bytes = testbed.target.tiles[content].encoded_bytes
+    with testbed.record_fault("no_intact_replica", is_tolerated=False):
+        write = session.put_tile("zeroed", content)
+        for node_id in write["replicas"]:
+            with find_replica_file(cluster.nodes[node_id], tile_bytes).open("r+b") as file:
+                file.seek(-len(tile_bytes), 2)
+                file.write(bytes(len(tile_bytes)))
+        failing_submit = session.submit_query("coarse", "replicated")
+        submits = [session.submit_query(shape, "replicated") for shape in ("filtered", "tropics")]
+        submits.append(session.submit_query("coarse", "replicated", write["version"] - 1))
+        wait_for_shared_scan(testbed, [failing_submit])
+        for submit in submits:
+            assert "digests" in session.fetch_outcome(submit)
+            session.release_query(submit["query_id"])
+        assert_error(session.fetch_outcome(failing_submit), ["data_unavailable", "corrupt_data"], "zeroed")
+        session.delete_tile("zeroed")

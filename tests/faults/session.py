@@ -75,6 +75,8 @@ class RecordingTransport(Transport):
         is_json = response.headers.get("content-type", "").startswith("application/json")
         reply = json.loads(response.data) if is_json else {}
         summary = {name: reply[name] for name in _REPLY_FIELDS if reply.get(name) is not None}
+        if reply.get("is_recomputing"):
+            summary["is_recomputing"] = True
         self._history.record_event("request", start, **fields, status=response.status, reply=summary)
         return response
 
@@ -111,7 +113,7 @@ class Session:
         fields = {"query_id": query.id, "shape": submit["shape"], "is_cancelled": is_cancelled}
         start = self._begin_operation()
         try:
-            fields |= _describe_result(query.get_result(is_lazy, progress=False))
+            fields |= _describe_result(query.get_result(is_lazy, progress=False), submit["shape"])
             status = query.get_status()
             fields |= _describe_status(status) | {"ended_at": status["ended_at"]}
         except KelvinError as error:
@@ -155,7 +157,8 @@ class Session:
                 identity = {"query_id": reply["query_id"], "snapshot_version": reply["snapshot_version"]}
                 request = {"shape": shape, "strategy": strategy, "requested_version": None, "key": reply["query_id"]}
                 self._end_operation("submit", start, identity | request)
-                fields |= identity | _describe_status(reply) | _describe_result(xr.open_zarr(output, chunks=None))
+                fields |= identity | _describe_status(reply)
+                fields |= _describe_result(xr.open_zarr(output, chunks=None), shape)
         return self._end_operation("outcome", start, fields)
 
     def put_tile(self, tile_id: str, content: int, replace: bool = False) -> Event:
@@ -254,11 +257,11 @@ class Session:
 _WRITE_REPLY_FIELDS = {"type", "start", "end", "version", "replicas", "error"}
 
 
-def _describe_result(result: xr.Dataset) -> Event:
+def _describe_result(result: xr.Dataset, shape: str) -> Event:
     arrays = {str(name): variable.values for name, variable in result.data_vars.items()}
     return {
         "snapshot_version": int(result.attrs["snapshot_version"]),
-        "contents": model.identify_contents(arrays["count"]),
+        "contents": model.identify_contents(arrays["count"]) if model.SHAPES[shape].selects_all_readings() else None,
         "digests": model.hash_arrays(arrays),
     }
 

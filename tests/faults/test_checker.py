@@ -179,3 +179,27 @@ def test_model_agrees_with_a_loop_over_readings() -> None:
             arrays[name][cell] = function(values)
     assert model.hash_arrays(arrays) == model.compute_digests("median", (FIRST, SECOND))
     assert model.identify_contents(2 * arrays["count"]) == [FIRST, FIRST, SECOND, SECOND]
+
+
+def test_model_selects_by_box_time_and_value() -> None:
+    contents = tuple(range(FIRST, FIRST + 8))
+    for name in ("small", "filtered", "east", "pacific", "tropics"):
+        shape = model.SHAPES[name]
+        west, south, east, north = shape.box
+        count = np.zeros(shape.get_grid_size()[::-1])
+        for content in (content for content in contents if not shape.days or model.get_day(content) in shape.days):
+            readings = model.create_readings(content)
+            for lat, lon, value in zip(readings.lat.flat, readings.lon.flat, readings.value.flat, strict=True):
+                lon += 360 * (lon < west)
+                if south <= lat < north and lon < east + 360 * (east < west) and value >= shape.min_value:
+                    count[int((lat - south) / shape.resolution), int((lon - west) / shape.resolution)] += 1
+        assert model.hash_arrays({"count": count})["count"] == model.compute_digests(name, contents)["count"]
+
+
+def test_result_without_markers_is_checked_by_its_digests() -> None:
+    events = create_events()
+    digests = model.compute_digests("tropics", (FIRST, OTHER))
+    events["result"] |= {"shape": "tropics", "contents": None, "digests": digests}
+    assert find_rules(events) == set()
+    events["result"]["digests"] = model.compute_digests("tropics", (FIRST, FIRST, OTHER))
+    assert find_rules(events) == {"P1"}

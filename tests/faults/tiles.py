@@ -29,7 +29,7 @@ def create_tiles(directory: Path) -> list[Tile]:
     directory.mkdir(parents=True, exist_ok=True)
     paths = [directory / f"content-{content}.nc" for content in range(model.CONTENT_COUNT)]
     for content, path in enumerate(paths):
-        _write_file(model.create_readings(content), path)
+        _write_file(content, path)
     tiles: dict[str, Tile] = {}
 
     class UploadRecorder(BaseHTTPRequestHandler):
@@ -61,11 +61,12 @@ def create_tiles(directory: Path) -> list[Tile]:
     return [tiles[path.name] for path in paths]
 
 
-def _write_file(readings: model.Readings, path: Path) -> None:
+def _write_file(content: int, path: Path) -> None:
+    readings = model.create_readings(content)
     dimensions = ("y", "x")
     coordinates = {
         "lat": (dimensions, readings.lat.astype(np.float32), {"units": "degrees_north"}),
         "lon": (dimensions, readings.lon.astype(np.float32), {"units": "degrees_east"}),
-        "time": ((), 0.0, {"units": "seconds since 2026-01-01", "standard_name": "time"}),
+        "time": ((), float(model.get_day(content)), {"units": "days since 2026-01-01", "standard_name": "time"}),
     }
     xr.Dataset({"value": (dimensions, readings.value.astype(np.int16))}, coordinates).to_netcdf(path)
