@@ -1,0 +1,1 @@
+"""Compares random concurrent queries over varied tiles with a reference implementation."""

@@ -1,0 +1,67 @@
+"""Compares a result with the reference's. Percentiles and variances, which it lacks, are computed here."""
+
+from collections.abc import Iterator, Sequence
+from fractions import Fraction
+from pathlib import Path
+
+import numpy as np
+import reference
+import xarray as xr
+
+from random_queries.queries import Query
+from random_queries.tiles import Array
+
+Readings = dict[str, Array]
+
+_VARIABLE_NAMES = {"sst", "red", "nir", "radiance", "wide", "quality", "flags"}
+_VARIANCE_CELL_COUNT = 40
+_MAX_VARIANCE_READING_COUNT = 2000
+
+
+def read_tiles(paths: Sequence[Path]) -> list[Readings]:
+    return [reference.read_tile(path, _VARIABLE_NAMES) for path in paths]
+
+
+def find_differences(query: Query, tiles: Sequence[Readings], result: xr.Dataset) -> Iterator[str]:
+    aggregates = query["aggregates"]
+    local_names = [name for name, aggregate in aggregates.items() if aggregate["op"] in ("percentile", "variance")]
+    reference_aggregates = {name: aggregates[name] for name in aggregates.keys() - local_names}
+    reference_query = query | {"aggregates": reference_aggregates}
+    arrays = reference.evaluate_query(reference_query, tiles) if reference_aggregates else {}
+    for name in local_names:
+        arrays[name] = _compute_statistic(query, aggregates[name], tiles, result[name].values)
+    for name, expected in arrays.items():
+        actual = result[name].values.astype(np.float64)
+        if actual.shape != expected.shape:
+            yield f"{name}: expected the shape {expected.shape}, got {actual.shape}"
+            continue
+        is_equal = (actual == expected) & (np.signbit(actual) == np.signbit(expected + 0.0))
+        if (differs := ~(is_equal | (np.isnan(actual) & np.isnan(expected)))).any():
+            index = tuple(map(int, np.argwhere(differs)[0]))
+            yield f"{name}: {differs.sum()} cells differ; at {index} expected {expected[index]}, got {actual[index]}"
+
+
+def _compute_statistic(query: Query, aggregate: Query, tiles: Sequence[Readings], actual: Array) -> Array:
+    """Return a percentile or variance. The variance is exact in a sample of cells, and copies actual elsewhere."""
+    grid = reference.Grid(query)
+    cell_parts, value_parts = [], []
+    for readings in map(grid.select_readings, tiles):
+        values = reference.evaluate_expression(aggregate["value"], readings)
+        is_selected = np.nan_to_num(reference.evaluate_expression(query.get("where", "1"), readings)) != 0
+        is_selected &= ~np.isnan(values)
+        cell_parts.append(readings["cell_index"][is_selected])
+        value_parts.append(values[is_selected])
+    cells, values = np.concatenate(cell_parts), np.concatenate(value_parts)
+    counts = np.bincount(cells, minlength=grid.cell_count)
+    expected = np.full(grid.cell_count, np.nan)
+    if aggregate["op"] == "percentile":
+        ranks = np.cumsum(counts) - counts + np.maximum(-(-counts * aggregate["q"] // 100) - 1, 0)
+        expected[counts > 0] = values[np.lexsort((values, cells))[ranks[counts > 0]]]
+        return expected.reshape(grid.shape)
+    expected[counts > 0] = np.nan_to_num(actual.ravel()[counts > 0])
+    small_cells = np.flatnonzero((counts > 0) & (counts <= _MAX_VARIANCE_READING_COUNT))
+    for cell in small_cells[:: small_cells.size // _VARIANCE_CELL_COUNT + 1]:
+        fractions = [Fraction(value) for value in values[cells == cell]]
+        mean = sum(fractions) / len(fractions)
+        expected[cell] = sum(value * value for value in fractions) / len(fractions) - mean * mean
+    return expected.reshape(grid.shape)
