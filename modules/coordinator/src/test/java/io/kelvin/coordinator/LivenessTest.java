@@ -107,7 +107,9 @@ class LivenessTest {
     IntStream.range(0, 990).forEach(index -> cluster.addComputeNode());
     cluster.loop.runFor(3_000);
     long intervalMillis = cluster.getLeader().membership().getDetector().getIntervalMillis();
-    assertTrue(intervalMillis > smallIntervalMillis && intervalMillis < 2_000);
+    assertTrue(intervalMillis > smallIntervalMillis);
+    int nodeCount = cluster.storageNodes.size() + cluster.computeNodes.size();
+    assertEquals(600, nodeCount * 1_000.0 / (double) intervalMillis, 1, "heartbeats per second");
     assertEquals(996, cluster.getLeader().membership().getLiveComputeNodes().size());
   }
 }
