@@ -1,10 +1,12 @@
 package io.kelvin.coordinator;
 
+import static org.junit.jupiter.api.Assertions.assertAll;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.replication.Replication;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.BlobMethods;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 
 class ReplicationTest {
   private final TestCluster cluster = new TestCluster(5, 0);
@@ -186,6 +189,39 @@ class ReplicationTest {
     cluster.loop.runFor(10_000);
     cluster.await(cluster.getLeader().replication().removeNode(member, false));
     cluster.assertReplication(2);
+  }
+
+  @Test
+  void newLeaderRejectsNoChangeBeforeItKnowsTheNodeStates() {
+    node.kill();
+    cluster.loop.runFor(13_000);
+    cluster.network.requestDelayMillis =
+        call -> call.method().equals(LeaderMethods.HEARTBEAT) ? 300 : 1;
+    cluster.electLeader(1);
+    cluster.loop.runFor(100);
+    Replication replication = cluster.getLeader().replication();
+    Node liveMember = cluster.getMember(cluster.storageNodes.getLast());
+    List<Executable> changes =
+        List.of(
+            () -> replication.checkDrainable(liveMember),
+            () -> cluster.await(replication.removeNode(cluster.getMember(node), false)),
+            () -> cluster.await(replication.enableCollection()));
+
+    for (Executable change : changes) {
+      assertEquals(ErrorCode.UNAVAILABLE, assertThrows(KelvinException.class, change).getCode());
+    }
+    cluster.loop.runFor(3_000);
+    assertAll(changes);
+  }
+
+  @Test
+  void drainThatLeavesTooFewNodesIsRefused() {
+    TestCluster pair = new TestCluster(2, 0);
+    Node member = pair.getMember(pair.storageNodes.getFirst());
+    KelvinException error =
+        assertThrows(
+            KelvinException.class, () -> pair.getLeader().replication().checkDrainable(member));
+    assertEquals(ErrorCode.REFUSED, error.getCode());
   }
 
   private int countCopies() {

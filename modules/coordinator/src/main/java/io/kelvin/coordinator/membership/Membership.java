@@ -143,6 +143,20 @@ public final class Membership implements Admission.ComputeNodes {
             && term.getMillis() - node.unavailableSinceMillis >= RESTART_ALLOWANCE_MILLIS);
   }
 
+  /**
+   * Throws UNAVAILABLE, which clients retry, while a new leader awaits the first heartbeat of a
+   * node of the role. A rejection that depends on the nodes' states would be premature until then.
+   */
+  public void checkStatesKnown(boolean isStorage) {
+    List<Node> unheard =
+        getNodes(node -> node.isStorage() == isStorage && node.state == Node.State.PRESUMED_LIVE);
+    if (!unheard.isEmpty()) {
+      throw new KelvinException(
+          ErrorCode.UNAVAILABLE,
+          "the new leader has had no heartbeat of node " + unheard.getFirst().getId() + " yet");
+    }
+  }
+
   /** Returns a clause for an error message that names the nodes of a role that are not live. */
   public String describeUnavailableNodes(boolean isStorage) {
     List<Node> nodes = getNodes(node -> node.isStorage() == isStorage && !node.isSchedulable());

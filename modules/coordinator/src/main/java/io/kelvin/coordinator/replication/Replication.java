@@ -139,6 +139,7 @@ public final class Replication {
                         && !other.equals(node))
             .size();
     if (remainingCount < requiredCount) {
+      membership.checkStatesKnown(node.isStorage());
       throw new KelvinException(
           ErrorCode.REFUSED,
           "draining node %s would leave %d live nodes of its role, and %d are required"
@@ -153,6 +154,7 @@ public final class Replication {
    */
   public CompletableFuture<Void> removeNode(Node node, boolean force) {
     if (node.getState() != Node.State.DEAD) {
+      membership.checkStatesKnown(node.isStorage());
       throw new KelvinException(
           ErrorCode.CONFLICT,
           "node %s is not dead; drain it and stop its process first".formatted(node.getId()));
@@ -165,6 +167,7 @@ public final class Replication {
                     Arrays.binarySearch(replicas, node.getNumber()) >= 0
                         && ReplicaSets.countReplicas(replicas, live) < MIN_REPLICA_COUNT);
     if (dependentCount > 0 && !force) {
+      membership.checkStatesKnown(true);
       throw new KelvinException(
           ErrorCode.CONFLICT,
           "%d tiles of node %s lack %d live replicas elsewhere; wait for repair, or pass force=true"
@@ -180,6 +183,7 @@ public final class Replication {
   public CompletableFuture<?> enableCollection() {
     List<Node> pending = membership.getNodes(node -> node.isStorage() && !node.isLive());
     if (!pending.isEmpty()) {
+      membership.checkStatesKnown(true);
       throw new KelvinException(
           ErrorCode.CONFLICT,
           "collection needs every storage node to be live or removed; "
