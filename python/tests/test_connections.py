@@ -1,18 +1,27 @@
 """The transport against a server that gives prepared responses."""
 
+import asyncio
+import json
 import socket
 import threading
 from collections.abc import Iterator
 from contextlib import contextmanager
 
 import pytest
+from zarr.core.buffer import default_buffer_prototype
 
 from kelvin.errors import KelvinError
+from kelvin.store import ResultStore
 from kelvin.transport import Transport
 
 PLAIN = b"HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok"
 CHUNKED = b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nok\r\n0\r\n\r\n"
 TRUNCATED = b"HTTP/1.1 200 OK\r\nContent-Length: 3\r\n\r\nok"
+
+
+def create_json_response(status: int, document: object) -> bytes:
+    body = json.dumps(document)
+    return f"HTTP/1.1 {status} Status\r\nContent-Length: {len(body)}\r\n\r\n{body}".encode()
 
 
 @contextmanager
@@ -49,3 +58,20 @@ def test_incomplete_response_is_an_error(responses: list[list[bytes]], timeout_s
     with serve_responses(responses) as (transport, url), pytest.raises(KelvinError) as failure:
         transport.send_once("GET", url, timeout_seconds)
     assert failure.value.code == code
+
+
+def read_chunk_after_failure(*responses: bytes) -> bytes | None:
+    """Read a chunk whose first request gets `unavailable`. The next response is the query's status."""
+    failure = create_json_response(503, {"error": {"code": "unavailable", "message": "no copy is readable"}})
+    with serve_responses([[failure, *responses]]) as (transport, _):
+        chunk = asyncio.run(ResultStore(transport, "/v1/queries/1", {}).get("a/c.0.0", default_buffer_prototype()))
+    return None if chunk is None else chunk.to_bytes()
+
+
+def test_chunk_is_requested_again_during_a_recomputation() -> None:
+    assert read_chunk_after_failure(create_json_response(200, {"is_recomputing": True}), PLAIN) == b"ok"
+
+
+def test_chunk_of_an_unknown_query_is_not_taken_for_empty() -> None:
+    with pytest.raises(KelvinError):
+        read_chunk_after_failure(create_json_response(404, {"error": {"code": "not_found", "message": "no query"}}))

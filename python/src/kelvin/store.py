@@ -22,17 +22,16 @@ class ResultStore(WrapperStore[MemoryStore]):
     async def get(self, key: str, prototype: BufferPrototype, byte_range: ByteRequest | None = None) -> Buffer | None:
         if "/c." not in key or await self._store.exists(key):
             return await self._store.get(key, prototype, byte_range)
-        try:
-            chunk = await asyncio.to_thread(self._fetch_chunk, key)
-        except NotFoundError:
-            return None  # an empty chunk; a result that is lost or released gives another error
-        return await _create_memory_store({key: chunk}).get(key, prototype, byte_range)
+        chunk = await asyncio.to_thread(self._fetch_chunk, key)
+        return None if chunk is None else await _create_memory_store({key: chunk}).get(key, prototype, byte_range)
 
-    def _fetch_chunk(self, key: str) -> bytes:
-        """Wait beyond the retry timeout while the cluster recomputes lost slices."""
+    def _fetch_chunk(self, key: str) -> bytes | None:
+        """Return None for an empty chunk. Wait beyond the retry timeout while lost slices are recomputed."""
         while True:
             try:
                 return self._transport.request("GET", f"{self._query_path}/result.zarr/{key}").data
+            except NotFoundError:
+                return None  # a result that is lost or released gives another error
             except KelvinError as error:
                 is_transient = error.code in TRANSIENT_CODES
                 if not (is_transient and self._transport.request_json("GET", self._query_path).get("is_recomputing")):
