@@ -127,11 +127,11 @@ final class Execution implements Roster.Listener {
     if (storageFaults.recordState(runner, response.getReadState(), scope.getMillis())) {
       scope.execute(() -> roster.evict(runner, "it is cut off from the storage nodes"));
     }
-    List<String> unreachableAddresses = new ArrayList<>();
+    List<LinkFaults.Failure> linkFailures = new ArrayList<>();
     for (AttemptReport report : reports) {
       stats.addWork(runner.node.getNodeId(), report.getStats());
       Attempt ended = Objects.requireNonNull(runner.attempts.remove(report.getAttemptId()));
-      unreachableAddresses.addAll(LinkFaults.findUnreachableAddresses(ended, report));
+      linkFailures.addAll(LinkFaults.findFailures(ended, report));
       switch (ended) {
         case Attempt.OfTask attempt -> acceptTaskReport(runner, attempt, report);
         case Attempt.OfSlice attempt -> completion.acceptReport(attempt, report);
@@ -142,7 +142,7 @@ final class Execution implements Roster.Listener {
     }
     dispatcher.fillWindow(runner, true);
     openPassIfDue();
-    unreachableAddresses.forEach(address -> recordLinkFailure(runner, address));
+    linkFailures.forEach(failure -> recordLinkFailure(runner, failure));
     finishIfDone();
   }
 
@@ -240,10 +240,11 @@ final class Execution implements Roster.Listener {
     }
   }
 
-  private void recordLinkFailure(Participant from, String address) {
-    Participant to = roster.findByAddress(address);
+  private void recordLinkFailure(Participant from, LinkFaults.Failure failure) {
+    Participant to = roster.findByAddress(failure.address());
     if (to != null && to != from && roster.getParticipants().contains(from)) {
-      Participant faultyEnd = linkFaults.recordFailure(from, to, scope.getMillis());
+      Participant faultyEnd =
+          linkFaults.recordFailure(from, to, failure.attemptStartMillis(), scope.getMillis());
       if (faultyEnd != null) {
         roster.evict(faultyEnd, from.node.getNodeId() + " cannot reach " + to.node.getNodeId());
       }

@@ -12,6 +12,9 @@ final class LinkFaults {
   /** A failure older than this says nothing about the link now. */
   private static final long FAILURE_EXPIRY_MILLIS = 60_000;
 
+  /** An attempt's failed call to the node at {@code address}. */
+  record Failure(String address, long attemptStartMillis) {}
+
   private record Link(Participant from, Participant to) {}
 
   private final Map<Link, Long> firstFailureMillis = new HashMap<>();
@@ -22,22 +25,30 @@ final class LinkFaults {
   }
 
   /**
-   * Returns the peers whose links the report casts doubt on. A superseded merge fails at healthy
-   * holders, once they have released the slice.
+   * Returns the failures that cast doubt on a link. A superseded merge fails at healthy holders,
+   * once they have released the slice.
    */
-  static List<String> findUnreachableAddresses(Attempt attempt, AttemptReport report) {
+  static List<Failure> findFailures(Attempt attempt, AttemptReport report) {
     boolean isSuperseded = attempt instanceof Attempt.OfSlice ofSlice && !ofSlice.isCurrent();
     return isSuperseded || report.hasResult() || !report.getErrorCode().isEmpty()
         ? List.of()
-        : report.getFailedAddressesList();
+        : report.getFailedAddressesList().stream()
+            .map(address -> new Failure(address, attempt.startMillis()))
+            .toList();
   }
 
-  /** Records a failed call, and returns the end to evict if the link has failed before. */
-  @Nullable Participant recordFailure(Participant from, Participant to, long nowMillis) {
+  /**
+   * Records a failed call, and returns the end to evict if the link had failed before the attempt
+   * started. One late probe fails every call to its peer, so concurrent attempts count once.
+   */
+  @Nullable Participant recordFailure(
+      Participant from, Participant to, long attemptStartMillis, long nowMillis) {
     firstFailureMillis.values().removeIf(millis -> nowMillis - millis > FAILURE_EXPIRY_MILLIS);
     Long earlierMillis = firstFailureMillis.putIfAbsent(new Link(from, to), nowMillis);
     // A node that has died since is evicted for its silence, and its peer is not faulty.
-    if (earlierMillis == null || to.channel.getLastResponseMillis() <= earlierMillis + 100) {
+    if (earlierMillis == null
+        || attemptStartMillis < earlierMillis
+        || to.channel.getLastResponseMillis() <= earlierMillis + 100) {
       return null;
     }
     Member sender = members.findById(from.node.getNodeId());
