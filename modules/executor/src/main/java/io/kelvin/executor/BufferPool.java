@@ -54,11 +54,14 @@ final class BufferPool {
       return;
     }
     isGranting = true;
-    while (!requests.isEmpty() && fits(requests.getNext().bytes())) {
-      Request request = requests.removeNext();
-      usedBytes += request.bytes();
-      request.grant().complete(true);
+    try {
+      while (!requests.isEmpty() && fits(requests.getNext().bytes())) {
+        Request request = requests.removeNext();
+        usedBytes += request.bytes();
+        request.grant().complete(true);
+      }
+    } finally {
+      isGranting = false;
     }
-    isGranting = false;
   }
 }

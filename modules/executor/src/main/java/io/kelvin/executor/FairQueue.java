@@ -147,7 +147,10 @@ final class FairQueue<T> {
   }
 
   private UserState<T> findNextUser() {
-    return Collections.min(users.values(), Comparator.comparingDouble(UserState::getRankSeconds));
+    return users.values().stream()
+        .filter(user -> !user.queries.isEmpty())
+        .min(Comparator.comparingDouble(UserState::getRankSeconds))
+        .orElseThrow();
   }
 
   private void updateMinService() {

@@ -15,7 +15,10 @@ final class QueryFlow {
 
   QueryFlow(String user, double predictedCoreSeconds) {
     this.user = user;
-    coreSeconds = Math.max(MIN_CORE_SECONDS, predictedCoreSeconds);
+    // A size that is not finite would stay in the virtual time of all the user's queries.
+    coreSeconds =
+        Math.max(
+            MIN_CORE_SECONDS, Double.isFinite(predictedCoreSeconds) ? predictedCoreSeconds : 0);
     sizeRank = Math.log(coreSeconds / MIN_CORE_SECONDS) / Math.log(2);
   }
 }

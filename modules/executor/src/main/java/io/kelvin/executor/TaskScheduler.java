@@ -53,21 +53,24 @@ final class TaskScheduler<T> {
       return;
     }
     isStarting = true;
-    while (!tasks.isEmpty() && runningFlows.getCount() < slotCount + expressSlotCount) {
-      QueryFlow flow = tasks.getNextFlow();
-      if (runningFlows.getCount() >= slotCount && !runningFlows.hasFarLargerThan(flow)) {
-        break;
+    try {
+      while (!tasks.isEmpty() && runningFlows.getCount() < slotCount + expressSlotCount) {
+        QueryFlow flow = tasks.getNextFlow();
+        if (runningFlows.getCount() >= slotCount && !runningFlows.hasFarLargerThan(flow)) {
+          break;
+        }
+        runningFlows.add(flow);
+        startJob
+            .apply(removeNextGroup())
+            .whenComplete(
+                (value, failure) -> {
+                  runningFlows.remove(flow);
+                  startJobs();
+                });
       }
-      runningFlows.add(flow);
-      startJob
-          .apply(removeNextGroup())
-          .whenComplete(
-              (value, failure) -> {
-                runningFlows.remove(flow);
-                startJobs();
-              });
+    } finally {
+      isStarting = false;
     }
-    isStarting = false;
   }
 
   private List<T> removeNextGroup() {

@@ -83,6 +83,17 @@ class FairQueueTest {
     assertTrue(queue.isEmpty());
   }
 
+  @Test
+  void queryWithoutAFinitePredictionIsServedBesideAnIdleUser() {
+    for (double coreSeconds : new double[] {Double.NaN, Double.POSITIVE_INFINITY}) {
+      QueryFlow removed = new QueryFlow("a", 1);
+      addItems(removed, "removed", 1);
+      addItems(new QueryFlow("b", coreSeconds), "b", 2);
+      queue.removeFlow(removed);
+      assertEquals(List.of("b", "b"), removeItems(2));
+    }
+  }
+
   private void addItems(QueryFlow flow, String item, int count) {
     for (int index = 0; index < count; index++) {
       queue.add(flow, COST_SECONDS, item);

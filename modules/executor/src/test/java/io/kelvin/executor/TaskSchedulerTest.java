@@ -1,6 +1,7 @@
 package io.kelvin.executor;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.kelvin.protocol.proto.ScanRange;
@@ -66,6 +67,26 @@ class TaskSchedulerTest {
     runningTasks.remove().completeExceptionally(new IllegalStateException());
     finishTasks(2);
     assertEquals(List.of(cancelled, cancelled, other), startedFlows);
+  }
+
+  @Test
+  void startsLaterTasksAfterAJobFailsToStart() {
+    TaskScheduler<Task> failing =
+        new TaskScheduler<>(
+            SLOT_COUNT,
+            0,
+            4,
+            tasks -> {
+              if (tasks.getFirst().index() == 0) {
+                throw new IllegalStateException();
+              }
+              return startJob(tasks);
+            });
+    QueryFlow flow = new QueryFlow("ada", 1);
+    assertThrows(
+        IllegalStateException.class, () -> failing.submit(flow, 0.1, null, new Task(flow, 0)));
+    failing.submit(flow, 0.1, null, new Task(flow, 1));
+    assertEquals(List.of(flow), startedFlows);
   }
 
   @Test

@@ -38,22 +38,24 @@ public final class Calibrator {
   private boolean hasNewSamples;
 
   /**
-   * Adds a finished query, unless its observation is incomplete.
+   * Adds a finished query, unless its observation is incomplete or invalid.
    *
    * @param load the mean number of other queries per node at the query's end
    */
   public void addObservation(QueryObservation observation, double load) {
     double[] amounts = toArray(observation.getAmountsList());
     double[] observedRates = toArray(observation.getInitialRatesList());
-    if (amounts.length != CostTerm.COUNT
-        || observedRates.length != CostTerm.COUNT
-        || !(observation.getSeconds() > 0)) {
+    if (amounts.length != CostTerm.COUNT || observedRates.length != CostTerm.COUNT) {
       return;
     }
     amounts[CostTerm.LOAD.getIndex()] = Math.max(amounts[CostTerm.LOAD.getIndex()], load);
     Workload workload =
         new Workload(amounts, observation.getScanCoreCount(), observation.getFinishCoreCount());
-    if (!Double.isFinite(Math.log(workload.predictSeconds(observedRates)))) {
+    // One error that is not finite would make every later fit NaN.
+    double error = Math.log(observation.getSeconds() / workload.predictSeconds(observedRates));
+    if (!Double.isFinite(error)
+        || Arrays.stream(amounts).anyMatch(amount -> amount < 0)
+        || Arrays.stream(observedRates).anyMatch(rate -> rate <= 0)) {
       return;
     }
     initialRates = observedRates;

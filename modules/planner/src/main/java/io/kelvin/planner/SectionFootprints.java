@@ -255,9 +255,13 @@ final class SectionFootprints {
         step + Math.clamp(fraction, 0, 0.999), grid.getStepCount(), layout.stepsPerBlock());
   }
 
-  /** Rounds down, so that the integer part is exactly the block of the nearest cell. */
+  /**
+   * Rounds down, so that the integer part is exactly the block of the nearest cell. It is
+   * monotonic, so no interval has a negative length.
+   */
   private static float toBlocks(double cell, int cellCount, int cellsPerBlock) {
-    double blocks = (cell <= 0 ? 0 : cell < cellCount ? cell : cellCount - 0.001) / cellsPerBlock;
+    double maxCell = cellCount - 0.001;
+    double blocks = (cell <= 0 ? 0 : cell < maxCell ? cell : maxCell) / cellsPerBlock;
     float rounded = (float) blocks;
     return rounded > blocks ? Math.nextDown(rounded) : rounded;
   }
@@ -267,7 +271,7 @@ final class SectionFootprints {
   }
 
   private static double getShare(double part, double whole) {
-    return part >= whole ? 1 : part / whole;
+    return part >= whole ? 1 : part > 0 ? part / whole : 0;
   }
 
   /** A counting sort, which keeps a tile's sections of one block together. */

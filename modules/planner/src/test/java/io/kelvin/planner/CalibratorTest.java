@@ -58,10 +58,15 @@ class CalibratorTest {
   }
 
   @Test
-  void ignoresIncompleteObservations() {
+  void ignoresIncompleteAndInvalidObservations() {
     calibrator.addObservation(QueryObservation.getDefaultInstance(), 0);
     calibrator.addObservation(drawObservation().toBuilder().setScanCoreCount(0).build(), 0);
     calibrator.addObservation(drawObservation().toBuilder().setSeconds(Double.NaN).build(), 0);
+    calibrator.addObservation(
+        drawObservation().toBuilder().setSeconds(Double.POSITIVE_INFINITY).build(), 0);
+    calibrator.addObservation(drawObservation().toBuilder().setAmounts(1, -1).build(), 0);
+    calibrator.addObservation(drawObservation().toBuilder().setInitialRates(1, 0).build(), 0);
+    calibrator.addObservation(drawObservation(), Double.NaN);
     calibrator.fitRates();
     assertEquals(List.of(), calibrator.getRates());
   }

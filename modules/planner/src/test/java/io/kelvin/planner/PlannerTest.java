@@ -27,6 +27,8 @@ import io.kelvin.protocol.proto.QuerySpec;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.DoubleStream;
 import org.junit.jupiter.api.Test;
 
 class PlannerTest {
@@ -70,6 +72,32 @@ class PlannerTest {
     assertTrue(
         plan.denseBytes() * plan.nodeCount() * plan.prediction().passCount()
             >= planner.getDecomposition().getDenseBytes());
+  }
+
+  @Test
+  void predictsFiniteAmountsForPointsAndBoxesOnTheGridsEdges() {
+    for (int seed = 0; seed < 300; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      double[] edges = {-180, -90, -45, 0, 10.3, 70};
+      double[] sizes = {0, 0, 0.01, 20};
+      SectionTable sections =
+          createSections(
+              random.nextInt(1, 20),
+              _ ->
+                  createBox(
+                      edges[random.nextInt(edges.length)],
+                      edges[random.nextInt(1, edges.length)],
+                      sizes[random.nextInt(sizes.length)]));
+      QuerySpec spec = createGlobalSpec(random.nextBoolean() ? 0.1 : 0.05, "");
+      Plan.Prediction prediction =
+          planQuery(spec, sections, createCluster(random.nextInt(1, 4), 32 * MIB))
+              .getPlan()
+              .prediction();
+      assertTrue(
+          DoubleStream.of(prediction.seconds(), prediction.coreSeconds(), prediction.bytesRead())
+              .allMatch(amount -> amount >= 0 && amount < 1e9),
+          "seed " + seed + ": " + prediction);
+    }
   }
 
   @Test
