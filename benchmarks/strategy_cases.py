@@ -44,10 +44,6 @@ DATASETS = {
     "scattered": Dataset((0, 0, 20, 20), 4, "--layout points --size 128"),
     # Two large tiles, which are on at most four storage nodes.
     "concentrated": Dataset(REGION, 0, "--layout uniform --size 4096"),
-    # The cost model was developed without these.
-    "held_out_swath": Dataset(GLOBE, 1, "--size 480 --seed 61 --hot-spot 60,-40,120,-10 --hot-spot-density 10"),
-    "held_out_points": Dataset((-80, -50, 10, 20), 1.2, "--layout points --size 270 --seed 62"),
-    "held_out_grid": Dataset((70, 5, 140, 50), 0.5, "--layout grid --size 600 --seed 63"),
 }
 
 HELD_OUT_AGGREGATES: list[JsonObject] = [
@@ -81,10 +77,29 @@ def create_query(dataset: str, cost: str = "cheap") -> JsonObject:
     return {"dataset": dataset, "bbox": list(DATASETS[dataset].box), "aggregates": AGGREGATES[cost]}
 
 
-def draw_held_out_query(generator: random.Random) -> tuple[JsonObject, float]:
+def draw_held_out_datasets(seed: int) -> dict[str, Dataset]:
+    """Return swaths with a hot spot, points and grids, whose boxes, tile sizes and values follow from seed."""
+    generator = random.Random(f"datasets {seed}")
+
+    def draw_box() -> tuple[float, float, float, float]:
+        west, south = generator.randrange(-170, 80), generator.randrange(-60, 0)
+        return west, south, west + generator.randrange(40, 90), south + generator.randrange(30, 70)
+
+    def draw_options(min_size: int) -> str:
+        return f"--size {generator.randrange(min_size, min_size + 80)} --seed {generator.randrange(1 << 30)}"
+
+    hot_spot = f"--hot-spot {','.join(map(str, draw_box()))} --hot-spot-density 10"
+    return {
+        f"swath_{seed}": Dataset(GLOBE, 1, f"{draw_options(440)} {hot_spot}"),
+        f"points_{seed}": Dataset(draw_box(), 1.2, f"--layout points {draw_options(230)}"),
+        f"grid_{seed}": Dataset(draw_box(), 0.5, f"--layout grid {draw_options(560)}"),
+    }
+
+
+def draw_held_out_query(generator: random.Random, datasets: dict[str, Dataset]) -> tuple[JsonObject, float]:
     """Return a query without a grid's size, and its accumulator size, which is log-uniform."""
-    dataset = generator.choice(["held_out_swath", "held_out_swath", "held_out_points", "held_out_grid"])
-    west, south, east, north = DATASETS[dataset].box
+    dataset = generator.choices(list(datasets), weights=(2, 1, 1))[0]
+    west, south, east, north = datasets[dataset].box
     fraction = 0.15 ** generator.random()
     width, height = fraction * (east - west), fraction * (north - south)
     west, south = generator.uniform(west, east - width), generator.uniform(south, north - height)

@@ -28,7 +28,9 @@ from strategy_cases import (
     F1_ACCUMULATOR_BYTES,
     LARGEST_RESULT_BYTES,
     MB,
+    Dataset,
     create_query,
+    draw_held_out_datasets,
     draw_held_out_query,
     resize_grid,
 )
@@ -47,7 +49,7 @@ PART_DATASETS = {
     "skew": ("uniform", "hot", "one_cell"),
     "textbook": ("uniform", "hot"),
     "memory": ("uniform",),
-    "held_out": ("held_out_swath", "held_out_points", "held_out_grid"),
+    "held_out": (),
     "sweep": ("uniform", "hot", "scattered", "concentrated"),
 }
 
@@ -60,11 +62,10 @@ class StrategyStudy:
         # A comparison has at most 6 variants, whose results are checked once all have run.
         self.output_directories = itertools.cycle(options.work_directory / f"output-{i}" for i in range(6))
 
-    def generate_datasets(self) -> None:
+    def generate_datasets(self, datasets: dict[str, Dataset]) -> None:
         existing = self.cluster.run_command("dataset", "list")
-        names = {"uniform", "hot"}.union(*(PART_DATASETS[part] for part in self.options.parts))
-        for name in sorted(name for name in names if f'"{name}"' not in existing):
-            self.cluster.run_command("generate", name, *DATASETS[name].get_arguments(self.options.tile_count))
+        for name in sorted(name for name in datasets if f'"{name}"' not in existing):
+            self.cluster.run_command("generate", name, *datasets[name].get_arguments(self.options.tile_count))
 
     def explain_query(self, query: JsonObject) -> JsonObject:
         path = self.options.work_directory / "explain.json"
@@ -155,9 +156,11 @@ class StrategyStudy:
                 self.compare_strategies("sweep", case, query, variants)
 
     def run_held_out(self) -> None:
+        datasets = draw_held_out_datasets(self.options.seed)
+        self.generate_datasets(datasets)
         generator = random.Random(self.options.seed)
         for index in range(self.options.held_out_count):
-            query = self.size_query(*draw_held_out_query(generator))
+            query = self.size_query(*draw_held_out_query(generator, datasets))
             self.compare_strategies("held_out", f"{self.options.seed}.{index}", query, STRATEGIES)
 
     def run_textbook(self) -> None:
@@ -216,7 +219,8 @@ class StrategyStudy:
             self.record_run("memory", case, variant, run)
 
     def run_parts(self) -> None:
-        self.generate_datasets()
+        names = {"uniform", "hot"}.union(*(PART_DATASETS[part] for part in self.options.parts))
+        self.generate_datasets({name: DATASETS[name] for name in names})
         self.warm_up()
         for part in self.options.parts:
             getattr(self, f"run_{part}")()
@@ -256,7 +260,7 @@ def main() -> None:
     parser.add_argument("--repeat-count", type=int, default=3)
     parser.add_argument("--cases", default=".*", help="a regular expression for the cases of sweep, skew and textbook")
     parser.add_argument("--held-out-count", type=int, default=16)
-    parser.add_argument("--seed", type=int, default=1, help="of the held-out queries")
+    parser.add_argument("--seed", type=int, default=1, help="of the held-out datasets and queries")
     options = parser.parse_args()
     options.work_directory.mkdir(parents=True, exist_ok=True)
     directory = options.work_directory / "cluster"
