@@ -22,6 +22,10 @@ final class BufferPool {
     this.capacityBytes = capacityBytes;
   }
 
+  long getCapacityBytes() {
+    return capacityBytes;
+  }
+
   /** Returns whether a request for {@code bytes} would be granted without waiting. */
   boolean hasRoom(long bytes) {
     return requests.isEmpty() && fits(bytes);

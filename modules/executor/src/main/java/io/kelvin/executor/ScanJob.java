@@ -66,6 +66,11 @@ final class ScanJob {
     long bufferBytes =
         ranges.stream().mapToLong(range -> range.length).sum()
             + inputs.stream().mapToLong(TaskInput::getContributionBytes).sum();
+    // The planner bounds the contributions of one task, but not those of several together.
+    if (runs.size() > 1 && bufferBytes > resources.taskPool().getCapacityBytes()) {
+      enqueueSeparately();
+      return CompletableFuture.completedFuture(null);
+    }
     return resources
         .taskPool()
         .runWithBytes(
@@ -144,12 +149,17 @@ final class ScanJob {
 
   /** The failure of a shared job may concern only some of its tasks, so each is tried alone. */
   private void failRuns(Throwable failure) {
-    recordReads();
     if (runs.size() == 1) {
+      recordReads();
       runs.getFirst().fail(failure);
     } else {
-      runs.forEach(run -> run.enqueue(false));
+      enqueueSeparately();
     }
+  }
+
+  private void enqueueSeparately() {
+    recordReads();
+    runs.forEach(run -> run.enqueue(false));
   }
 
   private void endReading() {

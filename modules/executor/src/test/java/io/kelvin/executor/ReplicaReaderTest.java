@@ -1,5 +1,7 @@
 package io.kelvin.executor;
 
+import static io.kelvin.executor.FakeStorage.INDEX;
+import static io.kelvin.executor.FakeStorage.TILE_BYTES;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
@@ -7,22 +9,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.kelvin.fakes.FakeLoop;
 import io.kelvin.fakes.FakeNetwork;
-import io.kelvin.format.PackedColumn;
-import io.kelvin.format.PackedType;
-import io.kelvin.format.Packing;
-import io.kelvin.format.Shape;
-import io.kelvin.format.TileData;
-import io.kelvin.format.TileEncoder;
 import io.kelvin.format.TileIndex;
-import io.kelvin.protocol.BlobMethods;
-import io.kelvin.protocol.proto.Empty;
 import io.kelvin.protocol.proto.NodeInfo;
-import io.kelvin.protocol.proto.ReadBlobsRequest;
-import io.kelvin.protocol.proto.ReadBlobsResponse;
-import io.kelvin.transport.Envelope;
-import io.kelvin.transport.Payload;
 import io.kelvin.transport.Transport;
-import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -33,48 +22,6 @@ import org.junit.jupiter.api.Test;
 
 class ReplicaReaderTest {
   private static final long PROBE_TIMEOUT_MILLIS = 1_000;
-  private static final byte[] TILE_BYTES = encodeTile();
-  private static final TileIndex INDEX = TileIndex.parse(ByteBuffer.wrap(TILE_BYTES));
-
-  /** Serves every blob id with the same tile, one request at a time. */
-  private final class Storage {
-    final String address;
-    final byte[] bytes = TILE_BYTES.clone();
-    long freeMillis;
-    long servedBytes;
-    int verifyCount;
-
-    Storage(String address, int bytesPerMilli) {
-      this.address = address;
-      Transport transport = network.connect(address, clock);
-      transport.register(BlobMethods.PING, clock, CompletableFuture::completedFuture);
-      transport.register(
-          BlobMethods.VERIFY_BLOB,
-          clock,
-          _ -> {
-            verifyCount++;
-            return CompletableFuture.completedFuture(Empty.getDefaultInstance());
-          });
-      transport.register(BlobMethods.READ_BLOBS, request -> read(request, bytesPerMilli));
-    }
-
-    private CompletableFuture<Envelope<ReadBlobsResponse>> read(
-        Envelope<ReadBlobsRequest> request, int bytesPerMilli) {
-      ReadBlobsRequest ranges = request.message();
-      ByteArrayOutputStream output = new ByteArrayOutputStream();
-      for (int index = 0; index < ranges.getIdsCount(); index++) {
-        output.write(bytes, (int) ranges.getOffsets(index), ranges.getLengths(index));
-      }
-      servedBytes += output.size();
-      freeMillis = Math.max(freeMillis, clock.getMillis()) + output.size() / bytesPerMilli;
-      Payload payload = Payload.wrap(ByteBuffer.wrap(output.toByteArray()));
-      CompletableFuture<Envelope<ReadBlobsResponse>> response = new CompletableFuture<>();
-      clock.schedule(
-          freeMillis - clock.getMillis(),
-          () -> response.complete(new Envelope<>(ReadBlobsResponse.getDefaultInstance(), payload)));
-      return response;
-    }
-  }
 
   private final FakeLoop clock = new FakeLoop();
   private final FakeNetwork network = new FakeNetwork(clock);
@@ -91,8 +38,8 @@ class ReplicaReaderTest {
               Path.of(""),
               (_, _) -> new CompletableFuture<>()),
           new Peers(transport, clock));
-  private final Storage fast = new Storage("fast", 40_000);
-  private final Storage slow = new Storage("slow", 10_000);
+  private final FakeStorage fast = new FakeStorage(network, clock, "fast", 40_000);
+  private final FakeStorage slow = new FakeStorage(network, clock, "slow", 10_000);
 
   @Test
   void keepsReplicasOfUnequalSpeedBusyUntilTheEnd() {
@@ -176,22 +123,5 @@ class ReplicaReaderTest {
   private CompletableFuture<?> readTiles(double coreSeconds, List<TileInput> tiles) {
     return createReads(coreSeconds)
         .readRanges(tiles.stream().flatMap(tile -> tile.createRanges().stream()).toList());
-  }
-
-  private static byte[] encodeTile() {
-    int readingCount = 80_000;
-    Shape shape = Shape.ofPoints(readingCount);
-    SplittableRandom random = new SplittableRandom(2);
-    List<PackedColumn> coordinates = new ArrayList<>();
-    for (String name : List.of("lat", "lon")) {
-      double[] values = random.doubles(readingCount, -80, 80).toArray();
-      coordinates.add(
-          new PackedColumn(
-              name, "", PackedType.FLOAT64, values, shape.getDenseStrides(), Packing.IDENTITY));
-    }
-    PackedColumn times = PackedColumn.ofTime(new long[readingCount], shape.getDenseStrides());
-    return TileEncoder.encode(
-            new TileData(shape, coordinates.get(0), coordinates.get(1), times, List.of()))
-        .bytes();
   }
 }
