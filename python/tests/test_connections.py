@@ -3,16 +3,21 @@
 import asyncio
 import json
 import socket
+import struct
 import threading
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager
+from unittest.mock import Mock
 
+import google_crc32c
 import pytest
 from zarr.core.buffer import default_buffer_prototype
 
+from kelvin.download import SliceDownloader
 from kelvin.errors import KelvinError
 from kelvin.store import ResultStore
-from kelvin.transport import Transport
+from kelvin.transport import JsonObject, Transport
 
 PLAIN = b"HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok"
 CHUNKED = b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nok\r\n0\r\n\r\n"
@@ -75,3 +80,29 @@ def test_chunk_is_requested_again_during_a_recomputation() -> None:
 def test_chunk_of_an_unknown_query_is_not_taken_for_empty() -> None:
     with pytest.raises(KelvinError):
         read_chunk_after_failure(create_json_response(404, {"error": {"code": "not_found", "message": "no query"}}))
+
+
+def test_retry_timeout_of_a_download_counts_from_its_last_progress() -> None:
+    header = struct.pack("<4sII", b"KVSP", 1, 16)
+    empty_pack = (
+        b"HTTP/1.1 200 OK\r\nKelvin-Plan-Hash: 1\r\nContent-Length: 16\r\n\r\n"
+        + header
+        + struct.pack("<I", google_crc32c.value(header))
+    )
+    slice_count = 3
+    readable_indices = iter(range(slice_count))
+    with serve_responses([[empty_pack] * (1 + slice_count)]) as (transport, url):
+        transport.retry_timeout_seconds = 0.5
+
+        def poll_slices(_parameters: dict[str, str]) -> JsonObject:
+            """Make one more slice readable after each retry timeout."""
+            time.sleep(transport.retry_timeout_seconds)
+            readable_index = next(readable_indices)
+            slices = [
+                {"slice": index, "urls": [url] if index == readable_index else []} for index in range(slice_count)
+            ]
+            return {"state": "succeeded", "cursor": "", "plan_hash": "1", "slices": slices, "slice_count": slice_count}
+
+        sink = Mock(needs_chunks=True)
+        SliceDownloader(transport, "/v1/queries/1", lambda _: sink).run(poll_slices)
+    assert sink.add_chunks.call_count == slice_count

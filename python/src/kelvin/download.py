@@ -44,7 +44,7 @@ class SliceDownloader(Generic[Sink]):
         self._transport = transport
         self._query_path = query_path
         self._create_sink = create_sink
-        self._retry: Retry | None = None  # its deadline counts from the first failure, or the last recomputation
+        self._retry: Retry | None = None  # its deadline counts from the last progress or recomputation
         self._failure_times: dict[str, float] = {}
         self._workers = ThreadPoolExecutor(_CONNECTION_COUNT)
 
@@ -55,7 +55,7 @@ class SliceDownloader(Generic[Sink]):
             self._workers.shutdown(wait=False, cancel_futures=True)
 
     def _download_slices(self, poll_slices: Callable[[dict[str, str]], JsonObject]) -> Download[Sink]:
-        plan_hash, cursor, success_time = None, "", 0.0
+        plan_hash, cursor, success_time, downloaded_count = None, "", 0.0, 0
         transfers: dict[int, Future[None]] = {}
         while True:
             status = poll_slices({"cursor": cursor} if cursor else {})
@@ -79,8 +79,8 @@ class SliceDownloader(Generic[Sink]):
             error = _remove_failed_transfers(transfers)
             if not sink.needs_chunks or (error is None and len(transfers) == status["slice_count"]):
                 return Download(sink, status, success_time)
-            if self._retry is None or status.get("is_recomputing"):
-                self._retry = self._transport.create_retry()
+            if self._retry is None or status.get("is_recomputing") or len(transfers) != downloaded_count:
+                self._retry, downloaded_count = self._transport.create_retry(), len(transfers)
             self._retry.wait_for_next_attempt(
                 error or KelvinError(f"expected {status['slice_count']} slices, got {len(transfers)}")
             )
