@@ -88,8 +88,8 @@ SHAPES = {
     "tropics": Shape(1, ("count", "min"), _ALL_STRATEGIES, 1, (0, -45, 360, 35), range(7)),
 }
 
-OVERLAPPING_SHAPES = ("coarse", "coarse", "median", "filtered", "east", "pacific", "tropics")
-"""The shapes that select enough readings, into few enough cells, to share scans."""
+OVERLAPPING_SHAPES = ("coarse", "coarse", "coarse", "median", "filtered", "filtered", "pacific", "pacific")
+"""Shapes with enough readings, and few enough cells, to share scans with the others of their box."""
 
 
 def create_query(dataset: str, shape_name: str, strategy: str) -> dict[str, Any]:

@@ -29,7 +29,7 @@ SCENARIOS: dict[str, Callable[[Testbed], None]] = {}
 SCENARIO_OPTIONS = {
     "lose_two_of_three_replicas": Options(storage_count=5, replica_count=3),
     "share_scans_during_faults": Options(core_count=1),
-    "share_scans_between_boxes": Options(core_count=1),
+    "share_scans_between_selections": Options(core_count=1),
     "fail_one_sharing_query": Options(core_count=1),
 }
 """The clusters of the scenarios that do not use the default one."""
@@ -542,9 +542,9 @@ def share_scans_during_faults(testbed: Testbed) -> None:
 
 
 @register_scenario
-def share_scans_between_boxes(testbed: Testbed) -> None:
-    """The queries' boxes, time ranges and filters overlap, but differ."""
-    run_shared_scans(testbed, ("coarse", "east", "filtered", "pacific", "tropics", "east"))
+def share_scans_between_selections(testbed: Testbed) -> None:
+    """The global queries differ in their time ranges and filters. Regional ones run beside them."""
+    run_shared_scans(testbed, ("coarse", "filtered", "coarse", "east", "pacific", "filtered"))
 
 
 @register_scenario

@@ -51,7 +51,8 @@ def create_burst(random: Random) -> list[Query]:
 
 def _create_query(random: Random) -> Query:
     box = [-180.0, -90, 180, 90] if random.random() < 0.2 else _create_box(random, min_span=5)
-    query = _create_selection(random, box, 10 ** random.uniform(0, 6.4), min_hours=6)
+    min_exponent = random.choice((0, 0, 6))  # on small nodes, a million cells need passes
+    query = _create_selection(random, box, 10 ** random.uniform(min_exponent, 6.5), min_hours=6)
     query["strategy"] = random.choice(("auto", "auto", "auto", "replicated", "partitioned", "hybrid"))
     return query
 
