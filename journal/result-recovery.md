@@ -31,7 +31,7 @@ one node of each role, and failed whenever some slice was on exactly those two. 
 A recomputation reserves as much memory as the whole query did, however few slices it has. That is not fixed.
 
 A result of 0.1.0 has other tasks under this release, and so another plan hash. All of it is then recomputed, with the same blocks. This
-was checked once by hand: two results of 0.1.0, a third of their packs truncated after the upgrade, and a lazy reader that had been
+was checked once on a real cluster: two results of 0.1.0, a third of their packs truncated after the upgrade, and a lazy reader that had been
 opened before it; both were equal to the originals.
 
 ## Deferring the second copy
@@ -65,3 +65,8 @@ task windows came in the same period, so that is an upper bound.
 - **The byte count of a disk drifted** when a pack was truncated, which the new scenario showed as 3 MB that were never released.
 - **A read from a replica that repair had moved ended a query** (seed 678), because the task had failed once 30 s before. A failure now
   counts only if the attempt knew the present replicas.
+- **A result of 0.1.0 with all packs truncated was never recomputed to its end.** Each relay that waited for slice i of the old plan had
+  slice i of the new plan marked as lost, 7,800 times in 3.5 minutes. The check with a third of the packs had missed it. Only slices of the
+  reader's own plan are marked now.
+- **A slice that was finished in the 20 ms between two polls of a relay was lost again,** if its new pack was on the node of the old one.
+  A repeated poll now names the result that it found unreadable.

@@ -224,7 +224,8 @@ final class PackCopies {
                   return CompletableFuture.completedFuture(addresses);
                 }
                 return CompletableFuture.supplyAsync(
-                        () -> request, action -> context.loop().schedule(POLL_DELAY_MILLIS, action))
+                        () -> request.toBuilder().setLostResult(response.getLostResult()).build(),
+                        action -> context.loop().schedule(POLL_DELAY_MILLIS, action))
                     .thenCompose(repeated -> pollLeader(repeated, endMillis));
               });
     }

@@ -21,7 +21,7 @@ import java.util.concurrent.CompletableFuture;
 /** Plays the driver of one query of {@link TestCluster#QUERY_JSON}, which has two slices. */
 final class TestQuery {
   final long id;
-  final PlanShape shape;
+  PlanShape shape;
   private final TestCluster cluster;
 
   TestQuery(TestCluster cluster, long id) {

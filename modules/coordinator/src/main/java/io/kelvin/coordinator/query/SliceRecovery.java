@@ -97,6 +97,9 @@ public final class SliceRecovery {
     if (record == null || slice == null) {
       return completedFuture(RecoverSliceResponse.newBuilder().setIsUnknown(true).build());
     }
+    if (request.hasLostResult() && !slice.equals(request.getLostResult())) {
+      return completedFuture(createResponse(slice));
+    }
     Set<String> unreachable = new HashSet<>(request.getUnreachableAddressesList());
     membership
         .getNodes(node -> node.getState() == Node.State.DEAD)
@@ -112,6 +115,7 @@ public final class SliceRecovery {
     ActiveQuery query =
         recomputeSlices(
             record,
+            blob.getId(),
             other ->
                 other.getSlice() == slice.getSlice()
                     || unreachable.containsAll(getAddresses(other)));
@@ -132,7 +136,7 @@ public final class SliceRecovery {
         && listRecomputations().size() >= MAX_BACKGROUND_COUNT) {
       return false;
     }
-    return recomputeSlices(record, lost::equals) != null;
+    return recomputeSlices(record, record.getShape().getPlanHash(), lost::equals) != null;
   }
 
   /** Records the end of a recomputation, and returns the query's record afterwards. */
@@ -161,12 +165,16 @@ public final class SliceRecovery {
   }
 
   /** Returns the query that recomputes the selected slices, or null if none can start now. */
-  private @Nullable ActiveQuery recomputeSlices(QueryRecord record, Predicate<SliceResult> isLost) {
+  private @Nullable ActiveQuery recomputeSlices(
+      QueryRecord record, long planHash, Predicate<SliceResult> isLost) {
     long queryId = record.getSpec().getQueryId();
     History history = getHistory(queryId);
     ActiveQuery query = table.findActiveQuery(queryId);
     if (query != null) {
-      markLostSlices(query, history, isLost);
+      // A recomputation with another plan, as after an upgrade, replaces every slice anyway.
+      if (query.slices.getShape().getPlanHash() == planHash) {
+        markLostSlices(query, history, isLost);
+      }
       return query;
     }
     boolean mayStart =
@@ -214,7 +222,7 @@ public final class SliceRecovery {
           "no copy of slice %d of the result is readable, and its recomputation failed: %s"
               .formatted(lost.getSlice(), failure.message()));
     }
-    return RecoverSliceResponse.getDefaultInstance();
+    return RecoverSliceResponse.newBuilder().setLostResult(lost).build();
   }
 
   private @Nullable QueryRecord findRecord(long planHash) {

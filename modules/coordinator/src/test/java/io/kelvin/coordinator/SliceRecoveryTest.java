@@ -1,0 +1,72 @@
+package io.kelvin.coordinator;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.kelvin.protocol.LeaderMethods;
+import io.kelvin.protocol.proto.RecoverSliceRequest;
+import io.kelvin.protocol.proto.RecoverSliceResponse;
+import io.kelvin.protocol.proto.SliceResult;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A relay polls for a published slice, whose recomputed pack is on the node of the lost one. */
+class SliceRecoveryTest {
+  private static final int RECOMPUTATION_EPOCH = 2;
+
+  private final TestCluster cluster = new TestCluster(3, 3);
+  private final FakeNode owner = cluster.computeNodes.getLast();
+  private TestQuery query;
+  private RecoverSliceRequest firstPoll;
+  private RecoverSliceRequest repeatedPoll;
+
+  @BeforeEach
+  void startRecomputation() {
+    cluster.ingestTiles(3);
+    query = TestQuery.submit(cluster, "ada");
+    cluster.await(query.finish(1, query.writeSlice(0, owner)));
+    firstPoll =
+        RecoverSliceRequest.newBuilder()
+            .setBlob(owner.results.iterator().next())
+            .addLackingAddresses(owner.getInfo().getAddress())
+            .build();
+    RecoverSliceResponse response = pollLeader(firstPoll);
+    assertEquals(List.of(), response.getAddressesList());
+    repeatedPoll = firstPoll.toBuilder().setLostResult(response.getLostResult()).build();
+  }
+
+  @Test
+  void sliceThatIsFinishedBetweenTwoPollsIsNotLostAgain() {
+    SliceResult recomputed = query.writeSlice(0, owner).toBuilder().setAttemptId(2).build();
+    cluster.await(query.reportSlices(RECOMPUTATION_EPOCH, recomputed));
+
+    assertEquals(firstPoll.getLackingAddressesList(), pollLeader(repeatedPoll).getAddressesList());
+    assertEquals(List.of(), fetchLostSlices());
+
+    // This poll is of a relay that has failed to read the new pack too.
+    pollLeader(firstPoll);
+    assertEquals(List.of(recomputed), fetchLostSlices());
+  }
+
+  @Test
+  void readerOfAnEarlierPlanLosesNoSliceOfTheNewOne() {
+    query.shape = query.shape.toBuilder().setPlanHash(7).build();
+    SliceResult replanned = query.writeSlice(0, owner);
+    cluster.await(query.reportSlices(RECOMPUTATION_EPOCH, replanned));
+
+    assertEquals(List.of(), pollLeader(firstPoll).getAddressesList());
+    assertEquals(List.of(), fetchLostSlices());
+
+    cluster.await(query.finish(RECOMPUTATION_EPOCH, replanned));
+    assertTrue(pollLeader(repeatedPoll).getIsUnknown());
+  }
+
+  private RecoverSliceResponse pollLeader(RecoverSliceRequest request) {
+    return cluster.await(cluster.callLeader(LeaderMethods.RECOVER_SLICE, request));
+  }
+
+  private List<SliceResult> fetchLostSlices() {
+    return cluster.await(query.reportSlices(RECOMPUTATION_EPOCH)).getLostSlicesList();
+  }
+}
