@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Parses one JSON text strictly (RFC 8259), into the values that {@link Json} describes.
  *
- * <p>Initializing a JSON library took a sixth of a query command's CPU time; see
+ * <p>Initializing a JSON library takes a sixth of a query command's CPU time; see
  * journal/command-line-start-up.md.
  */
 final class JsonReader {
