@@ -15,7 +15,6 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
@@ -40,10 +39,12 @@ final class AdminCommands {
         throw Arguments.createError("'" + operand + "' is not ID=HOST:PORT with a distinct ID");
       }
     }
-    Set<String> formerIds = ClusterStatus.indexNodes(client.getClusterStatus()).keySet();
+    Map<String, Map<String, Object>> deadNodes =
+        new LinkedHashMap<>(ClusterStatus.indexNodes(client.getClusterStatus()));
+    deadNodes.values().removeIf(node -> !Json.getString(node, "state").equals("dead"));
     Map<String, Object> reply = client.getAdmin().setCoordinators(addresses);
     addresses.keySet().stream()
-        .filter(id -> !formerIds.contains(id))
+        .filter(id -> !deadNodes.containsKey(id))
         .forEach(id -> waitUntilLive(client, id));
     return reply;
   }

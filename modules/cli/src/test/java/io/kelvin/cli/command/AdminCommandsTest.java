@@ -1,0 +1,50 @@
+package io.kelvin.cli.command;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import io.kelvin.cli.console.Arguments;
+import io.kelvin.client.ConnectionOptions;
+import io.kelvin.client.KelvinClient;
+import io.kelvin.core.Json;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+class AdminCommandsTest {
+  private static final int REQUESTS_UNTIL_LIVE = 4;
+
+  private final AtomicInteger requestCount = new AtomicInteger();
+
+  @Test
+  void repeatedSetCoordinatorsWaitsForAStartingMemberButNotForADeadOne() throws IOException {
+    var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    HttpServer server = HttpServer.create(address, 0, "/", this::sendStatus);
+    server.start();
+    try {
+      String endpoint = "http://127.0.0.1:" + server.getAddress().getPort();
+      AdminCommands.setCoordinators(
+          new KelvinClient(new ConnectionOptions(List.of(endpoint), "token")),
+          Arguments.parse(List.of(), List.of("old=127.0.0.1:1", "new=127.0.0.1:2")));
+    } finally {
+      server.stop(0);
+    }
+    assertEquals(REQUESTS_UNTIL_LIVE, requestCount.get());
+  }
+
+  private void sendStatus(HttpExchange exchange) throws IOException {
+    String state = requestCount.incrementAndGet() < REQUESTS_UNTIL_LIVE ? "starting" : "live";
+    List<?> nodes =
+        List.of(Map.of("id", "old", "state", "dead"), Map.of("id", "new", "state", state));
+    byte[] body = Json.writeBytes(Map.of("nodes", nodes));
+    try (exchange) {
+      exchange.sendResponseHeaders(200, body.length);
+      exchange.getResponseBody().write(body);
+    }
+  }
+}
