@@ -2,8 +2,8 @@ package io.kelvin.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.kelvin.protocol.BlobMessages;
 import io.kelvin.protocol.proto.BlobId;
-import io.kelvin.protocol.proto.BlobKind;
 import io.kelvin.transport.Secret;
 import io.kelvin.transport.http.HttpRequest;
 import java.net.URLEncoder;
@@ -59,11 +59,9 @@ public final class DataUrls {
   public Download authorizeDownload(HttpRequest request, long epochMillis) {
     List<String> claims = List.of(readClaims(request, request.getPath(), epochMillis).split(" "));
     BlobId blob =
-        BlobId.newBuilder()
-            .setKind(BlobKind.BLOB_KIND_RESULT)
-            .setId(Long.parseUnsignedLong(request.getPathParameter("result"), 16))
-            .setPart(Integer.parseInt(request.getPathParameter("slice")))
-            .build();
+        BlobMessages.createPackId(
+            Long.parseUnsignedLong(request.getPathParameter("result"), 16),
+            Integer.parseInt(request.getPathParameter("slice")));
     return new Download(
         blob, Integer.parseInt(claims.getFirst()), claims.subList(1, claims.size()));
   }

@@ -7,10 +7,10 @@ import io.kelvin.core.KelvinException;
 import io.kelvin.core.Query;
 import io.kelvin.core.QueryParser;
 import io.kelvin.core.ResultArray;
+import io.kelvin.protocol.BlobMessages;
 import io.kelvin.protocol.BlockLayouts;
 import io.kelvin.protocol.StatsMessages;
 import io.kelvin.protocol.proto.BlobId;
-import io.kelvin.protocol.proto.BlobKind;
 import io.kelvin.protocol.proto.PreviewResultRequest;
 import io.kelvin.protocol.proto.PreviewResultResponse;
 import io.kelvin.protocol.proto.QuerySpec;
@@ -67,12 +67,7 @@ final class ResultPreviewer {
       if (blocks.isEmpty()) {
         continue;
       }
-      BlobId blob =
-          BlobId.newBuilder()
-              .setKind(BlobKind.BLOB_KIND_RESULT)
-              .setId(request.getShape().getPlanHash())
-              .setPart(slice.getSlice())
-              .build();
+      BlobId blob = BlobMessages.createPackId(request.getShape().getPlanHash(), slice.getSlice());
       PackReader reader = downloader.createReader(blob, slice.getAddressesList());
       SlicePackIndex index = reader.readIndex().join().contents();
       for (int block : blocks) {

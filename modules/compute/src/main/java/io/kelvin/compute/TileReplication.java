@@ -4,6 +4,7 @@ import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.format.TileIndex;
 import io.kelvin.format.TileSummary;
+import io.kelvin.protocol.BlobMessages;
 import io.kelvin.protocol.BlobWriter;
 import io.kelvin.protocol.LeaderMethods;
 import io.kelvin.protocol.PackedBox;
@@ -11,14 +12,13 @@ import io.kelvin.protocol.PeerProber;
 import io.kelvin.protocol.StatsMessages;
 import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.BlobId;
-import io.kelvin.protocol.proto.BlobKind;
 import io.kelvin.protocol.proto.CommitUploadRequest;
 import io.kelvin.protocol.proto.NodeInfo;
 import io.kelvin.protocol.proto.PlaceTileRequest;
 import io.kelvin.protocol.proto.PlaceTileResponse;
 import io.kelvin.protocol.proto.TileAcknowledgement;
+import io.kelvin.protocol.proto.TileSection;
 import io.kelvin.protocol.proto.TileUpload;
-import io.kelvin.protocol.proto.UploadedSection;
 import io.kelvin.storage.BlobContext;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -87,8 +87,7 @@ final class TileReplication {
   }
 
   private CompletableFuture<List<BlobCopy>> writeCopies(PlaceTileResponse placement, int attempt) {
-    BlobId blob =
-        BlobId.newBuilder().setKind(BlobKind.BLOB_KIND_TILE).setId(placement.getBlobId()).build();
+    BlobId blob = BlobMessages.createTileId(placement.getBlobId());
     // The timeout grows with each attempt, so that disks that are merely slow succeed.
     long timeoutMillis = PIECE_TIMEOUT_MILLIS * attempt;
     CompletableFuture<List<BlobCopy>> copies = index.thenApply(_ -> new ArrayList<>());
@@ -151,7 +150,7 @@ final class TileReplication {
             .setReadingCount(summary.readingCount());
     for (TileSummary.Section section : summary.sections()) {
       request.addSections(
-          UploadedSection.newBuilder()
+          TileSection.newBuilder()
               .setFirstChunk(section.firstChunk())
               .setChunkCount(section.chunkCount())
               .setReadingCount(section.readingCount())

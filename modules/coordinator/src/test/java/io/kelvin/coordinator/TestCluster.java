@@ -29,8 +29,8 @@ import io.kelvin.protocol.proto.PlaceTileRequest;
 import io.kelvin.protocol.proto.PlaceTileResponse;
 import io.kelvin.protocol.proto.TileAcknowledgement;
 import io.kelvin.protocol.proto.TileRecord;
+import io.kelvin.protocol.proto.TileSection;
 import io.kelvin.protocol.proto.TileUpload;
-import io.kelvin.protocol.proto.UploadedSection;
 import io.kelvin.protocol.proto.VariableInfo;
 import io.kelvin.transport.Method;
 import io.kelvin.transport.Transport;
@@ -192,7 +192,7 @@ final class TestCluster {
             .setIndexLength(100)
             .setReadingCount(50)
             .addSections(
-                UploadedSection.newBuilder()
+                TileSection.newBuilder()
                     .setChunkCount(1)
                     .setReadingCount(50)
                     .setBox(PackedBox.pack(new Bounds(1, 1, 2, 2, 0, 0))));

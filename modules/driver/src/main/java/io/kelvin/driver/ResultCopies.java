@@ -1,9 +1,8 @@
 package io.kelvin.driver;
 
+import io.kelvin.protocol.BlobMessages;
 import io.kelvin.protocol.BlobMethods;
 import io.kelvin.protocol.proto.BlobCopy;
-import io.kelvin.protocol.proto.BlobId;
-import io.kelvin.protocol.proto.BlobKind;
 import io.kelvin.protocol.proto.CopyBlobRequest;
 import io.kelvin.protocol.proto.Member;
 import io.kelvin.protocol.proto.NodeRole;
@@ -131,11 +130,7 @@ final class ResultCopies {
     }
     CopyBlobRequest request =
         CopyBlobRequest.newBuilder()
-            .setBlob(
-                BlobId.newBuilder()
-                    .setKind(BlobKind.BLOB_KIND_RESULT)
-                    .setId(planHash)
-                    .setPart(slice.index))
+            .setBlob(BlobMessages.createPackId(planHash, slice.index))
             .addAllSourceAddresses(sourceAddresses)
             .build();
     copyingSlices.add(slice);

@@ -2,11 +2,11 @@ package io.kelvin.executor;
 
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.BlobMessages;
 import io.kelvin.protocol.BlobWriter;
 import io.kelvin.protocol.proto.AttemptReport;
 import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.BlobId;
-import io.kelvin.protocol.proto.BlobKind;
 import io.kelvin.protocol.proto.FinishSlice;
 import io.kelvin.protocol.proto.SliceResult;
 import io.kelvin.transport.EventLoop;
@@ -32,12 +32,7 @@ final class PackStore {
     this.session = session;
     this.report = report;
     context = session.resources.context();
-    blob =
-        BlobId.newBuilder()
-            .setKind(BlobKind.BLOB_KIND_RESULT)
-            .setId(session.layout.planHash())
-            .setPart(command.getSlice())
-            .build();
+    blob = BlobMessages.createPackId(session.layout.planHash(), command.getSlice());
     command.getTargetAddressesList().stream()
         .sorted(Comparator.comparing(session.resources.peers()::isSuspected))
         .forEach(targetAddresses::add);

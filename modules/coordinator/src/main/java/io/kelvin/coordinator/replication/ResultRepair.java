@@ -7,9 +7,9 @@ import io.kelvin.coordinator.membership.Node;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.BlobMessages;
 import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.BlobId;
-import io.kelvin.protocol.proto.BlobKind;
 import io.kelvin.protocol.proto.CheckpointQuery;
 import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.QueryRecord;
@@ -201,12 +201,7 @@ final class ResultRepair {
     if (target == null) {
       return;
     }
-    BlobId blob =
-        BlobId.newBuilder()
-            .setKind(BlobKind.BLOB_KIND_RESULT)
-            .setId(query.getShape().getPlanHash())
-            .setPart(slice.getSlice())
-            .build();
+    BlobId blob = BlobMessages.createPackId(query.getShape().getPlanHash(), slice.getSlice());
     transfers.add(
         blobs
             .copyBlob(blob, slice.getLength(), sources, target)

@@ -5,9 +5,9 @@ import io.kelvin.coordinator.membership.Node;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.BlobMessages;
 import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.BlobId;
-import io.kelvin.protocol.proto.BlobKind;
 import io.kelvin.protocol.proto.TileRecord;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -77,7 +77,7 @@ final class TileCopier {
     long blobId = tile.getBlobId();
     List<Node> sources = new ArrayList<>(List.of(source));
     sources.addAll(replicaSets.getReplicas(tile, node -> node.isLive() && !node.equals(source)));
-    BlobId blob = BlobId.newBuilder().setKind(BlobKind.BLOB_KIND_TILE).setId(blobId).build();
+    BlobId blob = BlobMessages.createTileId(blobId);
     CompletableFuture<BlobCopy> response = blobs.copyBlob(blob, tile.getLength(), sources, target);
     lockTile(blobId);
     transfers.put(blobId, new Transfer(source, target, response));
@@ -110,7 +110,7 @@ final class TileCopier {
       throw new KelvinException(
           ErrorCode.UNAVAILABLE, "tile " + tile.getTileId() + " is being copied");
     }
-    BlobId blob = BlobId.newBuilder().setKind(BlobKind.BLOB_KIND_TILE).setId(blobId).build();
+    BlobId blob = BlobMessages.createTileId(blobId);
     lockTile(blobId);
     List<CompletableFuture<BlobCopy>> copies =
         nodes.stream()

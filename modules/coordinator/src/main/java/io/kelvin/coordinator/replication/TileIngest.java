@@ -14,9 +14,7 @@ import io.kelvin.protocol.proto.PlaceTileRequest;
 import io.kelvin.protocol.proto.PlaceTileResponse;
 import io.kelvin.protocol.proto.TileAcknowledgement;
 import io.kelvin.protocol.proto.TileRecord;
-import io.kelvin.protocol.proto.TileSection;
 import io.kelvin.protocol.proto.TileUpload;
-import io.kelvin.protocol.proto.UploadedSection;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -92,17 +90,8 @@ public final class TileIngest {
             .setIndexLength(request.getIndexLength())
             .setReadingCount(request.getReadingCount())
             .addAllVariables(request.getVariablesList())
-            .addAllCopies(request.getCopiesList());
-    for (UploadedSection section : request.getSectionsList()) {
-      command.addSections(
-          TileSection.newBuilder()
-              .setFirstChunk(section.getFirstChunk())
-              .setChunkCount(section.getChunkCount())
-              .setReadingCount(section.getReadingCount())
-              .setBox(section.getBox())
-              .setMinTimeMillis(section.getMinTimeMillis())
-              .setMaxTimeMillis(section.getMaxTimeMillis()));
-    }
+            .addAllCopies(request.getCopiesList())
+            .addAllSections(request.getSectionsList());
     return term.submit(Command.newBuilder().setCommitTile(command))
         .thenApply(result -> toAcknowledgement(result.getTile()));
   }
