@@ -109,8 +109,9 @@ class Comparison:
                 self._report_violation(burst_index, query, f"expected a finite prediction in {candidate}")
 
     def _check_error(self, burst_index: int, query: queries.Query, error: KelvinError) -> None:
-        """Only a forced strategy may be refused, and the reason must have a size."""
-        if error.code == "refused" and query["strategy"] != "auto" and any(map(str.isdigit, str(error))):
+        """Permit the refusal of a forced strategy, or of a chunk that exceeds the buffers, if it states a size."""
+        is_refusable = query["strategy"] != "auto" or str(error).startswith("one chunk needs")
+        if error.code == "refused" and is_refusable and any(map(str.isdigit, str(error))):
             self.counts["refused"] += 1
         else:
             self._report_violation(burst_index, query, f"{error.code}: {error}")
