@@ -8,6 +8,7 @@ import io.kelvin.protocol.proto.LocateTilesRequest;
 import io.kelvin.protocol.proto.Member;
 import io.kelvin.protocol.proto.RunTask;
 import io.kelvin.protocol.proto.TileLocation;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -36,31 +37,47 @@ final class TileLocations {
   /** Adds the task's chunk ranges to the command, each with the addresses of its replicas. */
   void describeInput(Task task, RunTask.Builder command) {
     IdentityHashMap<Member, Integer> addressIndices = new IdentityHashMap<>();
+    List<Integer> replicas = List.of();
+    Task.Tile tile = null;
     for (Task.ChunkRange range : task.ranges()) {
-      long blobId = range.tile().blobId();
-      TileLocation relocated = relocatedTiles.get(blobId);
-      List<Member> replicas =
-          findMembers(
-              relocated != null ? relocated.getReplicaNodeNumbersList() : getListedReplicas(range));
-      // A node that the leader counts as dead is tried only if no other has the tile.
-      boolean hasLiveReplica = relocated == null && replicas.stream().anyMatch(Member::getIsLive);
-      int replicaCount = 0;
-      for (Member replica : replicas) {
-        if (replica.getIsLive() || !hasLiveReplica) {
-          if (addressIndices.putIfAbsent(replica, addressIndices.size()) == null) {
+      if (tile == null || tile.blobId() != range.tile().blobId()) {
+        tile = range.tile();
+        replicas = new ArrayList<>(tile.replicas().length);
+        for (Member replica : listReadableReplicas(tile)) {
+          Integer index = addressIndices.putIfAbsent(replica, addressIndices.size());
+          if (index == null) {
+            index = command.getStorageAddressesCount();
             command.addStorageAddresses(replica.getInfo().getAddress());
           }
-          command.addReplicas(Objects.requireNonNull(addressIndices.get(replica)));
-          replicaCount++;
+          replicas.add(index);
         }
       }
+      for (int position = 0; position < replicas.size(); position++) {
+        command.addReplicas(replicas.get(position));
+      }
       command
-          .addBlobIds(blobId)
-          .addIndexLengths(range.tile().indexLength())
+          .addBlobIds(tile.blobId())
+          .addIndexLengths(tile.indexLength())
           .addFirstChunks(range.firstChunk())
           .addChunkCounts(range.chunkCount())
-          .addReplicaCounts(replicaCount);
+          .addReplicaCounts(replicas.size());
     }
+  }
+
+  private List<Member> listReadableReplicas(Task.Tile tile) {
+    TileLocation relocated = relocatedTiles.get(tile.blobId());
+    if (relocated != null) {
+      return findMembers(relocated.getReplicaNodeNumbersList());
+    }
+    List<Member> liveReplicas = new ArrayList<>(tile.replicas().length);
+    for (int nodeNumber : tile.replicas()) {
+      Member member = members.findByNumber(nodeNumber);
+      if (member != null && member.getIsLive()) {
+        liveReplicas.add(member);
+      }
+    }
+    // A node that the leader counts as dead is tried only if no other has the tile.
+    return liveReplicas.isEmpty() ? findMembers(getListedReplicas(tile)) : liveReplicas;
   }
 
   /**
@@ -108,7 +125,7 @@ final class TileLocations {
             ? tile.getReplicaNodeNumbersList()
             : task.ranges().stream()
                 .filter(range -> range.tile().blobId() == blobId)
-                .map(TileLocations::getListedReplicas)
+                .map(range -> getListedReplicas(range.tile()))
                 .findFirst()
                 .orElse(List.of());
     return "%s (replicas %s)"
@@ -117,8 +134,8 @@ final class TileLocations {
             findMembers(replicas).stream().map(member -> member.getInfo().getNodeId()).toList());
   }
 
-  private static List<Integer> getListedReplicas(Task.ChunkRange range) {
-    return Arrays.stream(range.tile().replicas()).boxed().toList();
+  private static List<Integer> getListedReplicas(Task.Tile tile) {
+    return Arrays.stream(tile.replicas()).boxed().toList();
   }
 
   private List<Member> findMembers(List<Integer> nodeNumbers) {

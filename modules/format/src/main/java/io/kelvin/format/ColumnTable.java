@@ -13,7 +13,7 @@ final class ColumnTable {
   private static final int MAX_SHARED_LENGTH = 4096;
 
   /** Recent tables, by the hash of their bytes. A race only parses one again. */
-  private static final @Nullable ColumnTable[] RECENT_TABLES = new ColumnTable[64];
+  private static final @Nullable ColumnTable[] RECENT_TABLES = new ColumnTable[256];
 
   final ColumnDescriptor[] descriptors;
 

@@ -67,7 +67,10 @@ public final class TileScan {
     if (!grid.intersects(bounds)) {
       return ChunkPlan.SKIPPED;
     }
-    ValueRange[] columnRanges = getColumnRanges(chunk, tileColumns);
+    ValueRange[] columnRanges = new ValueRange[tileColumns.length];
+    for (int column = 0; column < columnRanges.length; column++) {
+      columnRanges[column] = getColumnRange(chunk, tileColumns[column]);
+    }
     ValueRange[] ranges = plan.graph.computeRanges(columnRanges);
     ValueRange where = ranges[plan.whereNode.id()];
     boolean lacksAllInputs = plan.primaryInputs.length > 0;
@@ -88,29 +91,30 @@ public final class TileScan {
     int firstStep = grid.findStep(bounds.minTimeMillis());
     return chooseColumns(
         chunk,
+        columnRanges,
         firstStep == grid.findStep(bounds.maxTimeMillis()) ? firstStep : -1,
         coverage == MaskIndex.Coverage.PARTIAL,
         !where.isAlwaysTrue(),
         mayLackAllInputs);
   }
 
-  private ValueRange[] getColumnRanges(int chunk, int[] sourceColumns) {
-    ValueRange[] ranges = new ValueRange[sourceColumns.length];
-    for (int column = 0; column < ranges.length; column++) {
-      int tileColumn = sourceColumns[column];
-      ranges[column] =
-          tileColumn < 0
-              ? ValueRange.MISSING
-              : new ValueRange(
-                  index.getMin(chunk, tileColumn),
-                  index.getMax(chunk, tileColumn),
-                  index.getMissingCount(chunk, tileColumn) > 0);
-    }
-    return ranges;
+  private ValueRange getColumnRange(int chunk, int tileColumn) {
+    return tileColumn < 0
+        ? ValueRange.MISSING
+        : new ValueRange(
+            index.getMin(chunk, tileColumn),
+            index.getMax(chunk, tileColumn),
+            index.getMissingCount(chunk, tileColumn) > 0);
   }
 
+  /** Replaces a coordinate's element of {@code ranges} if its coarse column is chosen. */
   private ChunkPlan chooseColumns(
-      int chunk, int step, boolean needsMask, boolean needsWhere, boolean dropsMissing) {
+      int chunk,
+      ValueRange[] ranges,
+      int step,
+      boolean needsMask,
+      boolean needsWhere,
+      boolean dropsMissing) {
     boolean[] isNeeded = new boolean[tileColumns.length];
     for (int column : plan.inputProgram.columns()) {
       isNeeded[column] = true;
@@ -124,9 +128,9 @@ public final class TileScan {
     for (int column = LAT_COLUMN; column <= LON_COLUMN; column++) {
       if (plan.canUseCoarse[column] && !isNeeded[column] && !needsMask) {
         sourceColumns[column] = index.findCoarsestColumn(chunk, column);
+        ranges[column] = getColumnRange(chunk, sourceColumns[column]);
       }
     }
-    ValueRange[] ranges = getColumnRanges(chunk, sourceColumns);
     ValueRange latitudes = ranges[LAT_COLUMN];
     ValueRange longitudes = ranges[LON_COLUMN];
     double shift = findInteriorShift(latitudes, longitudes);
