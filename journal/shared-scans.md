@@ -33,7 +33,7 @@ nodes sorted by id. That needs a plan in which any node may hold any slice.
 
 **The time.** Queries start a few hundred milliseconds apart. When the fair queue picks a task, and a comparable query is behind by at
 most 40% of the node's run, that query gets the turn (`ScanMatcher`). The one ahead is charged for it, so third parties lose nothing, and it
-gives away at most 64 turns plus two per task of its own, so it cannot starve. Queries whose predicted sizes differ by more than 8 times do not
+gives away at most 64 turns plus two per task of its own, so it cannot starve. Queries whose sizes differ by more than 8 times do not
 share, since the smaller would advance at the larger one's pace.
 
 A job reads the union of the columns, decodes each page once, and passes it to each query's scanner.
@@ -68,6 +68,8 @@ the one-thread figure for queries 01 to 10 from 15.3 to 13.6 core-seconds. In a 
 - With [larger tasks](task-size.md) on 1-core nodes, sharing fell to 58 to 86%. The windows shrank for the last tasks, which were now a larger
   part of a run, and a job had room for only four nested tasks. With the windows kept deep and two cores, it was 92 to 96% again; the two
   causes were not separated.
+- The limit on the ratio of sizes first used the planner's predictions. About one round in six then read 8.5 GB in place of 7.8, and the
+  predictions of two such queries were seen to differ by 5.7 times, for twice the readings. The limit now uses the uncalibrated cost.
 
 ## Limits
 

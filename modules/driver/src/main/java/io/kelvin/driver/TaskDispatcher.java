@@ -298,6 +298,7 @@ final class TaskDispatcher {
           .getScanRangeBuilder()
           .setFirstKey(keyRange.firstKey())
           .setLastKey(keyRange.lastKey())
+          .setTaskCount(tasks.estimateTaskCount())
           .setPosition((float) (keyRange.fraction() * participants.size()));
     }
     locations.describeInput(tasks.getTask(task), command);

@@ -28,8 +28,8 @@ final class ScanMatcher<T> {
   record Waiting<T>(QueryFlow flow, ScanPosition position, T task) {
     boolean canShareWith(Waiting<T> other) {
       return position.isComparable(other.position)
-          && flow.coreSeconds <= MAX_SIZE_RATIO * other.flow.coreSeconds
-          && other.flow.coreSeconds <= MAX_SIZE_RATIO * flow.coreSeconds;
+          && position.querySeconds() <= MAX_SIZE_RATIO * other.position.querySeconds()
+          && other.position.querySeconds() <= MAX_SIZE_RATIO * position.querySeconds();
     }
 
     long getFirstKey() {

@@ -5,8 +5,14 @@ import io.kelvin.core.Query;
 import io.kelvin.protocol.proto.PlanShape;
 import io.kelvin.protocol.proto.ScanRange;
 
-/** Where a task lies in the order that large queries of one dataset and box share. */
-record ScanPosition(Order order, long startMillis, long endMillis, ScanRange range) {
+/**
+ * Where a task lies in the order that large queries of one dataset and box share.
+ *
+ * @param querySeconds the uncalibrated cost of all the query's tasks. A prediction can change
+ *     severalfold between two queries of one burst, when the leader fits its rates again.
+ */
+record ScanPosition(
+    Order order, long startMillis, long endMillis, double querySeconds, ScanRange range) {
   /** What determines the meaning of a key. */
   record Order(
       String dataset,
@@ -17,7 +23,7 @@ record ScanPosition(Order order, long startMillis, long endMillis, ScanRange ran
       int regionColumnCount,
       int regionRowCount) {}
 
-  static ScanPosition create(Query query, PlanShape shape, ScanRange range) {
+  static ScanPosition create(Query query, PlanShape shape, double taskSeconds, ScanRange range) {
     Grid grid = query.grid();
     Order order =
         new Order(
@@ -28,7 +34,12 @@ record ScanPosition(Order order, long startMillis, long endMillis, ScanRange ran
             grid.north(),
             shape.getRegionColumnCount(),
             shape.getRegionRowCount());
-    return new ScanPosition(order, grid.startMillis(), grid.endMillis(), range);
+    return new ScanPosition(
+        order,
+        grid.startMillis(),
+        grid.endMillis(),
+        taskSeconds * (double) range.getTaskCount(),
+        range);
   }
 
   /** Returns whether the two tasks' queries can have sections in common. */

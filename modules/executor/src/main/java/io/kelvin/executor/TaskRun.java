@@ -57,7 +57,10 @@ final class TaskRun {
     ScanPosition position =
         mayShare
             ? ScanPosition.create(
-                session.layout.query(), session.request.getShape(), command.getScanRange())
+                session.layout.query(),
+                session.request.getShape(),
+                costSeconds,
+                command.getScanRange())
             : null;
     resources.scheduler().submit(session.flow, costSeconds, position, this);
   }

@@ -162,7 +162,8 @@ class TaskSchedulerTest {
               .setLastKey((task + 1L) * keyCount - 1)
               .setPosition(task * keyCount / 100f)
               .build();
-      scheduler.submit(flow, 0.1, new ScanPosition(order, 0, 1, range), new Task(flow, task));
+      scheduler.submit(
+          flow, 0.1, new ScanPosition(order, 0, 1, flow.coreSeconds, range), new Task(flow, task));
     }
   }
 
