@@ -57,3 +57,27 @@ These were measured with accumulators, on queries 01 to 10:
 
 Fusing unpacking with the predictors, and mapping with compaction, would leave 21 of the 33 accesses. By the model that is a quarter of the
 scan, or 6% of a round, for a kernel per combination of predictor, validity and row length. It was not built.
+
+## A prototype of fusion, and other bounds
+
+`KernelBenchmark` scans a fifteenth of the chunks of queries 01 to 10 in one thread. The variants ran in one JVM, each in its own class
+loader, in turn; two copies of one build differed by 2%. The host's load moved the unchanged build from 11.5 to 16.2 core-seconds.
+
+| Work | Share of the time |
+|---|---|
+| Open the columns, which copies their bytes from memory | 8% |
+| Decode | 23% |
+| Filter, map, split by block and evaluate | 36% |
+| Accumulate | 33% |
+| Of that, what is saved if all readings go to one block, which then stays in cache | 6% |
+
+| Experiment | Time, relative | Verdict |
+|---|---|---|
+| One kernel that tests for a block, maps in integers and compacts | 0.977 | Not kept: 1% of a round, for a second path |
+| Rows of a block skewed, on the guess that a stride of 2^n bytes makes cache sets conflict | 0.994 | The guess was wrong |
+| Cells in strips 4 wide | 1.10 | |
+| Vector API loops for arithmetic, and float-to-int by adding a constant | 0.990 | Within the noise |
+| Batches of 8,192 | 1.023 | |
+| Scatter in one pass, not four | 1.020 | |
+
+No method takes over a tenth of the time.

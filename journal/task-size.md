@@ -25,5 +25,16 @@ a query, gave tasks of 0.5 to 2 million readings.
 - The input of four tasks per core must still fit in the node's pool. At 1 GiB and 2 cores, that is what limits most of the public queries.
 
 A round now has about 3,000 tasks, which run as about 1,900 jobs. The gain by itself was within the noise of single runs on a busy machine
-(from 17.8 and 18.3 to 15.9 core-seconds outside the workers, with the cores per node changed too). A larger pool would gain about 2 more, at the expense of
-accumulators, and was not tried.
+(from 17.8 and 18.3 to 15.9 core-seconds outside the workers, with the cores per node changed too).
+
+## Larger still
+
+With the buffers doubled, one cluster changed its limits between rounds, three rounds each. Core-seconds of the event loop, the I/O threads
+and the storage nodes:
+
+| Tasks in a round | 2,900 | 1,660 | 960 |
+|---|---|---|---|
+| Core-seconds | 13.7, 13.0, 11.9 | 11.5, 10.8, 12.1 | 11.2, 10.1, 11.7 |
+
+That is 3 to 5% of a round. It would take a quarter of a 1 GiB node's memory for accumulators, and leave each core 2 to 4 tasks to balance, so the
+limits stayed. Neither the workers' priority nor `SCHED_BATCH`, which should have let messages accumulate, changed the total.
