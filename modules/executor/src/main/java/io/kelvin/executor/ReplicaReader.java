@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads and verifies ranges of tiles, in batches per storage node. A range waits here until one of
- * its {@link Replica}s has room, short queries first, and fails over to the others. Confined to the
- * event loop.
+ * its {@link Replica}s has room, short queries first, and fails over to the others. An overdue
+ * range is hedged at another replica, and the first intact bytes count. Confined to the event loop.
  */
 final class ReplicaReader {
   /** Keeps response buffers small enough to pool, and to verify while they are in cache. */
@@ -46,6 +46,7 @@ final class ReplicaReader {
   private final ExecutorContext context;
   private final Peers peers;
   private final ReadMonitor monitor;
+  private final HedgeTimer<Request> hedgeTimer;
   private final Map<String, Replica> replicas = new HashMap<>();
 
   /** The reads that have unsent ranges, by ascending deadline. */
@@ -55,6 +56,7 @@ final class ReplicaReader {
     this.context = context;
     this.peers = peers;
     monitor = new ReadMonitor(context.loop());
+    hedgeTimer = new HedgeTimer<>(context.loop(), Request::hedgeRanges);
   }
 
   ReadMonitor getMonitor() {
@@ -74,6 +76,7 @@ final class ReplicaReader {
     private CompletableFuture<Void> completion = new CompletableFuture<>();
     private long deadlineMillis = Long.MAX_VALUE;
     private int pendingRequestCount;
+    private int unreadRangeCount;
     private boolean hasUnreadableTile;
     private long byteCount;
 
@@ -82,6 +85,7 @@ final class ReplicaReader {
       deferralMillis = (long) (DEFERRAL_MILLIS_PER_DOUBLING * flow.sizeRank);
     }
 
+    /** Includes the bytes of pending requests, so a hedged range counts twice. */
     long getByteCount() {
       return byteCount;
     }
@@ -95,6 +99,7 @@ final class ReplicaReader {
       completion = result;
       deadlineMillis = Math.min(deadlineMillis, context.loop().getMillis() + deferralMillis);
       unsentRanges.addAll(ranges);
+      unreadRangeCount = ranges.size();
       enqueueReads(this);
       sendWaitingRanges();
       return result;
@@ -110,9 +115,14 @@ final class ReplicaReader {
       Map<Replica, Request> requests = new LinkedHashMap<>();
       List<TileRange> ranges = unsentRanges;
       unsentRanges = new ArrayList<>();
+      hasUnreadableTile = false;
       Request request = null;
       for (TileRange range : ranges) {
+        if (range.isRead) {
+          continue;
+        }
         if (request != null
+            && request.replica != range.overdueReplica
             && request.ranges.getLast().tile == range.tile
             && request.hasRoom(range)
             && request.replica.hasRoom(range.length)) {
@@ -139,10 +149,9 @@ final class ReplicaReader {
     }
 
     private void completeIfDone() {
-      if (pendingRequestCount > 0) {
-        return;
-      }
-      if (hasUnreadableTile) {
+      if (unreadRangeCount == 0) {
+        completion.complete(null);
+      } else if (hasUnreadableTile && pendingRequestCount == 0) {
         completion.completeExceptionally(
             new UnreadableTilesException(
                 unsentRanges.stream()
@@ -150,8 +159,6 @@ final class ReplicaReader {
                     .mapToLong(range -> range.tile.blobId)
                     .distinct()
                     .toArray()));
-      } else if (unsentRanges.isEmpty()) {
-        completion.complete(null);
       }
     }
   }
@@ -192,6 +199,8 @@ final class ReplicaReader {
         message.addIds(range.tile.blobId).addOffsets(range.offset).addLengths(range.length);
       }
       reads.pendingRequestCount++;
+      reads.byteCount += byteCount;
+      hedgeTimer.addRequest(this);
       peers
           .exchange(
               replica.address,
@@ -214,7 +223,7 @@ final class ReplicaReader {
           outcomes.add(() -> retryRange(range));
         } else {
           Runnable store = range.verifyBytes(buffer.slice(offset, range.length));
-          outcomes.add(store != null ? store : () -> rejectRange(range));
+          outcomes.add(store != null ? () -> storeRange(range, store) : () -> rejectRange(range));
           offset += range.length;
         }
       }
@@ -223,6 +232,8 @@ final class ReplicaReader {
     private void acceptResponse(@Nullable Envelope<ReadBlobsResponse> response) {
       replica.releaseBytes(byteCount);
       reads.pendingRequestCount--;
+      reads.byteCount -= byteCount;
+      hedgeTimer.removeRequest(this);
       if (response == null) {
         monitor.recordFailure(replica.address);
         ranges.forEach(this::retryRange);
@@ -235,9 +246,33 @@ final class ReplicaReader {
       } else {
         monitor.recordSuccess();
         replica.recordResponse(byteCount, sendMillis, context.loop().getMillis());
-        reads.payloads.add(response.payload());
         reads.byteCount += response.payload().getLength();
+        int earlierUnreadCount = reads.unreadRangeCount;
         outcomes.forEach(Runnable::run);
+        if (reads.unreadRangeCount < earlierUnreadCount) {
+          reads.payloads.add(response.payload());
+        } else {
+          response.payload().close();
+        }
+      }
+      enqueueReads(reads);
+      sendWaitingRanges();
+    }
+
+    private void storeRange(TileRange range, Runnable store) {
+      if (!range.isRead) {
+        range.isRead = true;
+        reads.unreadRangeCount--;
+        store.run();
+      }
+    }
+
+    void hedgeRanges() {
+      for (TileRange range : ranges) {
+        if (range.overdueReplica == null) {
+          range.overdueReplica = replica;
+          reads.unsentRanges.add(range);
+        }
       }
       enqueueReads(reads);
       sendWaitingRanges();
@@ -245,7 +280,11 @@ final class ReplicaReader {
 
     private void retryRange(TileRange range) {
       range.tile.usableReplicas.remove(replica);
-      reads.unsentRanges.add(range);
+      if (range.overdueReplica == replica) {
+        range.overdueReplica = null; // The hedge is the retry.
+      } else {
+        reads.unsentRanges.add(range);
+      }
     }
 
     /** Discards bytes that failed their checksum, and has the replica check its copy. */
@@ -301,6 +340,7 @@ final class ReplicaReader {
       Replica replica = candidates.get((start + index) % candidates.size());
       // An index is small, and the task's other reads depend on it.
       if ((range instanceof TileRange.Index || replica.hasRoom(range.length))
+          && replica != range.overdueReplica
           && !(skipsSuspected && peers.isSuspected(replica.address))) {
         Request request = openRequests.get(replica);
         if (request != null && request.hasRoom(range)) {

@@ -12,6 +12,12 @@ abstract sealed class TileRange {
   final int offset;
   final int length;
 
+  /** Whether verified bytes have been stored. */
+  boolean isRead;
+
+  /** The replica whose request is overdue and pending, while the range is hedged at another. */
+  @Nullable Replica overdueReplica;
+
   private TileRange(TileInput tile, int offset, int length) {
     this.tile = tile;
     this.offset = offset;

@@ -15,6 +15,7 @@ import io.kelvin.transport.Transport;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -68,15 +69,7 @@ class ReplicaReaderTest {
     clock.runFor(10);
     assertTrue(fast.verifyCount > 0);
     assertEquals(0, slow.verifyCount);
-    for (TileInput tile : tiles) {
-      for (int chunk = 0; chunk < INDEX.getChunkCount(); chunk++) {
-        int column = TileIndex.LON_COLUMN;
-        assertEquals(
-            ByteBuffer.wrap(
-                TILE_BYTES, INDEX.getOffset(chunk, column), INDEX.getLength(chunk, column)),
-            tile.getColumn(chunk, column));
-      }
-    }
+    assertColumnsAreIntact(tiles);
   }
 
   @Test
@@ -98,6 +91,50 @@ class ReplicaReaderTest {
         new long[] {1},
         assertInstanceOf(ReplicaReader.UnreadableTilesException.class, read.exceptionNow())
             .blobIds);
+  }
+
+  @Test
+  void hedgesOverdueRangesAtTheOtherReplica() {
+    slow.freeMillis = clock.getMillis() + 2_500;
+    List<TileInput> tiles = createTiles(4);
+    CompletableFuture<?> read = readTiles(1, tiles);
+    clock.runUntil(read::isDone, 2 * HedgeTimer.MIN_TIMEOUT_MILLIS);
+    read.resultNow();
+    assertTrue(slow.servedBytes > 0);
+    assertColumnsAreIntact(tiles);
+    clock.runFor(5_000);
+    assertEquals(0, reader.getReplica(slow.address).getLoad());
+  }
+
+  @Test
+  void usesTheOverdueResponseIfTheHedgeIsCorrupt() {
+    Arrays.fill(fast.bytes, (byte) 0);
+    slow.freeMillis = clock.getMillis() + 1_000;
+    List<TileInput> tiles = createTiles(4);
+    CompletableFuture<?> read = readTiles(1, tiles);
+    clock.runUntil(read::isDone, 5_000);
+    read.resultNow();
+    assertColumnsAreIntact(tiles);
+  }
+
+  @Test
+  void readsEachRangeOnceWhileResponsesArrive() {
+    clock.runUntil(readTiles(1, createTiles(200))::isDone, 60_000);
+    long bytesPerTile =
+        createTiles(1).getFirst().createRanges().stream().mapToLong(range -> range.length).sum();
+    assertEquals(200 * bytesPerTile, fast.servedBytes + slow.servedBytes);
+  }
+
+  private static void assertColumnsAreIntact(List<TileInput> tiles) {
+    for (TileInput tile : tiles) {
+      for (int chunk = 0; chunk < INDEX.getChunkCount(); chunk++) {
+        int column = TileIndex.LON_COLUMN;
+        assertEquals(
+            ByteBuffer.wrap(
+                TILE_BYTES, INDEX.getOffset(chunk, column), INDEX.getLength(chunk, column)),
+            tile.getColumn(chunk, column));
+      }
+    }
   }
 
   private List<TileInput> createTiles(int tileCount) {
