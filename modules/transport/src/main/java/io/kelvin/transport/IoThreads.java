@@ -40,16 +40,16 @@ public final class IoThreads implements AutoCloseable {
       new PooledByteBufAllocator(true, 1, 1, PAGE_LENGTH, CHUNK_ORDER, 0, 0, false);
   private final EventLoopGroup controlGroup = createGroup("control-io", 1);
   private final EventLoopGroup bulkGroup;
+  private final PayloadArena arena;
   private final PayloadPool pool;
 
-  /**
-   * Creates threads whose pool keeps unused buffers while it has under {@code maxPoolBytes} in all.
-   */
+  /** Creates threads whose pool reuses up to {@code maxPoolBytes} of memory for large payloads. */
   public IoThreads(int bulkThreadCount, long maxPoolBytes) {
     bulkGroup = createGroup("bulk-io", bulkThreadCount);
-    pool = new PayloadPool(allocator, maxPoolBytes);
+    arena = new PayloadArena(maxPoolBytes);
+    pool = new PayloadPool(allocator, arena);
     controlGroup.scheduleWithFixedDelay(
-        pool::trimIfIdle, TRIM_INTERVAL_SECONDS, TRIM_INTERVAL_SECONDS, TimeUnit.SECONDS);
+        arena::trimIfIdle, TRIM_INTERVAL_SECONDS, TRIM_INTERVAL_SECONDS, TimeUnit.SECONDS);
   }
 
   public PayloadPool getPayloadPool() {
@@ -98,7 +98,7 @@ public final class IoThreads implements AutoCloseable {
   public void close() {
     controlGroup.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     bulkGroup.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
-    pool.trim(0);
+    arena.trimRegion();
   }
 
   private static <C extends Channel> C prepare(C channel, HostPort address) {

@@ -2,33 +2,24 @@ package io.kelvin.transport;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
-import java.util.Iterator;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.jspecify.annotations.Nullable;
 
-/**
- * Recycles the direct buffers of payloads. The most recently released buffer that fits is reused
- * first, since its pages are mapped and likely to be in cache. Thread-safe.
- */
+/** Allocates the direct buffers of payloads. Thread-safe. */
 public final class PayloadPool {
   private static final int MAX_SMALL_LENGTH = 16 * 1024;
-  private static final int MAX_RETAINED_COUNT = 512;
-  private static final ByteBufAllocator LARGE_ALLOCATOR = new UnpooledByteBufAllocator(true, true);
+  private static final ByteBufAllocator OVERFLOW_ALLOCATOR =
+      new UnpooledByteBufAllocator(true, true);
 
   private final ByteBufAllocator smallAllocator;
-  private final long maxBytes;
-  private final ArrayDeque<ByteBuf> retained = new ArrayDeque<>();
-  private long retainedBytes;
-  private long usedBytes;
-  private boolean wasUsedSinceTrim;
+  private final PayloadArena arena;
 
-  /** Unused buffers are retained only while they and those in use fit in {@code maxBytes}. */
-  PayloadPool(ByteBufAllocator smallAllocator, long maxBytes) {
+  /** A large payload that does not fit in {@code arena} gets memory of its own. */
+  PayloadPool(ByteBufAllocator smallAllocator, PayloadArena arena) {
     this.smallAllocator = smallAllocator;
-    this.maxBytes = maxBytes;
+    this.arena = arena;
   }
 
   /** Returns a direct payload with undefined contents, to be filled through its buffer. */
@@ -37,64 +28,24 @@ public final class PayloadPool {
   }
 
   PooledPayload allocate(int length, Runnable onClose) {
-    ByteBuf memory =
-        length <= MAX_SMALL_LENGTH ? smallAllocator.directBuffer(length) : takeRetained(length);
-    if (memory == null) {
-      // Four capacities per doubling.
-      int granularity = Integer.highestOneBit(length) / 4;
-      memory = LARGE_ALLOCATOR.directBuffer(Math.ceilDiv(length, granularity) * granularity);
-      addUsedBytes(memory.capacity());
+    if (length <= MAX_SMALL_LENGTH) {
+      return new PooledPayload(smallAllocator.directBuffer(length), length, onClose);
     }
-    return new PooledPayload(memory, length, onClose);
-  }
-
-  synchronized long getRetainedBytes() {
-    return retainedBytes;
-  }
-
-  /** Frees the retained buffers if none was requested since the previous call. */
-  synchronized void trimIfIdle() {
-    if (!wasUsedSinceTrim) {
-      trim(0);
+    int offset = arena.reserveRange(length);
+    if (offset < 0) {
+      return new PooledPayload(OVERFLOW_ALLOCATOR.directBuffer(length), length, onClose);
     }
-    wasUsedSinceTrim = false;
-  }
-
-  synchronized void trim(long maxRetainedBytes) {
-    while (retainedBytes > maxRetainedBytes || retained.size() > MAX_RETAINED_COUNT) {
-      ByteBuf oldest = retained.removeLast();
-      retainedBytes -= oldest.capacity();
-      oldest.release();
-    }
-  }
-
-  private synchronized @Nullable ByteBuf takeRetained(int length) {
-    wasUsedSinceTrim = true;
-    for (Iterator<ByteBuf> candidates = retained.iterator(); candidates.hasNext(); ) {
-      ByteBuf memory = candidates.next();
-      if (memory.capacity() >= length && memory.capacity() / 2 <= length) {
-        candidates.remove();
-        retainedBytes -= memory.capacity();
-        usedBytes += memory.capacity();
-        return memory;
-      }
-    }
-    return null;
-  }
-
-  private synchronized void retain(ByteBuf memory) {
-    retained.addFirst(memory);
-    retainedBytes += memory.capacity();
-    addUsedBytes(-memory.capacity());
-  }
-
-  private synchronized void addUsedBytes(long byteCount) {
-    usedBytes += byteCount;
-    trim(Math.max(0, maxBytes - usedBytes));
+    return new PooledPayload(
+        Unpooled.wrappedBuffer(arena.getSlice(offset, length)),
+        length,
+        () -> {
+          arena.releaseRange(offset, length);
+          onClose.run();
+        });
   }
 
   /** A payload whose memory returns to the pool. */
-  final class PooledPayload implements Payload {
+  static final class PooledPayload implements Payload {
     private final ByteBuf memory;
     private final int length;
     private final Runnable onClose;
@@ -133,11 +84,7 @@ public final class PayloadPool {
       if (isClosed.getAndSet(true)) {
         return;
       }
-      if (length <= MAX_SMALL_LENGTH) {
-        memory.release();
-      } else {
-        retain(memory);
-      }
+      memory.release();
       onClose.run();
     }
   }

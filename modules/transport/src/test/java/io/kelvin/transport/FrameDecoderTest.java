@@ -28,7 +28,8 @@ class FrameDecoderTest {
   private static final int SEED_COUNT = 3000;
   private static final int MAX_LENGTH = 1 << 16;
 
-  private final PayloadPool pool = new PayloadPool(ByteBufAllocator.DEFAULT, 1 << 20);
+  private final PayloadPool pool =
+      new PayloadPool(ByteBufAllocator.DEFAULT, new PayloadArena(1 << 20));
 
   @Test
   void decodesAnyFragmentation() {
