@@ -91,7 +91,9 @@ public record JvmSizing(Role role, long memoryBytes, int coreCount) {
   private List<String> getComputeOptions() {
     MemoryBudget budget = new MemoryBudget(memoryBytes);
     long budgetHeapBytes = budget.getAccumulatorBytes() + budget.getBufferBytes() * 3 / 4;
-    long youngBytes = Math.clamp(memoryBytes / 4, 8 * MIB, 32 * MIB);
+    // A collection costs the same at any size, but a small node has no memory to spare.
+    long maxYoungBytes = Math.clamp(memoryBytes / 8, 32 * MIB, 128 * MIB);
+    long youngBytes = Math.clamp(memoryBytes / 4, 8 * MIB, maxYoungBytes);
     String heapSize = formatSize(budgetHeapBytes + youngBytes / 4 + COMPUTE_BASE_HEAP_BYTES);
     List<String> options =
         new ArrayList<>(
