@@ -40,7 +40,7 @@ public record NodeConfig(
   private static final long MIN_MEMORY_BYTES = 8 << 20;
   private static final long DEFAULT_MEMORY_BYTES = 256 << 20;
   private static final int MAX_PORT = 65_535;
-  private static final long DEFAULT_WARMUP_SECONDS = 8;
+  private static final long DEFAULT_WARMUP_SECONDS = 20;
 
   /**
    * Smaller nodes exist to run by the hundred on one machine, whose start a warm-up would delay.
