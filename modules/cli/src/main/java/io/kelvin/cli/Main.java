@@ -25,7 +25,13 @@ public final class Main {
   public static void main(String[] arguments) {
     System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", "off");
     System.setProperty("java.awt.headless", "true");
-    System.exit(runCommandLine(List.of(arguments), System.out, System.err));
+    int status = runCommandLine(List.of(arguments), System.out, System.err);
+    if (arguments.length > 0 && arguments[0].equals("query")) {
+      // System.exit opens every jar to find a logger. A query has removed its shutdown hook.
+      System.out.flush();
+      Runtime.getRuntime().halt(status);
+    }
+    System.exit(status);
   }
 
   /** Runs one command, and returns its exit status. */
