@@ -13,11 +13,13 @@ import io.kelvin.protocol.proto.NodeInfo;
 import io.kelvin.protocol.proto.Reservation;
 import io.kelvin.protocol.proto.ReserveMemoryRequest;
 import io.kelvin.protocol.proto.ReserveMemoryResponse;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -36,7 +38,7 @@ class AdmissionTest {
                       .setCoreCount(1)
                       .setMemoryBudgetBytes(FakeNode.MEMORY_BYTES)
                       .build())
-          .toList();
+          .collect(Collectors.toCollection(ArrayList::new));
   private boolean isViewComplete = true;
   private final Admission admission =
       new Admission(
@@ -65,6 +67,15 @@ class AdmissionTest {
     reserve(createRequest(2, 3, 1_000, 1), "a");
     assertEquals(List.of("n0", "n1"), getNodeIds(1));
     assertEquals(List.of("n0", "n2", "n3"), getNodeIds(2));
+  }
+
+  @Test
+  void grantIsSpreadOverHosts() {
+    for (int index = 0; index < nodes.size(); index++) {
+      nodes.set(index, nodes.get(index).toBuilder().setHost("host" + index / 2).build());
+    }
+    reserve(createRequest(1, 2, 1_000, 1), "a");
+    assertEquals(List.of("n0", "n2"), getNodeIds(1));
   }
 
   @Test

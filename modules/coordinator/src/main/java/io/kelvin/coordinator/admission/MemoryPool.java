@@ -5,7 +5,9 @@ import io.kelvin.protocol.proto.NodeInfo;
 import io.kelvin.protocol.proto.ReserveMemoryRequest;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The free memory of the compute nodes during one scheduling pass. */
@@ -25,13 +27,18 @@ final class MemoryPool {
 
   static final class Node {
     final NodeInfo info;
+
+    /** The number of earlier nodes on the same host, whose links and cores this one shares. */
+    private final int indexOnHost;
+
     private final long capacityBytes;
     private long freeBytes;
     private long preReservedBytes;
     private int queryCount;
 
-    private Node(NodeInfo info, ReservationTable reservations) {
+    private Node(NodeInfo info, int indexOnHost, ReservationTable reservations) {
       this.info = info;
+      this.indexOnHost = indexOnHost;
       capacityBytes = new MemoryBudget(info.getMemoryBudgetBytes()).getAccumulatorBytes();
       freeBytes = capacityBytes - reservations.getReservedBytes(info.getNodeId());
       queryCount = reservations.getQueryCount(info.getNodeId());
@@ -50,7 +57,11 @@ final class MemoryPool {
   private final long[] ascendingCapacities;
 
   MemoryPool(List<NodeInfo> infos, ReservationTable reservations) {
-    infos.forEach(info -> nodes.add(new Node(info, reservations)));
+    Map<String, Integer> hostNodeCounts = new HashMap<>();
+    for (NodeInfo info : infos) {
+      int indexOnHost = hostNodeCounts.merge(info.getHost(), 1, Integer::sum) - 1;
+      nodes.add(new Node(info, indexOnHost, reservations));
+    }
     ascendingCapacities = nodes.stream().mapToLong(node -> node.capacityBytes).sorted().toArray();
   }
 
@@ -137,7 +148,8 @@ final class MemoryPool {
             .filter(node -> node.getAvailableBytes(mayBackfill) >= bytes)
             .sorted(
                 Comparator.comparing((Node node) -> !node.info.getNodeId().equals(driverNodeId))
-                    .thenComparingDouble(Node::getLoad))
+                    .thenComparingDouble(Node::getLoad)
+                    .thenComparingInt(node -> node.indexOnHost))
             .limit(bestCount)
             .toList();
     return new Offer(chosen, bytes, bestSlowdown);
