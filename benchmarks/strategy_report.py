@@ -14,7 +14,6 @@ COLORS = {"replicated": "#0072b2", "hybrid": "#009e73", "partitioned": "#d55e00"
 
 def summarize_auto(runs: pd.DataFrame) -> pd.DataFrame:
     """Compare auto with the best forced strategy, and its first prediction with its median time."""
-    runs = runs[runs.part.isin(["held_out", "sweep"])]
     waits = runs.pivot_table("wait_millis", KEYS[:3], "variant", aggfunc="median")
     auto = runs[runs.variant == "auto"].groupby(KEYS[:3])
     first_predictions = runs.groupby(KEYS[:3]).predicted_millis.first()
@@ -34,7 +33,7 @@ def summarize_auto(runs: pd.DataFrame) -> pd.DataFrame:
 
 def summarize_skew(runs: pd.DataFrame) -> pd.DataFrame:
     """Compare each skewed dataset's wait with the uniform one's, and give its busiest node's share."""
-    runs = runs[(runs.part == "skew") & runs.variant.isin(["uniform", "hot", "one_cell", "selective"])]
+    runs = runs[runs.variant.isin(["uniform", "hot", "one_cell", "selective"])]
     cases = runs.groupby(KEYS).agg(
         node_count=("node_count", "median"),
         wait_millis=("wait_millis", "median"),
@@ -77,8 +76,9 @@ def main() -> None:
     options = parser.parse_args()
     runs = pd.read_csv(options.csv, dtype={"case": str})
     print(runs.groupby(KEYS, sort=False).median(numeric_only=True).to_csv(float_format="%g"))
-    print(summarize_auto(runs).round(2).to_string())
-    print(summarize_skew(runs).round(2).to_string())
+    for parts, summarize in ((["held_out", "sweep"], summarize_auto), (["skew"], summarize_skew)):
+        if not (selected := runs[runs.part.isin(parts)]).empty:
+            print(summarize(selected).round(2).to_string())
     if options.plot:
         plot_sweep(runs, options.plot)
 
