@@ -15,7 +15,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes one query from submission to a published output. An interrupt signal cancels it. */
 public final class QueryRunner {
-  public static final int DEFAULT_CONNECTION_COUNT = 4;
+  /**
+   * Hundreds of slices end together, and each takes a round trip; see journal/strategy-study.md.
+   */
+  public static final int DEFAULT_CONNECTION_COUNT = 16;
 
   private final KelvinClient client;
   private final int connectionCount;
