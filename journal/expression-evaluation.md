@@ -33,6 +33,17 @@ expression took 5.4 and 8.2 ns in two JVMs, presumably because C2 unrolls less w
 The first version was chosen because AVX2 has no 64-bit conversion; it was no faster there than the scalar loop. The `long` loop
 is exact for every operand and needs no fallback, so it stayed.
 
+## Scalar functions
+
+`log`, `sin`, `**` and the like must give the bits of `StrictMath`, which rules out the Vector API's own functions. Vector forms of its
+algorithms would be one long kernel per function, each very slow until it is compiled; they were not built. But most variables are packed
+in 16 bits, so a thread keeps its last 4,096 results (`ScalarKernel`). The time of a whole scan, relative to no cache:
+
+| | `sst ** 4` | `exp(-sst / 300)` | `log(red)` | `log(radiance)`, float32 | `cos(radians(lat))`, float32 |
+|---|---|---|---|---|---|
+| Always cached | 0.19 | 0.51 | 0.66 | 1.18 | 1.12 |
+| **A batch bypasses the cache once 3/4 of its lookups miss** | 0.22 | 0.50 | 0.83 | 1.05 | 0.97 |
+
 ## Using the tile index
 
 Interval arithmetic over each chunk's column ranges skips the chunk if `where` cannot be true or all inputs are missing. It skips

@@ -1,7 +1,5 @@
 package io.kelvin.scan;
 
-import io.kelvin.core.Operator;
-
 /**
  * Element-wise arithmetic. These are plain loops, because C2 vectorizes them, and unlike Vector API
  * code they are also fast before it does.
@@ -74,13 +72,6 @@ final class ArithmeticKernels {
   static void floor(double[] values, double[] output, int count) {
     for (int index = 0; index < count; index++) {
       output[index] = Math.floor(values[index]);
-    }
-  }
-
-  static void applyScalar(
-      Operator operator, double[] first, double[] second, double[] output, int count) {
-    for (int index = 0; index < count; index++) {
-      output[index] = operator.apply(first[index], second[index], 0);
     }
   }
 

@@ -99,7 +99,7 @@ final class ProgramCompiler {
       case SHIFT_RIGHT ->
           (x, y, _, output, count) -> BitwiseKernels.shiftRight(x, y, output, count);
       default ->
-          (x, y, _, output, count) -> ArithmeticKernels.applyScalar(operator, x, y, output, count);
+          (x, y, _, output, count) -> ScalarKernel.applyOperator(operator, x, y, output, count);
     };
   }
 
