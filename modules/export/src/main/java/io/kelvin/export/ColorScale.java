@@ -22,7 +22,8 @@ record ColorScale(double min, double max, boolean isClippedBelow, boolean isClip
   /** Spans all values, except at an end where outliers would take over a third of the scale. */
   static ColorScale fitValues(List<double[]> panels) {
     double[] sorted =
-        panels.stream().flatMapToDouble(Arrays::stream).filter(Double::isFinite).sorted().toArray();
+        panels.stream().flatMapToDouble(Arrays::stream).filter(Double::isFinite).toArray();
+    Arrays.parallelSort(sorted);
     if (sorted.length == 0) {
       return new ColorScale(0, 1, false, false);
     }

@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.zip.Deflater;
 
@@ -91,9 +93,7 @@ final class GeoTiffWriter {
         TiffDirectory.HEADER_BYTES, StandardCharsets.US_ASCII.encode(Exporter.PRODUCER));
     int firstBand = 0;
     for (GridArray array : result.arrays()) {
-      for (int tile = 0; tile < writer.tilesPerBand; tile++) {
-        writer.writeTiles(array, firstBand, tile);
-      }
+      writer.writeBands(array, firstBand);
       firstBand += array.getStepCount() * array.getBinCount();
     }
     writer.createDirectory(output.getLength() > maxClassicBytes).writeTo(output);
@@ -117,8 +117,19 @@ final class GeoTiffWriter {
     return Math.min(MAX_TILE_SIDE, Math.ceilDiv(extent, TILE_SIDE_UNIT) * TILE_SIDE_UNIT);
   }
 
-  /** Writes one tile of each of the array's bands, reading as many bands at once as fit. */
-  private void writeTiles(GridArray array, int firstBand, int tile) throws IOException {
+  private void writeBands(GridArray array, int firstBand) throws IOException {
+    List<Window> windows = new ArrayList<>();
+    for (int tile = 0; tile < tilesPerBand; tile++) {
+      addWindows(array, tile, windows);
+    }
+    array.convertWindows(
+        windows,
+        this::encodeTiles,
+        (window, encoded) -> writeTiles(array, firstBand, window, encoded));
+  }
+
+  /** Covers one tile of each of the array's bands, with as many bands in a window as fit. */
+  private void addWindows(GridArray array, int tile, List<Window> windows) {
     int endRow = grid.height() - tile / tileColumnCount * tileHeight;
     Range rows = Range.clip(Math.max(0, endRow - tileHeight), tileHeight, endRow);
     Range columns = Range.clip(tile % tileColumnCount * tileWidth, tileWidth, grid.width());
@@ -128,20 +139,23 @@ final class GeoTiffWriter {
       for (int bin = 0; bin < array.getBinCount(); bin += maxBandCount) {
         Range steps = Range.clip(step, maxStepCount, array.getStepCount());
         Range bins = Range.clip(bin, maxBandCount, array.getBinCount());
-        writeWindow(array, new Window(steps, rows, columns, bins), firstBand, tile);
+        windows.add(new Window(steps, rows, columns, bins));
       }
     }
   }
 
-  private void writeWindow(GridArray array, Window window, int firstBand, int tile)
-      throws IOException {
-    double[] elements = array.readWindow(window);
+  private byte[][] encodeTiles(Window window, double[] elements) {
     int binCount = window.bins().length();
-    byte[][] encoded =
-        IntStream.range(0, window.steps().length() * binCount)
-            .parallel()
-            .mapToObj(i -> encodeTile(window, elements, i / binCount, i % binCount))
-            .toArray(byte[][]::new);
+    return IntStream.range(0, window.steps().length() * binCount)
+        .mapToObj(i -> encodeTile(window, elements, i / binCount, i % binCount))
+        .toArray(byte[][]::new);
+  }
+
+  private void writeTiles(GridArray array, int firstBand, Window window, byte[][] encoded)
+      throws IOException {
+    int tileRow = (grid.height() - 1 - window.rows().start()) / tileHeight;
+    int tile = tileRow * tileColumnCount + window.columns().start() / tileWidth;
+    int binCount = window.bins().length();
     for (int i = 0; i < encoded.length; i++) {
       int step = window.steps().start() + i / binCount;
       int band = firstBand + step * array.getBinCount() + window.bins().start() + i % binCount;

@@ -10,8 +10,14 @@ import io.kelvin.result.Dimension;
 import io.kelvin.result.ZarrArray;
 import io.kelvin.result.ZarrReader;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.BiFunction;
 
 /** A result array seen as steps x rows x columns x bins; an absent dimension has length 1. */
 final class GridArray {
@@ -20,9 +26,16 @@ final class GridArray {
 
   private static final Dimension ABSENT = new Dimension("", 1, 1);
 
-  /** Receives the elements of a window. */
-  interface WindowConsumer {
-    void accept(Window window, double[] elements) throws IOException;
+  /** Each takes up to 32 MiB while it is converted. */
+  private static final int MAX_PARALLEL_WINDOWS =
+      Math.clamp(
+          Runtime.getRuntime().maxMemory() / (128 << 20),
+          1,
+          Math.min(8, Runtime.getRuntime().availableProcessors()));
+
+  /** Receives the converted elements of a window. */
+  interface WindowConsumer<T> {
+    void accept(Window window, T converted) throws IOException;
   }
 
   private final ZarrReader reader;
@@ -88,7 +101,27 @@ final class GridArray {
     return reader.getArray(bins.name());
   }
 
-  double[] readWindow(Window window) {
+  /** Reads and converts several windows at a time, and consumes them in order on this thread. */
+  <T> void convertWindows(
+      List<Window> windows, BiFunction<Window, double[], T> converter, WindowConsumer<T> consumer)
+      throws IOException {
+    Queue<CompletableFuture<T>> conversions = new ArrayDeque<>();
+    Iterator<Window> unstarted = windows.iterator();
+    for (Window window : windows) {
+      while (unstarted.hasNext() && conversions.size() < MAX_PARALLEL_WINDOWS) {
+        Window next = unstarted.next();
+        conversions.add(
+            CompletableFuture.supplyAsync(() -> converter.apply(next, readWindow(next))));
+      }
+      try {
+        consumer.accept(window, conversions.remove().join());
+      } catch (CompletionException failure) {
+        throw KelvinException.from(failure);
+      }
+    }
+  }
+
+  private double[] readWindow(Window window) {
     List<Range> ranges = new ArrayList<>(List.of(window.rows(), window.columns()));
     if (!steps.equals(ABSENT)) {
       ranges.addFirst(window.steps());
@@ -101,8 +134,9 @@ final class GridArray {
         ranges.stream().mapToInt(Range::length).toArray());
   }
 
-  /** Reads a range of steps in windows that have all bins and decode each chunk once. */
-  void forEachWindow(Range stepRange, WindowConsumer consumer) throws IOException {
+  /** Divides a range of steps into windows that have all bins and decode each chunk once. */
+  List<Window> listWindows(Range stepRange) {
+    List<Window> windows = new ArrayList<>();
     long chunkElementCount =
         (long) steps.chunkLength() * rows.chunkLength() * columns.chunkLength() * bins.length();
     int columnCount =
@@ -111,15 +145,15 @@ final class GridArray {
     for (int step = stepRange.start(); step < endStep; step += steps.chunkLength()) {
       for (int row = 0; row < rows.length(); row += rows.chunkLength()) {
         for (int column = 0; column < columns.length(); column += columnCount) {
-          Window window =
+          windows.add(
               new Window(
                   Range.clip(step, steps.chunkLength(), endStep),
                   Range.clip(row, rows.chunkLength(), rows.length()),
                   Range.clip(column, columnCount, columns.length()),
-                  new Range(0, bins.length()));
-          consumer.accept(window, readWindow(window));
+                  new Range(0, bins.length())));
         }
       }
     }
+    return windows;
   }
 }

@@ -40,15 +40,10 @@ final class NetcdfWriter {
     }
     for (GridArray array : result.arrays()) {
       long start = output.getLength();
-      array.forEachWindow(
-          new Range(0, array.getStepCount()),
-          (window, elements) ->
-              writeWindow(
-                  window,
-                  encodeElements(array.getZarrArray(), elements),
-                  result.grid(),
-                  start,
-                  output));
+      array.convertWindows(
+          array.listWindows(new Range(0, array.getStepCount())),
+          (_, elements) -> encodeElements(array.getZarrArray(), elements),
+          (window, bytes) -> writeWindow(window, bytes, result.grid(), start, output));
     }
   }
 

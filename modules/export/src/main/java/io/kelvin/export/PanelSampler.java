@@ -3,6 +3,7 @@ package io.kelvin.export;
 import io.kelvin.core.Grid;
 import io.kelvin.export.Window.Range;
 import java.io.IOException;
+import java.util.Arrays;
 
 /** Reduces one time step of an array to the pixels of a map. */
 final class PanelSampler {
@@ -19,18 +20,20 @@ final class PanelSampler {
     double[] means = new double[binnedWidth * binnedHeight];
     int[] counts = new int[means.length];
     double[] binCenters = array.hasBins() ? array.getBinCoordinate().readAll() : new double[0];
-    array.forEachWindow(
-        new Range(step, 1),
-        (window, elements) -> {
+    array.convertWindows(
+        array.listWindows(new Range(step, 1)),
+        (_, elements) -> array.hasBins() ? findModes(elements, binCenters) : elements,
+        (window, values) -> {
+          int[] pixelColumns = new int[window.columns().length()];
+          Arrays.setAll(
+              pixelColumns,
+              column -> rescaleIndex(window.columns().start() + column, grid.width(), binnedWidth));
           for (int row = 0; row < window.rows().length(); row++) {
             int y = rescaleIndex(window.rows().start() + row, grid.height(), binnedHeight);
-            for (int column = 0; column < window.columns().length(); column++) {
-              int start = window.getElementIndex(0, row, column, 0);
-              double value =
-                  array.hasBins() ? findMode(elements, start, binCenters) : elements[start];
+            for (int column = 0; column < pixelColumns.length; column++) {
+              double value = values[row * pixelColumns.length + column];
               if (Double.isFinite(value)) {
-                int x = rescaleIndex(window.columns().start() + column, grid.width(), binnedWidth);
-                int i = y * binnedWidth + x;
+                int i = y * binnedWidth + pixelColumns[column];
                 counts[i]++;
                 means[i] += value / counts[i] - means[i] / counts[i];
               }
@@ -51,6 +54,12 @@ final class PanelSampler {
   /** Returns which of {@code newLength} intervals holds the centre of one of {@code length}. */
   private static int rescaleIndex(int index, int length, int newLength) {
     return (int) ((2L * index + 1) * newLength / (2L * length));
+  }
+
+  private static double[] findModes(double[] counts, double[] binCenters) {
+    double[] modes = new double[counts.length / binCenters.length];
+    Arrays.setAll(modes, cell -> findMode(counts, cell * binCenters.length, binCenters));
+    return modes;
   }
 
   private static double findMode(double[] counts, int start, double[] binCenters) {
