@@ -38,7 +38,10 @@ final class DriverChannel {
   private long lastSyncMillis;
   private int unfinishedTaskCount;
 
-  /** With fewer unfinished tasks, the node reports at once, to get more. */
+  /**
+   * With fewer unfinished tasks, the node reports at once to get more, unless half as many still
+   * wait behind other queries.
+   */
   private int minTaskCount;
 
   private boolean isResponseDue;
@@ -133,7 +136,8 @@ final class DriverChannel {
               !isTask
                   || failure != null
                   || report.getUnreadableBlobIdsCount() > 0
-                  || unfinishedTaskCount < minTaskCount;
+                  || (unfinishedTaskCount < minTaskCount
+                      && session.waitingRuns.size() < minTaskCount / 2);
           if (isResponseDue) {
             answerPoll();
           }
