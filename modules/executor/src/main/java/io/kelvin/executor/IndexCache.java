@@ -32,14 +32,19 @@ final class IndexCache {
 
   void putIndex(long blobId, TileIndex index) {
     if (entries.put(blobId, new Entry(index, nextSequence++)) == null) {
-      usedBytes += getBytes(index);
+      usedBytes += getEntryBytes(index.getIndexLength());
     }
     while (usedBytes > capacityBytes) {
-      usedBytes -= getBytes(entries.pollFirstEntry().getValue().index());
+      usedBytes -= getEntryBytes(entries.pollFirstEntry().getValue().index().getIndexLength());
     }
   }
 
-  private static long getBytes(TileIndex index) {
-    return (long) index.getIndexLength() + ENTRY_OVERHEAD_BYTES;
+  /** Leaves room for a dozen queries to prefetch without evicting each other's entries. */
+  long getMaxPrefetchBytes() {
+    return capacityBytes / 16;
+  }
+
+  static long getEntryBytes(int indexLength) {
+    return (long) indexLength + ENTRY_OVERHEAD_BYTES;
   }
 }

@@ -11,8 +11,10 @@ import io.kelvin.transport.Envelope;
 import io.kelvin.transport.Method;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
@@ -33,6 +35,9 @@ final class QuerySession {
   // The cost of the contributions from other nodes. Workers add to these.
   final LongAdder receivedBytes = new LongAdder();
   final LongAdder applyNanos = new LongAdder();
+
+  /** The tasks that wait for a slot, in order of arrival. */
+  final SequencedSet<TaskRun> waitingRuns = new LinkedHashSet<>();
 
   private final Map<Long, PeerCall> peerCalls = new LinkedHashMap<>();
   private final Set<String> abandonedAddresses = new HashSet<>();
@@ -66,6 +71,10 @@ final class QuerySession {
     if (isClosed) {
       throw new KelvinException(ErrorCode.FENCED, "session " + getId() + " is closed");
     }
+  }
+
+  ReplicaReader.Reads createReads() {
+    return resources.replicaReader().new Reads(flow, request.getPeerTimeoutMillis());
   }
 
   PartialKey createKey(PartialRef partial) {

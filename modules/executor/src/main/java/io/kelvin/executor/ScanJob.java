@@ -32,13 +32,14 @@ final class ScanJob {
             .orElseThrow();
     resources = shortest.resources;
     flow = shortest.flow;
-    reads = resources.replicaReader().new Reads(flow, shortest.request.getPeerTimeoutMillis());
+    reads = shortest.createReads();
     tiles = new TaskTiles(resources);
     startNanos = resources.getNanos();
   }
 
   /** Starts the job, and returns a future that completes when its slot is free. */
   CompletableFuture<?> run() {
+    runs.forEach(run -> run.session.waitingRuns.remove(run));
     CompletableFuture.completedFuture(runs)
         .thenCompose(_ -> loadIndexes())
         .thenCompose(_ -> readInputs())
@@ -49,6 +50,7 @@ final class ScanJob {
               }
               endReading();
             });
+    runs.forEach(run -> TaskTiles.prefetchIndexes(run.session));
     return slot;
   }
 

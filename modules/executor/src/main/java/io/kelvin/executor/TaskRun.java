@@ -21,6 +21,7 @@ final class TaskRun {
   final RunTask command;
   final WorkStats.Builder stats;
 
+  boolean hasPrefetchedIndexes;
   private final ExecutorResources resources;
   private final Contributions contributions;
   private final AttemptReport.Builder report;
@@ -62,7 +63,12 @@ final class TaskRun {
                 costSeconds,
                 command.getScanRange())
             : null;
+    session.waitingRuns.add(this);
     resources.scheduler().submit(session.flow, costSeconds, position, this);
+    if (session.waitingRuns.size() == TaskTiles.MIN_PREFETCH_TASK_COUNT) {
+      // Deferred, so that it covers the driver's whole batch.
+      resources.context().loop().execute(() -> TaskTiles.prefetchIndexes(session));
+    }
   }
 
   /** Returns the local partials that do not contain the task, once they can be updated. */

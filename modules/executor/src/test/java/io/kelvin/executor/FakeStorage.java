@@ -33,6 +33,7 @@ final class FakeStorage {
   final byte[] bytes = TILE_BYTES.clone();
   long freeMillis;
   long servedBytes;
+  int indexReadCount;
   int verifyCount;
 
   private final FakeLoop clock;
@@ -59,6 +60,7 @@ final class FakeStorage {
     for (int index = 0; index < ranges.getIdsCount(); index++) {
       output.write(bytes, (int) ranges.getOffsets(index), ranges.getLengths(index));
     }
+    indexReadCount += ranges.getOffsets(0) == 0 ? 1 : 0;
     servedBytes += output.size();
     freeMillis = Math.max(freeMillis, clock.getMillis()) + output.size() / bytesPerMilli;
     Payload payload = Payload.wrap(ByteBuffer.wrap(output.toByteArray()));

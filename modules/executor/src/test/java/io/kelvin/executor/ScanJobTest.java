@@ -16,6 +16,7 @@ import io.kelvin.protocol.proto.PlanShape;
 import io.kelvin.protocol.proto.QuerySpec;
 import io.kelvin.protocol.proto.RunTask;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -61,6 +62,31 @@ class ScanJobTest {
             clock,
             _ -> CompletableFuture.completedFuture(Empty.getDefaultInstance()));
     runJob("holder", 0);
+  }
+
+  @Test
+  void waitingTasksGetTheirIndexesFromOneRequest() {
+    List<TaskRun> runs = startRuns(10);
+    clock.runFor(10_000);
+    assertEquals(
+        ExecutorResources.getTaskSlotCount(resources.context()) + 1, storage.indexReadCount);
+    runs.forEach(run -> assertEquals(FakeStorage.READING_COUNT, run.stats.getReadingsScanned()));
+    assertEquals(
+        storage.servedBytes, runs.stream().mapToLong(run -> run.stats.getBytesRead()).sum());
+  }
+
+  /** Starts tasks of one session, each with a tile of its own. */
+  private List<TaskRun> startRuns(int taskCount) {
+    TaskRun first = createRun(1, "");
+    List<TaskRun> runs = new ArrayList<>();
+    for (int task = 0; task < taskCount; task++) {
+      RunTask command = first.command.toBuilder().setTask(task).setBlobIds(0, task).build();
+      runs.add(
+          new TaskRun(
+              first.session, new Contributions(resources), command, AttemptReport.newBuilder()));
+      runs.getLast().run();
+    }
+    return runs;
   }
 
   /** Runs the same task of two queries. An empty {@code holderAddress} is the node itself. */
