@@ -120,6 +120,11 @@ final class FaultSchedule implements FakeNetwork.Observer {
     for (int index = 0; index < count; index++) {
       scheduleFault(random.nextLong(random.nextBoolean() ? maxDurationMillis : 500));
     }
+    // A random fault hardly ever makes a spill fail during a shared scan.
+    if (cluster.configuration.sharesScans() && random.nextBoolean()) {
+      SimulatedNode node = cluster.choose(cluster.computeNodes);
+      injectFault(Faults.Kind.FULL_DISK, node, node, maxDurationMillis);
+    }
     cluster.clock.schedule(stopMillis, this::stop);
   }
 
