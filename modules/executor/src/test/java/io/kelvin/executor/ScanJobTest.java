@@ -3,6 +3,7 @@ package io.kelvin.executor;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.kelvin.core.ErrorCode;
 import io.kelvin.fakes.FakeLoop;
 import io.kelvin.fakes.FakeNetwork;
 import io.kelvin.protocol.ExecutorMethods;
@@ -89,6 +90,19 @@ class ScanJobTest {
     return runs;
   }
 
+  @Test
+  void failedAccumulatorFailsNoOtherTaskOfItsJob() {
+    TaskRun failing =
+        createRun(1, "", new AccumulatorPool(0, Path.of("absent")).openAccount(0, 1024));
+    TaskRun other = createRun(2, "");
+    new ScanJob(List.of(failing, other)).run();
+    clock.runFor(1_000);
+
+    assertEquals(ErrorCode.DISK_FULL, failing.session.partials.findPartial(0, 1).failure.getCode());
+    assertTrue(other.session.partials.findPartial(0, 1).coverage.contains(0));
+    assertEquals(FakeStorage.READING_COUNT, other.stats.getReadingsShared());
+  }
+
   /** Runs the same task of two queries. An empty {@code holderAddress} is the node itself. */
   private void runJob(String holderAddress, long expectedSharedCount) {
     List<TaskRun> runs = List.of(createRun(1, holderAddress), createRun(2, holderAddress));
@@ -101,6 +115,11 @@ class ScanJobTest {
   }
 
   private TaskRun createRun(long queryId, String holderAddress) {
+    AccumulatorPool pool = new AccumulatorPool(BUDGET_BYTES, Path.of(""));
+    return createRun(queryId, holderAddress, pool.openAccount(BUDGET_BYTES, 1024));
+  }
+
+  private TaskRun createRun(long queryId, String holderAddress, AccumulatorPool.Account account) {
     OpenQueryRequest request =
         OpenQueryRequest.newBuilder()
             .setSpec(
@@ -116,8 +135,6 @@ class ScanJobTest {
             .addAllSliceStarts(List.of(0, 1))
             .setPeerTimeoutMillis(1_000)
             .build();
-    AccumulatorPool.Account account =
-        new AccumulatorPool(BUDGET_BYTES, Path.of("")).openAccount(BUDGET_BYTES, 1024);
     PartialTable partials = new PartialTable(QueryLayout.create(request), account, List.of(1024L));
     RunTask command =
         RunTask.newBuilder()
