@@ -13,6 +13,9 @@ import java.util.Map;
 
 /** Runs a query, and writes its result to the local disk. */
 final class QueryCommand implements Command {
+  /** Loopback has no latency to hide, and each further connection costs CPU time. */
+  private static final int LOCAL_CONNECTION_COUNT = 4;
+
   private static final Flag OUTPUT =
       new Flag("output", "PATH", "The result: .zarr, .nc, .tif or .png (required)");
   private static final Flag ARRAY =
@@ -21,7 +24,13 @@ final class QueryCommand implements Command {
       new Flag("keep-result", "Leave the result on the cluster until it expires");
   private static final Flag CONNECTIONS =
       new Flag(
-          "connections", "N", "Parallel downloads (" + QueryRunner.DEFAULT_CONNECTION_COUNT + ")");
+          "connections",
+          "N",
+          "Parallel downloads ("
+              + QueryRunner.DEFAULT_CONNECTION_COUNT
+              + "; "
+              + LOCAL_CONNECTION_COUNT
+              + " from a local cluster)");
 
   @Override
   public List<Flag> getFlags() {
@@ -34,8 +43,11 @@ final class QueryCommand implements Command {
   public int run(Arguments arguments, Terminal terminal) throws IOException {
     String queryJson = QueryFlags.readQuery(arguments);
     var format = new OutputFormat(arguments.getPath(OUTPUT), arguments.getOptional(ARRAY));
-    int connectionCount =
-        arguments.getInt(CONNECTIONS, QueryRunner.DEFAULT_CONNECTION_COUNT, 1, 256);
+    int defaultCount =
+        ConnectionFlags.isRemote(arguments)
+            ? QueryRunner.DEFAULT_CONNECTION_COUNT
+            : LOCAL_CONNECTION_COUNT;
+    int connectionCount = arguments.getInt(CONNECTIONS, defaultCount, 1, 256);
     KelvinClient client = ConnectionFlags.createClient(arguments);
     Map<String, Object> report =
         new QueryRunner(client, connectionCount, arguments.has(KEEP_RESULT), terminal)
