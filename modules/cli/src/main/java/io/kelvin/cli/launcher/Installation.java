@@ -41,10 +41,10 @@ public final class Installation {
         : Path.of(home, "lib", "io.kelvin.kelvin-server.jar").toString();
   }
 
-  /** Returns the JIT compiler directives of compute nodes, or null if no start script was used. */
-  static @Nullable Path getCompilerDirectives() {
+  /** Returns a file of the directory conf, or null if no start script was used. */
+  static @Nullable Path getConfFile(String name) {
     String home = System.getProperty(HOME_PROPERTY);
-    return home == null ? null : Path.of(home, "conf", "compiler-directives.json");
+    return home == null ? null : Path.of(home, "conf", name);
   }
 
   /** Returns where the AOT cache of a role belongs, or null if no start script was used. */

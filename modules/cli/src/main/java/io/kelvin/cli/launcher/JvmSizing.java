@@ -120,7 +120,7 @@ public record JvmSizing(Role role, long memoryBytes, int coreCount) {
    * journal/jit-warm-up.md. The kernels' vector accesses are to padded scratch arrays at validated
    * lengths, and are bounds-checked only in tests, which saves 8% (journal/scan-passes.md).
    */
-  private static List<String> getCompilerOptions() {
+  private List<String> getCompilerOptions() {
     List<String> options =
         new ArrayList<>(
             List.of(
@@ -137,10 +137,14 @@ public record JvmSizing(Role role, long memoryBytes, int coreCount) {
                 "-XX:Tier4BackEdgeThreshold=200000"));
     // The directives reserve the optimizing compiler for code that runs per reading, byte or tile.
     // All else is too rarely run to repay it, and would delay the kernels in its queue.
-    Path directives = Installation.getCompilerDirectives();
+    Path directives = Installation.getConfFile("compiler-directives.json");
     if (directives != null) {
       options.add("-XX:+UnlockDiagnosticVMOptions");
       options.add("-XX:CompilerDirectivesFile=" + directives);
+      // The further compiled code takes memory that a small node does not have.
+      if (memoryBytes > 256 * MIB) {
+        options.add("-XX:CompileCommandFile=" + Installation.getConfFile("compiler-commands.txt"));
+      }
     }
     return options;
   }
