@@ -27,12 +27,6 @@ final class QueryDriver implements Execution.Listener {
   private static final long RETRY_DELAY_MILLIS = 100;
   private static final long PLANNING_TIMEOUT_MILLIS = 60_000;
 
-  /**
-   * Each report of slices wakes the client, so the batches shrink only as the end nears. The client
-   * downloads one batch while this many times as many slices remain.
-   */
-  private static final int UNFINISHED_SLICES_PER_REPORTED = 3;
-
   /** A driver whose reports arrive, and get no response for this long, is to be replaced. */
   private static final long MAX_UNANSWERED_MILLIS = 10_000;
 
@@ -102,8 +96,8 @@ final class QueryDriver implements Execution.Listener {
   public void onSliceFinished(SliceResult result) {
     unreportedSlices.put(result.getSlice(), result);
     int unfinishedCount = execution == null ? 0 : execution.getUnfinishedSliceCount();
-    if (!isReportDue
-        && unreportedSlices.size() * UNFINISHED_SLICES_PER_REPORTED >= unfinishedCount) {
+    // Each report of slices wakes the client, so the batches shrink only as the end nears.
+    if (!isReportDue && unreportedSlices.size() >= unfinishedCount) {
       isReportDue = true;
       reporting.execute(this::sendReport);
     }
