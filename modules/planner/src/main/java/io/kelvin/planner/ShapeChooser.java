@@ -55,6 +55,8 @@ final class ShapeChooser {
     long maxSliceBytes = getMaxSliceBytes(cluster.budget);
     boolean hasFewHolders = strategy == Strategy.PARTITIONED || strategy == Strategy.HYBRID;
     long cellBytes = model.getBufferBytesPerCell();
+    // Each block and slice costs messages and a file. Replicas balance the load with half as many.
+    int coarseness = hasFewHolders ? 1 : 2;
     double evenBlockBytes =
         (double) model.query().grid().getCellCount()
             * (double) cellBytes
@@ -66,14 +68,14 @@ final class ShapeChooser {
     long blockBytes =
         Math.min(
             Math.min(MAX_BLOCK_BYTES, maxSliceBytes),
-            Math.max(minBlockBytes, (long) evenBlockBytes));
+            Math.max(minBlockBytes, coarseness * (long) evenBlockBytes));
     PlanShape.Builder shape =
         chooseBlock(model.query().grid(), Math.max(1, blockBytes / cellBytes));
     long cellsPerBlock = getCellsPerBlock(shape);
     // Where readings are sparse, allocating and encoding are the work that slices must spread.
     long sliceBytes = Math.min(maxSliceBytes, Math.max(MAX_BLOCK_BYTES, (long) evenBlockBytes));
     long sliceBlockCount = sliceBytes / (cellsPerBlock * cellBytes);
-    long sliceReadingCount = readingCount / (SLICES_PER_NODE * nodeCount);
+    long sliceReadingCount = coarseness * readingCount / (SLICES_PER_NODE * nodeCount);
     if (strategy == Strategy.AUTO) {
       sliceReadingCount = Math.max(sliceReadingCount, MIN_SLICE_READINGS);
     }
