@@ -97,6 +97,23 @@ Two changes on the server cut the number of requests. They were not measured apa
 On 16 vCPUs of an idle machine, the 12 commands now take 2.7 to 2.9 core-seconds, through the checkout's script, and the coordinators about 1.
 The goals were 2.5 and 0.6. Fewer files per result were not tried: opening all 1,700 costs about 0.1 core-seconds.
 
+## The exit, and relocation again
+
+`strace` showed the process opening every jar after its last write: `System.exit` looks for a logger with `ServiceLoader`. Core-seconds of the 12 commands, means of
+5 alternating rounds on 8 shared vCPUs:
+
+| Variant | Clients |
+|---|---|
+| Before | 2.98 |
+| **A query ends with `Runtime.halt`** | 2.83 |
+| **That, with `-XX:ArchiveRelocationMode=0`** | 2.65 |
+| Halt, with 1 or 2 connections instead of 4 | 2.72, 2.69 |
+| Halt, with `-Xint` | 2.67 |
+| Halt, without container support, attach listener and IPv6 | 2.77 |
+
+Relocation is off only with `--cluster`, as it is for the nodes of a large local cluster. What remains is flat: the JVM's start 0.4, page cache and inodes of the output 0.6,
+and interpreted socket and JSON code.
+
 ## Training
 
 The cache is recorded in a child JVM that runs a real `kelvin query` against canned replies. It needs no cluster, so the

@@ -105,3 +105,25 @@ reached its allocation limit, so it now also ends after 80 rounds without progre
 
 The compilers take about 2 core-seconds in round 6, half of it C1; the goal was 1. On 16 vCPUs of an idle machine the first four rounds took 5.0, 3.2, 3.0 and
 3.0 s. A warm-up of the control path was not built: it needs a stand-in for the leader and for storage inside every compute node, and would shorten only round 1.
+
+## Ending compilation sooner
+
+Rounds 5 to 8 still cost about 3 core-seconds more than round 25. Variants ran side by side in one cluster on 8 of 32 vCPUs of a busy AMD EPYC. The figures are
+core-seconds of all threads of the compute and storage nodes but the workers, scaled to the whole cluster. Each pair is from one run.
+
+| Variant, against the state before it | Round 1 | Mean of the later rounds |
+|---|---|---|
+| **Thresholds x 0.05 for the control path** (`compiler-commands.txt`), measured with them on storage nodes too and a few more exclusions from C2 | 67.0 against 61.5 | 14.3 against 15.6 |
+| **No C2 for the planner, except its code per section, nor for code per task or tile** | 59.6 against 62.4 | C2 0.6 against 1.3; planner threads 0.23 against 0.15; the sum was within the noise |
+| C2 for 15 entry points of the transport and the blob store | 81.7 against 63.5 | 17.1 against 17.5; storage nodes peak at 117 MiB |
+| C2 for Netty, the transport and the messages | 84.1 against 63.5 | 18.5 against 17.5 |
+| C2 for those entry points, the messages, the driver and the executor | 89.0 against 63.5 | 20.9 against 17.5 |
+
+The thresholds are a trade-off: they cost 5 core-seconds in round 1. Nodes of up to 256 MiB keep the usual ones, for lack of memory, and storage nodes, which
+gained only 0.1. The first version also lowered them for the executor's kernels, and C2 then took half a second more in every round.
+
+C2 for everything, in a cluster of its own, bounds what compilation can give: by round 14 the event loops and storage nodes took 2.7 core-seconds less, after
+about 170 in C2. A segmented code cache, ordinary object headers, `C1MaxInlineSize=70` and a lower threshold for profiling alone changed nothing.
+
+The kernels' warm-up needs 16 to 19 s with one core per node, so its limit is now 20 s instead of 8. It ends as soon as the kernels are compiled. C2 then takes 12
+core-seconds in round 1 instead of 18. The rest of that round's excess is C1 (12), interpreted control code (7), and class loading and linking (4).

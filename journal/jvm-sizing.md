@@ -77,3 +77,11 @@ waits for that pid.
 
 Restarting a cluster with fewer and larger compute nodes first got queries refused for the old budget: a new leader presumes
 every registered node live for a few seconds. `cluster start` now removes the dropped nodes before it returns.
+
+## The young generation
+
+A young collection took 4 to 10 ms whatever the generation's size, since it copies the plans and indexes of running tasks. Nodes of 1 GiB side by side, in
+core-seconds of the collector per round of the 12 queries: 1.06 with 32 MiB, 0.44 with 128 MiB (chosen), 0.46 with 256 MiB, and 0.69 with 128 MiB and
+`MaxTenuringThreshold=1`. The size is now an eighth of the budget, between 32 and 128 MiB. Nodes of 1 GiB then peak at 1,193 to 1,198 MiB, of the 1,224 allowed.
+
+With the [payload arena](transport.md#one-arena-and-what-else-was-tried), 8 nodes of 256 MiB and one core peaked at 430 MiB in four rounds.

@@ -72,3 +72,12 @@ Nothing else in the plan's shape matters. On the idle machine:
 
 A floor on the task size also made the calibration less exact, by 22% on one synthetic query, so it failed a second time. Returning from Python before the
 final commit was not built: the last download ends only 1 to 2 ms before it.
+
+## A trace of every call
+
+One run of 30 ms, on 8 shared vCPUs: acceptance 5, planning 3, reservation and sessions 2.5, the 29 tasks 9 (about 120 reads), the slice 5.5, and the report, commit and
+download 5. Of the slice's time, about half is storing the pack.
+
+A floor on the task size failed a third time. In 48 alternating runs the medians were 30.0 ms as built, and 27.5, 28.1 and 26.6 ms with 2^17, 2^18 and 2^19 readings; more
+slices gained nothing. But with a floor of five times a task's overhead, `CalibratorTest` mispredicts an unseen query by 31%, and the target would still be missed. Keeping
+new packs in memory would save about 2 ms, and planning during the acceptance's commit 3; neither was built.

@@ -76,7 +76,7 @@ Without epoll (NIO, so no cork, low watermark or Reno) the cost is 1.04 to 1.07.
 
 - **Two connections per peer.** A control call must not queue behind megabytes, nor behind a thread that `sendfile` has blocked on a
   cold disk. Both connections use one port: the hello names the class, and the server moves a bulk connection to a bulk thread.
-- **A pool of whole buffers.** Netty's allocators do not pool buffers above their chunk size, and large chunks would be resident in each
+- **A pool of whole buffers** (later replaced by [an arena](#one-arena-and-what-else-was-tried)). Netty's allocators do not pool buffers above their chunk size, and large chunks would be resident in each
   of 1,000 processes. `PayloadPool` keeps a bounded list, most recently used first, and frees it after an idle minute or two.
 - **Silence retires a connection.** After a partition heals, TCP's backoff can keep the old connection mute for many seconds. A call that
   times out with nothing received sends later calls to a new connection; pending long polls keep the old one.
@@ -153,3 +153,39 @@ What remains is 4.4 s in the kernel, against 3.3 s for the C program, and about 
 The host's other load changes all these times by a factor of two, so the rows above are comparable only roughly. In a quiet period, with the
 builds run in turn (new, old, new; five rounds in all), the three columns fell from 3.5, 2.4 to 2.5 and 2.6 s to 2.1 to 2.2, 2.2 to 2.3
 and 1.9 to 2.0 s.
+
+## One arena, and what else was tried
+
+The figures here are core-seconds per round of the 12 queries (7.8 GB), on 3 + 4 + 8 nodes that share 8 of 32 vCPUs of a busy AMD EPYC. Variants ran side
+by side in one cluster, on two or four compute nodes each, and are scaled to 8; each is the mean of rounds 5 to 8 of one run. Differences under 0.3 are noise.
+
+This machine makes memory costly. A dependent load over 512 MiB takes 325 ns, or 204 ns with huge pages, and the first touch of a page 0.7 to 3 ns a byte.
+
+**The arena.** The pool of whole buffers still mapped and zeroed about 400 MB a round, because lengths vary. `PayloadArena` allocates from one region by first
+fit. The nodes' page faults fell from about 110,000 to 20,000 a round, and the allocation, 0.35 s in the profile, left it. A first version failed to create
+the region, and so showed the price of no reuse at all: 2 million faults and 6.5 s.
+
+| Not kept | Result |
+|---|---|
+| Huge pages for the arena | Bulk threads 4.55 against 4.19, on nodes whose workers also did 8% more |
+| A low watermark of up to 256 KiB or 4 MiB, not 1 MiB | 4.46 and 4.12 against 4.19, in proportion to the workers' time |
+| Requests of 8 MiB in fixed windows of 32 MiB (alternating rounds) | All threads but the workers 24.5 against 24.7 |
+| Each compute node pinned to one or two cores, or the storage nodes to one (three rounds each) | The same ratio to the workers' time, within 5% |
+| `SCHED_BATCH` for bulk threads, or for all threads (five alternating rounds) | 20.1 and 19.4 against 20.5, with 55,000 switches in place of 87,000. A small query's hops would each wait for a time slice |
+| Netty without its recycler and accessibility checks | Bulk threads 4.10 against 4.22 |
+| Tiles written in one call, for large folios; 30% of their cached pages are single ones | No change in the C program below |
+
+Other paths between the processes of one host, from a C program on the same files: ranges of 24 KB, 60 per request, and a receiver that touches every cache line.
+Two runs, in ns a byte:
+
+| Path | Sender | Receiver |
+|---|---|---|
+| `sendfile` to TCP, as built | 0.36 (and once 0.55) | 0.23, 0.26 |
+| The same with `O_NOATIME` | 0.34, 0.36 | 0.21 |
+| `splice` through a pipe to TCP | 0.33 | 0.20, 0.22 |
+| `splice` to a pipe that the receiver reads | 0.21, 0.22 | 0.25, 0.27 |
+| `sendfile` to a file that the receiver maps | 0.47, 0.53 | 0.09 |
+| `pread` into memory that both map | 0.24, 0.27 | 0.08, 0.09 |
+
+Only the last gains much: about 1.8 core-seconds a round. It was not built. The buffers of every compute node would count towards a storage node's 128 MiB, or
+else need a second copy and flow control; it would bypass rate limits; and it helps only on one host.
