@@ -211,6 +211,11 @@ public final class LocalCluster {
         options.add("-XX:+AlwaysPreTouch");
       }
     }
-    return processes.startProcess(node, machine.getSizing(layout, node.role()), options, session);
+    return processes.startProcess(
+        node,
+        machine.getSizing(layout, node.role()),
+        options,
+        machine.getNodeSettings(layout),
+        session);
   }
 }

@@ -84,6 +84,15 @@ public record Machine(int coreCount, long memoryBytes, long maxThreadCount) {
         : List.of();
   }
 
+  /** Shortens the warm-up of compute nodes that share cores, which could not finish it anyway. */
+  List<String> getNodeSettings(ClusterLayout layout) {
+    return layout.getNodes(Role.COMPUTE).size() > coreCount
+            && layout.computeMemoryBytes() >= MIN_OPTIMIZED_MEMORY_BYTES
+            && !layout.settings().containsKey("node.warmup_seconds")
+        ? List.of("node.warmup_seconds=8")
+        : List.of();
+  }
+
   private boolean isOversubscribed(ClusterLayout layout) {
     return layout.getNodes(Role.COMPUTE).size() > MAX_COMPUTE_NODES_PER_CORE * coreCount;
   }

@@ -68,6 +68,7 @@ final class NodeProcesses {
       ClusterLayout.Node node,
       JvmSizing sizing,
       List<String> jvmOptions,
+      List<String> settings,
       @Nullable SharedSession session)
       throws IOException {
     // Nodes other than coordinators announce their addresses, so any port will do for them.
@@ -79,13 +80,15 @@ final class NodeProcesses {
               .formatted(node.port(), node.getHttpPort(), node.id()));
     }
     List<String> overrides =
-        List.of(
-            ID_PREFIX + node.id(),
-            "node.role=" + node.role().getName(),
-            "node.data_directory=" + directory.getDataDirectory(node.id()),
-            "node.port=" + (hasPorts ? node.port() : 0),
-            "node.http_port=" + (hasPorts ? node.getHttpPort() : 0),
-            "node.memory=" + sizing.memoryBytes());
+        new ArrayList<>(
+            List.of(
+                ID_PREFIX + node.id(),
+                "node.role=" + node.role().getName(),
+                "node.data_directory=" + directory.getDataDirectory(node.id()),
+                "node.port=" + (hasPorts ? node.port() : 0),
+                "node.http_port=" + (hasPorts ? node.getHttpPort() : 0),
+                "node.memory=" + sizing.memoryBytes()));
+    overrides.addAll(settings);
     List<String> command =
         Installation.createNodeCommand(sizing, jvmOptions, directory.getConfigFile(), overrides);
     Path logFile = directory.getLogFile(node.id());

@@ -31,6 +31,15 @@ class MachineTest {
     assertEquals(1, machine.getSizing(createLayout(4, 200, GIB), Role.COMPUTE).coreCount());
   }
 
+  @Test
+  void shortensTheWarmupOnlyOfNodesThatShareCoresAndHaveOne() {
+    Machine machine = new Machine(16, 125 * GIB, 32_768);
+    assertEquals(
+        List.of("node.warmup_seconds=8"), machine.getNodeSettings(createLayout(4, 17, GIB)));
+    assertEquals(List.of(), machine.getNodeSettings(createLayout(4, 16, GIB)));
+    assertEquals(List.of(), machine.getNodeSettings(createLayout(4, 200, 16 * ByteSize.MIB)));
+  }
+
   private static void assertRefused(Machine machine, ClusterLayout layout, String expectedText) {
     KelvinException failure =
         assertThrows(KelvinException.class, () -> machine.checkCapacity(layout));
