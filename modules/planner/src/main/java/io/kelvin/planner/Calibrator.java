@@ -24,6 +24,7 @@ public final class Calibrator {
 
   private static final int ITERATION_COUNT = 6;
   private static final double MAX_STEP = 1;
+  private static final double MIN_STEP = 1e-3;
   private static final double DERIVATIVE_STEP = 1e-3;
   private static final CostTerm[] TERMS = CostTerm.values();
 
@@ -79,12 +80,41 @@ public final class Calibrator {
     hasNewSamples = false;
     rates = rates.length == 0 ? initialRates.clone() : rates;
     for (int iteration = 0; iteration < ITERATION_COUNT; iteration++) {
-      double[] step = computeStep();
-      double largestStep = Arrays.stream(step).map(Math::abs).max().orElseThrow();
-      double damping = Math.min(1, MAX_STEP / largestStep);
-      Arrays.setAll(rates, term -> rates[term] * Math.exp(damping * step[term]));
+      applyStep(computeStep());
     }
     fittedRates = Arrays.stream(rates).boxed().toList();
+  }
+
+  /**
+   * Halves the step until it lowers the loss. A full one overshoots where the bottleneck changes.
+   */
+  private void applyStep(double[] step) {
+    double loss = computeLoss(rates);
+    double largestStep = Arrays.stream(step).map(Math::abs).max().orElseThrow();
+    double[] nextRates = new double[CostTerm.COUNT];
+    for (double length = Math.min(MAX_STEP, largestStep); length > MIN_STEP; length /= 2) {
+      double damping = length / largestStep;
+      Arrays.setAll(nextRates, term -> rates[term] * Math.exp(damping * step[term]));
+      if (computeLoss(nextRates) < loss) {
+        rates = nextRates;
+        return;
+      }
+    }
+  }
+
+  private double computeLoss(double[] candidateRates) {
+    double loss = 0;
+    for (int term = 0; term < CostTerm.COUNT; term++) {
+      double distance = Math.log(candidateRates[term] / initialRates[term]);
+      loss += Math.pow(distance / TERMS[term].getUncertainty(), 2);
+    }
+    int age = 0;
+    for (Sample sample : samples) {
+      double error = Math.log(sample.seconds() / sample.workload().predictSeconds(candidateRates));
+      double outlierWeight = getOutlierWeight(error);
+      loss += getSampleWeight(sample, age++) * outlierWeight * (2 - outlierWeight) * error * error;
+    }
+    return loss;
   }
 
   /** Returns the change of the logarithm of each rate. */
@@ -95,11 +125,11 @@ public final class Calibrator {
       matrix[term][term] = Math.pow(TERMS[term].getUncertainty(), -2);
       target[term] = matrix[term][term] * Math.log(initialRates[term] / rates[term]);
     }
-    double ageWeight = 1;
+    int age = 0;
     for (Sample sample : samples) {
       double predictedSeconds = sample.workload().predictSeconds(rates);
       double error = Math.log(sample.seconds() / predictedSeconds);
-      double weight = ageWeight * getWeight(sample, error);
+      double weight = getSampleWeight(sample, age++) * getOutlierWeight(error);
       double[] gradient = computeGradient(sample.workload(), predictedSeconds);
       for (int row = 0; row < CostTerm.COUNT; row++) {
         target[row] += weight * gradient[row] * error;
@@ -107,18 +137,19 @@ public final class Calibrator {
           matrix[row][column] += weight * gradient[row] * gradient[column];
         }
       }
-      ageWeight *= WEIGHT_DECAY_PER_SAMPLE;
     }
     return solveSystem(matrix, target);
   }
 
-  private double getWeight(Sample sample, double error) {
-    double outlierWeight =
-        Math.min(1, NOISE / Math.abs(error) * (error > 0 ? SLOW_OUTLIER_WEIGHT : 1));
+  private static double getOutlierWeight(double error) {
+    return Math.min(1, NOISE / Math.abs(error) * (error > 0 ? SLOW_OUTLIER_WEIGHT : 1));
+  }
+
+  private double getSampleWeight(Sample sample, int age) {
     // Nodes that scanned more slowly then than now were still compiling their code.
     double warmth = Math.min(1, getScanRate() / sample.scanRate());
     double loadFactor = 1 + sample.workload().amounts()[CostTerm.LOAD.getIndex()];
-    return outlierWeight * Math.pow(warmth / (loadFactor * NOISE), 2);
+    return Math.pow(WEIGHT_DECAY_PER_SAMPLE, age) * Math.pow(warmth / (loadFactor * NOISE), 2);
   }
 
   private double[] computeGradient(Workload workload, double predictedSeconds) {

@@ -8,6 +8,7 @@ import static io.kelvin.planner.Fixtures.createSections;
 import static io.kelvin.planner.Fixtures.drawUniformBoxes;
 import static io.kelvin.planner.Fixtures.planQuery;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.kelvin.protocol.proto.ClusterState;
 import io.kelvin.protocol.proto.QueryObservation;
@@ -40,6 +41,26 @@ class CalibratorTest {
     for (int index = 0; index < 20; index++) {
       QueryObservation unseen = drawObservation();
       assertEquals(1, predictSeconds(unseen, fittedRates) / predictSeconds(unseen, trueRates), 0.2);
+    }
+  }
+
+  @Test
+  void doesNotOscillateOnARepeatedQueryThatContradictsEarlierOnes() {
+    for (int index = 0; index < 20; index++) {
+      QueryObservation observation = drawObservation();
+      double seconds = random.nextDouble(1, 6) * predictSeconds(observation, CLUSTER.initialRates);
+      double previousError = Double.POSITIVE_INFINITY;
+      for (int repeat = 0; repeat < 24; repeat++) {
+        calibrator.addObservation(observation.toBuilder().setSeconds(seconds).build(), 0);
+        calibrator.fitRates();
+        double ratio =
+            predictSeconds(observation, Calibrator.toArray(calibrator.getRates())) / seconds;
+        double error = Math.abs(Math.log(ratio));
+        assertTrue(
+            error < previousError + 0.05,
+            "query " + index + ": error " + error + " after " + previousError);
+        previousError = error;
+      }
     }
   }
 
