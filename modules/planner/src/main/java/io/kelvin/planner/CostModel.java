@@ -155,6 +155,7 @@ final class CostModel {
       case BUSIEST_HOLDER_BYTE ->
           (traffic.peakShuffledBytes + traffic.peakMergedBytes) / cluster.coresPerNode;
       case BUSIEST_STORAGE_BYTE -> getBytesRead(traffic) * busiestStorageShare;
+      case BUSIEST_STORAGE_RANGE -> traffic.rangeCount * busiestStorageShare;
       case NODE_READ_BYTE -> getBytesRead(traffic) / Math.clamp(traffic.taskCount, 1, nodeCount);
       case NODE_SHUFFLED_BYTE -> traffic.peakShuffledBytes;
       case MERGED_BYTE -> traffic.mergedBytes;

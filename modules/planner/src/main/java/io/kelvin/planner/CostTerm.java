@@ -31,6 +31,7 @@ enum CostTerm {
   DRIVER_BINDING(Basis.SCAN, 1e5),
   BUSIEST_HOLDER_BYTE(Basis.SCAN, 20),
   BUSIEST_STORAGE_BYTE(Basis.STORAGE_LINK, 1),
+  BUSIEST_STORAGE_RANGE(Basis.SCAN, 1e5),
   NODE_READ_BYTE(Basis.STORAGE_LINK, 1),
   NODE_SHUFFLED_BYTE(Basis.PEER_LINK, 1),
 
@@ -73,7 +74,7 @@ enum CostTerm {
   /** Returns the standard deviation of the logarithm of the true rate over the initial one. */
   double getUncertainty() {
     return switch (this) {
-      case SHARED_CORE, BUSIEST_STORAGE_BYTE -> 1.5;
+      case SHARED_CORE, BUSIEST_STORAGE_BYTE, BUSIEST_STORAGE_RANGE -> 1.5;
       case LOAD -> 0.4;
       default -> 0.8;
     };

@@ -2,6 +2,7 @@ package io.kelvin.planner;
 
 import static io.kelvin.planner.CostTerm.BUSIEST_HOLDER_BYTE;
 import static io.kelvin.planner.CostTerm.BUSIEST_STORAGE_BYTE;
+import static io.kelvin.planner.CostTerm.BUSIEST_STORAGE_RANGE;
 import static io.kelvin.planner.CostTerm.DECODING_UNIT;
 import static io.kelvin.planner.CostTerm.DRIVER_BINDING;
 import static io.kelvin.planner.CostTerm.LOAD;
@@ -36,7 +37,7 @@ record Workload(double[] amounts, double scanCoreCount, double finishCoreCount) 
                 * computeSmoothMaximum(1 / scanCoreCount, sharedRate),
             computeSmoothMaximum(
                 getSeconds(DRIVER_BINDING, rates), getSeconds(BUSIEST_HOLDER_BYTE, rates)),
-            getSeconds(BUSIEST_STORAGE_BYTE, rates),
+            sumSeconds(BUSIEST_STORAGE_BYTE, BUSIEST_STORAGE_RANGE, rates),
             sumSeconds(NODE_READ_BYTE, NODE_SHUFFLED_BYTE, rates));
     double finishSeconds =
         computeSmoothMaximum(

@@ -23,11 +23,12 @@ public final class FullSizePrediction {
     double[] defaults = FullSizeArchive.createCluster(List.of()).rates;
     List<Double> rates = new ArrayList<>();
     for (CostTerm term : CostTerm.values()) {
+      boolean isCpuTime =
+          term.basis == CostTerm.Basis.SCAN || term.basis == CostTerm.Basis.ENCODING;
       rates.add(
-          switch (term.basis) {
-            case SCAN, ENCODING -> scale * ((Number) fitted.get(term.getWireName())).doubleValue();
-            default -> defaults[term.getIndex()];
-          });
+          isCpuTime && fitted.get(term.getWireName()) instanceof Number rate
+              ? scale * rate.doubleValue()
+              : defaults[term.getIndex()]);
     }
     return rates;
   }
