@@ -154,13 +154,14 @@ final class CoverageLedger {
 
   /** Returns the partial that gets the task's readings for the slice if {@code runner} runs it. */
   Partial bindTask(int task, SliceState slice, Participant runner) {
-    Partial own = null;
-    for (Partial partial : slice.partials) {
-      if (partial.boundTasks.contains(task)) {
-        return partial;
+    if (!slice.everBoundTasks.checkedAdd(task)) {
+      for (Partial partial : slice.partials) {
+        if (partial.boundTasks.contains(task)) {
+          return partial;
+        }
       }
-      own = partial.holder == runner ? partial : own;
     }
+    Partial own = runner.partials.get(slice);
     boolean mayHold =
         runner.group == slice.getHome().group
             || slice.definition.readingCount() > plan.hotSliceReadingCount();
@@ -168,7 +169,7 @@ final class CoverageLedger {
       own = addPartial(slice, scope.createId(), runner);
     }
     Partial chosen = own != null ? own : slice.partials.get(task % slice.partials.size());
-    chosen.boundTasks.add(task);
+    chosen.bindTask(task);
     return chosen;
   }
 
@@ -197,14 +198,13 @@ final class CoverageLedger {
       RoaringBitmap coverage = TaskSets.decode(info.getCoverage());
       RoaringBitmap boundTasks =
           RoaringBitmap.or(coverage, TaskSets.decode(info.getWritingTasks()));
-      if (slice.result != null
-          || slice.partials.stream()
-              .anyMatch(other -> RoaringBitmap.intersects(other.boundTasks, boundTasks))) {
+      if (slice.result != null || slice.hasBoundAny(boundTasks)) {
         sendRelease(new Partial(slice, info.getPartialId(), participant));
       } else {
         Partial partial = addPartial(slice, info.getPartialId(), participant);
-        partial.boundTasks.or(boundTasks);
-        partial.adoptedTasks.or(coverage);
+        partial.boundTasks = boundTasks;
+        partial.adoptedTasks = coverage;
+        slice.everBoundTasks.or(boundTasks);
         coverage.forEach((int task) -> recordApplied(task, partial));
       }
     }
@@ -234,6 +234,7 @@ final class CoverageLedger {
     unmarkPending(slice);
     for (Partial partial : slice.partials) {
       partial.holder.freeBytes += slice.definition.denseBytes();
+      partial.holder.partials.remove(slice);
       sendRelease(partial);
     }
     slice.partials.clear();
@@ -256,6 +257,7 @@ final class CoverageLedger {
     unmarkPending(slice);
     Partial partial = new Partial(slice, id, holder);
     slice.partials.add(partial);
+    holder.partials.put(slice, partial);
     holder.freeBytes -= slice.definition.denseBytes();
     return partial;
   }

@@ -5,15 +5,18 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** The driver's record of one holder's accumulator for one slice. */
 final class Partial {
+  /** Never modified. Each node can have a replica of each slice, and most of those stay empty. */
+  private static final RoaringBitmap NO_TASKS = new RoaringBitmap();
+
   final SliceState slice;
   final long id;
   final Participant holder;
 
   /** The tasks that it does or may contain. They can go to no other partial while it exists. */
-  final RoaringBitmap boundTasks = new RoaringBitmap();
+  RoaringBitmap boundTasks = NO_TASKS;
 
   /** The tasks that it contained when it was taken over from an earlier driver. */
-  final RoaringBitmap adoptedTasks = new RoaringBitmap();
+  RoaringBitmap adoptedTasks = NO_TASKS;
 
   /** An estimate of the readings that it contains. */
   double readingCount;
@@ -22,6 +25,11 @@ final class Partial {
     this.slice = slice;
     this.id = id;
     this.holder = holder;
+  }
+
+  void bindTask(int task) {
+    boundTasks = boundTasks.isEmpty() ? new RoaringBitmap() : boundTasks;
+    boundTasks.add(task);
   }
 
   /** Returns the name of this partial in a command for {@code receiver}. */

@@ -4,6 +4,7 @@ import io.kelvin.protocol.proto.NodeInfo;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
@@ -27,6 +28,9 @@ final class Participant implements LoadLimiter.Runner {
 
   /** The memory for slices that is not in use. */
   long freeBytes;
+
+  /** Its latest partial of each open slice. */
+  final IdentityHashMap<SliceState, Partial> partials = new IdentityHashMap<>();
 
   Participant(NodeInfo node, int group, ExecutorChannel channel, long denseBytes) {
     this.node = node;

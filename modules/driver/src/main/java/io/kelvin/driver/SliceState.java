@@ -25,6 +25,9 @@ final class SliceState {
   /** Those that are neither untouched nor known to be in a partial. */
   final RoaringBitmap missingTasks = new RoaringBitmap();
 
+  /** A superset of the partials' bound tasks, which spares a first attempt the search in them. */
+  final RoaringBitmap everBoundTasks = new RoaringBitmap();
+
   /** The first is the home, to which any task can be bound. */
   final List<Partial> partials = new ArrayList<>();
 
@@ -46,6 +49,13 @@ final class SliceState {
   /** Returns whether the task should run for this slice now. */
   boolean needsTask(int task) {
     return isOpen() && missingTasks.contains(task);
+  }
+
+  /** Returns whether any of {@code tasks} is bound to one of the partials. */
+  boolean hasBoundAny(RoaringBitmap tasks) {
+    return RoaringBitmap.intersects(everBoundTasks, tasks)
+        && partials.stream()
+            .anyMatch(partial -> RoaringBitmap.intersects(partial.boundTasks, tasks));
   }
 
   SliceProgress describeProgress() {
