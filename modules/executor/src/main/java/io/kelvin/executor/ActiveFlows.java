@@ -6,7 +6,7 @@ import java.util.Queue;
 
 /** The query of each job that holds some resource. Not thread-safe. */
 final class ActiveFlows {
-  private static final double MIN_SIZE_RATIO = 4;
+  private static final double MIN_SIZE_RATIO = 2;
 
   private final Queue<QueryFlow> flows =
       new PriorityQueue<>(Comparator.comparingDouble(flow -> -flow.coreSeconds));

@@ -18,6 +18,8 @@ record ExecutorResources(
   /** One task scans while others wait for their index and their columns. */
   private static final int TASK_SLOTS_PER_CORE = 3;
 
+  private static final int EXPRESS_SLOTS_PER_CORE = 4;
+
   static ExecutorResources create(ExecutorContext context) {
     MemoryBudget budget = new MemoryBudget(context.node().getMemoryBudgetBytes());
     Peers peers = new Peers(context.transport(), context.loop());
@@ -29,7 +31,7 @@ record ExecutorResources(
         new IndexCache(budget.getIndexCacheBytes()),
         new TaskScheduler<>(
             getTaskSlotCount(context),
-            2 * context.node().getCoreCount(),
+            EXPRESS_SLOTS_PER_CORE * context.node().getCoreCount(),
             MemoryBudget.TASKS_PER_CORE * context.node().getCoreCount(),
             runs -> new ScanJob(runs).run()),
         new SpeedMeter(),

@@ -3,14 +3,22 @@ package io.kelvin.executor;
 /**
  * A storage node as this node's reads see it. A window limits the bytes that it owes, so that the
  * other ranges stay free to go to whichever replica has room first, in order of priority. The
- * window holds about {@link #TARGET_DELAY_MILLIS} of what the node delivers; see
- * journal/storage-bandwidth.md. Confined to the event loop.
+ * window keeps a standing queue of about {@link #TARGET_DELAY_MILLIS} at the node, which each read
+ * of a short query must wait for; see journal/scheduling.md and journal/storage-bandwidth.md.
+ * Confined to the event loop.
  */
 final class Replica {
-  static final int MIN_WINDOW_BYTES = 256 << 10;
-  static final int INITIAL_WINDOW_BYTES = 1 << 20;
+  static final int MIN_WINDOW_BYTES = 128 << 10;
+  static final int INITIAL_WINDOW_BYTES = 512 << 10;
   static final int MAX_WINDOW_BYTES = 32 << 20;
-  static final long TARGET_DELAY_MILLIS = 100;
+  static final long TARGET_DELAY_MILLIS = 20;
+
+  /**
+   * A shorter excess of latency may be a pause of either node, which a small window makes costly.
+   */
+  private static final long MAX_PAUSE_MILLIS = 80;
+
+  private static final double MAX_GROWTH_RATIO = 1.5;
 
   /** After this long without a read, the window says nothing about the node's load. */
   private static final long IDLE_MILLIS = 1_000;
@@ -21,6 +29,7 @@ final class Replica {
   private long windowBytes = INITIAL_WINDOW_BYTES;
   private long minLatencyMillis = Long.MAX_VALUE;
   private long lastResponseMillis;
+  private long lastEmptyQueueMillis = Long.MIN_VALUE;
 
   Replica(String address) {
     this.address = address;
@@ -31,8 +40,12 @@ final class Replica {
     return (double) pendingBytes / (double) windowBytes;
   }
 
-  boolean hasRoom(int byteCount) {
-    return pendingBytes == 0 || pendingBytes + byteCount <= windowBytes;
+  /**
+   * Returns whether a request may start. It may then exceed the window: requests cut to fit would
+   * become ever smaller.
+   */
+  boolean hasRoom() {
+    return getLoad() < 0.75;
   }
 
   /** Returns a size at which one request is being served while the next one travels. */
@@ -51,13 +64,20 @@ final class Replica {
     pendingBytes -= byteCount;
   }
 
+  /** Adapts the window to a response whose bytes have been released. */
   void recordResponse(int byteCount, long sendMillis, long nowMillis) {
     long latencyMillis = nowMillis - sendMillis;
     minLatencyMillis = Math.min(minLatencyMillis, latencyMillis);
     lastResponseMillis = nowMillis;
     // Over one window of responses, the window grows or shrinks by the ratio of the latencies.
     double ratio = (double) (minLatencyMillis + TARGET_DELAY_MILLIS) / (double) (latencyMillis + 1);
-    long change = (long) (byteCount * (Math.min(ratio, 3) - 1));
-    windowBytes = Math.clamp(windowBytes + change, MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+    if (ratio >= 1) {
+      lastEmptyQueueMillis = nowMillis;
+    }
+    boolean isWindowUsed = pendingBytes + byteCount >= windowBytes / 2;
+    if (ratio >= 1 ? isWindowUsed : nowMillis > lastEmptyQueueMillis + MAX_PAUSE_MILLIS) {
+      long change = (long) (byteCount * (Math.min(ratio, MAX_GROWTH_RATIO) - 1));
+      windowBytes = Math.clamp(windowBytes + change, MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+    }
   }
 }

@@ -30,7 +30,7 @@ final class ReplicaReader {
   private static final long VERIFY_TIMEOUT_MILLIS = 10_000;
 
   /** Bounds the time by which a short query overtakes one of twice its size. */
-  private static final double DEFERRAL_MILLIS_PER_DOUBLING = 250;
+  private static final double DEFERRAL_MILLIS_PER_DOUBLING = 1_000;
 
   /** No replica of some tiles gave intact bytes. */
   static final class UnreadableTilesException extends RuntimeException {
@@ -124,8 +124,7 @@ final class ReplicaReader {
         if (request != null
             && request.replica != range.overdueReplica
             && request.ranges.getLast().tile == range.tile
-            && request.hasRoom(range)
-            && request.replica.hasRoom(range.length)) {
+            && request.hasRoom(range)) {
           request.addRange(range);
           continue;
         }
@@ -338,17 +337,18 @@ final class ReplicaReader {
     int start = context.random().nextInt(candidates.size());
     for (int index = 0; index < candidates.size(); index++) {
       Replica replica = candidates.get((start + index) % candidates.size());
+      if (replica == range.overdueReplica
+          || (skipsSuspected && peers.isSuspected(replica.address))) {
+        continue;
+      }
+      Request request = openRequests.get(replica);
+      if (request != null && request.hasRoom(range)) {
+        return replica;
+      }
       // An index is small, and the task's other reads depend on it.
-      if ((range instanceof TileRange.Index || replica.hasRoom(range.length))
-          && replica != range.overdueReplica
-          && !(skipsSuspected && peers.isSuspected(replica.address))) {
-        Request request = openRequests.get(replica);
-        if (request != null && request.hasRoom(range)) {
-          return replica;
-        }
-        if (best == null || replica.getLoad() < best.getLoad()) {
-          best = replica;
-        }
+      if ((range instanceof TileRange.Index || replica.hasRoom())
+          && (best == null || replica.getLoad() < best.getLoad())) {
+        best = replica;
       }
     }
     return best;

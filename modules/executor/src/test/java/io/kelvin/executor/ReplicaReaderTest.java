@@ -55,7 +55,8 @@ class ReplicaReaderTest {
   void shortQueryOvertakesTheUnsentRangesOfALongOne() {
     CompletableFuture<?> longRead = readTiles(1000, createTiles(200));
     clock.runFor(500);
-    clock.runUntil(readTiles(0.01, createTiles(1))::isDone, 3 * Replica.TARGET_DELAY_MILLIS);
+    // The slow replica takes 52 ms for the range in progress, and as long for the short query's.
+    clock.runUntil(readTiles(0.01, createTiles(1))::isDone, 120);
     assertTrue(clock.runUntil(longRead::isDone, 60_000) > 1_000);
   }
 

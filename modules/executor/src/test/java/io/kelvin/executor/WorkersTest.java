@@ -53,8 +53,15 @@ class WorkersTest {
   }
 
   @Test
+  void queryOfHalfTheSizeGetsAnExpressThread() {
+    workers.submitScan(new QueryFlow("user", 2), () -> 1);
+    workers.submitScan(SHORT_QUERY, () -> 2);
+    assertEquals(1, expressJobs.size());
+  }
+
+  @Test
   void queriesOfSimilarSizeShareTheWorkers() {
-    workers.submitScan(new QueryFlow("user", 3), () -> 1);
+    workers.submitScan(new QueryFlow("user", 1.99), () -> 1);
     workers.submitScan(SHORT_QUERY, () -> 2);
     workers.submitScan(LONG_QUERY, () -> 3);
     assertEquals(3, workerJobs.size());
