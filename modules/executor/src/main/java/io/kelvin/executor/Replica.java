@@ -20,6 +20,11 @@ final class Replica {
 
   private static final double MAX_GROWTH_RATIO = 1.5;
 
+  /**
+   * At a fast node a tiny window would only multiply requests, so it holds this much of its peak.
+   */
+  private static final long MIN_WINDOW_MILLIS = 3;
+
   /** After this long without a read, the window says nothing about the node's load. */
   private static final long IDLE_MILLIS = 1_000;
 
@@ -29,6 +34,7 @@ final class Replica {
   private long windowBytes = INITIAL_WINDOW_BYTES;
   private long minLatencyMillis = Long.MAX_VALUE;
   private long lastResponseMillis;
+  private long peakBytesPerMilli;
   private long lastEmptyQueueMillis = Long.MIN_VALUE;
 
   Replica(String address) {
@@ -56,6 +62,7 @@ final class Replica {
   void reserveBytes(int byteCount, long nowMillis) {
     if (pendingBytes == 0 && nowMillis - lastResponseMillis > IDLE_MILLIS) {
       windowBytes = Math.min(windowBytes, INITIAL_WINDOW_BYTES);
+      peakBytesPerMilli = 0;
     }
     pendingBytes += byteCount;
   }
@@ -69,6 +76,7 @@ final class Replica {
     long latencyMillis = nowMillis - sendMillis;
     minLatencyMillis = Math.min(minLatencyMillis, latencyMillis);
     lastResponseMillis = nowMillis;
+    peakBytesPerMilli = Math.max(peakBytesPerMilli * 255 / 256, byteCount / (latencyMillis + 1));
     // Over one window of responses, the window grows or shrinks by the ratio of the latencies.
     double ratio = (double) (minLatencyMillis + TARGET_DELAY_MILLIS) / (double) (latencyMillis + 1);
     if (ratio >= 1) {
@@ -76,8 +84,9 @@ final class Replica {
     }
     boolean isWindowUsed = pendingBytes + byteCount >= windowBytes / 2;
     if (ratio >= 1 ? isWindowUsed : nowMillis > lastEmptyQueueMillis + MAX_PAUSE_MILLIS) {
-      long change = (long) (byteCount * (Math.min(ratio, MAX_GROWTH_RATIO) - 1));
-      windowBytes = Math.clamp(windowBytes + change, MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+      windowBytes += (long) (byteCount * (Math.min(ratio, MAX_GROWTH_RATIO) - 1));
     }
+    windowBytes = Math.max(windowBytes, MIN_WINDOW_MILLIS * peakBytesPerMilli);
+    windowBytes = Math.clamp(windowBytes, MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
   }
 }
