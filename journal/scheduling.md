@@ -50,14 +50,75 @@ the parts were not measured apart.
 
 The largest third pays, as it must when throughput is unchanged. The constants are first guesses.
 
-## Why the target of 3 stands
+## Express threads, express slots and worker priority
 
-- **The operating system's queue.** In the worst cases planning, which passes none of the five queues, went from 3 to 8 ms alone
-  to 18 to 41 ms. All nodes and clients share the cores, so each of a small query's twenty hops waits for a time slice. A lower
-  priority for worker threads has not been tried.
-- **Jobs are not preempted.** A small query's scan, export, merge and encoding each wait for a running job to end, and a scan has
-  up to 2 million readings. A spare thread for much shorter queries has not been tried.
-- **Storage nodes answer in order of arrival.** On one machine their queues are short. Where they are the bottleneck, a small
-  query's two reads will each wait as long as a large one's; this has not been measured.
-- **The benchmark's client**, in these runs, was one session. Linux shares the CPU between sessions, and each node has its own, so
-  all clients together had one node's share. Each now has a session; on an overloaded machine the ratio was then 4.8 and 3.4.
+The guess was that a small query waits for time slices and for running jobs. So workers run at nice 10, and a query that is far smaller than
+a running one gets express threads and express task slots. Each was then turned off by itself, within running nodes: 3 + 2 + 3 nodes and the
+client on 6 pinned cores of a shared machine, 200 queries, 192 x 192 tiles, three alternating rounds. All figures of the third round's end are
+high, presumably from other load on the machine.
+
+| Open loop: p95 of wait / wait alone | Smallest third |
+|---|---|
+| All three | 12.7, 14.2, 12.4 |
+| Without express threads | 8.0, 12.5, 13.9 |
+| Without express slots | 12.7, 7.1, 17.3 |
+| Without the lower priority | 8.4, 11.4, 40.1 |
+| None | 11.2, 13.7, 21.2 |
+
+**No gain exceeds the noise.** The ratios are far above those on 32 cores; here the median small query takes only 30 ms alone, and the clients,
+the ingest and every node compete for 6 cores.
+
+## The queue at the storage nodes
+
+On [separate machines](../docs/benchmarks.md#day-mix) the ratio was 5.4 to 7.6 with all three. Each job's stages were timed there. A small
+query's job waited 2 ms for a slot and 5 ms for its scan, but 34 ms for its indexes and 36 ms for its columns; with storage links capped at
+400 Mbit/s, 43, 2, 75 and 129 ms. The [read windows](storage-bandwidth.md) kept 100 ms of large queries' bytes in the network, where no
+priority applies, and each task waited behind them twice.
+
+Each figure below is from one run, so differences under about 1 mean little. The constants were chosen on the benchmark's own queries.
+
+| Capped links, 100 queries, 3.6 a second | Smallest third: p95 | Mean |
+|---|---|---|
+| Windows of 100 ms | 7.1 | 2.7 |
+| A: short queries bypass the window, large ones get a tenth of it, more express slots, reads deferred by 2 s per doubling | 4.7 | 2.2 |
+| A, with a second connection for short queries and indexes | 4.0 | 2.2 |
+| B: windows of 25 ms, requests not cut to fit, reads deferred by 2 s per doubling | 2.7 | 1.7 |
+| B, with a tenth of the window for large queries, and more express slots | 3.2 | 1.7 |
+| C: windows of 20 ms, steered by the least latency of the last 100 to 200 ms | 4.2 | 2.4 |
+| C, growing only while used and by at most half; at least 128 KiB instead of 256 | 3.8 | 2.0 |
+
+The least latency lags, so C grows the window while the queue is already forming. The chosen rule grows on the latest latency, and shrinks
+only after 80 ms above the target.
+
+| Capped links, 200 queries, 3.9 a second | Smallest third: p95 | Mean |
+|---|---|---|
+| The chosen rule | 4.8 | 2.6 |
+| With windows from 128 KiB that start at 512 KiB, and twice the express slots, from half the size (**chosen**) | 3.3 | 2.2 |
+| The same, shrinking at once | 3.9 | 2.4 |
+
+### Without caps, small windows cost throughput
+
+There the storage machines' CPU is the limit, and the host stops a saturated virtual machine ten times a second for up to 43 ms, as a
+real-time thread's sleeps showed. No order of requests hides that, and a small window runs empty in each pause.
+
+| Uncapped, 200 queries, 10 to 10.7 a second | Smallest third: p95 |
+|---|---|
+| Windows of 100 ms | 5.4 to 7.6 in 5 runs |
+| Windows of 5 to 25 ms, with requests cut to fit them | 11 to 50: the cluster fell behind the arrivals |
+| Windows of 20 ms, requests not cut, more express slots | 9.1 |
+| A second connection for short queries, more express slots | 5.9 |
+| A tenth of the window for large queries, more express slots | 7.8; 8.6 with the second connection |
+| Send buffers of 256 KiB on the storage nodes | 11.4; 9.5 and 15.6 with the second connection |
+
+The chosen constants gave 3.9, 4.0 and 4.1, but partly because the open loop follows the closed loop's throughput, which fell from 12.3 and
+13.0 queries a second to between 10.4 and 12.2. The p95 wait with 12 in flight rose from 2.0 and 2.3 s to between 2.6 and 3.3 s. On 6 cores of
+one machine, 12 queries at once took 4% longer. So a window now also holds 3 ms of its node's peak rate. With that they took 2.45 to 2.68 s,
+against 2.39 to 3.15 s with the old constants (8 alternating runs each).
+
+## What remains
+
+- The size classes are by output, and priority is by work. Two of the 66 smallest queries are costly (one reads 252 MB), and wait 6.5 to 10
+  times as long as alone. The p95 is the fourth worst, so that leaves room for one more.
+- The closed loop's throughput leaves out the large queries that are unfinished at its last arrival. With capped links it was 4.9 queries a
+  second where the links allow 4.3, so the open loop ran at 91% of capacity, not 80%.
+- Outside the driver (HTTP, two commits and the client), the worst small queries spend 80 to 230 ms, against 21 to 35 ms alone.

@@ -16,10 +16,10 @@ nothing about the load from 59 other nodes. Tasks piled up behind the storage no
 the links ran at 85 to 95% in a short query, and at 70 to 90% through the last 2 s of a long one.
 
 Now a range waits on the compute node until one of its replicas has room in a window (`Replica`). A fast replica frees its window
-sooner and takes more, so no message about load is needed. The window holds about 100 ms of what the replica delivers, from 256 KiB to
+sooner and takes more, so no message about load is needed. The window held about 100 ms of what the replica delivers, from 256 KiB to
 32 MiB, so it does not split the requests to an idle node. It starts again at 1 MiB after an idle second, since a large window left from
 a quiet period would bind a whole short query at once. The constants are first guesses. Waiting ranges leave in order of query size, so a
-short query waits for at most one window of a long one.
+short query waits for at most one window of a long one. The windows were [made smaller later](scheduling.md#the-queue-at-the-storage-nodes).
 
 | Links of 400 Mbit/s | Early binding | Windows |
 |---|---|---|
