@@ -189,3 +189,17 @@ Two runs, in ns a byte:
 
 Only the last gains much: about 1.8 core-seconds a round. It was not built. The buffers of every compute node would count towards a storage node's 128 MiB, or
 else need a second copy and flow control; it would bypass rate limits; and it helps only on one host.
+
+## One core for a node's loops
+
+Pinning whole nodes gained nothing, but a message passes between a node's network threads and its `query` loop, and between two of this machine's cores a cache line
+takes 230 ns. With those threads on one core (`node.loop_core`) and the workers free, in three series of alternating rounds on 4 nodes of 2 cores:
+
+| Rounds of each | The loops' core-seconds: free, pinned | Seconds per round: free, pinned |
+|---|---|---|
+| 5 | 7.9, 7.0 | 5.23, 5.01 |
+| 9 | 7.9, 7.1 | 5.27, 5.13 |
+| 6 | 7.8, 7.4 | 5.29, 5.32 |
+
+Whole nodes pinned took 5.17 and 5.39 s in the first two. Query 12 alone varied more between runs than between the variants. The loops need about 0.2 cores per core of
+workers, so the launcher pins them only on nodes of 2 or 3 cores.

@@ -17,6 +17,7 @@ import java.util.regex.Pattern;
  * @param host the name or address that other nodes and clients use
  * @param port the transport's port; 0 selects a free one, as it does for {@code httpPort}
  * @param memoryBudgetBytes a compute node's budget for accumulators and buffers
+ * @param loopCoreNumber which of the process's cores, from 1, runs its event loops; 0 for any
  * @param warmupTimeout the longest time that a compute process spends compiling its kernels before
  *     it joins the cluster
  * @param isMissingMembersAllowed lets a restarted coordinator vote although a peer is absent, which
@@ -33,6 +34,7 @@ public record NodeConfig(
     int httpPort,
     long memoryBudgetBytes,
     int coreCount,
+    int loopCoreNumber,
     Duration warmupTimeout,
     boolean isMissingMembersAllowed) {
 
@@ -97,6 +99,9 @@ public record NodeConfig(
             (int)
                 values.getNumber(
                     "node.core_count", Runtime.getRuntime().availableProcessors(), 1, 4096),
+            // Saves a tenth of the loops' time (journal/transport.md). It is off by default,
+            // because each node of a host needs another core, and one core limits a large node.
+            (int) values.getNumber("node.loop_core", 0, 0, LoopAffinity.MAX_CORE_COUNT),
             Duration.ofSeconds(values.getNumber("node.warmup_seconds", warmupSeconds, 0, 120)),
             values.getBoolean("node.allow_missing_members"));
     values.rejectUnknownKeys();

@@ -18,6 +18,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -39,6 +40,7 @@ public final class NodeRuntime implements AutoCloseable {
   private final NodeConfig config;
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
   private final long incarnation = new SecureRandom().nextLong() | 1;
+  private final LoopAffinity affinity;
   private final IoThreads threads;
   private final NettyTransport transport;
   private final ThreadEventLoop loop;
@@ -47,6 +49,7 @@ public final class NodeRuntime implements AutoCloseable {
 
   public NodeRuntime(NodeConfig config) {
     this.config = config;
+    affinity = new LoopAffinity(config.loopCoreNumber());
     ClusterConfig cluster = config.cluster();
     boolean isStorage = config.role() == NodeRole.NODE_ROLE_STORAGE;
     long bufferBytes =
@@ -77,6 +80,9 @@ public final class NodeRuntime implements AutoCloseable {
     } catch (RuntimeException failure) {
       close();
       throw failure;
+    }
+    if (affinity.isEnabled()) {
+      threads.runOnEachThread(affinity::pinCurrentThread);
     }
     loop = createEventLoop("node");
     leader = new LeaderClient(transport, loop, cluster.getCoordinatorAddresses());
@@ -130,11 +136,14 @@ public final class NodeRuntime implements AutoCloseable {
   }
 
   public ThreadEventLoop createEventLoop(String threadName) {
-    return own(new ThreadEventLoop(threadName));
+    ThreadEventLoop eventLoop = own(new ThreadEventLoop(threadName));
+    eventLoop.execute(affinity::pinCurrentThread);
+    return eventLoop;
   }
 
   /** Returns an executor whose threads exist only while it has work. Callers bound its queue. */
   public Executor createThreadPool(String threadName, int threadCount) {
+    ThreadFactory factory = Thread.ofPlatform().name(threadName + "-", 0).daemon().factory();
     ThreadPoolExecutor executor =
         new ThreadPoolExecutor(
             threadCount,
@@ -142,7 +151,12 @@ public final class NodeRuntime implements AutoCloseable {
             IDLE_THREAD_SECONDS,
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),
-            Thread.ofPlatform().name(threadName + "-", 0).daemon().factory(),
+            job ->
+                factory.newThread(
+                    () -> {
+                      affinity.unpinCurrentThread();
+                      job.run();
+                    }),
             new ThreadPoolExecutor.DiscardPolicy());
     executor.allowCoreThreadTimeOut(true);
     this.<AutoCloseable>own(executor::shutdown);

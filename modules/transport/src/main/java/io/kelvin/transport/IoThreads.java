@@ -56,6 +56,12 @@ public final class IoThreads implements AutoCloseable {
     return pool;
   }
 
+  /** Starts every thread, and runs {@code action} on it. */
+  public void runOnEachThread(Runnable action) {
+    controlGroup.execute(action);
+    bulkGroup.forEach(thread -> thread.execute(action));
+  }
+
   /** Binds {@code address}, and passes each accepted channel to {@code initializer}. */
   public Channel listen(HostPort address, boolean isBulk, Consumer<Channel> initializer) {
     ChannelFuture binding =

@@ -215,7 +215,7 @@ public final class LocalCluster {
         node,
         machine.getSizing(layout, node.role()),
         options,
-        machine.getNodeSettings(layout),
+        machine.getNodeSettings(layout, node),
         session);
   }
 }

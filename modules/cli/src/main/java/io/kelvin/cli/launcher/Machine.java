@@ -16,6 +16,7 @@ import java.util.StringJoiner;
 /** The resources that this process may use, within its CPU affinity and its control group. */
 public record Machine(int coreCount, long memoryBytes, long maxThreadCount) {
   private static final int MAX_COMPUTE_NODES_PER_CORE = 4;
+  private static final int MAX_CORES_PER_LOOP_CORE = 3;
   private static final long MIN_OPTIMIZED_MEMORY_BYTES = 64 * ByteSize.MIB;
 
   public static Machine detect() {
@@ -84,8 +85,17 @@ public record Machine(int coreCount, long memoryBytes, long maxThreadCount) {
         : List.of();
   }
 
-  /** Shortens the warm-up of compute nodes that share cores, which could not finish it anyway. */
-  List<String> getNodeSettings(ClusterLayout layout) {
+  /** Returns the configuration keys that follow from a node's share of the cores. */
+  List<String> getNodeSettings(ClusterLayout layout, ClusterLayout.Node node) {
+    if (node.role() != Role.COMPUTE) {
+      return List.of();
+    }
+    int nodeCoreCount = getSizing(layout, Role.COMPUTE).coreCount();
+    if (nodeCoreCount > 1 && nodeCoreCount <= MAX_CORES_PER_LOOP_CORE) {
+      int index = layout.getNodes(Role.COMPUTE).indexOf(node);
+      return List.of("node.loop_core=" + (index * nodeCoreCount + 1));
+    }
+    // Nodes that share cores could not finish their warm-up anyway.
     return layout.getNodes(Role.COMPUTE).size() > coreCount
             && layout.computeMemoryBytes() >= MIN_OPTIMIZED_MEMORY_BYTES
             && !layout.settings().containsKey("node.warmup_seconds")

@@ -33,11 +33,21 @@ class MachineTest {
 
   @Test
   void shortensTheWarmupOnlyOfNodesThatShareCoresAndHaveOne() {
-    Machine machine = new Machine(16, 125 * GIB, 32_768);
-    assertEquals(
-        List.of("node.warmup_seconds=8"), machine.getNodeSettings(createLayout(4, 17, GIB)));
-    assertEquals(List.of(), machine.getNodeSettings(createLayout(4, 16, GIB)));
-    assertEquals(List.of(), machine.getNodeSettings(createLayout(4, 200, 16 * ByteSize.MIB)));
+    assertEquals(List.of("node.warmup_seconds=8"), getComputeSettings(17, GIB));
+    assertEquals(List.of(), getComputeSettings(16, GIB));
+    assertEquals(List.of(), getComputeSettings(200, 16 * ByteSize.MIB));
+  }
+
+  @Test
+  void pinsTheLoopsOnlyOfNodesWithFewCores() {
+    assertEquals(List.of("node.loop_core=1"), getComputeSettings(8, GIB));
+    assertEquals(List.of(), getComputeSettings(4, GIB));
+  }
+
+  private static List<String> getComputeSettings(int computeCount, long budgetBytes) {
+    ClusterLayout layout = createLayout(4, computeCount, budgetBytes);
+    return new Machine(16, 125 * GIB, 32_768)
+        .getNodeSettings(layout, layout.getNodes(Role.COMPUTE).getFirst());
   }
 
   private static void assertRefused(Machine machine, ClusterLayout layout, String expectedText) {
