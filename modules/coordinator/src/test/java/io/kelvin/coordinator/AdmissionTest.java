@@ -96,7 +96,7 @@ class AdmissionTest {
   @Test
   void requestThatCanNeverFitIsRefused() {
     CompletableFuture<ReserveMemoryResponse> response =
-        admission.reserveMemory(createRequest(1, 0, CAPACITY + 1, 1).build(), "a", "n0");
+        admission.reserveMemory(createRequest(1, 0, CAPACITY + 1, 1).build(), "a", "n0", 0);
     assertEquals(ErrorCode.REFUSED, KelvinException.from(response.exceptionNow()).getCode());
   }
 
@@ -155,6 +155,17 @@ class AdmissionTest {
   }
 
   @Test
+  void queryAcceptedByAnEarlierLeaderKeepsItsDeadline() {
+    reserve(createRequest(1, 0, CAPACITY / 2, 8), "a");
+    CompletableFuture<ReserveMemoryResponse> overdue =
+        admission.reserveMemory(createRequest(2, 0, CAPACITY, 40).build(), "b", "n0", 21_000);
+    reserve(createRequest(3, 0, CAPACITY / 2, 8), "a");
+    assertEquals(Set.of(1L), grants.keySet());
+    admission.releaseQuery(1);
+    assertEquals(4, overdue.resultNow().getNodesCount());
+  }
+
+  @Test
   void shortQueryBackfillsPreReservedMemory() {
     reserve(createRequest(1, 0, CAPACITY / 2, 4_000), "a");
     reserve(createRequest(2, 0, CAPACITY, 4), "b");
@@ -210,7 +221,7 @@ class AdmissionTest {
   /** Repeats the call while the query is queued, as a driver does. */
   private void reserve(ReserveMemoryRequest.Builder request, String user) {
     admission
-        .reserveMemory(request.build(), user, "n0")
+        .reserveMemory(request.build(), user, "n0", 0)
         .thenAccept(
             response -> {
               if (response.getNodesCount() > 0) {

@@ -19,9 +19,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Grants accumulator memory to queries, all of a grant at once, and queues those that do not fit.
  *
- * <p>The queue is ordered by deadline: the arrival time, plus a multiple of the predicted duration
- * of the query and of its user's work ahead of it. Any request that fits may pass one that does
- * not, until that one's deadline; from then on its memory is pre-reserved. See
+ * <p>The queue is ordered by deadline: the time of acceptance, plus a multiple of the predicted
+ * duration of the query and of its user's work ahead of it. Any request that fits may pass one that
+ * does not, until that one's deadline; from then on its memory is pre-reserved. See
  * journal/admission.md.
  */
 public final class Admission {
@@ -59,6 +59,10 @@ public final class Admission {
   private static final class Waiter {
     final String user;
     final long arrivalMillis;
+
+    /** Unlike the arrival, this does not start again with a new leader or a recomputation. */
+    final long acceptMillis;
+
     ReserveMemoryRequest request;
     String driverNodeId = "";
     CompletableFuture<ReserveMemoryResponse> response = new CompletableFuture<>();
@@ -71,10 +75,11 @@ public final class Admission {
 
     QueueStatus status = new QueueStatus(1, "waiting for the compute nodes' heartbeats");
 
-    Waiter(ReserveMemoryRequest request, String user, long arrivalMillis) {
+    Waiter(ReserveMemoryRequest request, String user, long arrivalMillis, long ageMillis) {
       this.request = request;
       this.user = user;
       this.arrivalMillis = arrivalMillis;
+      acceptMillis = arrivalMillis - Math.max(0, ageMillis);
     }
   }
 
@@ -89,12 +94,16 @@ public final class Admission {
     this.computeNodes = computeNodes;
   }
 
-  /** Completes with a grant as soon as there is one, or with no nodes after a second. */
+  /**
+   * Completes with a grant as soon as there is one, or with no nodes after a second.
+   *
+   * @param ageMillis the time since the query was accepted
+   */
   public CompletableFuture<ReserveMemoryResponse> reserveMemory(
-      ReserveMemoryRequest request, String user, String driverNodeId) {
+      ReserveMemoryRequest request, String user, String driverNodeId, long ageMillis) {
     Waiter waiter =
         waiters.computeIfAbsent(
-            request.getQueryId(), _ -> new Waiter(request, user, loop.getMillis()));
+            request.getQueryId(), _ -> new Waiter(request, user, loop.getMillis(), ageMillis));
     CompletableFuture<ReserveMemoryResponse> superseded = waiter.response;
     CompletableFuture<ReserveMemoryResponse> response = new CompletableFuture<>();
     waiter.request = request;
@@ -264,7 +273,7 @@ public final class Admission {
   }
 
   private static long getDeadline(Waiter waiter, double coreSeconds, int coreCount) {
-    return waiter.arrivalMillis
+    return waiter.acceptMillis
         + Math.min(
             MAX_DEFERRAL_MILLIS, toDurationMillis(DEFERRAL_PER_DURATION * coreSeconds, coreCount));
   }

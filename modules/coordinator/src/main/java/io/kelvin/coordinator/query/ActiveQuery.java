@@ -19,6 +19,8 @@ final class ActiveQuery {
   /** The query has succeeded, and runs again for the slices that it has lost since. */
   final boolean isRecomputation;
 
+  final long acceptEpochMillis;
+
   /** Earlier recomputations have not helped, so clients are not told to wait for it. */
   boolean isRecoveryFailing;
 
@@ -57,6 +59,7 @@ final class ActiveQuery {
   ActiveQuery(QueryRecord record, long reportMillis) {
     spec = record.getSpec();
     isRecomputation = record.getPhase() == QueryPhase.QUERY_PHASE_SUCCEEDED;
+    acceptEpochMillis = record.getAcceptTimeMillis();
     epoch = record.getEpoch();
     driver = record.getDriver();
     lastReportMillis = reportMillis;

@@ -151,8 +151,9 @@ public final class QueryService {
     if (query == null || query.epoch != request.getEpoch() || query.isEnding) {
       return rejectDriver(request.getQueryId(), request.getEpoch());
     }
+    long ageMillis = term.getLoop().getEpochMillis() - query.acceptEpochMillis;
     return admission
-        .reserveMemory(request, query.spec.getUser(), query.driver.getNodeId())
+        .reserveMemory(request, query.spec.getUser(), query.driver.getNodeId(), ageMillis)
         .thenApply(
             grant -> {
               query.hasBeenGranted |= grant.getNodesCount() > 0;
