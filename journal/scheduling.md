@@ -122,3 +122,5 @@ against 2.39 to 3.15 s with the old constants (8 alternating runs each).
 - The closed loop's throughput leaves out the large queries that are unfinished at its last arrival. With capped links it was 4.9 queries a
   second where the links allow 4.3, so the open loop ran at 91% of capacity, not 80%.
 - Outside the driver (HTTP, two commits and the client), the worst small queries spend 80 to 230 ms, against 21 to 35 ms alone.
+- Where the CPU is the limit, as on the 6 cores above, the ratio is now 6.4, 5.2 and 10.1. No stage dominates: a small query's job waits
+  under 10 ms for its slot and reads, and planning, admission and the download slow down as much as the scans.
