@@ -203,3 +203,7 @@ takes 230 ns. With those threads on one core (`node.loop_core`) and the workers 
 
 Whole nodes pinned took 5.17 and 5.39 s in the first two. Query 12 alone varied more between runs than between the variants. The loops need about 0.2 cores per core of
 workers, so the launcher pins them only on nodes of 2 or 3 cores.
+
+All changes since `42a1699` together, those to the workers and reads included, on those 4 nodes in two alternating pairs of fresh clusters: in rounds 5 to 8, everything but
+the workers took 17.6 and 16.3 core-seconds against 24.9 and 22.7, and a round 5.3 and 4.9 s against 6.4 and 6.0. Round 1 took 8.4 and 8.7 s against 11.0 and 11.3. The aim
+was half; 7.5 of the remaining core-seconds are the storage nodes and the bulk threads.
