@@ -82,16 +82,19 @@ def test_chunk_of_an_unknown_query_is_not_taken_for_empty() -> None:
         read_chunk_after_failure(create_json_response(404, {"error": {"code": "not_found", "message": "no query"}}))
 
 
-def test_retry_timeout_of_a_download_counts_from_its_last_progress() -> None:
+def create_empty_pack_response() -> bytes:
     header = struct.pack("<4sII", b"KVSP", 1, 16)
-    empty_pack = (
+    return (
         b"HTTP/1.1 200 OK\r\nKelvin-Plan-Hash: 1\r\nContent-Length: 16\r\n\r\n"
         + header
         + struct.pack("<I", google_crc32c.value(header))
     )
+
+
+def test_retry_timeout_of_a_download_counts_from_its_last_progress() -> None:
     slice_count = 3
     readable_indices = iter(range(slice_count))
-    with serve_responses([[empty_pack] * (1 + slice_count)]) as (transport, url):
+    with serve_responses([[create_empty_pack_response()] * (1 + slice_count)]) as (transport, url):
         transport.retry_timeout_seconds = 0.5
 
         def poll_slices(_parameters: dict[str, str]) -> JsonObject:
@@ -106,3 +109,18 @@ def test_retry_timeout_of_a_download_counts_from_its_last_progress() -> None:
         sink = Mock(needs_chunks=True)
         SliceDownloader(transport, "/v1/queries/1", lambda _: sink).run(poll_slices)
     assert sink.add_chunks.call_count == slice_count
+
+
+def test_failed_slice_is_downloaded_when_a_running_query_lists_it_again() -> None:
+    sink = Mock(needs_chunks=True)
+    deadline = time.monotonic() + 10
+    with serve_responses([[create_empty_pack_response()] * 2]) as (transport, url):
+
+        def poll_slices(parameters: dict[str, str]) -> JsonObject:
+            assert time.monotonic() < deadline
+            state = "succeeded" if sink.add_chunks.called else "running"
+            slices = [{"slice": 0, "urls": [url] if parameters else []}]
+            return {"state": state, "cursor": "1", "plan_hash": "1", "slices": slices, "slice_count": 1}
+
+        SliceDownloader(transport, "/v1/queries/1", lambda _: sink).run(poll_slices)
+    assert sink.add_chunks.call_count == 1

@@ -72,7 +72,8 @@ class SliceDownloader(Generic[Sink]):
                     cursor = ""
                     continue
             for entry in status["slices"] if sink.needs_chunks else ():
-                if entry["slice"] not in transfers:
+                transfer = transfers.get(entry["slice"])
+                if transfer is None or (transfer.done() and isinstance(transfer.exception(), KelvinError)):
                     transfers[entry["slice"]] = self._workers.submit(self._download_slice, entry["urls"], sink)
             if not has_succeeded:
                 continue
