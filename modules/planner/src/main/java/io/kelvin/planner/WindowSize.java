@@ -13,6 +13,9 @@ public final class WindowSize {
   private static final int MAX_PAGE_COUNT = 8;
   private static final long MAX_BYTES = 48 << 20;
 
+  /** One node can drive this many queries, each of which keeps its first window. */
+  private static final int DRIVERS_PER_NODE = 12;
+
   // The heap that planning takes, and what a compute node has for it beyond its budget.
   private static final long BYTES_PER_SECTION = 160;
   private static final long BYTES_PER_TASK = 350;
@@ -26,7 +29,7 @@ public final class WindowSize {
     PlanShape shape =
         ShapeChooser.chooseShape(
             model, firstPage.extrapolateCount(firstPage.getReadingCount()), cluster);
-    long maxBytes = Math.min(MAX_BYTES, getAvailableBytes(cluster.budget) / 4);
+    long maxBytes = Math.min(MAX_BYTES, cluster.budget.getAccumulatorBytes() / DRIVERS_PER_NODE);
     return Math.clamp(maxBytes / Math.max(1, estimateBytes(firstPage, shape)), 1, MAX_PAGE_COUNT);
   }
 

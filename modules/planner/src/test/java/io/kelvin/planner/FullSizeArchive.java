@@ -36,6 +36,11 @@ final class FullSizeArchive {
   }
 
   static Planner planMean(int tileCount, int gridWidth, ClusterProfile cluster) {
+    return planMean(tileCount, gridWidth, cluster, 1);
+  }
+
+  static Planner planMean(
+      int tileCount, int gridWidth, ClusterProfile cluster, int minWindowPageCount) {
     QuerySpec.Builder spec =
         QuerySpec.newBuilder()
             .setDatasetReadingCount(ARCHIVE_READING_COUNT)
@@ -52,7 +57,10 @@ final class FullSizeArchive {
     int pageCount = Math.ceilDiv(tileCount, PAGE_TILE_COUNT);
     SplittableRandom random = new SplittableRandom(1);
     List<TilePage> pages = new ArrayList<>(List.of(createPage(tileCount, pageCount, random)));
-    int windowPageCount = WindowSize.choosePageCount(model, new SectionTable(pages), cluster);
+    int windowPageCount =
+        Math.max(
+            minWindowPageCount,
+            WindowSize.choosePageCount(model, new SectionTable(pages), cluster));
     while (pages.size() < Math.min(pageCount, windowPageCount)) {
       pages.add(createPage(tileCount, pageCount, random));
     }

@@ -34,7 +34,7 @@ class FullSizeTest {
   void sampledTasksPredictAllBytesRead() {
     int tileCount = 20_480;
     Planner planner =
-        FullSizeArchive.planMean(tileCount, 1000, Fixtures.createCluster(8, 256 * Fixtures.MIB));
+        FullSizeArchive.planMean(tileCount, 1000, Fixtures.createCluster(8, 256 * Fixtures.MIB), 6);
 
     int taskCount = planner.getDecomposition().tasks().size();
     assertTrue(taskCount >= 2 * TrafficEstimator.MIN_SAMPLE_COUNT, "tasks: " + taskCount);
