@@ -20,11 +20,14 @@ heartbeat, because that is when the node learns of it.
 | Shortest first, or whatever fits | Starves: with pre-reservation removed, a stream of half-size queries kept a full-size one waiting until the test gave up |
 | **Deadlines, with pre-reservation and backfill** | In the same test more than 30 small queries pass, and the large one starts within 5 s of its 20 s deadline |
 
-A query's deadline is its arrival plus twice the predicted duration of itself and of its user's work ahead of it, and at
+A query's deadline is its acceptance plus twice the predicted duration of itself and of its user's work ahead of it, and at
 most 10 minutes. One number thus gives shortest-first, fairness and ageing. Past its deadline a query pre-reserves its memory.
 A later query may still use that memory if it is predicted to end before those that were running at the deadline;
 otherwise one overdue query behind an hour-long one would block every small query for the hour. That horizon is fixed
 once, so wrong predictions cannot postpone it for ever.
+
+Deadlines first counted from the request's arrival at the leader. In a fault run with four elections in 100 s, a recomputation seems never to
+have got memory, since each leader started its deadline again. The time of acceptance is in the catalog, so it survives elections.
 
 A query takes less memory or fewer nodes if the predicted slowdown is smaller than the wait, which is the time until a
 running query should end, or the wait so far if that is longer. The second term bounds the loss when predictions are

@@ -12,7 +12,7 @@ counts, spread a section evenly over its blocks, and knew nothing of links, load
    stealing would, and counts readings, replicas, messages and bytes. Formulas in P and G, as in
    [the predictions](strategy-predictions.md), assume that tasks are not local, and are off by two orders of magnitude once they are.
 2. **Time is a smooth maximum of pipelines** (cores, the busiest storage node, a node's link, the busiest holder), plus latency, plus
-   the finishing phase: 27 terms in `CostTerm`.
+   the finishing phase: 28 terms in `CostTerm`.
 3. **Nodes measure four speeds**, which give each term an initial rate. A query is one sample, and the estimate is a low quantile of
    32, because cold code and overload only ever slow a sample down.
 4. **The leader fits the rates** to the last 96 finished queries (`Calibrator`): least squares of the logarithm of the time, with
@@ -86,3 +86,37 @@ nodes under `auto`, and 52 and 52 under `replicated`, with all four cores busy t
 
 `auto` also lost 18% on a sparse accumulator of 100 MB, probably because its floor on a slice's readings left too few slices for 16 nodes. A
 slice is now also at most a quarter of a node's share of the accumulator, or 1 MiB.
+
+## A fit that oscillated, and a missing term
+
+In the sweep on 16 machines the first predictions were off by 30% at the median, against 7% for the random queries just before it.
+
+- **Many small sections were predicted at 0.9 s and took 2.2 s.** The likely cause is the storage nodes' work per request, for which the
+  model had no term. The fit raised the rate per section twentyfold and the scale fourfold instead, which spoiled the next predictions.
+  `BUSIEST_STORAGE_RANGE` now counts the chunk ranges of the busiest storage node.
+- **The prediction for a repeated query of 4.5 s alternated between 5.4 and 7.4 s.** Nothing checked that a Gauss-Newton step lowered
+  the loss. A step is now halved until it does.
+
+That series' observations were not recorded, so the variants were compared by replaying a later one of 388 queries, which has no such
+oscillation. The figures are the mean absolute error of the logarithm.
+
+| Variant | All runs | The first run of each of 30 queries |
+|---|---|---|
+| As it was | 0.121 | 0.219 |
+| Halved steps alone | 0.119 | 0.216 |
+| The new term alone, weight 4e5 | 0.105 | 0.200 |
+| Both | 0.104 | 0.200 |
+| **Both, weight 1e5** | 0.108 | 0.213 |
+| That, with 256 samples and a decay of 0.99 | 0.107 | 0.178 |
+
+With the larger weight, an uncalibrated cluster gave a query over 20,000 small tiles fewer than 8 of 16 nodes, which a planner test rejects.
+The longer history was not adopted: the study repeats each query 13 times, so 96 samples hold only 7 distinct ones, unlike real traffic.
+
+## A prediction of NaN
+
+A section that starts at -180 degrees also has a sliver at a global grid's east edge. Its high edge was clamped to 0.001 cells inside the
+grid and its low edge was not, so it had a negative length and reading count. A plan in passes took the square root of that. The NaN then
+ranked an idle user first in the executor's fair queue, and the exception stopped the node's buffer pool for good.
+
+The first guess, a section of zero width outside the box, did not reproduce it in 300 random plans; on a global grid, the 185th did. The
+clamp is now monotonic, and the queue, the pools and the fit each withstand a value that is not finite.

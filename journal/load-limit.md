@@ -39,3 +39,5 @@ speeds that vary by 20%, it costs under 6%.
   node has 1.4 to 2.2 times the mean, on uniform input too. With a costly expression it has 1.1.
 - **A `where` that the planner cannot see** and that empties three quarters of the tasks leaves the busiest node at 2 to 4 times the mean.
   A task without readings still takes a round trip to the driver and one for its indexes, so nodes become thieves late.
+- **Nodes of very different speeds.** With 16 nodes on 4 cores and a costly expression, the busiest had 1.18 to 1.75 times the mean readings
+  in eight runs, and a median of 1.10 times the mean CPU time. On 16 separate machines it had at most 1.20 in readings.

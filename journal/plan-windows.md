@@ -50,6 +50,13 @@ On real nodes of 64 MiB, a count of 40,000 tiles (3 windows or more) was exact i
 - Each pass lists the windows again.
 - The coverage sets still grow with the tasks. Run-length encoding them every 8 windows saved nothing (43 MB for 2 million tiles either way).
 
+## Several drivers on one node
+
+A window could take a quarter of a node's heap. In a fault run over 17,000 tiles, eight drivers of 2.2 MB each exhausted the heap of a
+16 MiB node. A window now takes at most a twelfth of the accumulator memory, but at least one page. That is a mitigation: drivers are charged
+to no budget, and a running one loads further windows until 4,096 tasks are queued. Making a driver wait for heap was not built, because a
+replacement driver's query already holds reservations that the node's queued drivers may be waiting for.
+
 ## What the change uncovered
 
 The simulation runs with pages of 1 and 3 tiles in most seeds. That shifted its schedules, and one seed then failed for an older reason:
