@@ -56,6 +56,7 @@ A window could take a quarter of a node's heap. In a fault run over 17,000 tiles
 16 MiB node. A window now takes at most a twelfth of the accumulator memory, but at least one page. That is a mitigation: drivers are charged
 to no budget, and a running one loads further windows until 4,096 tasks are queued. Making a driver wait for heap was not built, because a
 replacement driver's query already holds reservations that the node's queued drivers may be waiting for.
+One repetition of the fault run, with the same seed, passed without exhausting a heap.
 
 ## What the change uncovered
 
