@@ -92,5 +92,6 @@ at 21 s while the small cluster gained 5%, and the ratio was 70%. That was anoth
   to 3.3 times as much as the slowest.
 - 1,000 machines have not been run since release 0.1.0. There the tunnels also set up each pair of peers on demand.
 - `auto` gives concurrent queries different subsets of a large cluster, so they share fewer scans there.
-- With capped links, `partitioned` and `hybrid` ended with 3 to 5 s of idle storage. The cause is unknown.
+- With capped links, `partitioned` and `hybrid` ended with 3 to 5 s of idle storage. Reads are now
+  [hedged](storage-bandwidth.md#hedging-an-overdue-read), which has not been run at this size.
 - A small query whose driver died together with the leader took 11.5 s. The new leader waits for its own timeout before it replaces a driver.

@@ -53,13 +53,28 @@ The scrub, at 8 MiB/s, then took a sixth of a capped disk. While reads outpace i
 | The same, with the scrub turned off | 7.3 GB | 89% | 74, 75% |
 | With the scrub that yields, on 40 + 200 machines | Not sampled | 92% | 69% |
 
+## Hedging an overdue read
+
+On 40 + 200 machines, `partitioned` and `hybrid` had read nearly everything after about 13 s, like the others, and ended 3 to 6 s later, with
+the cluster almost idle and 17 to 31 tasks duplicated. Each storage machine had retransmitted over 3,000 segments, against 23 with capped
+disks. The guess is that a few connections were in TCP's retransmission backoff; a task is duplicated only after four mean latencies, 4 s there.
+
+An overdue range is now requested from another replica too (`HedgeTimer`). A threshold on a request's age was rejected by reasoning: when a
+query saturates the storage nodes, all of its first requests exceed it. Instead the node hedges once it has had no response at all for 200 ms,
+or for six mean intervals. One stuck connection is thus not hedged while other responses keep arriving, even if they are other queries'.
+
+| 5 + 25 machines, links of 400 Mbit/s; seconds | No loss, hedged | 10% loss, not hedged | 10% loss, hedged |
+|---|---|---|---|
+| Long query, `partitioned` | 12.35, 12.33 | 12.91, 13.74, 12.77 | 12.65, 13.04, 12.82 |
+| Short query, `partitioned` | 1.88 | 3.45, 2.46, 2.45 | 2.10, 2.22, 2.09 |
+| Short query, `hybrid` | 1.78 | 2.26, 2.63, 2.43 | 2.09, 2.33, 2.09 |
+
+The runs with loss alternated. Loss adds up to 1.6 s without hedging and up to 0.7 s with it, for at most 2% more bytes. That fits the guess,
+but does not prove it: a tail of 3 to 6 s did not appear at this size, and nothing explains why only two strategies had it.
+
 ## Not solved
 
 - A query that needs 1.4 s of the links spends 0.45 s or more outside that: starting the command, planning, the last tasks, merging and
   the download.
-- On 40 + 200 machines, `partitioned` and `hybrid` had read nearly everything after about 13 s, like the others, and ended 3 to 6 s
-  later, with the cluster almost idle and 17 to 31 tasks duplicated. Each storage machine had retransmitted over 3,000 segments, against
-  23 with capped disks. The untested guess is that a few connections are in TCP's retransmission backoff, and that a task is duplicated
-  only after four mean latencies, about 4 s there. Repeating an overdue request at the other replica has not been tried.
-- A storage node serves its connections equally, whatever their queries' sizes. A short query's wait at a saturated storage node was
-  not measured.
+- Whether hedging removes the tail on 40 + 200 machines is not known: that many machines could not be started again.
+- A storage node serves its connections equally, whatever their queries' sizes; [scheduling.md](scheduling.md) has what that costs.
