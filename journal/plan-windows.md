@@ -53,10 +53,23 @@ On real nodes of 64 MiB, a count of 40,000 tiles (3 windows or more) was exact i
 ## Several drivers on one node
 
 A window could take a quarter of a node's heap. In a fault run over 17,000 tiles, eight drivers of 2.2 MB each exhausted the heap of a
-16 MiB node. A window now takes at most a twelfth of the accumulator memory, but at least one page. That is a mitigation: drivers are charged
-to no budget, and a running one loads further windows until 4,096 tasks are queued. Making a driver wait for heap was not built, because a
-replacement driver's query already holds reservations that the node's queued drivers may be waiting for.
-One repetition of the fault run, with the same seed, passed without exhausting a heap.
+16 MiB node. A window now takes at most a twelfth of the accumulator memory, but at least one page. That was not enough, because nothing
+limited the number of drivers. A burst of 240 global queries over 4,476 tiles ended all three compute nodes of 256 MiB within 10 s, as
+each dead node's drivers moved to the next, and every query failed.
+
+| Option | Verdict |
+|---|---|
+| Refuse submissions above a number per node | Not built. The same number is too many large queries and too few small ones |
+| Charge plans to the accumulators' memory, at the leader | Not built. Queued drivers would hold what the head of the queue needs, unless they dropped their plans |
+| **A pool for plans on each node** (`PlanMemory`) | Chosen. The same burst, with one node killed, completed in 26 s |
+
+A driver estimates its plan from the first page of tiles, and drops that page while it waits. A replacement driver whose query still holds
+accumulator memory does not wait, since the plans ahead of it may be waiting for that memory. With the estimate raised so that a node had
+room for one plan, the default simulation passed.
+
+The pool is not taken from the accumulators, which would refuse forced strategies that now fit. It relies on the heap's slack, so plans and
+accumulators that are both at their limits could still exhaust the heap. So could the scan buffers of running queries, at 0.2 MB for each
+query and worker: 900 mid-sized queries at once left 152 running on a node, with 57 MB of live heap.
 
 ## What the change uncovered
 

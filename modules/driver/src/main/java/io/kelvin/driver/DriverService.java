@@ -4,6 +4,7 @@ import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.DriverMethods;
+import io.kelvin.protocol.MemoryBudget;
 import io.kelvin.protocol.proto.DescribeSlicesRequest;
 import io.kelvin.protocol.proto.DescribeSlicesResponse;
 import io.kelvin.protocol.proto.Empty;
@@ -14,6 +15,7 @@ import io.kelvin.protocol.proto.StopDriverRequest;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Starts and stops the drivers that run on one compute node. Confined to the event loop. */
@@ -24,6 +26,7 @@ public final class DriverService {
 
   private final DriverContext context;
   private final Members members;
+  private final PlanMemory planMemory;
   private final Map<Long, QueryDriver> drivers = new HashMap<>();
 
   /** Keeps a delayed request from starting an epoch a second time. */
@@ -33,6 +36,7 @@ public final class DriverService {
   public DriverService(DriverContext context) {
     this.context = context;
     members = new Members(context);
+    planMemory = new PlanMemory(new MemoryBudget(context.node().getMemoryBudgetBytes()));
     context.transport().register(DriverMethods.START_DRIVER, context.loop(), this::startDriver);
     context.transport().register(DriverMethods.STOP_DRIVER, context.loop(), this::stopDriver);
     context.transport().register(DriverMethods.EXPLAIN, context.loop(), this::explainQuery);
@@ -56,7 +60,8 @@ public final class DriverService {
     if (request.getEpoch() > greatestEpoch) {
       fenceEpoch(queryId, request.getEpoch());
       QueryDriver driver =
-          new QueryDriver(context, members, request, stopped -> drivers.remove(queryId, stopped));
+          new QueryDriver(
+              context, members, planMemory, request, stopped -> drivers.remove(queryId, stopped));
       drivers.put(queryId, driver);
       driver.start();
     }
@@ -89,7 +94,8 @@ public final class DriverService {
 
   private CompletableFuture<ExplainResponse> explainQuery(QuerySpec spec) {
     return new QueryPlanning(context, members, spec)
-        .planQuery(null)
+        .planQuery(null, _ -> true)
+        .thenApply(Optional::orElseThrow)
         .thenApplyAsync(
             planner ->
                 ExplainResponse.newBuilder()

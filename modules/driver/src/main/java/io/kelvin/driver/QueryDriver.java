@@ -35,6 +35,7 @@ final class QueryDriver implements Execution.Listener {
 
   private final DriverContext context;
   private final Members members;
+  private final PlanMemory planMemory;
   private final StartDriverRequest request;
   private final Consumer<QueryDriver> onStop;
   private final QueryScope reporting;
@@ -43,6 +44,7 @@ final class QueryDriver implements Execution.Listener {
   private final Map<Integer, SliceResult> unreportedSlices = new TreeMap<>();
   private final QueryPlanning planning;
   private long lastLeaderMillis;
+  private PlanMemory.@Nullable Claim planClaim;
   private @Nullable Planner planner;
   private @Nullable Execution execution;
   private String statsJson = "{}";
@@ -54,10 +56,12 @@ final class QueryDriver implements Execution.Listener {
   QueryDriver(
       DriverContext context,
       Members members,
+      PlanMemory planMemory,
       StartDriverRequest request,
       Consumer<QueryDriver> onStop) {
     this.context = context;
     this.members = members;
+    this.planMemory = planMemory;
     this.request = request;
     this.onStop = onStop;
     reporting = new QueryScope(context, request.getSpec(), request.getEpoch(), error -> stop());
@@ -68,10 +72,7 @@ final class QueryDriver implements Execution.Listener {
   }
 
   void start() {
-    awaitPlanning(
-        () -> planning.planQuery(request.hasShape() ? request.getShape() : null),
-        this::startExecution,
-        running.getMillis());
+    planQuery();
     reporting.schedule(REPORT_INTERVAL_MILLIS, this::reportPeriodically);
   }
 
@@ -79,6 +80,9 @@ final class QueryDriver implements Execution.Listener {
   void stop() {
     running.close();
     reporting.close();
+    if (planClaim != null) {
+      planClaim.release();
+    }
     onStop.accept(this);
   }
 
@@ -114,6 +118,30 @@ final class QueryDriver implements Execution.Listener {
         () -> planning.cutWindow(Objects.requireNonNull(planner), window),
         onLoaded,
         running.getMillis());
+  }
+
+  private void planQuery() {
+    awaitPlanning(
+        () ->
+            planning.planQuery(
+                request.hasShape() ? request.getShape() : null, this::tryReservePlan),
+        planned -> planned.ifPresent(this::startExecution),
+        running.getMillis());
+  }
+
+  /** If the bytes are not free, planning starts again when they are. */
+  private boolean tryReservePlan(long bytes) {
+    if (planClaim == null && !running.isClosed()) {
+      planClaim =
+          planMemory.claimBytes(
+              request.getSpec().getUser(),
+              bytes,
+              () -> {
+                stats.restartPlanning();
+                running.execute(this::planQuery);
+              });
+    }
+    return planClaim != null && planClaim.isGranted();
   }
 
   private <T> void awaitPlanning(
@@ -175,6 +203,9 @@ final class QueryDriver implements Execution.Listener {
           lastLeaderMillis = reporting.getMillis();
           needsFullReport |= response.getNeedsFullReport() && planner != null;
           isReportDue |= needsFullReport && planner != null;
+          if (planClaim != null && response.getMustPlanNow()) {
+            planClaim.grantIfWaiting();
+          }
           if (execution != null) {
             execution.recomputeSlices(response.getLostSlicesList());
           }
@@ -195,6 +226,7 @@ final class QueryDriver implements Execution.Listener {
             .setQueryId(request.getSpec().getQueryId())
             .setEpoch(request.getEpoch())
             .setMissesResponses(reporting.getMillis() - lastLeaderMillis > MAX_UNANSWERED_MILLIS)
+            .setPlanQueuePosition(planClaim == null ? 0 : planClaim.getQueuePosition())
             .setStatsJson(statsJson);
     statsJson = "";
     if (planner == null || execution == null) {

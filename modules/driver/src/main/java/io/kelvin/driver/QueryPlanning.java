@@ -17,8 +17,10 @@ import io.kelvin.protocol.proto.TilePage;
 import io.kelvin.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Lists a query's tiles, one window at a time, and plans it from the first. */
@@ -40,13 +42,23 @@ final class QueryPlanning {
     this.spec = spec;
   }
 
-  /** Is called, and completes, on the event loop. */
-  CompletableFuture<Planner> planQuery(@Nullable PlanShape earlierShape) {
+  /**
+   * Is called, and completes, on the event loop.
+   *
+   * @param tryReserve gets the bytes of the plan, on the event loop; if it fails, there is no plan
+   */
+  CompletableFuture<Optional<Planner>> planQuery(
+      @Nullable PlanShape earlierShape, LongPredicate tryReserve) {
     return members
         .refresh()
         .thenApply(refreshed -> describeCluster())
-        .thenCombine(
-            fetchPage(0), (cluster, firstPage) -> planFirstWindow(cluster, firstPage, earlierShape))
+        .thenCombineAsync(
+            fetchPage(0),
+            (cluster, firstPage) ->
+                tryReserve.test(WindowSize.estimateDriverBytes(firstPage))
+                    ? planFirstWindow(cluster, firstPage, earlierShape).thenApply(Optional::of)
+                    : CompletableFuture.completedFuture(Optional.<Planner>empty()),
+            context.loop())
         .thenCompose(planning -> planning)
         .whenCompleteAsync((planner, failure) -> {}, context.loop());
   }

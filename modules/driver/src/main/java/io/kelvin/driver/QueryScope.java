@@ -39,6 +39,10 @@ final class QueryScope {
     return context.loop().getMillis();
   }
 
+  boolean isClosed() {
+    return isClosed;
+  }
+
   void close() {
     isClosed = true;
   }

@@ -36,9 +36,10 @@ final class QueryStats {
 
   private final EventLoop loop;
   private final int epoch;
-  private final long startNanos;
   private final WorkStats.Builder work = WorkStats.newBuilder();
   private final Map<String, NodeLoad> nodeLoads = new TreeMap<>();
+  private long startNanos;
+  private long planQueueNanos;
   private long plannedNanos = Long.MAX_VALUE;
   private long admittedNanos = Long.MAX_VALUE;
   private double predictedSeconds;
@@ -47,6 +48,12 @@ final class QueryStats {
     this.loop = loop;
     this.epoch = epoch;
     startNanos = loop.getNanos();
+  }
+
+  /** Counts the time so far as queueing. */
+  void restartPlanning() {
+    planQueueNanos = loop.getNanos() - startNanos;
+    startNanos += planQueueNanos;
   }
 
   void endPlanning(Planner planner) {
@@ -133,7 +140,7 @@ final class QueryStats {
         "phase_seconds",
         Json.createObject(
             "plan", toSeconds(planned - startNanos),
-            "queue", toSeconds(admitted - planned),
+            "queue", toSeconds(planQueueNanos + admitted - planned),
             "execute", toSeconds(nowNanos - admitted)),
         "work_seconds",
         Json.createObject(

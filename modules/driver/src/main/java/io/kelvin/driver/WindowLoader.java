@@ -45,9 +45,11 @@ final class WindowLoader {
     if (isLoading || window < 0 || ledger.getOpenCount() == 0) {
       return;
     }
-    int coreCount = participants.stream().mapToInt(runner -> runner.node.getCoreCount()).sum();
-    if (dispatcher.getQueuedCount()
-        < Math.max(MIN_QUEUED_COUNT, MIN_QUEUED_COUNT_PER_CORE * coreCount)) {
+    long coreCount = participants.stream().mapToInt(runner -> runner.node.getCoreCount()).sum();
+    // Tasks of tiny tiles have many ranges each, so few of them fill the heap.
+    long minCount =
+        Math.min(MIN_QUEUED_COUNT, 2 * tasks.estimateTaskCount() / tasks.getWindowCount());
+    if (dispatcher.getQueuedCount() <= Math.max(minCount, MIN_QUEUED_COUNT_PER_CORE * coreCount)) {
       isLoading = true;
       source.loadWindow(window, loaded -> acceptWindow(window, loaded));
     }

@@ -4,6 +4,7 @@ import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.MemoryBudget;
 import io.kelvin.protocol.proto.PlanShape;
+import io.kelvin.protocol.proto.TilePage;
 
 /**
  * Bounds the part of a query that its driver plans at a time, and thereby the driver's heap and the
@@ -13,12 +14,16 @@ public final class WindowSize {
   private static final int MAX_PAGE_COUNT = 8;
   private static final long MAX_BYTES = 48 << 20;
 
-  /** One node can drive this many queries, each of which keeps its first window. */
-  private static final int DRIVERS_PER_NODE = 12;
+  /** A window is at most this part of a node's accumulator memory. */
+  private static final int MEMORY_DIVISOR = 12;
+
+  /** The first window, and those of the queued and running tasks. */
+  private static final int LOADED_WINDOW_COUNT = 4;
 
   // The heap that planning takes, and what a compute node has for it beyond its budget.
   private static final long BYTES_PER_SECTION = 160;
   private static final long BYTES_PER_TASK = 350;
+  private static final long BYTES_PER_DRIVER = 32 << 10;
   private static final long BASE_BYTES = 20 << 20;
 
   private WindowSize() {}
@@ -29,8 +34,14 @@ public final class WindowSize {
     PlanShape shape =
         ShapeChooser.chooseShape(
             model, firstPage.extrapolateCount(firstPage.getReadingCount()), cluster);
-    long maxBytes = Math.min(MAX_BYTES, cluster.budget.getAccumulatorBytes() / DRIVERS_PER_NODE);
+    long maxBytes = Math.min(MAX_BYTES, cluster.budget.getAccumulatorBytes() / MEMORY_DIVISOR);
     return Math.clamp(maxBytes / Math.max(1, estimateBytes(firstPage, shape)), 1, MAX_PAGE_COUNT);
+  }
+
+  /** Returns the heap that a driver keeps for the query whose first page is given. */
+  public static long estimateDriverBytes(TilePage firstPage) {
+    long pageCount = Math.clamp(firstPage.getPageCount(), 1, LOADED_WINDOW_COUNT * MAX_PAGE_COUNT);
+    return BYTES_PER_DRIVER + pageCount * firstPage.getBoxesCount() * BYTES_PER_SECTION;
   }
 
   /**

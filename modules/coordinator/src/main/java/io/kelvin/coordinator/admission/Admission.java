@@ -145,6 +145,10 @@ public final class Admission {
     reservations.removeNode(nodeId);
   }
 
+  public boolean hasReservation(long queryId) {
+    return reservations.hasQuery(queryId);
+  }
+
   public long getReservedBytes(String nodeId) {
     return reservations.getReservedBytes(nodeId);
   }

@@ -55,6 +55,10 @@ final class ReservationTable {
     return entry == null ? -1 : entry.bytes();
   }
 
+  boolean hasQuery(long queryId) {
+    return entriesByNode.values().stream().anyMatch(entries -> entries.containsKey(queryId));
+  }
+
   long getReservedBytes(String nodeId) {
     long bytes = 0;
     for (Entry entry : entriesByNode.getOrDefault(nodeId, Map.of()).values()) {

@@ -45,6 +45,7 @@ final class ActiveQuery {
 
   boolean hasEnded;
   boolean hasBeenGranted;
+  int planQueuePosition;
   double progress;
   String strategy = "";
   String statsJson = "";
@@ -82,6 +83,7 @@ final class ActiveQuery {
   }
 
   void applyReport(ReportProgressRequest report) {
+    planQueuePosition = report.getPlanQueuePosition();
     long previousSequence = slices.getLastSequence();
     if (report.hasShape()) {
       slices.setShape(report.getShape());

@@ -172,6 +172,7 @@ public final class QueryService {
     query.applyReport(report);
     return CompletableFuture.completedFuture(
         ReportProgressResponse.newBuilder()
+            .setMustPlanNow(query.planQueuePosition > 0 && admission.hasReservation(query.getId()))
             .setNeedsFullReport(!query.hasFullReport)
             .addAllLostSlices(query.slices.getLostSlices())
             .build());

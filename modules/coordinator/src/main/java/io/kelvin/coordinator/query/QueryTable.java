@@ -56,10 +56,15 @@ public final class QueryTable {
     if (record.getPhase() != QueryPhase.QUERY_PHASE_ACTIVE) {
       return QueryStatus.fromEndedQuery(record, query != null && query.isRecomputing());
     }
+    Admission.QueueStatus queueStatus = admission.getQueueStatus(queryId);
+    if (query != null && query.planQueuePosition > 0) {
+      queueStatus =
+          new Admission.QueueStatus(
+              query.planQueuePosition,
+              "waiting for memory for its plan on node " + query.driver.getNodeId());
+    }
     return QueryStatus.fromActiveQuery(
-        record,
-        query == null ? new ActiveQuery(record, 0) : query,
-        admission.getQueueStatus(queryId));
+        record, query == null ? new ActiveQuery(record, 0) : query, queueStatus);
   }
 
   /** Completes with the status when the query has ended, or after {@code waitMillis}. */

@@ -1,0 +1,15 @@
+from concurrent.futures import ThreadPoolExecutor
+
+from operations.deployment import Deployment, create_query
+
+
+def test_burst_whose_plans_exceed_the_heap_completes(deployment: Deployment) -> None:
+    deployment.run_command("generate", "many", "--size", "8", "--tiles", "4000")
+    client = deployment.create_client()
+
+    with ThreadPoolExecutor(16) as executor:
+        queries = list(executor.map(client.submit, [create_query("many", width=36)] * 500))
+        counts = set(executor.map(lambda query: int(query.get_result(release=True).readings.sum()), queries))
+
+    assert counts == {4000 * 8 * 8}
+    assert "OutOfMemoryError" not in deployment.read_logs()
