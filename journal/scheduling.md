@@ -115,6 +115,10 @@ The chosen constants gave 3.9, 4.0 and 4.1, but partly because the open loop fol
 one machine, 12 queries at once took 4% longer. So a window now also holds 3 ms of its node's peak rate. With that they took 2.45 to 2.68 s,
 against 2.39 to 3.15 s with the old constants (8 alternating runs each).
 
+That restored the day mix's throughput, on other machines, and left its ratio at 4.4 to 6.0. A cost remains where the storage machines' CPU is
+saturated. On 5 + 25 uncapped machines, 12 queries at once took 18.9, 17.9 and 17.5 s, alternating with 19.8, 17.1 and 15.9 s for the old window
+constants without hedging, and the storage nodes sent 3 to 11% fewer bytes a second.
+
 ## What remains
 
 - The size classes are by output, and priority is by work. Two of the 66 smallest queries are costly (one reads 252 MB), and wait 6.5 to 10
