@@ -81,3 +81,7 @@ loader, in turn; two copies of one build differed by 2%. The host's load moved t
 | Scatter in one pass, not four | 1.020 | |
 
 No method takes over a tenth of the time.
+
+All of this was tuned with AVX-512, but the machine of the peer benchmark turned out to be a Zen 3 with only AVX2. With `-XX:UseAVX=2`, beside the
+default on one core, the benchmark takes 25.6 core-seconds against 18.4, and its profile is as flat. The experiments above were not repeated
+there. With 16 registers the ramp predictor's strip probably spills.
