@@ -48,7 +48,7 @@ the 21 scenarios without background load ran two at a time. On virtual machines,
 | **Total** | **693** | **242,333** | **1,568** | **58,476** | **0** |
 
 Of the commits, 51,000 filled `many_tiles` before its faults began. No run passed `--outage`. On the virtual machines, the start script
-skipped five restarts of compute nodes, so those stayed down for longer than planned.
+skipped four restarts of compute nodes, so those stayed down for longer than planned.
 
 Of the results, 351 had lost a node and 346 their driver, 200 ran in passes, 584 had both a loss and stolen tasks, 95 were seen being
 recomputed, and 37 shared scans. 1,126 queries were seen queued with a reason.
@@ -76,7 +76,7 @@ another network namespace. It was repeated once they were stopped.
 | 3 | A build after a pull | Every `./kelvin` command failed | A removed message's generated class stayed | `a1658f9` |
 | 4 | Seed 34, `9841a5b`, beside a second cluster | 3 operations exceeded 180 s | Python retried a failed slice only after the query's success. A recomputation apparently waited for memory, anew after each election; that is inferred from the logs | `d35b89d`, `2931e33` |
 | 5 | Seed 35, `acd2e99` and `967a8cc` | **P5: a compute node ran out of heap.** In the first run, two queries also exceeded 180 s | Each driver's plan took about 2.2 MB, charged to no budget, and the drivers gathered on the node that had not restarted | `544e9c4`, `2cc840d` |
-| 6 | Seed 36, `544e9c4` | A `hybrid` query exceeded 180 s | It queued for 55 s, and then evicted 8 nodes in 126 s, during 25 faults of compute nodes or packs. Whether it still advanced was not established | None |
+| 6 | Seed 36, `544e9c4` | A `hybrid` query exceeded 180 s | It queued for 55 s, and then evicted a node 8 times in 126 s, during 29 faults of compute nodes or packs. Whether it still advanced was not established | None |
 
 Finding 6 did not recur with that seed at `2cc840d`, where the longest wait was 95 s. A seed does not fix the timing, so that does not show a
 cure. Likewise, seed 34 passed after the fixes of finding 4, but without the second cluster on its cores. Faults that come faster than a
