@@ -16,8 +16,10 @@ import io.kelvin.protocol.proto.SyncRequest;
 import io.kelvin.protocol.proto.SyncResponse;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Checks, from the messages alone, that recovery redoes only what is missing: no driver runs a
@@ -34,10 +36,13 @@ final class RedoChecker implements FakeNetwork.Observer {
 
   private record SliceKey(long planHash, int slice) {}
 
+  private record PartialKey(long planHash, long partialId) {}
+
   private final SimulatedCluster cluster;
   private final Map<AttemptKey, Long> planHashesBySession = new HashMap<>();
   private final Map<AttemptKey, RunTask> attempts = new HashMap<>();
   private final Map<Pair, Location> locations = new HashMap<>();
+  private final Set<PartialKey> releasedPartials = new HashSet<>();
   private final Map<SliceKey, List<Location>> packs = new HashMap<>();
 
   private final Map<SliceKey, Long> emptySliceMillis = new HashMap<>();
@@ -67,6 +72,8 @@ final class RedoChecker implements FakeNetwork.Observer {
                           new Pair(getPlanHash(sync), task.getTask(), binding.getSlice())));
         } else if (command.hasReleasePartial()) {
           int slice = command.getReleasePartial().getSlice();
+          releasedPartials.add(
+              new PartialKey(getPlanHash(sync), command.getReleasePartial().getPartialId()));
           locations
               .keySet()
               .removeIf(pair -> pair.planHash() == getPlanHash(sync) && pair.slice() == slice);
@@ -97,7 +104,10 @@ final class RedoChecker implements FakeNetwork.Observer {
               new AttemptKey(sync.getQueryId(), report.getAttemptId()),
               RunTask.getDefaultInstance());
       for (PartialRef binding : task.getBindingsList()) {
-        if (report.getAppliedSlicesList().contains(binding.getSlice())) {
+        // A duplicate attempt can report after its partial has been merged and released.
+        if (report.getAppliedSlicesList().contains(binding.getSlice())
+            && !releasedPartials.contains(
+                new PartialKey(getPlanHash(sync), binding.getPartialId()))) {
           SimulatedNode holder =
               cluster.getNode(binding.getAddress().isEmpty() ? call.to() : binding.getAddress());
           locations.putIfAbsent(

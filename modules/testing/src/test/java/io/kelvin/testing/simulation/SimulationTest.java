@@ -70,6 +70,8 @@ class SimulationTest {
               ? EnumSet.allOf(RecoveryPath.class)
               : EnumSet.copyOf(RecoveryPath.COMMON);
       missedPaths.removeAll(pathCounts.keySet());
+      // About one seed in several thousand reaches this path, so ScanJobTest tests it directly.
+      missedPaths.remove(RecoveryPath.SCAN_SHARED_WITH_FAILED_ACCUMULATOR);
       assertEquals(Set.of(), missedPaths, "no seed reached these paths");
     }
   }
