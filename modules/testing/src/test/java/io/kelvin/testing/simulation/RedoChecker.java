@@ -36,7 +36,7 @@ final class RedoChecker implements FakeNetwork.Observer {
 
   private record SliceKey(long planHash, int slice) {}
 
-  private record PartialKey(long planHash, long partialId) {}
+  private record PartialKey(long queryId, long partialId) {}
 
   private final SimulatedCluster cluster;
   private final Map<AttemptKey, Long> planHashesBySession = new HashMap<>();
@@ -73,7 +73,7 @@ final class RedoChecker implements FakeNetwork.Observer {
         } else if (command.hasReleasePartial()) {
           int slice = command.getReleasePartial().getSlice();
           releasedPartials.add(
-              new PartialKey(getPlanHash(sync), command.getReleasePartial().getPartialId()));
+              new PartialKey(sync.getQueryId(), command.getReleasePartial().getPartialId()));
           locations
               .keySet()
               .removeIf(pair -> pair.planHash() == getPlanHash(sync) && pair.slice() == slice);
@@ -107,7 +107,7 @@ final class RedoChecker implements FakeNetwork.Observer {
         // A duplicate attempt can report after its partial has been merged and released.
         if (report.getAppliedSlicesList().contains(binding.getSlice())
             && !releasedPartials.contains(
-                new PartialKey(getPlanHash(sync), binding.getPartialId()))) {
+                new PartialKey(sync.getQueryId(), binding.getPartialId()))) {
           SimulatedNode holder =
               cluster.getNode(binding.getAddress().isEmpty() ? call.to() : binding.getAddress());
           locations.putIfAbsent(

@@ -28,6 +28,9 @@ class SimulationTest {
   /** With fewer seeds than this, a rare path can be missed by chance. */
   private static final int MIN_SEEDS_FOR_ALL_PATHS = 6_000;
 
+  /** These reach SCAN_SHARED_WITH_FAILED_ACCUMULATOR, which about one seed in 3,000 does. */
+  private static final List<Long> RARE_PATH_SEEDS = List.of(6532L, 6620L, 7730L, 9855L);
+
   private static final int MIN_SEEDS_FOR_COMMON_PATHS = 200;
 
   private record SlowestSeed(long seed, long queryMillis) {}
@@ -54,6 +57,9 @@ class SimulationTest {
             });
       }
     }
+    if (SEED_COUNT >= MIN_SEEDS_FOR_ALL_PATHS) {
+      RARE_PATH_SEEDS.forEach(seed -> runSeed(seed, directory.resolve("thread-0")));
+    }
     System.out.printf(
         "%d seeds, %d faults, %d during a query%nSeeds per path: %s%nSlowest queries: %s%n",
         SEED_COUNT, faultCount.get(), queryFaultCount.get(), pathCounts, slowestSeeds);
@@ -70,8 +76,6 @@ class SimulationTest {
               ? EnumSet.allOf(RecoveryPath.class)
               : EnumSet.copyOf(RecoveryPath.COMMON);
       missedPaths.removeAll(pathCounts.keySet());
-      // About one seed in several thousand reaches this path, so ScanJobTest tests it directly.
-      missedPaths.remove(RecoveryPath.SCAN_SHARED_WITH_FAILED_ACCUMULATOR);
       assertEquals(Set.of(), missedPaths, "no seed reached these paths");
     }
   }
