@@ -3,10 +3,11 @@ package io.kelvin.executor;
 import io.kelvin.aggregate.PartialContext;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.MemoryLender;
 import java.nio.file.Path;
 
 /** A node's memory for accumulators, shared by all queries. Thread-safe. */
-final class AccumulatorPool {
+final class AccumulatorPool implements MemoryLender {
   private final long capacityBytes;
   private final Path spillDirectory;
   private long reservedBytes;
@@ -28,6 +29,18 @@ final class AccumulatorPool {
     }
     reservedBytes += totalBytes;
     return new Account(denseBytes, totalBytes - denseBytes);
+  }
+
+  @Override
+  public synchronized boolean tryBorrowBytes(long bytes) {
+    boolean fits = reservedBytes + bytes <= capacityBytes;
+    reservedBytes += fits ? bytes : 0;
+    return fits;
+  }
+
+  @Override
+  public synchronized void returnBytes(long bytes) {
+    reservedBytes -= bytes;
   }
 
   synchronized long getReservedBytes() {

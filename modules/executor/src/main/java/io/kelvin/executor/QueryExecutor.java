@@ -4,6 +4,7 @@ import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.ExecutorMethods;
 import io.kelvin.protocol.MemoryBudget;
+import io.kelvin.protocol.MemoryLender;
 import io.kelvin.protocol.QueryIds;
 import io.kelvin.protocol.proto.CloseQueryRequest;
 import io.kelvin.protocol.proto.Empty;
@@ -66,6 +67,10 @@ public final class QueryExecutor {
   /** Returns the accumulator memory in use, including that of ended queries' last jobs. */
   public long getReservedBytes() {
     return accumulatorPool.getReservedBytes();
+  }
+
+  public MemoryLender getMemoryLender() {
+    return accumulatorPool;
   }
 
   public NodeSpeed getSpeed() {
