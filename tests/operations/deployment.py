@@ -49,7 +49,7 @@ class Node:
 class Deployment:
     """Starts each node with the command of the distribution's systemd unit.
 
-    KELVIN_TEST_SETTINGS adds keys to the configuration, such as tls.between_nodes=true.
+    KELVIN_TEST_SETTINGS adds keys to the configuration, such as tls.between_nodes=false.
     """
 
     def __init__(self, distribution: Path, directory: Path) -> None:

@@ -1,6 +1,7 @@
 """Tokens, roles, TLS, secrets, hostile names and limits."""
 
 import json
+import socket
 import ssl
 import urllib.request
 from pathlib import Path
@@ -59,6 +60,26 @@ def test_data_urls_need_their_ticket(deployment: Deployment) -> None:
     assert deployment.send_request("GET", f"{url}?ticket={ticket}", None).status == 200
     assert deployment.send_request("GET", url, None).status == 401
     assert deployment.send_request("GET", f"{url}1?ticket={ticket}", None).status in (401, 403)
+
+
+def test_data_urls_end_with_their_token(deployment: Deployment) -> None:
+    token = add_user(deployment, "uploader", "ingest")
+    query = deployment.create_client(token).submit(create_query())
+    query.wait(progress=False)
+    download_url = deployment.send_request("GET", f"/v1/queries/{query.id}/slices", token).json()["slices"][0]["urls"][0]
+    upload_url = deployment.send_request("POST", "/v1/datasets/revoked/uploads", token).json()["urls"][0]
+    assert deployment.send_request("GET", download_url, None).status == 200
+    deployment.run_command("user", "revoke", "uploader")
+    assert deployment.send_request("GET", download_url, None).status == 401
+    assert deployment.send_request("PUT", upload_url, None, bytes(100)).status == 401
+
+
+def test_nodes_of_the_documented_installation_speak_tls(deployment: Deployment) -> None:
+    context = ssl.create_default_context(cafile=deployment.ca_file)
+    for node in deployment.get_status()["nodes"]:
+        host, port = node["address"].rsplit(":", 1)
+        with socket.create_connection((host, int(port))) as plain, context.wrap_socket(plain, server_hostname=host) as tls:
+            assert tls.version() == "TLSv1.3"
 
 
 def test_secrets_are_not_in_logs_arguments_or_data_directories(deployment: Deployment) -> None:

@@ -17,7 +17,7 @@ final class Retry {
   private static final long INITIAL_BACKOFF_MILLIS = 10;
   private static final long MAX_BACKOFF_MILLIS = 400;
 
-  private final long startNanos = System.nanoTime();
+  private long startNanos = System.nanoTime();
   private final long retryTimeoutMillis;
   private int attemptTimeoutMillis;
   private long backoffMillis = INITIAL_BACKOFF_MILLIS;
@@ -64,6 +64,10 @@ final class Retry {
   /** Returns a timeout that doubles whenever one expires, so that a slow request completes. */
   int getAttemptTimeoutMillis() {
     return attemptTimeoutMillis;
+  }
+
+  void resetDeadline() {
+    startNanos = System.nanoTime();
   }
 
   long getElapsedMillis() {

@@ -89,6 +89,7 @@ public final class TileUploader {
     Session session = firstSession;
     Retry retry = coordinators.createRetry();
     Set<String> untrustedOrigins = new HashSet<>();
+    boolean hasFailed = false;
     while (true) {
       List<String> urls = suspectHosts.filterUrls(session.urls());
       String url = urls.get(ThreadLocalRandom.current().nextInt(urls.size()));
@@ -107,13 +108,25 @@ public final class TileUploader {
         if (session.urls().stream().map(HttpCall::getOrigin).allMatch(untrustedOrigins::contains)) {
           throw failure;
         }
-      } else if (!Retry.isTransient(failure) && failure.getCode() != ErrorCode.FENCED) {
+      } else if (!isRetryable(failure)) {
         throw failure;
       }
       suspectHosts.addFailure(url);
+      if (!hasFailed) {
+        // One attempt can outlast the whole retry timeout.
+        hasFailed = true;
+        retry.resetDeadline();
+      }
       retry.awaitNextAttempt(failure);
       session = getSession();
     }
+  }
+
+  /** A refused URL is replaced by a new one, which a coordinator denies to a revoked token. */
+  private static boolean isRetryable(KelvinException failure) {
+    return Retry.isTransient(failure)
+        || failure.getCode() == ErrorCode.FENCED
+        || failure.getCode() == ErrorCode.UNAUTHENTICATED;
   }
 
   private Map<String, Object> putTile(String url, byte[] tile, int timeoutMillis)

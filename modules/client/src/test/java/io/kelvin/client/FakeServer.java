@@ -14,7 +14,9 @@ import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 
 /** A loopback HTTP server with scripted replies, which records its requests. */
 final class FakeServer implements AutoCloseable {
@@ -42,6 +44,7 @@ final class FakeServer implements AutoCloseable {
 
   final List<Request> requests = new CopyOnWriteArrayList<>();
   volatile String leaderUrl = "";
+  volatile long replyDelayMillis;
   private final HttpServer server;
 
   FakeServer() {
@@ -84,6 +87,7 @@ final class FakeServer implements AutoCloseable {
         pathPrefix,
         exchange -> {
           try (exchange) {
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(replyDelayMillis));
             requests.add(
                 new Request(
                     exchange.getRequestMethod(),

@@ -214,6 +214,30 @@ class KelvinClientTest {
   }
 
   @Test
+  void uploadIsRetriedAfterItsUrlIsRefused() {
+    server.addReplies(
+        "/v1/", Reply.ofJson("base_version", 5, "urls", List.of(server.getUrl() + "/up?ticket=t")));
+    server.addReplies("/up", Reply.ofError(ErrorCode.UNAUTHENTICATED), Reply.ofJson("version", 6));
+    TileUploader uploader =
+        FakeServer.createClientWithLongTimeout(server.getUrl()).createUploader("d");
+    assertEquals(6L, uploader.uploadTile("a", new byte[1], "ff", false).get("version"));
+  }
+
+  @Test
+  void uploadIsRetriedAfterAnAttemptThatOutlastsTheRetryTimeout() {
+    server.addReplies(
+        "/v1/", Reply.ofJson("base_version", 5, "urls", List.of(server.getUrl() + "/up?ticket=t")));
+    server.addReplies("/up", Reply.ofError(ErrorCode.UNAVAILABLE), Reply.ofJson("version", 6));
+    server.replyDelayMillis = 600;
+    var options = new ConnectionOptions(List.of(server.getUrl()), "t", null, false, 500);
+    TileUploader uploader =
+        new KelvinClient(
+                new Coordinators(options, FakeServer.LONG_ATTEMPT_TIMEOUT_MILLIS, () -> false))
+            .createUploader("d");
+    assertEquals(6L, uploader.uploadTile("a", new byte[1], "ff", false).get("version"));
+  }
+
+  @Test
   void uploadThatFillsSocketBuffersTimesOut() throws IOException {
     try (ServerSocket paused = FakeServer.createPausedSocket()) {
       server.addReplies(

@@ -69,7 +69,10 @@ public record ClusterConfig(
     for (Setting setting : Setting.values()) {
       settings.put(setting, setting.read(values));
     }
-    boolean isTlsBetweenNodes = values.getBoolean("tls.between_nodes");
+    boolean isTlsBetweenNodes =
+        values.find("tls.between_nodes") == null
+            ? values.find("tls.trust_file") != null
+            : values.getBoolean("tls.between_nodes");
     TlsFiles tls = readTls(values, isTlsBetweenNodes);
     return new ClusterConfig(
         readCoordinators(values, tls == null ? "http://" : "https://"),

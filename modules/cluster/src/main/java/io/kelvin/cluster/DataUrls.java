@@ -15,9 +15,6 @@ public final class DataUrls {
   public static final String DOWNLOAD_ROUTE = "/v1/results/{result}/{slice}";
   public static final long LIFETIME_MILLIS = 15 * 60_000;
 
-  /** What an upload URL permits. */
-  public record Upload(String dataset, String user) {}
-
   /**
    * What a download URL permits.
    *
@@ -32,8 +29,8 @@ public final class DataUrls {
   }
 
   /** Returns a URL, with a query string, on the compute node at {@code httpUrl}. */
-  public String createUploadUrl(String httpUrl, String dataset, String user, long epochMillis) {
-    return httpUrl + appendTicket(getUploadPath(dataset), user, epochMillis);
+  public String createUploadUrl(String httpUrl, String dataset, long tokenId, long epochMillis) {
+    return httpUrl + appendTicket(getUploadPath(dataset), "", tokenId, epochMillis);
   }
 
   /** Returns a URL, with a query string, on the compute node at {@code httpUrl}. */
@@ -43,21 +40,26 @@ public final class DataUrls {
       int slice,
       int length,
       List<String> sourceAddresses,
+      long tokenId,
       long epochMillis) {
     String path = "/v1/results/" + Long.toHexString(resultId) + "/" + slice;
     return httpUrl
-        + appendTicket(path, length + " " + String.join(" ", sourceAddresses), epochMillis);
+        + appendTicket(
+            path, length + " " + String.join(" ", sourceAddresses), tokenId, epochMillis);
   }
 
-  /** Checks the ticket of a request to {@link #UPLOAD_ROUTE}. */
-  public Upload authorizeUpload(HttpRequest request, long epochMillis) {
-    String dataset = request.getPathParameter("dataset");
-    return new Upload(dataset, readClaims(request, getUploadPath(dataset), epochMillis));
+  /** Checks the signature of a request to {@link #UPLOAD_ROUTE}, but not the expiry or token. */
+  public Ticket readUploadTicket(HttpRequest request) {
+    return readTicket(request, getUploadPath(request.getPathParameter("dataset")));
   }
 
-  /** Checks the ticket of a request to {@link #DOWNLOAD_ROUTE}. */
-  public Download authorizeDownload(HttpRequest request, long epochMillis) {
-    List<String> claims = List.of(readClaims(request, request.getPath(), epochMillis).split(" "));
+  /** Checks the signature of a request to {@link #DOWNLOAD_ROUTE}, but not the expiry or token. */
+  public Ticket readDownloadTicket(HttpRequest request) {
+    return readTicket(request, request.getPath());
+  }
+
+  public static Download parseDownload(HttpRequest request, Ticket ticket) {
+    List<String> claims = List.of(ticket.claims().split(" "));
     BlobId blob =
         BlobMessages.createPackId(
             Long.parseUnsignedLong(request.getPathParameter("result"), 16),
@@ -70,15 +72,15 @@ public final class DataUrls {
     return "/v1/datasets/" + URLEncoder.encode(dataset, UTF_8).replace("+", "%20") + "/tiles";
   }
 
-  private String appendTicket(String path, String claims, long epochMillis) {
+  private String appendTicket(String path, String claims, long tokenId, long epochMillis) {
     return path
         + "?ticket="
-        + new Ticket(path, claims, epochMillis + LIFETIME_MILLIS).encode(secret);
+        + new Ticket(path, claims, tokenId, epochMillis + LIFETIME_MILLIS).encode(secret);
   }
 
-  private String readClaims(HttpRequest request, String path, long epochMillis) {
-    Ticket ticket = Ticket.decode(request.getParameter("ticket"), secret, path, epochMillis);
+  private Ticket readTicket(HttpRequest request, String path) {
+    Ticket ticket = Ticket.decode(request.getParameter("ticket"), secret, path);
     request.markAuthenticated();
-    return ticket.claims();
+    return ticket;
   }
 }

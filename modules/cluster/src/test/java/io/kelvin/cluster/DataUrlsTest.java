@@ -21,11 +21,11 @@ class DataUrlsTest {
   @Test
   void carriesClaimsToTheComputeNode() {
     assertEquals(
-        new DataUrls.Upload("a b/+?", "ann"),
-        authorize(urls.createUploadUrl("", "a b/+?", "ann", NOW), NOW));
+        new Ticket("/v1/datasets/a%20b%2F%2B%3F/tiles", "", -7, NOW + DataUrls.LIFETIME_MILLIS),
+        authorize(urls.createUploadUrl("", "a b/+?", -7, NOW), NOW));
     List<String> sources = List.of("127.0.0.1:1", "[::1]:2");
     var download =
-        (DataUrls.Download) authorize(urls.createDownloadUrl("", -5, 3, 99, sources, NOW), NOW);
+        (DataUrls.Download) authorize(urls.createDownloadUrl("", -5, 3, 99, sources, -7, NOW), NOW);
     assertEquals(List.of(-5L, 3), List.of(download.blob().getId(), download.blob().getPart()));
     assertEquals(99, download.length());
     assertEquals(sources, download.sourceAddresses());
@@ -33,7 +33,7 @@ class DataUrlsTest {
 
   @Test
   void refusesAChangedExpiredOrForeignTicket() {
-    String url = urls.createUploadUrl("", "swath", "ann", NOW);
+    String url = urls.createUploadUrl("", "swath", -7, NOW);
     for (int index = url.indexOf('=') + 1; index < url.length(); index++) {
       char replacement = url.charAt(index) == '1' ? '2' : '1';
       assertRefused(url.substring(0, index) + replacement + url.substring(index + 1), NOW);
@@ -44,7 +44,7 @@ class DataUrlsTest {
     assertRefused(url.substring(0, url.indexOf('?')), NOW);
     assertRefused(url, NOW + DataUrls.LIFETIME_MILLIS + 1);
     DataUrls foreign = new DataUrls(new Secret("the secret of another cluster"));
-    assertRefused(foreign.createUploadUrl("", "swath", "ann", NOW), NOW);
+    assertRefused(foreign.createUploadUrl("", "swath", -7, NOW), NOW);
   }
 
   private void assertRefused(String uri, long epochMillis) {
@@ -60,8 +60,9 @@ class DataUrlsTest {
         .add("GET", DataUrls.UPLOAD_ROUTE, _ -> response)
         .add("GET", DataUrls.DOWNLOAD_ROUTE, _ -> response)
         .handle(request);
-    return uri.startsWith("/v1/datasets")
-        ? urls.authorizeUpload(request, epochMillis)
-        : urls.authorizeDownload(request, epochMillis);
+    boolean isUpload = uri.startsWith("/v1/datasets");
+    Ticket ticket = isUpload ? urls.readUploadTicket(request) : urls.readDownloadTicket(request);
+    ticket.checkExpiry(epochMillis);
+    return isUpload ? ticket : DataUrls.parseDownload(request, ticket);
   }
 }

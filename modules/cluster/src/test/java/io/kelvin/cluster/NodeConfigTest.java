@@ -80,6 +80,15 @@ class NodeConfigTest {
   }
 
   @Test
+  void trustFileTurnsOnTlsBetweenNodes() throws IOException {
+    String text = FILE_TEXT + "tls.certificate_file=a\ntls.key_file=b\n";
+    assertFalse(load(text).cluster().isTlsBetweenNodes());
+    assertTrue(load(text, "tls.trust_file=c").cluster().isTlsBetweenNodes());
+    assertFalse(
+        load(text, "tls.trust_file=c", "tls.between_nodes=false").cluster().isTlsBetweenNodes());
+  }
+
+  @Test
   void refusesARepeatedKey() {
     KelvinException error =
         assertThrows(KelvinException.class, () -> load(FILE_TEXT + "node.id=n2"));

@@ -116,7 +116,7 @@ public final class ComputeNode {
             DriverMethods.READ_CHUNK, runtime.getLoop(), new ChunkService(downloader)::readChunk);
     return new DataRoutes(
             new DataUrls(config.cluster().secret()),
-            runtime.getLoop(),
+            new TicketChecker(blobs.getContext()),
             new TileUploader(blobs.getContext(), relayBytes),
             downloader)
         .createRouter();

@@ -2,13 +2,13 @@ package io.kelvin.compute;
 
 import io.kelvin.cluster.ChunkResponses;
 import io.kelvin.cluster.DataUrls;
+import io.kelvin.cluster.Ticket;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.proto.TileAcknowledgement;
 import io.kelvin.protocol.proto.TileUpload;
 import io.kelvin.result.ZeroChunk;
-import io.kelvin.transport.EventLoop;
 import io.kelvin.transport.http.HttpRequest;
 import io.kelvin.transport.http.HttpResponse;
 import io.kelvin.transport.http.HttpRouter;
@@ -18,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** The HTTP routes that carry bulk data. A ticket from a coordinator authorizes each request. */
 record DataRoutes(
-    DataUrls urls, EventLoop clock, TileUploader uploader, ResultDownloader downloader) {
+    DataUrls urls, TicketChecker checker, TileUploader uploader, ResultDownloader downloader) {
 
   HttpRouter createRouter() {
     return new HttpRouter()
@@ -27,13 +27,18 @@ record DataRoutes(
   }
 
   private CompletableFuture<HttpResponse> uploadTile(HttpRequest request) {
-    DataUrls.Upload permission = urls.authorizeUpload(request, clock.getEpochMillis());
+    Ticket ticket = urls.readUploadTicket(request);
+    return checker.checkUpload(ticket).thenCompose(_ -> uploadTile(request, ticket.tokenId()));
+  }
+
+  private CompletableFuture<HttpResponse> uploadTile(HttpRequest request, long tokenId) {
     // Without base_version, the catalog could not recognize a delayed retry.
     request.getRequiredParameter("base_version");
     long baseVersion = request.getLongParameter("base_version", 0);
     TileUpload upload =
         TileUpload.newBuilder()
-            .setDataset(permission.dataset())
+            .setDataset(request.getPathParameter("dataset"))
+            .setTokenId(tokenId)
             .setTileId(request.getRequiredParameter("tile_id"))
             .setContentHash(request.getRequiredParameter("content_hash"))
             .setReplace(request.getBooleanParameter("replace", false))
@@ -52,7 +57,14 @@ record DataRoutes(
   }
 
   private CompletableFuture<HttpResponse> downloadResult(HttpRequest request) {
-    DataUrls.Download download = urls.authorizeDownload(request, clock.getEpochMillis());
+    Ticket ticket = urls.readDownloadTicket(request);
+    return checker
+        .checkDownload(ticket)
+        .thenCompose(_ -> downloadResult(request, DataUrls.parseDownload(request, ticket)));
+  }
+
+  private CompletableFuture<HttpResponse> downloadResult(
+      HttpRequest request, DataUrls.Download download) {
     String zarrKey = request.getParameter("key");
     if (zarrKey == null) {
       return downloader.downloadPack(download);
@@ -61,6 +73,7 @@ record DataRoutes(
     return downloader
         .downloadChunk(download, zarrKey)
         .thenApply(response -> ChunkResponses.addChunkHeaders(response, zarrKey))
+        .thenCompose(downloader::spoolResponse)
         .exceptionallyCompose(
             failure ->
                 KelvinException.from(failure).getCode() == ErrorCode.NOT_FOUND

@@ -118,8 +118,14 @@ final class PackReader {
     }
   }
 
-  /** Bytes that count against the budget until they have been sent. */
-  private record BudgetedPayload(Payload bytes, ByteBudget budget) implements Payload {
+  /** Bytes that count against the budget until they are closed or spooled. */
+  record BudgetedPayload(Payload bytes, ByteBudget budget) implements Payload {
+    /** Returns the bytes without their charge. This payload must not be used afterwards. */
+    Payload releaseBudget() {
+      budget.release(bytes.getLength());
+      return bytes;
+    }
+
     @Override
     public int getLength() {
       return bytes.getLength();

@@ -27,6 +27,7 @@ public final class ResultDownloader {
   private final BlobService blobs;
   private final PackCopies.Environment environment;
   private final ByteBudget budget;
+  private final ResponseSpool spool;
 
   /** Creates a downloader whose relayed bytes take at most about {@code memoryBytes}. */
   public ResultDownloader(BlobService blobs, String ownAddress, long memoryBytes) {
@@ -37,7 +38,8 @@ public final class ResultDownloader {
             ownAddress,
             new ConcurrentHashMap<>(),
             new Semaphore(MAX_RECOVERING_READ_COUNT));
-    budget = new ByteBudget(memoryBytes);
+    budget = new ByteBudget(memoryBytes / 2);
+    spool = new ResponseSpool(blobs.getContext(), memoryBytes / 2);
   }
 
   /** Returns the whole pack: from this node's disk if it is intact there, else from a copy. */
@@ -96,6 +98,16 @@ public final class ResultDownloader {
             });
   }
 
+  /** Prepares a response of {@link #downloadChunk} for a client that may be slow to read it. */
+  CompletableFuture<HttpResponse> spoolResponse(HttpResponse response) {
+    return spool
+        .spoolPayload(response.body())
+        .thenApply(
+            body ->
+                new HttpResponse(
+                    response.status(), response.headers(), response.contentLength(), body, null));
+  }
+
   /** Returns the chunk from the first of {@code packs} that has it. */
   private CompletableFuture<HttpResponse> searchPacks(
       List<PackReplacement.Pack> packs, String zarrKey) {
@@ -132,7 +144,13 @@ public final class ResultDownloader {
 
   private CompletableFuture<HttpResponse> relayPack(DataUrls.Download download) {
     PackReader reader = createReader(download);
-    return reader.readIndex().thenApply(index -> streamPack(index, reader.streamValues(index)));
+    return reader
+        .readIndex()
+        .thenApply(
+            index -> {
+              PayloadSource values = reader.streamValues(index);
+              return streamPack(index, () -> values.read().thenCompose(spool::spoolPayload));
+            });
   }
 
   private static HttpResponse streamPack(PackReader.Index index, PayloadSource values) {

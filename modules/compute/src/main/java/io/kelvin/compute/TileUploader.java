@@ -9,21 +9,31 @@ import io.kelvin.storage.BlobContext;
 import io.kelvin.transport.ByteBudget;
 import io.kelvin.transport.PayloadSource;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Takes a tile from a client to two or more storage nodes and the catalog, in bounded memory. */
 public final class TileUploader {
-  /** The validator's scratch space and a piece of the body. */
+  /** The validator's scratch space, a piece of the body and a small index. */
   private static final long BYTES_PER_UPLOAD = 512 * 1024;
+
+  private static final int MAX_SMALL_INDEX_BYTES = 32 * 1024;
+
+  /** The index itself, and the validator's records of its chunks and columns. */
+  private static final long BYTES_PER_INDEX_BYTE = 2;
 
   private static final int MAX_WAITING_UPLOADS = 1024;
 
   private final BlobContext context;
   private final ByteBudget budget;
 
+  /** An upload that exceeds the budget runs alone, in the heap's margin. */
+  private final long maxIndexLength;
+
   /** Creates an uploader that runs as many uploads at once as {@code memoryBytes} allows. */
   public TileUploader(BlobContext context, long memoryBytes) {
     this.context = context;
     budget = new ByteBudget(memoryBytes);
+    maxIndexLength = 2 * memoryBytes;
   }
 
   /** Completes once the catalog has committed the tile, whose bytes {@code body} supplies. */
@@ -40,10 +50,44 @@ public final class TileUploader {
       return CompletableFuture.failedFuture(
           new KelvinException(ErrorCode.UNAVAILABLE, "too many uploads are waiting"));
     }
+    PrefixedBody prefixedBody = new PrefixedBody(new StallGuard(body, budget, context.loop()));
+    AtomicLong heldBytes = new AtomicLong(BYTES_PER_UPLOAD);
     return budget
         .acquire(BYTES_PER_UPLOAD)
-        .thenComposeAsync(_ -> spoolAndReplicate(upload, length, body), context.tileExecutor())
-        .whenComplete((_, _) -> budget.release(BYTES_PER_UPLOAD));
+        .thenCompose(_ -> prefixedBody.readIndexLength())
+        .thenCompose(indexLength -> acquireIndexMemory(length, indexLength, heldBytes))
+        .thenComposeAsync(
+            _ -> spoolAndReplicate(upload, length, prefixedBody), context.tileExecutor())
+        .whenComplete(
+            (_, _) -> {
+              prefixedBody.close();
+              budget.release(heldBytes.get());
+            });
+  }
+
+  /** An upload with a large index waits again, and meanwhile holds nothing, to avoid a deadlock. */
+  private CompletableFuture<Void> acquireIndexMemory(
+      long length, int indexLength, AtomicLong heldBytes) {
+    if (indexLength <= MAX_SMALL_INDEX_BYTES) {
+      return CompletableFuture.completedFuture(null);
+    }
+    if (indexLength > length) {
+      throw new KelvinException(
+          ErrorCode.INVALID_INPUT,
+          "the tile is truncated: its index has %d bytes, and its Content-Length is %d"
+              .formatted(indexLength, length));
+    }
+    if (indexLength > maxIndexLength) {
+      // Another compute node may be larger.
+      throw new KelvinException(
+          ErrorCode.UNAVAILABLE,
+          "the tile's index has %d bytes, and node.memory of %s allows %d"
+              .formatted(indexLength, context.self().getNodeId(), maxIndexLength));
+    }
+    CompletableFuture<Void> grant =
+        budget.acquire(heldBytes.addAndGet(BYTES_PER_INDEX_BYTE * indexLength));
+    budget.release(BYTES_PER_UPLOAD);
+    return grant;
   }
 
   private CompletableFuture<TileAcknowledgement> spoolAndReplicate(

@@ -3,20 +3,29 @@ package io.kelvin.compute;
 import io.kelvin.cluster.DataUrls;
 import io.kelvin.cluster.NodeConfig;
 import io.kelvin.cluster.NodeRuntime;
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.LeaderMethods;
+import io.kelvin.protocol.proto.CheckTicketResponse;
 import io.kelvin.storage.StorageNode;
+import io.kelvin.transport.Envelope;
 import io.kelvin.transport.IoThreads;
 import io.kelvin.transport.NettyTransport;
 import io.kelvin.transport.Secret;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /** Real compute and storage nodes on loopback, with a bare transport in place of the leader. */
@@ -26,6 +35,8 @@ final class RelayCluster implements AutoCloseable {
   final DataUrls urls = new DataUrls(new Secret(SECRET));
   final NettyTransport leader;
   final NodeRuntime compute;
+  volatile long leaderEpochMillis = System.currentTimeMillis();
+  volatile boolean isTokenRevoked;
   private final Path directory;
   private final IoThreads threads = new IoThreads(1, 1 << 20);
   private final List<NodeRuntime> nodes = new ArrayList<>();
@@ -36,6 +47,7 @@ final class RelayCluster implements AutoCloseable {
     this.directory = directory;
     Files.writeString(directory.resolve("secret"), SECRET);
     leader = createTransport();
+    leader.register(LeaderMethods.CHECK_TICKET, _ -> checkTicket());
     compute = ComputeNode.start(createConfig("compute", Long.MAX_VALUE));
     nodes.add(compute);
   }
@@ -57,6 +69,24 @@ final class RelayCluster implements AutoCloseable {
         HttpResponse.BodyHandlers.ofByteArray());
   }
 
+  /** Sends the head of a request on a connection whose receive buffer is small. */
+  static Socket startRequest(String method, String url, int contentLength) throws IOException {
+    URI uri = URI.create(url);
+    Socket socket = new Socket();
+    socket.setReceiveBufferSize(4096);
+    socket.connect(new InetSocketAddress(uri.getHost(), uri.getPort()));
+    String head =
+        "%s %s?%s HTTP/1.1\r\nHost: node\r\nContent-Length: %d\r\n\r\n"
+            .formatted(method, uri.getRawPath(), uri.getRawQuery(), contentLength);
+    socket.getOutputStream().write(head.getBytes(StandardCharsets.US_ASCII));
+    return socket;
+  }
+
+  static int readStatus(Socket socket) throws IOException {
+    byte[] start = socket.getInputStream().readNBytes("HTTP/1.1 200".length());
+    return Integer.parseInt(new String(start, StandardCharsets.US_ASCII).split(" ", -1)[1]);
+  }
+
   static List<Path> listFiles(NodeRuntime node, String subdirectory) throws IOException {
     try (Stream<Path> paths = Files.walk(node.getConfig().dataDirectory().resolve(subdirectory))) {
       return paths.filter(Files::isRegularFile).toList();
@@ -68,6 +98,14 @@ final class RelayCluster implements AutoCloseable {
     client.shutdownNow();
     nodes.forEach(NodeRuntime::close);
     threads.close();
+  }
+
+  private CompletableFuture<Envelope<CheckTicketResponse>> checkTicket() {
+    if (isTokenRevoked) {
+      throw new KelvinException(ErrorCode.UNAUTHENTICATED, "the token has been revoked");
+    }
+    return CompletableFuture.completedFuture(
+        Envelope.of(CheckTicketResponse.newBuilder().setEpochMillis(leaderEpochMillis).build()));
   }
 
   private NodeConfig createConfig(String role, long maxStoredBytes) {

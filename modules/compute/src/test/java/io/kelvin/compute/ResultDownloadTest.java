@@ -17,6 +17,8 @@ import io.kelvin.storage.BlobKey;
 import io.kelvin.transport.Envelope;
 import io.kelvin.transport.NettyTransport;
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.Socket;
 import java.net.http.HttpResponse;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -132,16 +134,48 @@ class ResultDownloadTest {
     assertEquals(503, download("&key=sst/c/99").statusCode());
   }
 
+  @Test
+  void refusesARevokedTokenAtOnce() throws Exception {
+    assertEquals(200, download("&key=sst/c/4").statusCode());
+    cluster.isTokenRevoked = true;
+    assertEquals(401, download("&key=sst/c/4").statusCode());
+    assertEquals(401, download("").statusCode());
+  }
+
+  @Test
+  void clientThatStopsReadingBlocksNoOtherDownload() throws Exception {
+    // The chunk exceeds both the node's budget and the kernel's socket buffers.
+    byte[] chunk = new byte[8 << 20];
+    new SplittableRandom(1).nextBytes(chunk);
+    SlicePackWriter writer = new SlicePackWriter();
+    writer.add("sst/c/0", chunk);
+    ByteBuffer pack = ByteBuffer.wrap(writer.toByteArray());
+    BlobId blob = BlobMessages.createPackId(KEY.id(), 9);
+    BlobWriter.write(cluster.leader, sourceAddresses.getFirst(), blob, pack, 60_000).join();
+    try (Socket stalled = RelayCluster.startRequest("GET", createUrl(9) + "&key=sst/c/0", 0)) {
+      assertEquals(200, RelayCluster.readStatus(stalled));
+      assertArrayEquals(createChunk(4), download("&key=sst/c/4").body());
+      InputStream input = stalled.getInputStream();
+      for (int lastBytes = 0; lastBytes != 0x0d0a0d0a; ) {
+        lastBytes = lastBytes << 8 | input.readNBytes(1)[0];
+      }
+      assertArrayEquals(chunk, input.readNBytes(chunk.length));
+    }
+  }
+
   private HttpResponse<byte[]> download(String parameters) throws Exception {
-    String url =
-        cluster.urls.createDownloadUrl(
-            cluster.compute.getInfo().getHttpUrl(),
-            KEY.id(),
-            KEY.part(),
-            PACK.length,
-            sourceAddresses,
-            System.currentTimeMillis());
-    return cluster.send("GET", url + parameters, new byte[0]);
+    return cluster.send("GET", createUrl(KEY.part()) + parameters, new byte[0]);
+  }
+
+  private String createUrl(int slice) {
+    return cluster.urls.createDownloadUrl(
+        cluster.compute.getInfo().getHttpUrl(),
+        KEY.id(),
+        slice,
+        PACK.length,
+        sourceAddresses,
+        7,
+        cluster.leaderEpochMillis);
   }
 
   private static void flipBit(NodeRuntime node, int packOffset) throws IOException {

@@ -3,6 +3,7 @@ package io.kelvin.compute;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.kelvin.cluster.DataUrls;
 import io.kelvin.cluster.NodeRuntime;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
@@ -24,8 +25,10 @@ import io.kelvin.transport.EventLoop;
 import io.kelvin.transport.NettyTransport;
 import io.kelvin.transport.Payload;
 import java.io.IOException;
+import java.net.Socket;
 import java.net.http.HttpResponse;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -40,6 +43,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class TileUploadTest {
+  private static final long TOKEN_ID = -7;
   private static final int TILE_SIZE = 1024;
   private static final byte[] TILE =
       TileEncoder.encode(SyntheticDataset.ofSwaths(1, TILE_SIZE, 1).generateTile(0)).bytes();
@@ -121,6 +125,56 @@ class TileUploadTest {
     assertEquals(401, cluster.send("PUT", url, TILE).statusCode());
   }
 
+  @Test
+  void ticketExpiresByTheLeadersClock() throws Exception {
+    addNode(Long.MAX_VALUE);
+    addNode(Long.MAX_VALUE);
+    cluster.leaderEpochMillis -= 2 * DataUrls.LIFETIME_MILLIS;
+    String url = createUrl();
+    upload(TILE, 200);
+    assertEquals(TOKEN_ID, commits.getLast().getUpload().getTokenId());
+    cluster.leaderEpochMillis += 2 * DataUrls.LIFETIME_MILLIS;
+    int status;
+    do {
+      status = cluster.send("PUT", url, TILE).statusCode();
+    } while (status == 200); // The node keeps the leader's answer for a second.
+    assertEquals(401, status);
+  }
+
+  @Test
+  void refusesAnIndexThatCanNeverFit() throws Exception {
+    assertTrue(upload(createHeader(5 << 20), 503).toString().contains("node.memory"));
+    assertTrue(
+        upload(Arrays.copyOf(createHeader(1 << 20), 100), 400).toString().contains("truncated"));
+  }
+
+  @Test
+  void largeIndexHoldsTheBudgetUntilItsSilentClientIsDropped() throws Exception {
+    addNode(Long.MAX_VALUE);
+    addNode(Long.MAX_VALUE);
+    byte[] body = createHeader(2 << 20);
+    try (Socket silent = RelayCluster.startRequest("PUT", createUrl(), body.length)) {
+      silent.getOutputStream().write(body, 0, 100);
+      while (RelayCluster.listFiles(cluster.compute, "drafts").isEmpty()) {
+        Thread.sleep(10);
+      }
+      upload(TILE, 200);
+      assertEquals(503, RelayCluster.readStatus(silent));
+    }
+  }
+
+  /** Returns a tile's header that declares an index of {@code indexLength} bytes, and zeros. */
+  private static byte[] createHeader(int indexLength) {
+    ByteBuffer bytes = ByteBuffer.allocate(indexLength).order(ByteOrder.LITTLE_ENDIAN);
+    return bytes.put(TILE, 0, 8).putInt(indexLength).array();
+  }
+
+  private String createUrl() {
+    return cluster.urls.createUploadUrl(
+            cluster.compute.getInfo().getHttpUrl(), "swath", TOKEN_ID, cluster.leaderEpochMillis)
+        + PARAMETERS;
+  }
+
   private NodeRuntime addNode(long maxStoredBytes) {
     NodeRuntime node = cluster.startStorageNode(maxStoredBytes);
     candidates.add(node.getInfo());
@@ -128,10 +182,7 @@ class TileUploadTest {
   }
 
   private Map<String, Object> upload(byte[] body, int expectedStatus) throws Exception {
-    String url =
-        cluster.urls.createUploadUrl(
-            cluster.compute.getInfo().getHttpUrl(), "swath", "ann", System.currentTimeMillis());
-    HttpResponse<byte[]> response = cluster.send("PUT", url + PARAMETERS, body);
+    HttpResponse<byte[]> response = cluster.send("PUT", createUrl(), body);
     Map<String, Object> reply = Json.parseObject(response.body());
     assertEquals(expectedStatus, response.statusCode(), reply.toString());
     return reply;

@@ -3,12 +3,20 @@ package io.kelvin.coordinator;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.kelvin.catalog.CatalogState;
+import io.kelvin.coordinator.term.LeaderTerm;
+import io.kelvin.coordinator.term.TokenIds;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.protocol.LeaderMethods;
+import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.CommitUploadRequest;
+import io.kelvin.protocol.proto.PutUser;
+import io.kelvin.protocol.proto.RemoveUser;
 import io.kelvin.protocol.proto.TileAcknowledgement;
 import io.kelvin.protocol.proto.TileRecord;
 import io.kelvin.protocol.proto.TileUpload;
+import io.kelvin.protocol.proto.UserRecord;
+import io.kelvin.protocol.proto.UserRole;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -24,6 +32,30 @@ class IngestTest {
       }
     }
     cluster.assertReplication(2);
+  }
+
+  @Test
+  void uploadThatOutlivesItsTokenIsNotCommitted() {
+    TestCluster cluster = new TestCluster(2, 0);
+    UserRecord user =
+        UserRecord.newBuilder()
+            .setName("ann")
+            .setRole(UserRole.USER_ROLE_INGEST)
+            .setTokenHash(CatalogState.hashToken("token"))
+            .build();
+    LeaderTerm term = cluster.getLeader().term();
+    cluster.await(term.submit(Command.newBuilder().setPutUser(PutUser.newBuilder().setUser(user))));
+    long tokenId = TokenIds.getTokenId(user);
+    cluster.await(
+        cluster.uploadTile(
+            cluster.createUpload("a", "01").toBuilder().setTokenId(tokenId).build()));
+    TileUpload upload = cluster.createUpload("b", "02").toBuilder().setTokenId(tokenId).build();
+    var commit = cluster.writeCopies(upload, cluster.await(cluster.placeTile(upload)));
+    cluster.await(
+        term.submit(Command.newBuilder().setRemoveUser(RemoveUser.newBuilder().setName("ann"))));
+    cluster.awaitFailure(
+        ErrorCode.UNAUTHENTICATED, cluster.callLeader(LeaderMethods.COMMIT_UPLOAD, commit));
+    assertEquals(1, cluster.getLiveTiles().size());
   }
 
   @Test

@@ -6,7 +6,15 @@ import java.nio.charset.StandardCharsets;
 
 /** A growable little-endian byte sequence. */
 final class ByteWriter {
-  private ByteBuffer buffer = ByteBuffer.allocate(256).order(ByteOrder.LITTLE_ENDIAN);
+  private ByteBuffer buffer;
+
+  ByteWriter() {
+    this(256);
+  }
+
+  ByteWriter(int initialCapacity) {
+    buffer = ByteBuffer.allocate(initialCapacity).order(ByteOrder.LITTLE_ENDIAN);
+  }
 
   int getLength() {
     return buffer.position();

@@ -21,7 +21,11 @@ final class ColumnTable {
   private final Map<String, Integer> columnIndices = new HashMap<>();
 
   private ColumnTable(ByteBuffer source, int columnCount) {
-    bytes = ByteBuffer.allocate(source.remaining()).put(source).flip();
+    // A shared table must not keep the whole index that it came from.
+    bytes =
+        source.remaining() <= MAX_SHARED_LENGTH
+            ? ByteBuffer.allocate(source.remaining()).put(source).flip()
+            : source;
     ByteReader input = new ByteReader(bytes);
     descriptors = new ColumnDescriptor[columnCount];
     for (int column = 0; column < columnCount; column++) {

@@ -116,12 +116,16 @@ public final class TileIndex {
     int length = getIndexLength(indexBytes);
     Corruption.checkRange("the index length", length, 0, indexBytes.remaining());
     ByteBuffer copy = ByteBuffer.allocate(length).order(ByteOrder.LITTLE_ENDIAN);
-    copy.put(0, indexBytes, indexBytes.position(), length);
-    int checksumOffset = length - Integer.BYTES;
-    if (computeChecksum(copy.slice(0, checksumOffset)) != copy.getInt(checksumOffset)) {
+    return wrapBytes(copy.put(0, indexBytes, indexBytes.position(), length));
+  }
+
+  /** Verifies the checksum of a little-endian buffer that holds just an index, and keeps it. */
+  static TileIndex wrapBytes(ByteBuffer bytes) {
+    int checksumOffset = bytes.capacity() - Integer.BYTES;
+    if (computeChecksum(bytes.slice(0, checksumOffset)) != bytes.getInt(checksumOffset)) {
       throw Corruption.createError("the index does not match its checksum");
     }
-    return new TileIndex(copy);
+    return new TileIndex(bytes);
   }
 
   public int getTileLength() {

@@ -5,6 +5,7 @@ import static io.kelvin.format.TileIndex.LON_COLUMN;
 import static io.kelvin.format.TileIndex.TIME_COLUMN;
 
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * <p>It decodes every value, because pruning and exact sums rely on the index's statistics.
  */
 public final class TileValidator {
-  private final ByteWriter pending = new ByteWriter();
+  private ByteWriter pending = new ByteWriter();
   private @Nullable ColumnChecker checker;
   private int expectedLength = TileIndex.PREFIX_LENGTH;
   private long receivedLength;
@@ -56,9 +57,15 @@ public final class TileValidator {
       checker.checkNext(pending.getBytes());
     } else if (expectedLength == TileIndex.PREFIX_LENGTH) {
       expectedLength = TileIndex.getIndexLength(pending.getBytes());
+      ByteBuffer prefix = pending.getBytes();
+      pending = new ByteWriter(expectedLength);
+      pending.writeBytes(prefix);
       return;
     } else {
-      checker = new ColumnChecker(TileIndex.parse(pending.getBytes()));
+      TileIndex index = TileIndex.wrapBytes(pending.getBytes().order(ByteOrder.LITTLE_ENDIAN));
+      TileIndexChecker.checkIndex(index);
+      checker = new ColumnChecker(index);
+      pending = new ByteWriter();
     }
     pending.clear();
     expectedLength = checker.getNextLength();

@@ -1,6 +1,8 @@
 package io.kelvin.protocol;
 
 import io.kelvin.protocol.proto.BlobCopy;
+import io.kelvin.protocol.proto.CheckTicketRequest;
+import io.kelvin.protocol.proto.CheckTicketResponse;
 import io.kelvin.protocol.proto.CommitUploadRequest;
 import io.kelvin.protocol.proto.Empty;
 import io.kelvin.protocol.proto.FindUnhashedTilesResponse;
@@ -63,6 +65,9 @@ public final class LeaderMethods {
           FindUnhashedTilesResponse.parser());
   public static final Method<ReportLostTilesRequest, Empty> REPORT_LOST_TILES =
       new Method<>(212, "report_lost_tiles", ReportLostTilesRequest.parser(), Empty.parser());
+
+  public static final Method<CheckTicketRequest, CheckTicketResponse> CHECK_TICKET =
+      new Method<>(230, "check_ticket", CheckTicketRequest.parser(), CheckTicketResponse.parser());
 
   /** The last call of a storage or compute node's process, which names it. */
   public static final Method<BlobCopy, Empty> REPORT_STOP =

@@ -52,10 +52,11 @@ final class NodeCommand implements Command {
             : getCoordinatorBytes(arguments, JvmSizing.DEFAULT_COORDINATOR_BYTES);
     List<String> command = new ArrayList<>(List.of("/usr/bin/env"));
     Installation.getNodeEnvironment().forEach((name, value) -> command.add(name + "=" + value));
+    JvmSizing sizing = new JvmSizing(role, memoryBytes, config.coreCount());
     command.addAll(
         Installation.createNodeCommand(
-            new JvmSizing(role, memoryBytes, config.coreCount()),
-            List.of(),
+            sizing,
+            config.cluster().tls() == null ? List.of() : sizing.getTlsOptions(),
             configFile,
             overrides));
     throw replaceProcess(command);

@@ -70,6 +70,20 @@ public record JvmSizing(Role role, long memoryBytes, int coreCount) {
     return options;
   }
 
+  /**
+   * Returns further options for a cluster with TLS. Only the optimizing compiler uses the
+   * processor's AES-GCM instructions, so a node that has it off gets it for the ciphers alone.
+   */
+  public List<String> getTlsOptions() {
+    Path directives = Installation.getConfFile("tls-directives.json");
+    return directives == null || !getOptions().contains("-XX:TieredStopAtLevel=1")
+        ? List.of()
+        : List.of(
+            "-XX:TieredStopAtLevel=4",
+            "-XX:+UnlockDiagnosticVMOptions",
+            "-XX:CompilerDirectivesFile=" + directives);
+  }
+
   /** Returns the resident memory to plan for when many nodes share a machine. */
   long estimateResidentBytes() {
     return switch (role) {

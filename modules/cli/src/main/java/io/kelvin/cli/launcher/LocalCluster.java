@@ -226,11 +226,11 @@ public final class LocalCluster {
         options.add("-XX:+AlwaysPreTouch");
       }
     }
+    JvmSizing sizing = machine.getSizing(layout, node.role());
+    if (layout.getCaFileName() != null) {
+      options.addAll(sizing.getTlsOptions());
+    }
     return processes.startProcess(
-        node,
-        machine.getSizing(layout, node.role()),
-        options,
-        machine.getNodeSettings(layout, node),
-        session);
+        node, sizing, options, machine.getNodeSettings(layout, node), session);
   }
 }

@@ -1,6 +1,7 @@
 package io.kelvin.coordinator.http;
 
 import io.kelvin.coordinator.leader.LeaderServices;
+import io.kelvin.coordinator.term.TokenIds;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Grid;
 import io.kelvin.core.KelvinException;
@@ -56,5 +57,11 @@ record ApiCall(HttpRequest request, UserRecord user, LeaderServices leader) {
           "parameter limit must be from 1 to %d, got %d".formatted(maxLimit, limit));
     }
     return (int) limit;
+  }
+
+  long getTokenId() {
+    return user.getName().equals(Authenticator.ADMIN_NAME)
+        ? TokenIds.ADMIN_TOKEN_ID
+        : TokenIds.getTokenId(user);
   }
 }

@@ -73,7 +73,7 @@ final class DatasetRoutes {
     Map<String, Object> body =
         Json.createObject(
             "base_version", call.leader().term().getCatalog().getVersion(),
-            "urls", urls.createUploadUrls(call.leader(), dataset, call.user().getName()));
+            "urls", urls.createUploadUrls(call.leader(), dataset, call.getTokenId()));
     return CompletableFuture.completedFuture(HttpResponse.json(200, body));
   }
 

@@ -23,7 +23,7 @@ final class NodeUrls {
     this.dataUrls = dataUrls;
   }
 
-  List<String> createUploadUrls(LeaderServices leader, String dataset, String user) {
+  List<String> createUploadUrls(LeaderServices leader, String dataset, long tokenId) {
     List<Node> relays = getRelays(leader);
     if (relays.isEmpty()) {
       throw createNoRelayError(leader.membership());
@@ -45,25 +45,28 @@ final class NodeUrls {
         .limit(MAX_UPLOAD_URL_COUNT)
         .map(
             node ->
-                dataUrls.createUploadUrl(node.getInfo().getHttpUrl(), dataset, user, epochMillis))
+                dataUrls.createUploadUrl(
+                    node.getInfo().getHttpUrl(), dataset, tokenId, epochMillis))
         .toList();
   }
 
-  Downloads createDownloads(LeaderServices leader, long planHash) {
-    return new Downloads(leader, planHash);
+  Downloads createDownloads(ApiCall call, long planHash) {
+    return new Downloads(call.leader(), planHash, call.getTokenId());
   }
 
   /** The download URLs of one result's slices, for one response. */
   final class Downloads {
     private final Membership membership;
     private final long planHash;
+    private final long tokenId;
     private final long epochMillis;
     private final List<Node> relays;
     private int nextRelayIndex;
 
-    private Downloads(LeaderServices leader, long planHash) {
+    private Downloads(LeaderServices leader, long planHash, long tokenId) {
       membership = leader.membership();
       this.planHash = planHash;
+      this.tokenId = tokenId;
       epochMillis = leader.term().getLoop().getEpochMillis();
       relays = getRelays(leader);
     }
@@ -104,6 +107,7 @@ final class NodeUrls {
                       slice.getSlice(),
                       slice.getLength(),
                       addresses,
+                      tokenId,
                       epochMillis))
           .toList();
     }

@@ -104,7 +104,7 @@ final class ResultRoutes {
     }
     json.put("plan_hash", formatPlanHash(shape));
     boolean hasSucceeded = status.state() == QueryStatus.State.SUCCEEDED;
-    NodeUrls.Downloads downloads = urls.createDownloads(call.leader(), shape.getPlanHash());
+    NodeUrls.Downloads downloads = urls.createDownloads(call, shape.getPlanHash());
     for (SliceResult slice : page.slices()) {
       if (slice.getLength() > 0) {
         if (hasSucceeded) {
@@ -181,8 +181,7 @@ final class ResultRoutes {
     if (slice.getLength() == 0) {
       return CompletableFuture.completedFuture(ChunkResponses.createEmptyResponse(key, zeroChunk));
     }
-    NodeUrls.Downloads downloads =
-        urls.createDownloads(call.leader(), record.getShape().getPlanHash());
+    NodeUrls.Downloads downloads = urls.createDownloads(call, record.getShape().getPlanHash());
     downloads.checkRelays();
     return ChunkResponses.isFromGdal(call.request())
         ? relay.fetchChunk(

@@ -7,6 +7,7 @@ import io.kelvin.consensus.RaftMember;
 import io.kelvin.consensus.ReplicatedLog;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.coordinator.term.RunningClock;
+import io.kelvin.coordinator.term.TokenIds;
 import io.kelvin.protocol.LeaderMethods;
 import io.kelvin.protocol.proto.GetCoordinatorsResponse;
 import io.kelvin.transport.Method;
@@ -67,6 +68,9 @@ public final class Coordinator implements ReplicatedLog.Listener {
     register(
         LeaderMethods.RECOVER_SLICE,
         (leader, request) -> leader.queries().getRecovery().recoverSlice(request));
+    register(
+        LeaderMethods.CHECK_TICKET,
+        (leader, request) -> TokenIds.checkTicket(leader.term(), request));
     register(
         LeaderMethods.PLACE_TILE,
         (leader, request) -> leader.replication().getIngest().placeTile(request));

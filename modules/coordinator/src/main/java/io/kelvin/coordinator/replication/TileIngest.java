@@ -5,6 +5,7 @@ import static io.kelvin.coordinator.term.LeaderOptions.MIN_REPLICA_COUNT;
 import io.kelvin.coordinator.membership.Membership;
 import io.kelvin.coordinator.membership.Node;
 import io.kelvin.coordinator.term.LeaderTerm;
+import io.kelvin.coordinator.term.TokenIds;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.proto.Command;
@@ -80,6 +81,9 @@ public final class TileIngest {
   }
 
   public CompletableFuture<TileAcknowledgement> commitUpload(CommitUploadRequest request) {
+    if (!TokenIds.isKnown(term, request.getUpload().getTokenId())) {
+      return term.rejectIfLeader(TokenIds.createRevokedError());
+    }
     CompletableFuture<TileAcknowledgement> commit =
         runningCommits.computeIfAbsent(request, this::commitOrAcknowledge);
     return commit.whenComplete((_, _) -> runningCommits.remove(request, commit));

@@ -263,6 +263,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       failRead(ErrorCode.CANCELLED, "the response has been sent");
       // Without the interim response, the client may or may not send the body.
       isKeepAlive &= !isContinueExpected;
+      // A revoked or expired credential must not keep the limits of an authenticated connection.
+      isKeepAlive &= response.status() != 401 || !meter.isAuthenticated();
       new ResponseWriter(channel, pool, response)
           .write(head.method().name().equals("HEAD"), isKeepAlive)
           .whenComplete((_, failure) -> finishResponse(failure));

@@ -36,6 +36,10 @@ final class InputMeter extends ChannelInboundHandlerAdapter {
     chargeInput();
   }
 
+  boolean isAuthenticated() {
+    return isAuthenticated;
+  }
+
   /** May be called on any thread. */
   void markAuthenticated() {
     isAuthenticated = true;
