@@ -18,8 +18,10 @@ import io.kelvin.transport.http.HttpServer;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -169,14 +171,24 @@ public final class NodeRuntime implements AutoCloseable {
 
   /** Returns an executor whose threads exist only while it has work. Callers bound its queue. */
   public Executor createThreadPool(String threadName, int threadCount) {
+    return createThreadPool(threadName, threadCount, threadCount, new LinkedBlockingQueue<>());
+  }
+
+  /** Returns an executor that starts each job at once. Callers bound the number of jobs. */
+  public Executor createCachedThreadPool(String threadName) {
+    return createThreadPool(threadName, 0, Integer.MAX_VALUE, new SynchronousQueue<>());
+  }
+
+  private Executor createThreadPool(
+      String threadName, int coreThreadCount, int maxThreadCount, BlockingQueue<Runnable> queue) {
     ThreadFactory factory = Thread.ofPlatform().name(threadName + "-", 0).daemon().factory();
     ThreadPoolExecutor executor =
         new ThreadPoolExecutor(
-            threadCount,
-            threadCount,
+            coreThreadCount,
+            maxThreadCount,
             IDLE_THREAD_SECONDS,
             TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(),
+            queue,
             job ->
                 factory.newThread(
                     () -> {

@@ -43,7 +43,18 @@ public final class ComputeNode {
     HttpRouter router = createDataRouter(runtime, blobs);
     runtime.startHttpServer(router);
     EventLoop loop = runtime.createEventLoop("query");
-    QueryExecutor executor = startQueryServices(runtime, loop, blobs);
+    SplittableRandom random = new SplittableRandom(runtime.getInfo().getIncarnation());
+    QueryExecutor executor = startExecutor(runtime, loop, blobs, random);
+    DriverService drivers =
+        new DriverService(
+            new DriverContext(
+                runtime.getInfo(),
+                loop,
+                runtime.getTransport(),
+                runtime.getLeader(),
+                runtime.createCachedThreadPool("planner"),
+                executor.getMemoryLender(),
+                random));
     AtomicBoolean isWarmingUp = new AtomicBoolean(config.warmupTimeout().isPositive());
     HeartbeatSender heartbeats =
         new HeartbeatSender(
@@ -54,6 +65,7 @@ public final class ComputeNode {
                 blobs
                     .createHeartbeat(runtime.getInfo())
                     .addAllReservations(executor.getReservations())
+                    .setPlanUsage(drivers.getPlanUsage())
                     .setSpeed(executor.getSpeed())
                     .setIsWarmingUp(isWarmingUp.get())
                     .build(),
@@ -73,20 +85,9 @@ public final class ComputeNode {
     }
   }
 
-  /** Starts the driver service and the executor, and returns the latter. */
-  private static QueryExecutor startQueryServices(
-      NodeRuntime runtime, EventLoop loop, BlobService blobs) {
+  private static QueryExecutor startExecutor(
+      NodeRuntime runtime, EventLoop loop, BlobService blobs, SplittableRandom random) {
     NodeConfig config = runtime.getConfig();
-    SplittableRandom random = new SplittableRandom(runtime.getInfo().getIncarnation());
-    var _ =
-        new DriverService(
-            new DriverContext(
-                runtime.getInfo(),
-                loop,
-                runtime.getTransport(),
-                runtime.getLeader(),
-                runtime.createThreadPool("planner", config.coreCount()),
-                random));
     return new QueryExecutor(
         new ExecutorContext(
             runtime.getInfo(),

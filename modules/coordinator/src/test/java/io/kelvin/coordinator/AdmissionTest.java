@@ -10,6 +10,7 @@ import io.kelvin.core.KelvinException;
 import io.kelvin.fakes.FakeLoop;
 import io.kelvin.protocol.MemoryBudget;
 import io.kelvin.protocol.proto.NodeInfo;
+import io.kelvin.protocol.proto.PlanUsage;
 import io.kelvin.protocol.proto.Reservation;
 import io.kelvin.protocol.proto.ReserveMemoryRequest;
 import io.kelvin.protocol.proto.ReserveMemoryResponse;
@@ -206,6 +207,34 @@ class AdmissionTest {
     loop.runFor(6_000);
     admission.applyHeartbeat("n0", List.of());
     assertEquals(0, admission.getReservedBytes("n0"));
+  }
+
+  @Test
+  void memoryThatPlansHaveBorrowedIsNotGranted() {
+    admission.setPlanUsage("n0", PlanUsage.newBuilder().setBorrowedBytes(CAPACITY / 2).build());
+    reserve(createRequest(1, 0, CAPACITY / 3, 1), "a");
+    reserve(createRequest(2, 0, CAPACITY / 3, 1), "a");
+    assertEquals(Set.of(1L), grants.keySet());
+  }
+
+  @Test
+  void requestThatCannotFitBesidePlansGetsLessAndKeepsItForItsNextDriver() {
+    admission.setPlanUsage("n0", PlanUsage.newBuilder().setBorrowedBytes(CAPACITY / 2).build());
+    reserve(createRequest(1, 0, CAPACITY, 1), "a");
+    assertEquals(4, getNodeIds(1).size());
+    assertEquals(CAPACITY / 2, grants.remove(1L).getBytesPerNode());
+
+    admission.setPlanUsage("n0", PlanUsage.getDefaultInstance());
+    reserve(createRequest(1, 0, CAPACITY, 1), "a");
+    assertEquals(CAPACITY / 2, grants.get(1L).getBytesPerNode());
+  }
+
+  @Test
+  void memoryThatAPlanAwaitsGoesOnlyToSmallQueries() {
+    admission.setPlanUsage("n0", PlanUsage.newBuilder().setAwaitedBytes(CAPACITY).build());
+    reserve(createRequest(1, 0, CAPACITY / 2, 1_000), "a");
+    reserve(createRequest(2, 0, 1_000, 1), "b");
+    assertEquals(Set.of(2L), grants.keySet());
   }
 
   private static ReserveMemoryRequest.Builder createRequest(

@@ -5,6 +5,7 @@ import io.kelvin.core.Query;
 import io.kelvin.planner.Decomposition;
 import io.kelvin.planner.HomeAssigner;
 import io.kelvin.planner.Plan;
+import io.kelvin.planner.PlanSize;
 import io.kelvin.planner.Task;
 import io.kelvin.protocol.TaskSets;
 import io.kelvin.protocol.proto.ExecutorCommand;
@@ -24,6 +25,9 @@ import org.roaringbitmap.RoaringBitmap;
  * partials take. A pair is bound to at most one existing partial, so partials stay disjoint.
  */
 final class CoverageLedger {
+  /** A later pass binds tasks without listing any. */
+  private static final int BINDINGS_PER_COMPRESSION = 1 << 19;
+
   private final QueryScope scope;
   private final Query query;
   private final Plan plan;
@@ -34,6 +38,7 @@ final class CoverageLedger {
   private int finishedCount;
   private long finishedPairCount;
   private long pairCount;
+  private long bindingCount;
 
   CoverageLedger(
       QueryScope scope, Query query, Plan plan, Decomposition decomposition, TaskTable tasks) {
@@ -56,6 +61,10 @@ final class CoverageLedger {
       for (int slice : window.get(index).slices()) {
         addPair(firstTask + index, slices.get(slice));
       }
+    }
+    if (firstTask / PlanSize.TASKS_PER_CONTAINER
+        != (firstTask + window.size()) / PlanSize.TASKS_PER_CONTAINER) {
+      slices.forEach(SliceState::compressTaskSets);
     }
     if (tasks.isFullyListed()) {
       for (SliceState slice : slices) {
@@ -154,6 +163,9 @@ final class CoverageLedger {
 
   /** Returns the partial that gets the task's readings for the slice if {@code runner} runs it. */
   Partial bindTask(int task, SliceState slice, Participant runner) {
+    if (++bindingCount % BINDINGS_PER_COMPRESSION == 0) {
+      slices.stream().filter(SliceState::isOpen).forEach(SliceState::compressTaskSets);
+    }
     if (!slice.everBoundTasks.checkedAdd(task)) {
       for (Partial partial : slice.partials) {
         if (partial.boundTasks.contains(task)) {
@@ -240,6 +252,8 @@ final class CoverageLedger {
     slice.partials.clear();
     finishedPairCount += slice.missingTasks.getLongCardinality();
     slice.missingTasks.clear();
+    slice.everBoundTasks.clear();
+    slice.untouchedTasks.runOptimize();
     slice.finishAttempt = null;
     slice.result = result;
     finishedCount++;

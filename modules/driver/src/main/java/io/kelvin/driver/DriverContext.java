@@ -1,6 +1,7 @@
 package io.kelvin.driver;
 
 import io.kelvin.protocol.Leader;
+import io.kelvin.protocol.MemoryLender;
 import io.kelvin.protocol.proto.NodeInfo;
 import io.kelvin.transport.EventLoop;
 import io.kelvin.transport.Transport;
@@ -10,7 +11,8 @@ import java.util.random.RandomGenerator;
 /**
  * The environment of a node's drivers.
  *
- * @param planningThreads runs the planner, which can take too long for the event loop
+ * @param planningThreads runs the planner, which can take too long for the event loop. It has a
+ *     thread for each job; the drivers limit those
  * @param random used on {@code loop} only
  */
 public record DriverContext(
@@ -19,4 +21,5 @@ public record DriverContext(
     Transport transport,
     Leader leader,
     Executor planningThreads,
+    MemoryLender memoryLender,
     RandomGenerator random) {}

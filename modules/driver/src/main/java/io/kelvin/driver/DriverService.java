@@ -1,21 +1,19 @@
 package io.kelvin.driver;
 
 import io.kelvin.core.ErrorCode;
-import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.DriverMethods;
-import io.kelvin.protocol.MemoryBudget;
 import io.kelvin.protocol.proto.DescribeSlicesRequest;
 import io.kelvin.protocol.proto.DescribeSlicesResponse;
 import io.kelvin.protocol.proto.Empty;
 import io.kelvin.protocol.proto.ExplainResponse;
+import io.kelvin.protocol.proto.PlanUsage;
 import io.kelvin.protocol.proto.QuerySpec;
 import io.kelvin.protocol.proto.StartDriverRequest;
 import io.kelvin.protocol.proto.StopDriverRequest;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Starts and stops the drivers that run on one compute node. Confined to the event loop. */
@@ -25,8 +23,7 @@ public final class DriverService {
       CompletableFuture.completedFuture(Empty.getDefaultInstance());
 
   private final DriverContext context;
-  private final Members members;
-  private final PlanMemory planMemory;
+  private final PlanningResources resources;
   private final Map<Long, QueryDriver> drivers = new HashMap<>();
 
   /** Keeps a delayed request from starting an epoch a second time. */
@@ -35,14 +32,17 @@ public final class DriverService {
   /** Registers the {@link DriverMethods} with the context's transport. */
   public DriverService(DriverContext context) {
     this.context = context;
-    members = new Members(context);
-    planMemory = new PlanMemory(new MemoryBudget(context.node().getMemoryBudgetBytes()));
+    resources = PlanningResources.create(context);
     context.transport().register(DriverMethods.START_DRIVER, context.loop(), this::startDriver);
     context.transport().register(DriverMethods.STOP_DRIVER, context.loop(), this::stopDriver);
     context.transport().register(DriverMethods.EXPLAIN, context.loop(), this::explainQuery);
     context
         .transport()
         .register(DriverMethods.DESCRIBE_SLICES, context.loop(), this::describeSlices);
+  }
+
+  public PlanUsage getPlanUsage() {
+    return resources.memory().getUsage();
   }
 
   public int getDriverCount() {
@@ -60,8 +60,7 @@ public final class DriverService {
     if (request.getEpoch() > greatestEpoch) {
       fenceEpoch(queryId, request.getEpoch());
       QueryDriver driver =
-          new QueryDriver(
-              context, members, planMemory, request, stopped -> drivers.remove(queryId, stopped));
+          new QueryDriver(context, resources, request, stopped -> drivers.remove(queryId, stopped));
       drivers.put(queryId, driver);
       driver.start();
     }
@@ -93,14 +92,6 @@ public final class DriverService {
   }
 
   private CompletableFuture<ExplainResponse> explainQuery(QuerySpec spec) {
-    return new QueryPlanning(context, members, spec)
-        .planQuery(null, _ -> true)
-        .thenApply(Optional::orElseThrow)
-        .thenApplyAsync(
-            planner ->
-                ExplainResponse.newBuilder()
-                    .setExplanationJson(Json.write(planner.explainWithForcedStrategies()))
-                    .build(),
-            context.planningThreads());
+    return new QueryExplainer(context, resources, spec).explainQuery();
   }
 }

@@ -35,7 +35,7 @@ final class QueryDriver implements Execution.Listener {
 
   private final DriverContext context;
   private final Members members;
-  private final PlanMemory planMemory;
+
   private final StartDriverRequest request;
   private final Consumer<QueryDriver> onStop;
   private final QueryScope reporting;
@@ -44,7 +44,7 @@ final class QueryDriver implements Execution.Listener {
   private final Map<Integer, SliceResult> unreportedSlices = new TreeMap<>();
   private final QueryPlanning planning;
   private long lastLeaderMillis;
-  private PlanMemory.@Nullable Claim planClaim;
+
   private @Nullable Planner planner;
   private @Nullable Execution execution;
   private String statsJson = "{}";
@@ -55,19 +55,23 @@ final class QueryDriver implements Execution.Listener {
 
   QueryDriver(
       DriverContext context,
-      Members members,
-      PlanMemory planMemory,
+      PlanningResources resources,
       StartDriverRequest request,
       Consumer<QueryDriver> onStop) {
     this.context = context;
-    this.members = members;
-    this.planMemory = planMemory;
+    members = resources.members();
     this.request = request;
     this.onStop = onStop;
     reporting = new QueryScope(context, request.getSpec(), request.getEpoch(), error -> stop());
     running = new QueryScope(context, request.getSpec(), request.getEpoch(), this::finishQuery);
     stats = new QueryStats(context.loop(), request.getEpoch());
-    planning = new QueryPlanning(context, members, request.getSpec());
+    planning =
+        new QueryPlanning(
+            context,
+            resources,
+            request.getSpec(),
+            "query " + request.getSpec().getUser(),
+            this::restartPlanning);
     lastLeaderMillis = running.getMillis();
   }
 
@@ -80,9 +84,7 @@ final class QueryDriver implements Execution.Listener {
   void stop() {
     running.close();
     reporting.close();
-    if (planClaim != null) {
-      planClaim.release();
-    }
+    planning.close();
     onStop.accept(this);
   }
 
@@ -122,26 +124,14 @@ final class QueryDriver implements Execution.Listener {
 
   private void planQuery() {
     awaitPlanning(
-        () ->
-            planning.planQuery(
-                request.hasShape() ? request.getShape() : null, this::tryReservePlan),
+        () -> planning.planQuery(request.hasShape() ? request.getShape() : null),
         planned -> planned.ifPresent(this::startExecution),
         running.getMillis());
   }
 
-  /** If the bytes are not free, planning starts again when they are. */
-  private boolean tryReservePlan(long bytes) {
-    if (planClaim == null && !running.isClosed()) {
-      planClaim =
-          planMemory.claimBytes(
-              request.getSpec().getUser(),
-              bytes,
-              () -> {
-                stats.restartPlanning();
-                running.execute(this::planQuery);
-              });
-    }
-    return planClaim != null && planClaim.isGranted();
+  private void restartPlanning() {
+    stats.restartPlanning();
+    running.execute(this::planQuery);
   }
 
   private <T> void awaitPlanning(
@@ -203,8 +193,8 @@ final class QueryDriver implements Execution.Listener {
           lastLeaderMillis = reporting.getMillis();
           needsFullReport |= response.getNeedsFullReport() && planner != null;
           isReportDue |= needsFullReport && planner != null;
-          if (planClaim != null && response.getMustPlanNow()) {
-            planClaim.grantIfWaiting();
+          if (response.getMustPlanNow()) {
+            planning.expediteClaim();
           }
           if (execution != null) {
             execution.recomputeSlices(response.getLostSlicesList());
@@ -226,7 +216,7 @@ final class QueryDriver implements Execution.Listener {
             .setQueryId(request.getSpec().getQueryId())
             .setEpoch(request.getEpoch())
             .setMissesResponses(reporting.getMillis() - lastLeaderMillis > MAX_UNANSWERED_MILLIS)
-            .setPlanQueuePosition(planClaim == null ? 0 : planClaim.getQueuePosition())
+            .setPlanQueuePosition(planning.getQueuePosition())
             .setStatsJson(statsJson);
     statsJson = "";
     if (planner == null || execution == null) {

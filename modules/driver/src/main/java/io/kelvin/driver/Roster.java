@@ -229,7 +229,7 @@ final class Roster {
     if (firstUnusedGrantMillis == null) {
       firstUnusedGrantMillis = scope.getMillis();
     }
-    long bytes = Math.clamp(grant.getBytesPerNode(), plan.minBytes(), plan.getReservationBytes());
+    long bytes = Math.min(grant.getBytesPerNode(), plan.getReservationBytes());
     openRequest.setReservationBytes(bytes).setDenseBytes(Math.min(bytes, plan.denseBytes()));
     targetCount = Math.max(plan.nodeCount(), grant.getNodesCount());
     int groupCount =

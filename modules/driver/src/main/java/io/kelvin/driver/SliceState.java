@@ -58,6 +58,15 @@ final class SliceState {
             .anyMatch(partial -> RoaringBitmap.intersects(partial.boundTasks, tasks));
   }
 
+  /** Run-length encodes the task sets, as the estimate of a driver's heap assumes. */
+  void compressTaskSets() {
+    possibleTasks.runOptimize();
+    untouchedTasks.runOptimize();
+    missingTasks.runOptimize();
+    everBoundTasks.runOptimize();
+    partials.forEach(partial -> partial.boundTasks.runOptimize());
+  }
+
   SliceProgress describeProgress() {
     SliceProgress.Builder progress =
         SliceProgress.newBuilder().setBlockCount(definition.blockCount());

@@ -2,7 +2,9 @@ package io.kelvin.driver;
 
 import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.proto.AttemptReport;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Records the reports of task attempts in the ledger, and retries what they left missing. */
@@ -24,10 +26,12 @@ record TaskOutcomes(
       retryLater(task, runner);
       return;
     }
+    Set<Integer> untouchedSlices = new HashSet<>(report.getUntouchedSlicesList());
+    Set<Integer> appliedSlices = new HashSet<>(report.getAppliedSlicesList());
     for (Partial binding : attempt.bindings()) {
-      if (report.getUntouchedSlicesList().contains(binding.slice.index)) {
+      if (untouchedSlices.contains(binding.slice.index)) {
         ledger.recordUntouched(task, binding.slice);
-      } else if (report.getAppliedSlicesList().contains(binding.slice.index)) {
+      } else if (appliedSlices.contains(binding.slice.index)) {
         ledger.recordApplied(task, binding);
       }
     }

@@ -1,16 +1,12 @@
 package io.kelvin.driver;
 
+import io.kelvin.planner.PlanSize;
 import io.kelvin.planner.Task;
 import java.util.List;
 import java.util.function.Consumer;
 
 /** Loads the requested windows of a large query, just ahead of the tasks that are running. */
 final class WindowLoader {
-  /** Enough for the time that a window takes to load. */
-  private static final int MIN_QUEUED_COUNT = 4096;
-
-  private static final int MIN_QUEUED_COUNT_PER_CORE = 8;
-
   /** Lists and cuts windows. */
   interface Source {
     /** Calls {@code onLoaded} on the event loop, unless the driver stops first. */
@@ -48,9 +44,12 @@ final class WindowLoader {
     long coreCount = participants.stream().mapToInt(runner -> runner.node.getCoreCount()).sum();
     // Tasks of tiny tiles have many ranges each, so few of them fill the heap.
     long minCount =
-        Math.min(MIN_QUEUED_COUNT, 2 * tasks.estimateTaskCount() / tasks.getWindowCount());
-    if (dispatcher.getQueuedCount() <= Math.max(minCount, MIN_QUEUED_COUNT_PER_CORE * coreCount)) {
+        Math.min(
+            PlanSize.MIN_QUEUED_TASK_COUNT, 2 * tasks.estimateTaskCount() / tasks.getWindowCount());
+    if (dispatcher.getQueuedCount()
+        <= Math.max(minCount, PlanSize.MIN_QUEUED_TASKS_PER_CORE * coreCount)) {
       isLoading = true;
+      tasks.retainTasks(dispatcher::isActive);
       source.loadWindow(window, loaded -> acceptWindow(window, loaded));
     }
   }

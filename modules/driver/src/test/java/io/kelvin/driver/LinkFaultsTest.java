@@ -35,6 +35,7 @@ class LinkFaultsTest {
           new FakeNetwork(loop).connect("driver", loop),
           new SilentLeader(),
           loop,
+          new FakeMemoryLender(0),
           new SplittableRandom(1));
 
   @Test

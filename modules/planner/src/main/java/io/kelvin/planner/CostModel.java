@@ -26,13 +26,19 @@ final class CostModel {
   private final QueryModel model;
   private final Decomposition decomposition;
   private final ClusterProfile cluster;
+  private final PlanningControl control;
   private final long capacityBytes;
   private final long denseBytes;
   private final long largestSliceBytes;
   private final double selectedReadingCount;
   private final double busiestStorageShare;
 
-  CostModel(QueryModel model, Decomposition decomposition, ClusterProfile cluster) {
+  CostModel(
+      QueryModel model,
+      Decomposition decomposition,
+      ClusterProfile cluster,
+      PlanningControl control) {
+    this.control = control;
     this.model = model;
     this.decomposition = decomposition;
     this.cluster = cluster;
@@ -53,7 +59,7 @@ final class CostModel {
     Distribution distribution =
         new Distribution(
             cluster.computeNodeCount, groupCount, Double.POSITIVE_INFINITY, capacityBytes);
-    TrafficEstimator traffic = new TrafficEstimator(model, decomposition, distribution);
+    TrafficEstimator traffic = new TrafficEstimator(model, decomposition, distribution, control);
     long nodeBytes =
         Math.min(capacityBytes, Math.max(getSinglePassBytes(groupCount), traffic.peakNodeBytes));
     return createCandidate(strategy, distribution, traffic, nodeBytes, nodeBytes);
@@ -65,7 +71,7 @@ final class CostModel {
     // A holder of more than half a node's share of the readings would limit the query.
     double hotReadingCount = selectedReadingCount / (2.0 * nodeCount);
     Distribution distribution = new Distribution(nodeCount, groupCount, hotReadingCount, limit);
-    TrafficEstimator traffic = new TrafficEstimator(model, decomposition, distribution);
+    TrafficEstimator traffic = new TrafficEstimator(model, decomposition, distribution, control);
     double peakBytes = (double) traffic.peakNodeBytes;
     double slackBytes =
         Math.clamp(

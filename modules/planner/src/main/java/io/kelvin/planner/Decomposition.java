@@ -20,8 +20,10 @@ public record Decomposition(
     SectionTable sections, PlanShape shape, long blockBytes, List<Slice> slices, List<Task> tasks) {
 
   /** Cuts the output into slices and the input into tasks, and sets the shape's plan hash. */
-  public static Decomposition create(QueryModel model, SectionTable sections, PlanShape shape) {
-    SectionFootprints footprints = measureFootprints(model, sections, shape);
+  public static Decomposition create(
+      QueryModel model, SectionTable sections, PlanShape shape, PlanningControl control) {
+    PlanningControl windowControl = reserveWindow(model, sections, shape, control);
+    SectionFootprints footprints = measureFootprints(model, sections, shape, windowControl);
     long cellsPerBlock = BlockLayouts.create(model.query().grid(), shape).getCellsPerBlock();
     long blockBytes = cellsPerBlock * model.accumulator().getBytesPerCell();
     double scale = sections.getScale();
@@ -30,8 +32,9 @@ public record Decomposition(
       // A later window can touch a block that the first one does not.
       readingCounts = Arrays.stream(readingCounts).map(count -> scale * count + 1).toArray();
     }
-    List<Slice> slices = cutSlices(model.query(), readingCounts, blockBytes, shape);
-    List<Task> tasks = new TaskCutter(sections, footprints, slices, shape).cutTasks();
+    List<Slice> slices = cutSlices(model.query(), readingCounts, blockBytes, shape, windowControl);
+    List<Task> tasks =
+        new TaskCutter(sections, footprints, slices, shape, windowControl).cutTasks();
     long planHash = computeHash(model, sections, shape, slices, tasks);
     PlanShape fixedShape =
         shape.toBuilder().setWindowPageCount(sections.getPageCount()).setPlanHash(planHash).build();
@@ -43,9 +46,11 @@ public record Decomposition(
   }
 
   /** Returns the tasks of one window. */
-  public List<Task> cutTasks(QueryModel model, SectionTable window) {
-    SectionFootprints footprints = measureFootprints(model, window, shape);
-    return new TaskCutter(window, footprints, slices, shape).cutTasks();
+  List<Task> cutTasks(QueryModel model, SectionTable window, PlanningControl control) {
+    PlanningControl windowControl = reserveWindow(model, window, shape, control);
+    windowControl.reserveBytes(slices.size() * PlanSize.BYTES_PER_PLANNED_SLICE);
+    SectionFootprints footprints = measureFootprints(model, window, shape, windowControl);
+    return new TaskCutter(window, footprints, slices, shape, windowControl).cutTasks();
   }
 
   public long getDenseBytes() {
@@ -56,16 +61,33 @@ public record Decomposition(
     return slices.stream().mapToLong(Slice::denseBytes).max().orElse(0);
   }
 
+  /** Reserves the arrays per section and block, and returns a control for the bytes beyond them. */
+  private static PlanningControl reserveWindow(
+      QueryModel model, SectionTable sections, PlanShape shape, PlanningControl control) {
+    long windowBytes =
+        sections.getSectionCount() * PlanSize.BYTES_PER_SECTION
+            + BlockLayouts.create(model.query().grid(), shape).getBlockCount()
+                * PlanSize.BYTES_PER_BLOCK;
+    control.reserveBytes(windowBytes);
+    return control.mapBytes(bytes -> windowBytes + bytes);
+  }
+
   private static SectionFootprints measureFootprints(
-      QueryModel model, SectionTable sections, PlanShape shape) {
+      QueryModel model, SectionTable sections, PlanShape shape, PlanningControl control) {
     return new SectionFootprints(
         sections,
         BlockLayouts.create(model.query().grid(), shape),
-        model.query().isEnabled(Optimization.TASK_LOCALITY));
+        model.query().isEnabled(Optimization.TASK_LOCALITY),
+        shape,
+        control);
   }
 
   private static List<Slice> cutSlices(
-      Query query, double[] readingCounts, long blockBytes, PlanShape shape) {
+      Query query,
+      double[] readingCounts,
+      long blockBytes,
+      PlanShape shape,
+      PlanningControl control) {
     boolean skipsEmptyBlocks =
         query.isEnabled(Optimization.SPARSE_REPLICAS)
             && query.isEnabled(Optimization.EQUAL_WORK_SLICES);
@@ -81,6 +103,7 @@ public record Decomposition(
           usedBlockCount >= shape.getSliceBlockCount()
               || readingCount + readingCounts[block] > (double) shape.getSliceReadingCount();
       if (usedBlockCount > 0 && isFull) {
+        control.reserveBytes((slices.size() + 1) * PlanSize.BYTES_PER_PLANNED_SLICE);
         slices.add(
             new Slice(firstBlock, block - firstBlock, usedBlockCount * blockBytes, readingCount));
         firstBlock = block;

@@ -38,7 +38,10 @@ public final class HomeAssigner {
    * @param freeBytes the memory that each node has for slices
    */
   public int[] assignHomes(int firstSlice, long[] freeBytes) {
-    int[] homes = new int[sliceBytes.length - firstSlice];
+    int[] homes =
+        new int
+            [countCandidates(
+                firstSlice, Arrays.stream(freeBytes).map(bytes -> Math.max(0, bytes)).sum())];
     homes = Arrays.copyOf(homes, fillNodes(firstSlice, freeBytes, Double.MAX_VALUE, homes));
     double high = Arrays.stream(sliceWork, firstSlice, firstSlice + homes.length).sum() + 1;
     double low = high / (2 * freeBytes.length + 1);
@@ -52,6 +55,17 @@ public final class HomeAssigner {
     }
     fillNodes(firstSlice, freeBytes, high, homes);
     return homes;
+  }
+
+  /**
+   * Returns the number of slices from {@code firstSlice}, up to the first that exceeds the memory.
+   */
+  private int countCandidates(int firstSlice, long totalFreeBytes) {
+    int endSlice = firstSlice;
+    for (long bytes = 0; endSlice < sliceBytes.length && bytes <= totalFreeBytes; endSlice++) {
+      bytes += sliceBytes[endSlice];
+    }
+    return endSlice - firstSlice;
   }
 
   /** Returns the group of the node with the given index. Groups are consecutive nodes. */

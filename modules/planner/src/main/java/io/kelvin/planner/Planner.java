@@ -18,13 +18,18 @@ public final class Planner {
   private final Candidate chosen;
   private final CostModel costModel;
   private final List<Candidate> autoCandidates;
+  private final long driverBytes;
 
-  /** Plans with {@code earlierShape} if an earlier driver has fixed one. */
+  /**
+   * Plans with {@code earlierShape} if an earlier driver has fixed one. Throws REFUSED if no driver
+   * could hold the plan.
+   */
   public Planner(
       QueryModel model,
       SectionTable sections,
       ClusterProfile cluster,
-      @Nullable PlanShape earlierShape) {
+      @Nullable PlanShape earlierShape,
+      PlanningControl control) {
     this.model = model;
     this.cluster = cluster;
     PlanShape shape =
@@ -32,9 +37,9 @@ public final class Planner {
             ? earlierShape
             : ShapeChooser.chooseShape(
                 model, sections.extrapolateCount(sections.getReadingCount()), cluster);
-    WindowSize.checkWindow(sections, shape, cluster.budget);
-    decomposition = Decomposition.create(model, sections, shape);
-    costModel = new CostModel(model, decomposition, cluster);
+    long fixedBytes = PlanSize.estimateFixedBytes(model.spec());
+    decomposition = Decomposition.create(model, sections, shape, limitControl(control, fixedBytes));
+    costModel = new CostModel(model, decomposition, cluster, control);
     if (model.query().strategy() == Strategy.AUTO) {
       PlanSearch search = new PlanSearch(costModel, cluster);
       chosen = search.findBestCandidate();
@@ -43,6 +48,27 @@ public final class Planner {
       chosen = evaluateForced(model.query().strategy());
       autoCandidates = List.of();
     }
+    driverBytes =
+        PlanSize.checkBytes(
+            fixedBytes + PlanSize.estimateDriverBytes(model, decomposition, chosen.plan(), cluster),
+            cluster.budget);
+  }
+
+  /**
+   * Returns the most heap that a driver takes for this plan, if later windows are like the first.
+   */
+  public long getDriverBytes() {
+    return driverBytes;
+  }
+
+  /** Returns the tasks of one window. It reserves the bytes of the whole driver meanwhile. */
+  public List<Task> cutWindow(SectionTable window, PlanningControl control) {
+    long otherBytes = driverBytes - PlanSize.estimateCuttingBytes(decomposition);
+    return decomposition.cutTasks(model, window, limitControl(control, otherBytes));
+  }
+
+  private PlanningControl limitControl(PlanningControl control, long otherBytes) {
+    return control.mapBytes(bytes -> PlanSize.checkBytes(otherBytes + bytes, cluster.budget));
   }
 
   public QueryModel getModel() {

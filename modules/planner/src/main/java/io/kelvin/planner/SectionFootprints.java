@@ -3,6 +3,7 @@ package io.kelvin.planner;
 import io.kelvin.core.BlockLayout;
 import io.kelvin.core.Bounds;
 import io.kelvin.core.Grid;
+import io.kelvin.protocol.proto.PlanShape;
 import java.util.Arrays;
 
 /**
@@ -47,7 +48,12 @@ final class SectionFootprints {
   private double selectedDegrees;
 
   /** Orders the sections along the block curve, or keeps the catalog's order. */
-  SectionFootprints(SectionTable sections, BlockLayout layout, boolean sortsAlongCurve) {
+  SectionFootprints(
+      SectionTable sections,
+      BlockLayout layout,
+      boolean sortsAlongCurve,
+      PlanShape shape,
+      PlanningControl control) {
     this.sections = sections;
     this.layout = layout;
     grid = layout.grid();
@@ -61,7 +67,12 @@ final class SectionFootprints {
     for (int section = 0; section < centerBlocks.length; section++) {
       boolean isSelected = measureExtent(section);
       centerBlocks[section] = isSelected ? blockOfRaster[findCenter(section)] : -1;
-      if (isSelected) {
+    }
+    // The visits can take minutes, so a plan that is certain to be too large ends before them.
+    control.reserveBytes(countMinPairs(shape) * PlanSize.BYTES_PER_PAIR);
+    for (int section = 0; section < centerBlocks.length; section++) {
+      if (centerBlocks[section] >= 0) {
+        control.checkCancelled();
         visitBlocks(section, 1, accumulate);
       }
     }
@@ -70,6 +81,24 @@ final class SectionFootprints {
       blockReadingCounts[blockOfRaster[index]] = rasterCounts[index];
     }
     order = sortSections(sortsAlongCurve);
+  }
+
+  /**
+   * Returns a lower bound of the (task, slice) pairs: a task reaches each slice of its sections.
+   */
+  private long countMinPairs(PlanShape shape) {
+    double pairCount = 0;
+    for (int section = 0; section < centerBlocks.length; section++) {
+      if (centerBlocks[section] >= 0) {
+        double work =
+            (double) (sections.getReadingCount(section) + TaskCutter.RANGE_OVERHEAD_READINGS);
+        pairCount +=
+            Math.min(1, work / (double) shape.getTaskReadingCount())
+                * (double) Math.min(countBlocks(section), blockOfRaster.length)
+                / Math.max(1, shape.getSliceBlockCount());
+      }
+    }
+    return (long) pairCount;
   }
 
   /** Returns an estimate per block, which is 0 only if no section can touch the block. */

@@ -14,12 +14,15 @@ final class TaskCutter {
   private final SectionTable sections;
   private final SectionFootprints footprints;
   private final PlanShape shape;
+  private final PlanningControl control;
   private final long taskReadingCount;
   private final @Nullable SharedScanOrder sharedOrder;
   private final int[] sliceOfBlock;
   private final Task.Tile[] tiles;
   private final List<Task> tasks = new ArrayList<>();
   private final SectionFootprints.BlockVisitor addToTask = this::addBlockReadings;
+
+  private long reservedBytes;
 
   // The task being built.
   private final List<Task.ChunkRange> ranges = new ArrayList<>();
@@ -35,7 +38,13 @@ final class TaskCutter {
   private int lastPosition;
 
   TaskCutter(
-      SectionTable sections, SectionFootprints footprints, List<Slice> slices, PlanShape shape) {
+      SectionTable sections,
+      SectionFootprints footprints,
+      List<Slice> slices,
+      PlanShape shape,
+      PlanningControl control) {
+    this.control = control;
+    reservedBytes = slices.size() * PlanSize.BYTES_PER_PLANNED_SLICE;
     this.sections = sections;
     this.footprints = footprints;
     this.shape = shape;
@@ -86,6 +95,7 @@ final class TaskCutter {
   }
 
   private void addRange(int position, int section, int chunkOffset, int chunkCount) {
+    control.checkCancelled();
     double share = (double) chunkCount / sections.getChunkCount(section);
     double readingCount = share * (double) sections.getReadingCount(section);
     Task.Tile tile = tiles[sections.getTile(section)];
@@ -181,6 +191,8 @@ final class TaskCutter {
       sliceReadingCounts[slice] += rasterReadingCounts[rasterIndex];
       rasterReadingCounts[rasterIndex] = 0;
     }
+    reservedBytes += PlanSize.BYTES_PER_TASK + sliceCount * PlanSize.BYTES_PER_PAIR;
+    control.reserveBytes(reservedBytes);
     int[] slices = Arrays.copyOf(touchedBlocks, sliceCount);
     Arrays.sort(slices);
     return slices;

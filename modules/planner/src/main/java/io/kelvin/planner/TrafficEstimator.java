@@ -22,6 +22,9 @@ final class TrafficEstimator {
   static final int MIN_SAMPLE_COUNT = 8192;
   private static final int MIN_SAMPLES_PER_SLICE = 8;
 
+  /** Of twice as many passes or more, only an even sample is placed. */
+  private static final int MIN_PASS_SAMPLE_COUNT = 64;
+
   /**
    * The choices that an estimate is made for.
    *
@@ -50,6 +53,7 @@ final class TrafficEstimator {
   int peakHolderCount;
 
   private final QueryModel model;
+  private final PlanningControl control;
   private final List<Slice> slices;
   private final List<Task> tasks;
   private final Distribution distribution;
@@ -60,8 +64,14 @@ final class TrafficEstimator {
 
   private final double blockBytes;
   private final int[] groups;
+  private final double[] taskReadingCounts;
 
-  TrafficEstimator(QueryModel model, Decomposition decomposition, Distribution distribution) {
+  TrafficEstimator(
+      QueryModel model,
+      Decomposition decomposition,
+      Distribution distribution,
+      PlanningControl control) {
+    this.control = control;
     this.model = model;
     this.distribution = distribution;
     slices = decomposition.slices();
@@ -76,6 +86,8 @@ final class TrafficEstimator {
                 .mapToObj(index -> allTasks.get(index * stride))
                 .toList();
     taskWeight = stride * decomposition.sections().getScale();
+    taskReadingCounts =
+        tasks.stream().mapToDouble(task -> sumReadings(task, 0, task.slices().length)).toArray();
     combines = model.isCombinable();
     blockBytes = (double) decomposition.blockBytes();
     int nodeCount = distribution.nodeCount();
@@ -86,11 +98,47 @@ final class TrafficEstimator {
     Arrays.fill(
         freeBytes, Math.max(distribution.maxNodeBytes(), decomposition.getLargestSliceBytes()));
     HomeAssigner assigner = new HomeAssigner(model.query(), slices);
+    long minPassCount = decomposition.getDenseBytes() / Math.max(1, freeBytes[0]) / nodeCount;
+    long passStride = Math.max(1, minPassCount / MIN_PASS_SAMPLE_COUNT);
+    int placedCount = 0;
     for (int first = 0; first < slices.size(); passCount++) {
-      Pass pass = new Pass(first, assigner.assignHomes(first, freeBytes));
-      pass.placeTasks();
-      first += pass.homes.length;
+      control.checkCancelled();
+      int[] homes = assigner.assignHomes(first, freeBytes);
+      if (passCount % passStride == 0) {
+        new Pass(first, homes).placeTasks();
+        placedCount++;
+      }
+      first += homes.length;
     }
+    scaleSums((double) passCount / placedCount);
+  }
+
+  private void scaleSums(double factor) {
+    taskCount *= factor;
+    rangeCount *= factor;
+    bindingCount *= factor;
+    messageCount *= factor;
+    scannedReadingCount *= factor;
+    touchedBytes *= factor;
+    replicaBytes *= factor;
+    shuffledBytes *= factor;
+    mergedBytes *= factor;
+    peakShuffledBytes *= factor;
+    peakMergedBytes *= factor;
+  }
+
+  /** Returns the position of the first of the task's slices that is at least {@code slice}. */
+  private static int findPosition(Task task, int slice) {
+    int position = Arrays.binarySearch(task.slices(), slice);
+    return position >= 0 ? position : -position - 1;
+  }
+
+  private static double sumReadings(Task task, int start, int end) {
+    double sum = 0;
+    for (int index = start; index < end; index++) {
+      sum += task.sliceReadingCounts()[index];
+    }
+    return sum;
   }
 
   /** The placement of the slices that are open at the same time. */
@@ -123,7 +171,7 @@ final class TrafficEstimator {
       double[] readingCounts = new double[tasks.size()];
       double[] queuedCounts = new double[groups.length];
       for (int index = 0; index < readingCounts.length; index++) {
-        readingCounts[index] = estimateScannedReadings(tasks.get(index));
+        readingCounts[index] = estimateScannedReadings(index);
         queuedCounts[findHome(index)] += readingCounts[index];
       }
       double meanLoad = Arrays.stream(queuedCounts).average().orElseThrow();
@@ -167,7 +215,8 @@ final class TrafficEstimator {
     }
 
     /** A task on the border of a pass skips the chunks that lie outside it. */
-    private double estimateScannedReadings(Task task) {
+    private double estimateScannedReadings(int taskIndex) {
+      Task task = tasks.get(taskIndex);
       int[] taskSlices = task.slices();
       int first = taskSlices[0] - firstSlice;
       int last = taskSlices[taskSlices.length - 1] - firstSlice;
@@ -176,30 +225,24 @@ final class TrafficEstimator {
       }
       double share = 1;
       if (first < 0 || last >= homes.length) {
-        double inside = 0;
-        double total = 0;
-        for (int index = 0; index < taskSlices.length; index++) {
-          total += task.sliceReadingCounts()[index];
-          inside += isInPass(taskSlices[index]) ? task.sliceReadingCounts()[index] : 0;
-        }
-        share = inside == 0 ? 0 : Math.sqrt(inside / total);
+        double inside =
+            sumReadings(
+                task,
+                findPosition(task, firstSlice),
+                findPosition(task, firstSlice + homes.length));
+        share = inside == 0 ? 0 : Math.sqrt(inside / taskReadingCounts[taskIndex]);
       }
       return share * (double) Math.max(1, task.readingCount());
     }
 
-    private boolean isInPass(int slice) {
-      return slice >= firstSlice && slice < firstSlice + homes.length;
-    }
-
     private void placeTask(Task task, int node) {
+      control.checkCancelled();
       taskCount += taskWeight;
       rangeCount += taskWeight * task.ranges().size();
       int rowBytes = model.accumulator().getRowBytes();
       int lastReceiver = node;
-      for (int index = 0; index < task.slices().length; index++) {
-        if (!isInPass(task.slices()[index])) {
-          continue;
-        }
+      int end = findPosition(task, firstSlice + homes.length);
+      for (int index = findPosition(task, firstSlice); index < end; index++) {
         int offset = task.slices()[index] - firstSlice;
         double readingCount = task.sliceReadingCounts()[index];
         double bytes = task.sliceBlockCounts()[index] * blockBytes;

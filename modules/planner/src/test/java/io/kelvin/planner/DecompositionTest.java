@@ -87,7 +87,7 @@ class DecompositionTest {
     }
 
     Decomposition decompose() {
-      return Decomposition.create(model, sections, shape);
+      return Decomposition.create(model, sections, shape, PlanningControl.UNLIMITED);
     }
   }
 
@@ -154,7 +154,11 @@ class DecompositionTest {
     for (int nodeCount : new int[] {1, 37}) {
       Planner planner =
           new Planner(
-              example.model(), example.sections(), createCluster(nodeCount, 256 * MIB), shape);
+              example.model(),
+              example.sections(),
+              createCluster(nodeCount, 256 * MIB),
+              shape,
+              PlanningControl.UNLIMITED);
       assertEquals(shape, planner.getDecomposition().shape());
       assertTrue(planner.getPlan().prediction().seconds() > 0);
     }
@@ -188,12 +192,15 @@ class DecompositionTest {
             .setSliceReadingCount(1L << 24)
             .setSliceBlockCount(4);
     Decomposition first =
-        Decomposition.create(model, firstWindow, shape.setTaskRowCount(1 << 18).build());
+        Decomposition.create(
+            model, firstWindow, shape.setTaskRowCount(1 << 18).build(), PlanningControl.UNLIMITED);
     Decomposition second =
-        Decomposition.create(model, firstWindow, shape.setTaskRowCount(1 << 20).build());
+        Decomposition.create(
+            model, firstWindow, shape.setTaskRowCount(1 << 20).build(), PlanningControl.UNLIMITED);
 
     assertNotEquals(
-        first.cutTasks(model, laterWindow).size(), second.cutTasks(model, laterWindow).size());
+        first.cutTasks(model, laterWindow, PlanningControl.UNLIMITED).size(),
+        second.cutTasks(model, laterWindow, PlanningControl.UNLIMITED).size());
     assertNotEquals(first.shape().getPlanHash(), second.shape().getPlanHash());
   }
 
@@ -243,7 +250,7 @@ class DecompositionTest {
             .setSliceReadingCount(1L << 24)
             .setSliceBlockCount(4);
     SharedScanOrder.chooseRegions(model.query().grid(), shape);
-    return Decomposition.create(model, sections, shape.build()).tasks();
+    return Decomposition.create(model, sections, shape.build(), PlanningControl.UNLIMITED).tasks();
   }
 
   @Test
@@ -252,7 +259,12 @@ class DecompositionTest {
         QueryModel.create(createSpec("\"bbox\": [0, 0, 16, 8], \"grid\": {\"resolution\": 1}"));
     SectionTable sections = createSections(1, _ -> createBox(7, 6, 4));
     double[] counts =
-        new SectionFootprints(sections, new BlockLayout(model.query().grid(), 3, 3, 1), true)
+        new SectionFootprints(
+                sections,
+                new BlockLayout(model.query().grid(), 3, 3, 1),
+                true,
+                PlanShape.getDefaultInstance(),
+                PlanningControl.UNLIMITED)
             .getBlockReadingCounts();
     assertArrayEquals(new double[] {CHUNK_READINGS / 8.0, CHUNK_READINGS * 3 / 8.0}, counts, 0.1);
   }

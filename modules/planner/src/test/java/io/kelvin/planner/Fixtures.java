@@ -115,6 +115,6 @@ final class Fixtures {
   }
 
   static Planner planQuery(QuerySpec spec, SectionTable sections, ClusterProfile cluster) {
-    return new Planner(QueryModel.create(spec), sections, cluster, null);
+    return new Planner(QueryModel.create(spec), sections, cluster, null, PlanningControl.UNLIMITED);
   }
 }

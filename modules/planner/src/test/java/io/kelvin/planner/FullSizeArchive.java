@@ -64,7 +64,7 @@ final class FullSizeArchive {
     while (pages.size() < Math.min(pageCount, windowPageCount)) {
       pages.add(createPage(tileCount, pageCount, random));
     }
-    return new Planner(model, new SectionTable(pages), cluster, null);
+    return new Planner(model, new SectionTable(pages), cluster, null, PlanningControl.UNLIMITED);
   }
 
   private static VariableInfo createVariable(String name, double bytesPerReading) {

@@ -10,6 +10,9 @@ public record MemoryBudget(long totalBytes) {
   /** The task pool holds the input of at least this many tasks per core. */
   public static final int TASKS_PER_CORE = 4;
 
+  /** The heap beyond the budget that a node has for small plans, and again for large ones. */
+  public static final long PLAN_ALLOWANCE_BYTES = 4L << 20;
+
   private static final long AMPLE_BUFFER_BYTES = 128L << 20;
   private static final int MIN_FETCH_COUNT = 4;
   private static final int MAX_FETCH_COUNT = 32;
@@ -26,6 +29,16 @@ public record MemoryBudget(long totalBytes) {
     return totalBytes
         - bufferBytes
         - Math.clamp(bufferBytes - SMALL_BUFFER_BYTES, 0, bufferBytes / 2);
+  }
+
+  /** Returns how much of the accumulators' memory all plans together may borrow. */
+  public long getMaxPlanLoanBytes() {
+    return getAccumulatorBytes() / 8 * 7;
+  }
+
+  /** Returns the size of the largest plan. */
+  public long getMaxPlanBytes() {
+    return PLAN_ALLOWANCE_BYTES + getMaxPlanLoanBytes();
   }
 
   /** Returns the size of all pools together. About half is on the heap and half is direct. */

@@ -18,6 +18,7 @@ import io.kelvin.fakes.FakeRaftGroup;
 import io.kelvin.protocol.BlobMethods;
 import io.kelvin.protocol.ExecutorMethods;
 import io.kelvin.protocol.LeaderMethods;
+import io.kelvin.protocol.MemoryLender;
 import io.kelvin.protocol.proto.AttemptReport;
 import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.Command;
@@ -188,7 +189,8 @@ public final class LargeCatalogBenchmark {
             .build();
     Transport transport = network.connect(nodeId, loop);
     LeaderClient leader = new LeaderClient(transport, loop, List.of(LEADER_ADDRESS));
-    new DriverService(new DriverContext(info, loop, transport, leader, loop, random));
+    new DriverService(
+        new DriverContext(info, loop, transport, leader, loop, new UnlimitedLender(), random));
     transport.register(
         ExecutorMethods.OPEN_QUERY,
         loop,
@@ -205,6 +207,17 @@ public final class LargeCatalogBenchmark {
           return respondAfter(TASK_MILLIS, response);
         });
     sendHeartbeats(info, transport);
+  }
+
+  /** The stub executors have no accumulators. */
+  private static final class UnlimitedLender implements MemoryLender {
+    @Override
+    public boolean tryBorrowBytes(long bytes) {
+      return true;
+    }
+
+    @Override
+    public void returnBytes(long bytes) {}
   }
 
   private SyncResponse runCommands(SyncRequest request, long firstReportIndex) {

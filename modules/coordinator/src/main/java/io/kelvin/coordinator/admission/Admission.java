@@ -2,7 +2,9 @@ package io.kelvin.coordinator.admission;
 
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.MemoryBudget;
 import io.kelvin.protocol.proto.NodeInfo;
+import io.kelvin.protocol.proto.PlanUsage;
 import io.kelvin.protocol.proto.Reservation;
 import io.kelvin.protocol.proto.ReserveMemoryRequest;
 import io.kelvin.protocol.proto.ReserveMemoryResponse;
@@ -141,6 +143,11 @@ public final class Admission {
     reservations.applyHeartbeat(nodeId, activeReservations, loop.getMillis());
   }
 
+  /** Takes what a heartbeat says of the node's plans, whose memory is not granted to queries. */
+  public void setPlanUsage(String nodeId, PlanUsage usage) {
+    reservations.setPlanUsage(nodeId, usage);
+  }
+
   public void removeNode(String nodeId) {
     reservations.removeNode(nodeId);
   }
@@ -195,7 +202,10 @@ public final class Admission {
         ReserveMemoryResponse.newBuilder().setBytesPerNode(Long.MAX_VALUE);
     for (NodeInfo node : liveNodes) {
       long bytes = reservations.getHeldBytes(node.getNodeId(), queryId);
-      if (bytes >= MemoryPool.getMinBytes(waiter.request)) {
+      // Beside plans, the earlier grant may have been as small as this.
+      MemoryBudget budget = new MemoryBudget(node.getMemoryBudgetBytes());
+      long leastCapacityBytes = budget.getAccumulatorBytes() - budget.getMaxPlanLoanBytes();
+      if (bytes >= Math.min(MemoryPool.getMinBytes(waiter.request), leastCapacityBytes)) {
         grant.addNodes(node).setBytesPerNode(Math.min(grant.getBytesPerNode(), bytes));
       }
     }
@@ -224,6 +234,7 @@ public final class Admission {
         refuseRequest(waiter, pool, replies);
         continue;
       }
+      request = pool.fitBesidePlans(request);
       long durationMillis = toDurationMillis(request.getPredictedCoreSeconds(), coreCount);
       boolean mayBackfill =
           nowMillis + durationMillis < backfillHorizonMillis

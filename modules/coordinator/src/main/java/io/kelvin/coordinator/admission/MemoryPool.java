@@ -2,11 +2,13 @@ package io.kelvin.coordinator.admission;
 
 import io.kelvin.protocol.MemoryBudget;
 import io.kelvin.protocol.proto.NodeInfo;
+import io.kelvin.protocol.proto.PlanUsage;
 import io.kelvin.protocol.proto.ReserveMemoryRequest;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +33,12 @@ final class MemoryPool {
     /** The number of earlier nodes on the same host, whose links and cores this one shares. */
     private final int indexOnHost;
 
+    private final long idleCapacityBytes;
+
+    /** Excludes what plans have borrowed. */
     private final long capacityBytes;
+
+    private final long awaitedPlanBytes;
     private long freeBytes;
     private long preReservedBytes;
     private int queryCount;
@@ -39,13 +46,17 @@ final class MemoryPool {
     private Node(NodeInfo info, int indexOnHost, ReservationTable reservations) {
       this.info = info;
       this.indexOnHost = indexOnHost;
-      capacityBytes = new MemoryBudget(info.getMemoryBudgetBytes()).getAccumulatorBytes();
+      PlanUsage plans = reservations.getPlanUsage(info.getNodeId());
+      idleCapacityBytes = new MemoryBudget(info.getMemoryBudgetBytes()).getAccumulatorBytes();
+      capacityBytes = idleCapacityBytes - plans.getBorrowedBytes();
+      awaitedPlanBytes = plans.getAwaitedBytes();
       freeBytes = capacityBytes - reservations.getReservedBytes(info.getNodeId());
       queryCount = reservations.getQueryCount(info.getNodeId());
     }
 
-    private long getAvailableBytes(boolean mayBackfill) {
-      return Math.max(0, mayBackfill ? freeBytes : freeBytes - preReservedBytes);
+    private long getAvailableBytes(boolean mayBackfill, boolean isSmall) {
+      return Math.max(
+          0, freeBytes - (mayBackfill ? 0 : preReservedBytes) - (isSmall ? 0 : awaitedPlanBytes));
     }
 
     private double getLoad() {
@@ -55,6 +66,7 @@ final class MemoryPool {
 
   private final List<Node> nodes = new ArrayList<>();
   private final long[] ascendingCapacities;
+  private final LongSummaryStatistics idleCapacities;
 
   MemoryPool(List<NodeInfo> infos, ReservationTable reservations) {
     Map<String, Integer> hostNodeCounts = new HashMap<>();
@@ -63,6 +75,7 @@ final class MemoryPool {
       nodes.add(new Node(info, indexOnHost, reservations));
     }
     ascendingCapacities = nodes.stream().mapToLong(node -> node.capacityBytes).sorted().toArray();
+    idleCapacities = nodes.stream().mapToLong(node -> node.idleCapacityBytes).summaryStatistics();
   }
 
   int getCoreCount() {
@@ -78,7 +91,18 @@ final class MemoryPool {
 
   /** Returns the most bytes per node that the request could get on an idle cluster. */
   long getMaxBytes(ReserveMemoryRequest request) {
-    return ascendingCapacities[request.getNodeCount() == 0 ? 0 : nodes.size() - 1];
+    return request.getNodeCount() == 0 ? idleCapacities.getMin() : idleCapacities.getMax();
+  }
+
+  /**
+   * Lowers a request that cannot fit beside the nodes' plans, so that it runs in more passes. It
+   * must not wait for them, because they may be waiting for it, or be its own.
+   */
+  ReserveMemoryRequest fitBesidePlans(ReserveMemoryRequest request) {
+    long maxBytes = ascendingCapacities[request.getNodeCount() == 0 ? 0 : nodes.size() - 1];
+    return getMinBytes(request) <= maxBytes
+        ? request
+        : request.toBuilder().setBytesPerNode(maxBytes).setMinBytesPerNode(maxBytes).build();
   }
 
   /** Returns the node count of a full grant. */
@@ -99,7 +123,7 @@ final class MemoryPool {
 
   /** Returns whether the request fits in the headroom that others leave on an idle node. */
   boolean isSmall(ReserveMemoryRequest request) {
-    return request.getBytesPerNode() <= ascendingCapacities[0] / HEADROOM_DIVISOR;
+    return request.getBytesPerNode() <= idleCapacities.getMin() / HEADROOM_DIVISOR;
   }
 
   private long subtractHeadroom(ReserveMemoryRequest request, long bytes) {
@@ -111,7 +135,9 @@ final class MemoryPool {
 
   /** Returns the bytes that are available on each of the nodes that a full grant would take. */
   long getAvailableBytes(ReserveMemoryRequest request) {
-    return sortByAvailableBytes(false).get(getFullNodeCount(request) - 1).getAvailableBytes(false);
+    return sortByAvailableBytes(false, isSmall(request))
+        .get(getFullNodeCount(request) - 1)
+        .getAvailableBytes(false, isSmall(request));
   }
 
   /** Returns the grant with the least slowdown that fits now, or null if none does. */
@@ -119,12 +145,13 @@ final class MemoryPool {
       ReserveMemoryRequest request, String driverNodeId, boolean mayBackfill) {
     int fullCount = getFullNodeCount(request);
     long fullBytes = getFullBytes(request);
-    List<Node> sorted = sortByAvailableBytes(mayBackfill);
+    boolean isSmall = isSmall(request);
+    List<Node> sorted = sortByAvailableBytes(mayBackfill, isSmall);
     int bestCount = 0;
     long bestBytes = 0;
     double bestSlowdown = Double.POSITIVE_INFINITY;
     for (int count = request.getNodeCount() == 0 ? fullCount : 1; count <= fullCount; count++) {
-      long availableBytes = sorted.get(count - 1).getAvailableBytes(mayBackfill);
+      long availableBytes = sorted.get(count - 1).getAvailableBytes(mayBackfill, isSmall);
       long bytes = Math.min(fullBytes, subtractHeadroom(request, availableBytes));
       if (bytes < getMinBytes(request)) {
         break;
@@ -145,7 +172,7 @@ final class MemoryPool {
     // The driver's node comes first, so that a one-node query makes no calls between compute nodes.
     List<Node> chosen =
         sorted.stream()
-            .filter(node -> node.getAvailableBytes(mayBackfill) >= bytes)
+            .filter(node -> node.getAvailableBytes(mayBackfill, isSmall) >= bytes)
             .sorted(
                 Comparator.comparing((Node node) -> !node.info.getNodeId().equals(driverNodeId))
                     .thenComparingDouble(Node::getLoad)
@@ -165,15 +192,15 @@ final class MemoryPool {
   /** Withholds a full grant's memory from the requests that follow in the queue. */
   void preReserveMemory(ReserveMemoryRequest request) {
     long bytes = getFullBytes(request);
-    sortByAvailableBytes(false).stream()
+    sortByAvailableBytes(false, isSmall(request)).stream()
         .filter(node -> node.capacityBytes >= bytes)
         .limit(getFullNodeCount(request))
         .forEach(node -> node.preReservedBytes += bytes);
   }
 
-  private List<Node> sortByAvailableBytes(boolean mayBackfill) {
+  private List<Node> sortByAvailableBytes(boolean mayBackfill, boolean isSmall) {
     List<Node> sorted = new ArrayList<>(nodes);
-    sorted.sort(Comparator.comparingLong(node -> -node.getAvailableBytes(mayBackfill)));
+    sorted.sort(Comparator.comparingLong(node -> -node.getAvailableBytes(mayBackfill, isSmall)));
     return sorted;
   }
 }

@@ -1,5 +1,6 @@
 package io.kelvin.coordinator.admission;
 
+import io.kelvin.protocol.proto.PlanUsage;
 import io.kelvin.protocol.proto.Reservation;
 import java.util.HashMap;
 import java.util.List;
@@ -21,6 +22,16 @@ final class ReservationTable {
 
   private final SortedMap<String, Map<Long, Entry>> entriesByNode = new TreeMap<>();
 
+  private final Map<String, PlanUsage> planUsageByNode = new HashMap<>();
+
+  void setPlanUsage(String nodeId, PlanUsage usage) {
+    planUsageByNode.put(nodeId, usage);
+  }
+
+  PlanUsage getPlanUsage(String nodeId) {
+    return planUsageByNode.getOrDefault(nodeId, PlanUsage.getDefaultInstance());
+  }
+
   void addGrant(String nodeId, long queryId, long bytes, long nowMillis) {
     getOrCreateEntries(nodeId).put(queryId, new Entry(bytes, nowMillis + LAPSE_MILLIS));
   }
@@ -36,6 +47,7 @@ final class ReservationTable {
 
   void removeNode(String nodeId) {
     entriesByNode.remove(nodeId);
+    planUsageByNode.remove(nodeId);
   }
 
   void removeQuery(long queryId) {

@@ -203,6 +203,7 @@ public final class QueryService {
         heldReservations.add(reservation);
       }
     }
+    admission.setPlanUsage(node.getId(), node.getHeartbeat().getPlanUsage());
     admission.applyHeartbeat(node.getId(), heldReservations);
     // An unknown query may be one that a later leader accepted.
     return inactiveIds.stream().allMatch(id -> term.getCatalog().findQuery(id).isPresent())

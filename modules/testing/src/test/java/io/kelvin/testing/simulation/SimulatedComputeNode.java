@@ -86,15 +86,7 @@ final class SimulatedComputeNode extends SimulatedDataNode {
     RandomGenerator random = cluster.random.split();
     int jobMillis = cluster.configuration.maxJobMillis();
     Transport shrinking = new ShrinkingTransport(transport, random, cluster.configuration);
-    drivers =
-        new DriverService(
-            new DriverContext(
-                info,
-                process,
-                shrinking,
-                leader,
-                createThreads(info.getCoreCount(), jobMillis),
-                random));
+    Executor planningThreads = createThreads(info.getCoreCount(), jobMillis);
     Executor workers = createThreads(info.getCoreCount(), jobMillis, () -> areWorkersStalled);
     Executor expressWorkers =
         createThreads(info.getCoreCount(), jobMillis, () -> areWorkersStalled);
@@ -109,6 +101,16 @@ final class SimulatedComputeNode extends SimulatedDataNode {
                 random,
                 spillDirectory,
                 blobs::storePack));
+    drivers =
+        new DriverService(
+            new DriverContext(
+                info,
+                process,
+                shrinking,
+                leader,
+                planningThreads,
+                executor.getMemoryLender(),
+                random));
     uploader = new TileUploader(blobs.getContext(), RELAY_BYTES);
     downloader = new ResultDownloader(blobs, id, RELAY_BYTES);
     new HeartbeatSender(
@@ -125,6 +127,7 @@ final class SimulatedComputeNode extends SimulatedDataNode {
     return blobs
         .createHeartbeat(info)
         .addAllReservations(executor.getReservations())
+        .setPlanUsage(drivers.getPlanUsage())
         .setSpeed(executor.getSpeed())
         .build();
   }
