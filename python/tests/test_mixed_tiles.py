@@ -78,7 +78,8 @@ def test_duplicate_is_found_in_another_order_and_longitude_convention(client: ke
     flipped = granule.assign_coords(lon=granule.lon.copy(data=granule.lon + 340)).isel(lat=[1, 0])
     flipped.transpose().to_netcdf(tmp_path / "b.nc")
     granule.assign_coords(lon=granule.lon.copy(data=granule.lon - 20.001)).to_netcdf(tmp_path / "c.nc")
-    client.ingest("layouts", [tmp_path / "a.nc", tmp_path / "c.nc"])
+    client.ingest("layouts", tmp_path / "a.nc")
+    client.ingest("layouts", tmp_path / "c.nc", keep_both=True)
     (acknowledgement,) = client.ingest("layouts", tmp_path / "b.nc", replace=True)
     assert acknowledgement.superseded_tile_ids == ["a.nc"]
 

@@ -24,12 +24,18 @@ def write_granule(path: Path, middle_lon: float = 2.0, units: str = "K") -> Path
     return path
 
 
+def write_level(path: Path, height: float) -> Path:
+    xr.load_dataset(write_granule(path)).assign_coords(height=height).to_netcdf(path)
+    return path
+
+
 def test_legacy_tile_is_compared_by_reading_it(
     cluster: LocalCluster, release_data: ReleaseData, tmp_path: Path
 ) -> None:
     release_cluster = dataclasses.replace(cluster, command=release_data.cluster.command)
     with release_cluster.run_nodes():
         release_cluster.run_command("ingest", "legacy", write_granule(tmp_path / "v1.nc"))
+        release_cluster.run_command("ingest", "levels", write_level(tmp_path / "low.nc", 10))
     with cluster.run_nodes() as client:
         client.ingest("legacy", write_granule(tmp_path / "neighbour.nc", 2.5, "kelvin"))
         with pytest.raises(kelvin.IngestError, match=r'units "degC".*units "K"'):
@@ -39,3 +45,6 @@ def test_legacy_tile_is_compared_by_reading_it(
         (acknowledgement,) = client.ingest("legacy", tmp_path / "v2.nc", replace=True)
         assert acknowledgement.superseded_tile_ids == ["v1.nc"]
         assert [tile["tile_id"] for tile in client.list_tiles("legacy")] == ["neighbour.nc", "v2.nc"]
+        client.ingest("levels", write_level(tmp_path / "high.nc", 100), replace=True)
+        client.ingest("levels", write_level(tmp_path / "revised.nc", 10), replace=True)
+        assert [tile["tile_id"] for tile in client.list_tiles("levels")] == ["high.nc", "revised.nc"]

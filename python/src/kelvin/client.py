@@ -65,6 +65,7 @@ class Client:
         *,
         replace: bool = False,
         keep_both: bool = False,
+        assume_same_groups: bool = False,
         lat: str | None = None,
         lon: str | None = None,
         time: str | None = None,
@@ -93,6 +94,8 @@ class Client:
             flags.append("--replace")
         if keep_both:
             flags.append("--keep-both")
+        if assume_same_groups:
+            flags.append("--assume-same-groups")
         if assume_complete:
             flags.append("--assume-complete")
         path_list = [paths] if isinstance(paths, str | os.PathLike) else paths

@@ -71,8 +71,9 @@ public interface Catalog {
   Optional<TileRecord> findAcknowledgement(CommitTile command);
 
   /**
-   * Returns the live tiles that have no position hash, and that may be duplicates of {@code
-   * command} by their variables, reading count and bounds. Only reading them can decide that.
+   * Returns the live tiles that have no hash of their positions, or of a coordinate of {@code
+   * command}, and that may be duplicates of it by their variables, reading count and bounds. Only
+   * reading them can decide that.
    */
   List<TileRecord> findUnhashedTiles(CommitTile command);
 

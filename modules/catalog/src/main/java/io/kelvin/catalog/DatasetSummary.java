@@ -12,6 +12,7 @@ import io.kelvin.protocol.proto.CommitTile;
 import io.kelvin.protocol.proto.DatasetRecord;
 import io.kelvin.protocol.proto.QuerySpec;
 import io.kelvin.protocol.proto.StoredDataset;
+import io.kelvin.protocol.proto.StoredSchema;
 import io.kelvin.protocol.proto.StoredVariable;
 import io.kelvin.protocol.proto.TileSection;
 import io.kelvin.protocol.proto.VariableInfo;
@@ -61,10 +62,11 @@ final class DatasetSummary {
 
   private final Map<String, Variable> variables = new TreeMap<>();
 
-  /** The distinct lists of variable names; a tile stores the index of its own. */
-  private final List<List<String>> schemas = new ArrayList<>();
+  /** The distinct schemas; a tile stores the index of its own. */
+  private final List<TileSchema> schemas = new ArrayList<>();
 
-  private final Map<List<String>, Integer> schemaIds = new HashMap<>();
+  private final Map<TileSchema, Integer> schemaIds = new HashMap<>();
+  private final LiveSources sources = new LiveSources();
 
   DatasetSummary(String name) {
     totals = DatasetRecord.newBuilder().setName(name);
@@ -87,7 +89,10 @@ final class DatasetSummary {
         .forEach(
             period ->
                 exceedsUint32.setValue(period.getFirstVersion(), period.getExceedsUint32(), 0));
-    stored.getSchemasList().forEach(schema -> internSchema(schema.getVariableNamesList()));
+    for (StoredSchema storedSchema : stored.getSchemasList()) {
+      TileSchema schema = TileSchema.load(storedSchema);
+      sources.addTiles(internSchema(schema), schema, storedSchema.getLiveTileCount());
+    }
   }
 
   String getName() {
@@ -103,11 +108,21 @@ final class DatasetSummary {
   }
 
   List<String> getVariableNames(TileDetails tile) {
+    return getSchema(tile).variableNames();
+  }
+
+  TileSchema getSchema(TileDetails tile) {
     return schemas.get(tile.schemaId());
   }
 
+  void checkSources(CommitTile tile, List<TileDetails> endedTiles) {
+    sources.checkSources(
+        tile.getMetadata().getSourcesList(), endedTiles.stream().map(this::getSchema).toList());
+  }
+
   /**
-   * Rejects a tile whose units differ from those of the live tiles other than {@code endedTiles}.
+   * Rejects a tile whose units differ from those of the live tiles other than {@code endedTiles},
+   * unless it relabels the variable of an ended tile.
    */
   void checkUnits(CommitTile tile, List<TileDetails> endedTiles) {
     for (VariableInfo info : tile.getVariablesList()) {
@@ -125,12 +140,16 @@ final class DatasetSummary {
           endedLegacyTileCount++;
         }
       }
-      if (!variable.history.acceptsUnits(info.getUnits(), endedClassIds, endedLegacyTileCount)) {
+      boolean isRelabelled =
+          endedClassIds.size() + endedLegacyTileCount > 0
+              && tile.getMetadata().getRelabelledNamesList().contains(info.getName());
+      if (!isRelabelled
+          && !variable.history.acceptsUnits(info.getUnits(), endedClassIds, endedLegacyTileCount)) {
         throw Rejections.create(
             ErrorCode.CONFLICT,
             "variable %s has %s, but %s in dataset %s; convert the file, omit the variable with"
                 + " --variables, use another dataset or, if only the label is wrong, set it with"
-                + " --units VARIABLE=UNITS. To change the dataset's units, first delete its other tiles with this variable",
+                + " --units VARIABLE=UNITS. To relabel the dataset, ingest all its files with --units and --replace",
             Json.describe(info.getName()),
             describeUnits(info.getUnits()),
             describeUnits(variable.history.getRequiredUnits()),
@@ -150,6 +169,8 @@ final class DatasetSummary {
       // The versions that only legacy tiles made keep the type that they have had.
       exceedsUint32.setValue(0, cumulativeReadingCount > MAX_UINT32, 0);
     }
+    int schemaId = internSchema(tile);
+    sources.addTiles(schemaId, schemas.get(schemaId), 1);
     cumulativeReadingCount += tile.getReadingCount();
     addToTotals(1, tile.getReadingCount(), tile.getLength());
     if (bounds != null) {
@@ -186,6 +207,7 @@ final class DatasetSummary {
 
   /** Removes a live tile. A replacement with the same version must have been added before. */
   void removeTile(TileDetails tile, long endVersion, long oldestVersion) {
+    sources.addTiles(tile.schemaId(), getSchema(tile), -1);
     addToTotals(-1, -tile.readingCount(), -tile.length());
     recordReadingCount(endVersion, oldestVersion);
     List<String> names = getVariableNames(tile);
@@ -223,13 +245,13 @@ final class DatasetSummary {
 
   /** Returns the schema id of {@code tile}. */
   int internSchema(CommitTile tile) {
-    return internSchema(tile.getVariablesList().stream().map(VariableInfo::getName).toList());
+    return internSchema(TileSchema.of(tile));
   }
 
-  private int internSchema(List<String> names) {
+  private int internSchema(TileSchema schema) {
     return schemaIds.computeIfAbsent(
-        List.copyOf(names),
-        schema -> {
+        schema,
+        _ -> {
           schemas.add(schema);
           return schemas.size() - 1;
         });
@@ -255,6 +277,15 @@ final class DatasetSummary {
                 .map(candidate -> candidate.stats.name())
                 .filter(known -> !CoarseCoordinates.isColumnName(known))
                 .collect(Collectors.joining(", ")));
+      }
+      if (variable.history.getPeriod(version).hasMixedUnits()) {
+        throw Rejections.create(
+            ErrorCode.INVALID_QUERY,
+            "at snapshot_version %d only some tiles of dataset %s have the new units of variable %s;"
+                + " ingest its other files with --units and --replace, or query an earlier snapshot",
+            version,
+            Json.describe(getName()),
+            Json.describe(name));
       }
       if (variable.history.getPeriod(version).hasMixedEpochs()) {
         throw Rejections.create(
@@ -292,7 +323,7 @@ final class DatasetSummary {
   }
 
   DatasetRecord toRecord() {
-    DatasetRecord.Builder record = totals.clone();
+    DatasetRecord.Builder record = totals.clone().addAllSources(sources.listSources());
     variables.values().stream()
         .filter(variable -> variable.liveTileCount > 0)
         .filter(variable -> !CoarseCoordinates.isColumnName(variable.stats.name()))
@@ -322,7 +353,9 @@ final class DatasetSummary {
         .forEach(
             (version, value) ->
                 stored.addCountPeriodsBuilder().setFirstVersion(version).setExceedsUint32(value));
-    schemas.forEach(schema -> stored.addSchemasBuilder().addAllVariableNames(schema));
+    for (int id = 0; id < schemas.size(); id++) {
+      stored.addSchemas(schemas.get(id).save().setLiveTileCount(sources.getTileCount(id)));
+    }
     return stored;
   }
 }

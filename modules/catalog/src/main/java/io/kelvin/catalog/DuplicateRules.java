@@ -1,5 +1,7 @@
 package io.kelvin.catalog;
 
+import io.kelvin.catalog.CoordinateComparator.Comparison;
+import io.kelvin.catalog.CoordinateComparator.Relation;
 import io.kelvin.core.Bounds;
 import io.kelvin.core.CoarseCoordinates;
 import io.kelvin.core.DuplicateTile;
@@ -7,6 +9,7 @@ import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Expression;
 import io.kelvin.core.Json;
 import io.kelvin.protocol.proto.CommitTile;
+import io.kelvin.protocol.proto.ComputedPositionHash;
 import io.kelvin.protocol.proto.VariableInfo;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -19,15 +22,24 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The rules for the duplicates of one commit: live tiles with another tile id that have its
- * positions and times, and a variable in common with it.
+ * positions and times, and a variable in common with it, and that are not at another level or the
+ * like. A tile with nearly its positions and times is a conflict too, but is never superseded.
  */
 final class DuplicateRules {
+  private static final String EXPLICIT_REPLACEMENT =
+      "delete it first or pass its id with --tile-id and --replace";
+
   private final CommitTile commit;
   private final Set<String> variableNames;
   private final boolean replacesLiveTile;
+  private final CoordinateComparator coordinates;
+  private final Set<String> auxiliaryNames;
 
   /** The live tiles that have the commit's position hash or, without one, its extent. */
   private final List<Tile> candidates = new ArrayList<>();
+
+  /** The live tiles that have nearly the commit's positions and times, but not its hash. */
+  private final List<Tile> nearTiles = new ArrayList<>();
 
   /** The variables that the replaced tile has at these positions; their duplicates were kept. */
   private final Set<String> keptNames = new TreeSet<>();
@@ -35,6 +47,8 @@ final class DuplicateRules {
   /** {@code bounds} is null if the tile has no valid reading. */
   DuplicateRules(TileTable tiles, CommitTile commit, @Nullable Bounds bounds) {
     this.commit = commit;
+    coordinates = new CoordinateComparator(commit);
+    auxiliaryNames = Set.copyOf(commit.getMetadata().getAuxiliaryNamesList());
     variableNames =
         removeCoordinates(commit.getVariablesList().stream().map(VariableInfo::getName).toList());
     Tile latest = tiles.findLatest(commit.getDataset(), commit.getTileId());
@@ -44,17 +58,26 @@ final class DuplicateRules {
       candidates.addAll(
           index.findUnhashedTiles(commit.getDataset(), commit.getReadingCount(), bounds));
       candidates.addAll(index.findByPositionHash(commit.getDataset(), commit.getPositionHash()));
-      if (latest != null && candidates.removeIf(tile -> tile.getHandle() == latest.getHandle())) {
-        keptNames.addAll(getVariableNames(latest));
+      nearTiles.addAll(tiles.getSampleIndex().findNearTiles(commit, bounds));
+      nearTiles.removeIf(tile -> getPositionHash(tile) == commit.getPositionHash());
+      for (List<Tile> found : List.of(candidates, nearTiles)) {
+        if (latest != null && found.removeIf(tile -> tile.getHandle() == latest.getHandle())) {
+          keptNames.addAll(getVariableNames(latest));
+        }
       }
       candidates.removeIf(tile -> findCommonVariable(tile).isEmpty());
+      nearTiles.removeIf(tile -> findCommonVariable(tile).isEmpty());
       candidates.sort(Comparator.comparingLong(Tile::getVersion));
     }
   }
 
   /** See {@link Catalog#findUnhashedTiles}. */
   List<Tile> findUnhashedTiles() {
-    return candidates.stream().filter(tile -> tile.getDetails().positionHash().isEmpty()).toList();
+    return candidates.stream()
+        .filter(
+            tile ->
+                tile.getDetails().positionHash().isEmpty() || coordinates.needsComputedHashes(tile))
+        .toList();
   }
 
   /** Returns the duplicates that the commit ends, or rejects it if it may not end them. */
@@ -62,8 +85,16 @@ final class DuplicateRules {
     List<Tile> duplicates =
         candidates.stream()
             .filter(tile -> getPositionHash(tile) == commit.getPositionHash())
+            .filter(tile -> compareCoordinates(tile).relation() != Relation.SELECTABLE)
             .toList();
+    // The other levels beside a tile of the commit's own level were kept deliberately.
+    List<Tile> equalTiles =
+        duplicates.stream()
+            .filter(tile -> compareCoordinates(tile).relation() == Relation.EQUAL)
+            .toList();
+    duplicates = equalTiles.isEmpty() ? duplicates : equalTiles;
     if (duplicates.isEmpty()) {
+      checkNearTiles();
       return duplicates;
     }
     Tile duplicate = duplicates.getFirst();
@@ -77,6 +108,31 @@ final class DuplicateRules {
     return duplicates;
   }
 
+  private void checkNearTiles() {
+    for (Tile tile : nearTiles) {
+      Relation relation = coordinates.compareWith(tile, List.of()).relation();
+      if (relation != Relation.DIFFERENT && relation != Relation.SELECTABLE) {
+        throw Rejections.create(
+            ErrorCode.CONFLICT,
+            "the live tile \"%s\" (version %d) has the same shape and nearly the same positions and"
+                + " times, and both have the variable %s; if this file is a revision of it, %s, or"
+                + " else use --keep-both to count the readings of both",
+            tile.getDetails().tileId(),
+            tile.getVersion(),
+            Json.describe(findCommonVariable(tile).orElseThrow()),
+            EXPLICIT_REPLACEMENT);
+      }
+    }
+  }
+
+  private Comparison compareCoordinates(Tile tile) {
+    return coordinates.compareWith(
+        tile,
+        coordinates.needsComputedHashes(tile)
+            ? getComputedHash(tile).getCoordinatesList()
+            : List.of());
+  }
+
   /** Returns null if the commit supersedes {@code duplicate}. It never ends more than one tile. */
   private @Nullable String findRemedy(Tile duplicate, int duplicateCount) {
     NavigableSet<String> lostNames = getVariableNames(duplicate);
@@ -84,6 +140,16 @@ final class DuplicateRules {
     if (!lostNames.isEmpty()) {
       return "only that tile has the variable %s, so --replace does not end it: delete it first"
           .formatted(Json.describe(lostNames.first()));
+    }
+    Comparison comparison = compareCoordinates(duplicate);
+    if (comparison.relation() != Relation.EQUAL) {
+      return "%s %s, so --replace does not end that tile: if this file is a revision of it, %s"
+          .formatted(
+              Json.describe(comparison.name()),
+              comparison.relation() == Relation.UNKNOWN
+                  ? "is a coordinate that is known for only one of them"
+                  : "differs, but is not a constant variable of both that a query could select by",
+              EXPLICIT_REPLACEMENT);
     }
     if (duplicateCount > 1 || replacesLiveTile) {
       return "%d live tiles would end, and --replace ends only one: delete the obsolete ones first"
@@ -98,10 +164,12 @@ final class DuplicateRules {
   }
 
   private long getPositionHash(Tile tile) {
-    return tile.getDetails().positionHash().orElseGet(() -> getComputedHash(tile));
+    return tile.getDetails()
+        .positionHash()
+        .orElseGet(() -> getComputedHash(tile).getPositionHash());
   }
 
-  private long getComputedHash(Tile tile) {
+  private ComputedPositionHash getComputedHash(Tile tile) {
     return commit.getComputedHashesList().stream()
         .filter(computed -> computed.getBlobId() == tile.getBlobId())
         .findFirst()
@@ -109,22 +177,27 @@ final class DuplicateRules {
             () ->
                 Rejections.create(
                     ErrorCode.CONFLICT,
-                    "the upload has not been compared with the live tile %s, which has no position"
-                        + " hash; upload it again",
-                    Json.describe(tile.getDetails().tileId())))
-        .getPositionHash();
+                    "the upload has not been compared with the live tile %s, which has no hash of its"
+                        + " positions or coordinates; upload it again",
+                    Json.describe(tile.getDetails().tileId())));
   }
 
   /**
-   * Files of different quantities can share a scalar coordinate, such as a height. So if each tile
-   * has a variable of its own, one that has a single value throughout the dataset does not count.
+   * Files of different quantities can share a height or a land mask. So if each tile has a variable
+   * of its own, an auxiliary one does not count, nor one with a single value throughout the
+   * dataset.
    */
   private Optional<String> findCommonVariable(Tile tile) {
     Set<String> names = getVariableNames(tile);
     boolean hasOtherQuantities =
         !names.containsAll(variableNames) && !variableNames.containsAll(names);
+    boolean hasOtherMeasurement =
+        hasOtherQuantities
+            && variableNames.stream()
+                .anyMatch(name -> !names.contains(name) && !auxiliaryNames.contains(name));
     return commit.getVariablesList().stream()
         .filter(info -> names.contains(info.getName()) && !keptNames.contains(info.getName()))
+        .filter(info -> !(hasOtherMeasurement && auxiliaryNames.contains(info.getName())))
         .filter(info -> !(hasOtherQuantities && tile.getSummary().isConstantWith(info)))
         .map(VariableInfo::getName)
         .findFirst();

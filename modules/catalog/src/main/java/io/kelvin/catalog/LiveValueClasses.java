@@ -84,6 +84,12 @@ final class LiveValueClasses {
     return remainingCounts.keySet().stream().allMatch(Units.parse(units)::isSameUnit);
   }
 
+  /** Returns whether two tiles have different units, as they do while a dataset is relabelled. */
+  boolean hasMixedUnits() {
+    Set<Units> units = unitCounts.keySet();
+    return units.stream().anyMatch(first -> !units.stream().allMatch(first::isSameUnit));
+  }
+
   /** Returns the bounds of all tiles, with the first of the spellings that is not empty. */
   VariableStats mergeStats(String name) {
     if (tileCount == 0) {
@@ -141,7 +147,7 @@ final class LiveValueClasses {
     addToCount(lowestBitCounts, entry.stats.lowestBitExponent(), change);
   }
 
-  private static <K> void addToCount(Map<K, Long> counts, K key, long change) {
+  static <K> void addToCount(Map<K, Long> counts, K key, long change) {
     counts.merge(key, change, (count, _) -> count + change == 0 ? null : count + change);
   }
 }

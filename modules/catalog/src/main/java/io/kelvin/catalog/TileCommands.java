@@ -4,6 +4,7 @@ import io.kelvin.core.Bounds;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
+import io.kelvin.core.PositionSample;
 import io.kelvin.protocol.proto.AddReplicas;
 import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.CommandResult;
@@ -13,7 +14,9 @@ import io.kelvin.protocol.proto.NodeRecord;
 import io.kelvin.protocol.proto.RemoveReplicas;
 import io.kelvin.protocol.proto.TileRecord;
 import io.kelvin.protocol.proto.TileSection;
+import io.kelvin.protocol.proto.UploadMetadata;
 import io.kelvin.protocol.proto.VariableInfo;
+import io.kelvin.protocol.proto.VariableSource;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -27,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** The rules by which tiles are committed, deleted, replicated and purged. */
 final class TileCommands {
   private static final int MAX_SECTION_COUNT = 16;
+  private static final int MAX_COORDINATE_COUNT = 8192;
   private static final int MAX_DATASET_COUNT = 10_000;
   private static final int MAX_DATASET_NAME_LENGTH = 255;
   private static final int MAX_TILE_ID_LENGTH = 1024;
@@ -70,7 +74,9 @@ final class TileCommands {
     }
     Dataset dataset = tiles.getDatasets().get(commit.getDataset());
     if (commit.hasPositionHash() && dataset != null) {
-      dataset.summary().checkUnits(commit, endedTiles.stream().map(Tile::getDetails).toList());
+      List<TileDetails> endedDetails = endedTiles.stream().map(Tile::getDetails).toList();
+      dataset.summary().checkSources(commit, endedDetails);
+      dataset.summary().checkUnits(commit, endedDetails);
     }
     long version = history.incrementVersion(timeMillis);
     long oldestVersion = history.getOldestVersion();
@@ -170,6 +176,7 @@ final class TileCommands {
           throw new IllegalArgumentException("two variables are named " + variable.getName());
         }
       }
+      validateMetadata(commit.getMetadata(), names);
       Bounds union = null;
       long nextChunk = 0;
       for (TileSection section : commit.getSectionsList()) {
@@ -189,6 +196,34 @@ final class TileCommands {
           "%s has an invalid summary: %s",
           describeTile(commit.getDataset(), commit.getTileId()),
           String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static void validateMetadata(UploadMetadata metadata, Set<String> variableNames) {
+    Set<String> unusedNames = new HashSet<>(variableNames);
+    Set<String> sources = new HashSet<>();
+    for (VariableSource variable : metadata.getSourcesList()) {
+      if (!unusedNames.remove(variable.getName()) || !sources.add(variable.getSource())) {
+        throw new IllegalArgumentException(
+            "sources has an unknown variable or a repeated source at "
+                + Json.describe(variable.getName()));
+      }
+    }
+    if (metadata.getCoordinatesCount() > MAX_COORDINATE_COUNT) {
+      throw new IllegalArgumentException(
+          "%d coordinate_hashes exceed %d"
+              .formatted(metadata.getCoordinatesCount(), MAX_COORDINATE_COUNT));
+    }
+    List<Float> degrees = metadata.getSampleDegreesList();
+    float tolerance = metadata.getToleranceDegrees();
+    if (!degrees.isEmpty()
+        && !(degrees.size() == PositionSample.VALUE_COUNT
+            && degrees.stream().allMatch(value -> Math.abs(value) <= 360)
+            && tolerance >= 0
+            && tolerance <= PositionSample.MAX_TOLERANCE_DEGREES)) {
+      throw new IllegalArgumentException(
+          "the sample needs %d degrees from -360 to 360, and tolerance_degrees from 0 to %s"
+              .formatted(PositionSample.VALUE_COUNT, PositionSample.MAX_TOLERANCE_DEGREES));
     }
   }
 

@@ -2,6 +2,7 @@ package io.kelvin.catalog;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
+import io.kelvin.core.PositionSample;
 import io.kelvin.protocol.proto.TileSection;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -11,6 +12,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The fields of a tile that no scan reads. With the sections they form the tile's record, a byte
@@ -18,8 +20,10 @@ import java.util.regex.Pattern;
  *
  * <pre>
  * byte count of the details
- * details:  tile id (string), whether the hash is hexadecimal (byte), hash (bytes),
+ * details:  tile id (string), flags, hash (bytes if flag 1 is set, otherwise a string),
  *           request hash (fixed 64), previous version, length, reading count, schema id,
+ *           with flag 2: the number of coordinate hashes, and each (fixed 64),
+ *           with flag 4: the sample's degrees (floats) and layout hash (fixed 32),
  *           and unless it is a legacy tile: position hash (fixed 64), a class id per variable
  * index length, section count
  * sections: first chunk, chunk count, reading count, box (fixed 64),
@@ -27,6 +31,7 @@ import java.util.regex.Pattern;
  * </pre>
  *
  * @param previousVersion the preceding version of the same tile id, or 0
+ * @param coordinateHashes one for each of the schema's coordinate names
  * @param positionHash absent for a legacy tile, which a release without these hashes committed
  * @param classIds the {@link ValueClass} of each variable of the schema; none for a legacy tile
  */
@@ -38,11 +43,16 @@ record TileDetails(
     long length,
     long readingCount,
     int schemaId,
+    List<Long> coordinateHashes,
+    @Nullable PositionSample sample,
     OptionalLong positionHash,
     List<Integer> classIds) {
 
   private static final Pattern HEXADECIMAL = Pattern.compile("[0-9a-f]+");
   private static final int MAX_FIXED_BYTES = 64;
+  private static final int HEXADECIMAL_FLAG = 1;
+  private static final int COORDINATES_FLAG = 2;
+  private static final int SAMPLE_FLAG = 4;
 
   /** Encodes the record of a tile whose earliest time is {@code minTimeMillis}. */
   byte[] encodeRecord(int indexLength, List<TileSection> sections, long minTimeMillis) {
@@ -74,10 +84,14 @@ record TileDetails(
         new byte
             [2 * MAX_FIXED_BYTES
                 + 3 * (tileId.length() + contentHash.length())
+                + Long.BYTES * coordinateHashes.size()
                 + 5 * classIds.size()];
     CodedOutputStream output = CodedOutputStream.newInstance(details);
     output.writeStringNoTag(tileId);
-    output.writeBoolNoTag(isHexadecimal);
+    output.writeUInt32NoTag(
+        (isHexadecimal ? HEXADECIMAL_FLAG : 0)
+            | (coordinateHashes.isEmpty() ? 0 : COORDINATES_FLAG)
+            | (sample == null ? 0 : SAMPLE_FLAG));
     if (isHexadecimal) {
       output.writeByteArrayNoTag(HexFormat.of().parseHex(contentHash));
     } else {
@@ -88,6 +102,18 @@ record TileDetails(
     output.writeUInt64NoTag(length);
     output.writeUInt64NoTag(readingCount);
     output.writeUInt32NoTag(schemaId);
+    if (!coordinateHashes.isEmpty()) {
+      output.writeUInt32NoTag(coordinateHashes.size());
+      for (long hash : coordinateHashes) {
+        output.writeFixed64NoTag(hash);
+      }
+    }
+    if (sample != null) {
+      for (float degrees : sample.degrees()) {
+        output.writeFloatNoTag(degrees);
+      }
+      output.writeFixed32NoTag(sample.layoutHash());
+    }
     if (positionHash.isPresent()) {
       output.writeFixed64NoTag(positionHash.getAsLong());
       for (int classId : classIds) {
@@ -101,9 +127,11 @@ record TileDetails(
   static TileDetails decode(CodedInputStream record) {
     try {
       record.pushLimit(record.readUInt32());
+      String tileId = record.readString();
+      int flags = record.readUInt32();
       return new TileDetails(
-          record.readString(),
-          record.readBool()
+          tileId,
+          (flags & HEXADECIMAL_FLAG) != 0
               ? HexFormat.of().formatHex(record.readByteArray())
               : record.readString(),
           record.readFixed64(),
@@ -111,11 +139,29 @@ record TileDetails(
           record.readUInt64(),
           record.readUInt64(),
           record.readUInt32(),
+          (flags & COORDINATES_FLAG) != 0 ? readCoordinateHashes(record) : List.of(),
+          (flags & SAMPLE_FLAG) != 0 ? readSample(record) : null,
           record.isAtEnd() ? OptionalLong.empty() : OptionalLong.of(record.readFixed64()),
           readClassIds(record));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private static List<Long> readCoordinateHashes(CodedInputStream details) throws IOException {
+    List<Long> hashes = new ArrayList<>();
+    for (int remaining = details.readUInt32(); remaining > 0; remaining--) {
+      hashes.add(details.readFixed64());
+    }
+    return hashes;
+  }
+
+  private static PositionSample readSample(CodedInputStream details) throws IOException {
+    List<Float> degrees = new ArrayList<>();
+    while (degrees.size() < PositionSample.VALUE_COUNT) {
+      degrees.add(details.readFloat());
+    }
+    return new PositionSample(degrees, details.readFixed32(), 0);
   }
 
   private static List<Integer> readClassIds(CodedInputStream details) throws IOException {

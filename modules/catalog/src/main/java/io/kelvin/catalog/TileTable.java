@@ -35,6 +35,7 @@ final class TileTable {
   private final HandleIndex tileIdIndex = new HandleIndex();
 
   private final PositionIndex positionIndex = new PositionIndex(this::getTile);
+  private final SampleIndex sampleIndex = new SampleIndex(this::getTile);
   private final ReplicaSets replicaSets = new ReplicaSets();
   private final Queue<EndedTile> endedTiles =
       new PriorityQueue<>(Comparator.comparingLong(EndedTile::endVersion));
@@ -46,6 +47,10 @@ final class TileTable {
 
   PositionIndex getPositionIndex() {
     return positionIndex;
+  }
+
+  SampleIndex getSampleIndex() {
+    return sampleIndex;
   }
 
   ReplicaSets getReplicaSets() {
@@ -120,6 +125,8 @@ final class TileTable {
             commit.getLength(),
             commit.getReadingCount(),
             dataset.summary().internSchema(commit),
+            new CoordinateComparator(commit).listHashes(),
+            SampleIndex.getSample(commit),
             commit.hasPositionHash()
                 ? OptionalLong.of(commit.getPositionHash())
                 : OptionalLong.empty(),
@@ -146,6 +153,7 @@ final class TileTable {
     }
     tileIdIndex.add(tileIdHash, tile.getHandle());
     positionIndex.addTile(tile);
+    sampleIndex.addTile(tile);
     return tile;
   }
 
@@ -163,6 +171,7 @@ final class TileTable {
   /** Ends a live tile: snapshots from {@code endVersion} on do not see it. */
   void markEnded(Tile tile, long endVersion, long oldestVersion, long requestHash) {
     positionIndex.removeTile(tile);
+    sampleIndex.removeTile(tile);
     tile.getSegment().setEndVersion(tile.row(), endVersion, requestHash);
     tile.owner().dataset().summary().removeTile(tile.getDetails(), endVersion, oldestVersion);
     endedTiles.add(new EndedTile(endVersion, tile.getBlobId()));
@@ -220,6 +229,7 @@ final class TileTable {
       moveHandle(blobIndex, Hashes.hashBlobId(compacted.getBlobId(row)), oldHandle, newHandle);
       moveHandle(tileIdIndex, compacted.getTileIdHash(row), oldHandle, newHandle);
       positionIndex.moveTile(oldHandle, new Tile(replacement, row));
+      sampleIndex.moveTile(oldHandle, new Tile(replacement, row));
     }
   }
 
@@ -251,6 +261,7 @@ final class TileTable {
       tileIdIndex.add(tile.getTileIdHash(), tile.getHandle());
       if (tile.isLive()) {
         positionIndex.addTile(tile);
+        sampleIndex.addTile(tile);
       } else {
         endedTiles.add(new EndedTile(tile.getEndVersion(), tile.getBlobId()));
       }

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * merged statistics of all legacy tiles are known, and they apply while one of them is live.
  */
 final class VariableHistory {
-  /** The statistics of some versions. Tiles that count from different instants have no units. */
-  record Period(VariableStats stats, boolean hasMixedEpochs) {}
+  /** The statistics of some versions. They have no units if the tiles' epochs or units differ. */
+  record Period(VariableStats stats, boolean hasMixedEpochs, boolean hasMixedUnits) {}
 
   private final String name;
   private final LiveValueClasses classes = new LiveValueClasses();
@@ -34,7 +34,10 @@ final class VariableHistory {
     for (StoredVariablePeriod period : stored.getPeriodsList()) {
       periods.setValue(
           period.getFirstVersion(),
-          new Period(StatsMessages.fromMessage(period.getInfo()), period.getHasMixedEpochs()),
+          new Period(
+              StatsMessages.fromMessage(period.getInfo()),
+              period.getHasMixedEpochs(),
+              period.getHasMixedUnits()),
           0);
     }
     if (periods.isEmpty() || stored.hasLegacyInfo()) {
@@ -50,7 +53,9 @@ final class VariableHistory {
         .orElseGet(
             () ->
                 new Period(
-                    legacyStats == null ? ValueClass.createEmpty(name, "") : legacyStats, false));
+                    legacyStats == null ? ValueClass.createEmpty(name, "") : legacyStats,
+                    false,
+                    false));
   }
 
   /** Counts a tile, and returns the id of its value class. */
@@ -99,6 +104,7 @@ final class VariableHistory {
     VariableStats stats = classes.mergeStats(name);
     String units = stats.units();
     boolean hasMixedEpochs = classes.getEpochs().size() > 1;
+    boolean hasMixedUnits = classes.hasMixedUnits();
     if (legacyStats != null && legacyTileCount > 0) {
       stats = stats.merge(legacyStats);
       // Empty units can also mean that the legacy tiles differ.
@@ -107,8 +113,12 @@ final class VariableHistory {
           !units.isEmpty()
               && classes.getTileCount() > 0
               && !classes.getEpochs().contains(Units.parse(units).epoch());
+      hasMixedUnits |= !units.isEmpty() && !classes.hasOnlyUnits(units, List.of());
     }
-    return new Period(stats.withUnits(hasMixedEpochs ? "" : units), hasMixedEpochs);
+    return new Period(
+        stats.withUnits(hasMixedEpochs || hasMixedUnits ? "" : units),
+        hasMixedEpochs,
+        hasMixedUnits);
   }
 
   void save(StoredVariable.Builder stored) {
@@ -121,7 +131,8 @@ final class VariableHistory {
                     .addPeriodsBuilder()
                     .setFirstVersion(version)
                     .setInfo(StatsMessages.toMessage(period.stats()))
-                    .setHasMixedEpochs(period.hasMixedEpochs()));
+                    .setHasMixedEpochs(period.hasMixedEpochs())
+                    .setHasMixedUnits(period.hasMixedUnits()));
     if (legacyStats != null && !periods.isEmpty()) {
       stored.setLegacyInfo(StatsMessages.toMessage(legacyStats));
     }

@@ -91,6 +91,13 @@ public final class CatalogBenchmark {
             .clearSections();
     double south = 80 * Math.sin(granule * 0.031) - 4;
     double west = granule * 1.9 % 360 - 180;
+    commit
+        .getMetadataBuilder()
+        .addAllSampleDegrees(
+            List.of((float) south, (float) west, (float) south + 4, (float) west + 4))
+        .addCoordinatesBuilder()
+        .setName(":platform")
+        .setHash(1);
     for (int index = 0; index < 16; index++) {
       int row = index / 4;
       double left = west + 2 * (index % 4);

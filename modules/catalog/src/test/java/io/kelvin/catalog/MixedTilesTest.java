@@ -3,6 +3,7 @@ package io.kelvin.catalog;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import io.kelvin.core.CoordinateHashes;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.protocol.proto.CommitTile;
 import io.kelvin.protocol.proto.ComputedPositionHash;
@@ -11,7 +12,7 @@ import io.kelvin.protocol.proto.VariableInfo;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
-import org.junit.jupiter.api.Disabled;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
 /** Tiles with the same positions or other units. A commit without a position hash is an old one. */
@@ -84,15 +85,117 @@ class MixedTilesTest {
   }
 
   @Test
-  @Disabled("Expected to fail: a tile does not mark a variable as a vertical coordinate")
-  void anotherLevelIsNoDuplicate() {
+  void anotherLevelIsNoDuplicate() throws IOException {
     for (int level : List.of(10, 100)) {
-      catalog.commitTile(
-          createCommit("level-" + level, 1, "K")
-              .addVariables(TestCatalog.createVariable("height", level).toBuilder().setMin(level))
-              .setReplace(true));
+      catalog.commitTile(createLevelCommit("level-" + level, level).setReplace(true));
     }
     assertEquals(List.of("level-10", "level-100"), listTileIds());
+    catalog.reloadState();
+    assertConflict(createLevelCommit("revised", 100));
+    catalog.commitTile(createLevelCommit("revised", 100).setReplace(true));
+    assertEquals(List.of("level-10", "revised"), listTileIds());
+    catalog.commitTile(createLevelCommit("unmarked", 50).clearMetadata().setReplace(true));
+    assertEquals(List.of("level-10", "revised", "unmarked"), listTileIds());
+  }
+
+  @Test
+  void levelOfATileWithoutCoordinateHashesIsRead() {
+    TileRecord old = catalog.commitTile(createLevelCommit("old", 10).clearMetadata());
+    assertEquals(
+        List.of(old), catalog.state.findUnhashedTiles(createLevelCommit("a", 100).build()));
+    assertConflict(createLevelCommit("a", 100).setReplace(true));
+    ComputedPositionHash.Builder computed =
+        ComputedPositionHash.newBuilder().setBlobId(old.getBlobId()).setPositionHash(1);
+    computed
+        .addCoordinatesBuilder()
+        .setName("height")
+        .setHash(CoordinateHashes.hashRange(10, 10, ""));
+    catalog.commitTile(createLevelCommit("a", 100).addComputedHashes(computed).setReplace(true));
+    assertEquals(List.of("old", "a"), listTileIds());
+    catalog.commitTile(createLevelCommit("b", 10).addComputedHashes(computed).setReplace(true));
+    assertEquals(List.of("a", "b"), listTileIds());
+  }
+
+  @Test
+  void otherOrUnknownCoordinateThatIsNoVariableIsNeverSuperseded() {
+    catalog.commitTile(addCoordinate(createCommit("a", 1, "K"), "member", 1));
+    assertConflict(addCoordinate(createCommit("b", 1, "K"), "member", 2).setReplace(true));
+    assertConflict(createCommit("b", 1, "K").setReplace(true));
+    catalog.commitTile(addCoordinate(createCommit("b", 1, "K"), "member", 2).setKeepBoth(true));
+    catalog.commitTile(
+        addCoordinate(addCoordinate(createCommit("c", 1, "K"), "member", 2), ":platform", 5)
+            .setReplace(true));
+    assertEquals(List.of("a", "c"), listTileIds());
+  }
+
+  @Test
+  void sharedMaskMakesNoDuplicate() {
+    VariableInfo mask = TestCatalog.createVariable("mask", 1);
+    catalog.commitTile(createCommit("a", 1, "K").addVariables(mask));
+    CommitTile.Builder commit =
+        createCommit("b", 1, "K")
+            .setVariables(1, TestCatalog.createVariable("wind", 1))
+            .addVariables(mask);
+    assertConflict(commit);
+    commit.getMetadataBuilder().addAuxiliaryNames("mask");
+    catalog.commitTile(commit.setReplace(true));
+    assertEquals(List.of("a", "b"), listTileIds());
+  }
+
+  @Test
+  void sourceKeepsItsNameWhileATileHasIt() throws IOException {
+    catalog.commitTile(createSourceCommit("a", "sst", "day/sst"));
+    catalog.commitTile(createSourceCommit("b", "night_sst", "night/sst"));
+    catalog.commitTile(createSourceCommit("flat", "sst", "sst"));
+    catalog.reloadState();
+    assertConflict(createSourceCommit("c", "sst", "dusk/sst"));
+    assertConflict(createSourceCommit("c", "other", "night/sst"));
+    catalog.commitTile(
+        createSourceCommit("b", "other", "night/sst").setContentHash("01").setReplace(true));
+    assertConflict(createSourceCommit("c", "night_sst", "night/sst"));
+    catalog.deleteTile("a", "");
+    catalog.commitTile(createSourceCommit("c", "sst", "dusk/sst"));
+    assertEquals(
+        List.of("other night/sst", "sst dusk/sst", "sst sst"),
+        catalog.state.findDataset(TestCatalog.DATASET).orElseThrow().getSourcesList().stream()
+            .map(source -> source.getName() + " " + source.getSource())
+            .toList());
+  }
+
+  @Test
+  void revisedPositionsOrTimesConflictAndAreNeverSuperseded() throws IOException {
+    catalog.commitTile(createSampledCommit("a", 179.999f, 63_000));
+    catalog.reloadState();
+    assertConflict(createSampledCommit("b", -179.999f, 63_000).setReplace(true));
+    assertConflict(createSampledCommit("b", 179.999f, 65_000).setReplace(true));
+    catalog.commitTile(createSampledCommit("beside", 179.9f, 63_000));
+    catalog.commitTile(createSampledCommit("tandem", 179.999f, 93_000));
+    catalog.commitTile(addCoordinate(createSampledCommit("first", 10, 0), ":platform", 1));
+    catalog.commitTile(addCoordinate(createSampledCommit("second", 10, 1), ":platform", 2));
+    catalog.commitTile(createSampledCommit("kept", 179.999f, 64_000).setKeepBoth(true));
+    catalog.commitTile(
+        createSampledCommit("a", 179.998f, 63_000).setContentHash("01").setReplace(true));
+    for (String tileId : List.of("a", "kept")) {
+      catalog.deleteTile(tileId, "");
+    }
+    catalog.commitTile(createSampledCommit("b", -179.999f, 63_000));
+    assertEquals(List.of("beside", "tandem", "first", "second", "b"), listTileIds());
+  }
+
+  @Test
+  void relabelledVariableCanBeQueriedOnceAllTilesAgree() throws IOException {
+    catalog.commitTile(createCommit("a", 0, "K").clearPositionHash().setReadingCount(7));
+    catalog.commitTile(createCommit("b", 2, "K"));
+    catalog.commitTile(createCommit("c", 3, "K"));
+    assertConflict(createCommit("c", 3, "degC").setContentHash("01").setReplace(true));
+    assertConflict(createRelabellingCommit("d", 4).setKeepBoth(true));
+    catalog.commitTile(createRelabellingCommit("c", 3));
+    catalog.commitTile(createRelabellingCommit("b", 2));
+    catalog.reloadState();
+    catalog.commitTile(createRelabellingCommit("a", 1));
+    assertEquals(List.of("K", "degC"), List.of(getUnits(3), getUnits(6)));
+    catalog.assertRejected(ErrorCode.INVALID_QUERY, () -> getUnits(4));
+    catalog.assertRejected(ErrorCode.INVALID_QUERY, () -> getUnits(5));
   }
 
   @Test
@@ -195,6 +298,46 @@ class MixedTilesTest {
             .setMaxSupersededVersion(catalog.state.getVersion());
     commit.getVariablesBuilder(1).setUnits(units);
     return commit;
+  }
+
+  private CommitTile.Builder createLevelCommit(String tileId, int level) {
+    return addCoordinate(createCommit(tileId, 1, "K"), "height", CoordinateHashes.UNKNOWN)
+        .addVariables(
+            TestCatalog.createVariable("height", level).toBuilder().setMin(level).setUnits("m"));
+  }
+
+  private static CommitTile.Builder addCoordinate(
+      CommitTile.Builder commit, String name, long hash) {
+    commit.getMetadataBuilder().addCoordinatesBuilder().setName(name).setHash(hash);
+    return commit;
+  }
+
+  private CommitTile.Builder createSourceCommit(String tileId, String name, String source) {
+    CommitTile.Builder commit = createCommit(tileId, tileId.hashCode(), "K");
+    commit.getVariablesBuilder(1).setName(name);
+    commit.getMetadataBuilder().addSourcesBuilder().setName(name).setSource(source);
+    return commit;
+  }
+
+  /** The tile lasts for an hour. */
+  private CommitTile.Builder createSampledCommit(String tileId, float lon, long startMillis) {
+    CommitTile.Builder commit = createCommit(tileId, Objects.hash(lon, startMillis), "K");
+    commit
+        .getSectionsBuilderList()
+        .forEach(
+            section ->
+                section.setMinTimeMillis(startMillis).setMaxTimeMillis(startMillis + 3_600_000));
+    commit
+        .getMetadataBuilder()
+        .addAllSampleDegrees(List.of(1f, lon, 2f, lon))
+        .setToleranceDegrees(0.01f);
+    return commit;
+  }
+
+  private CommitTile.Builder createRelabellingCommit(String tileId, long positionHash) {
+    CommitTile.Builder commit = createCommit(tileId, positionHash, "degC");
+    commit.getMetadataBuilder().addRelabelledNames("sst");
+    return commit.setContentHash("01").setReplace(true);
   }
 
   private void assertConflict(CommitTile.Builder commit) {

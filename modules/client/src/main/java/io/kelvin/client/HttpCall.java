@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.MalformedURLException;
 import java.net.SocketException;
 import java.net.SocketTimeoutException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
@@ -57,9 +58,15 @@ final class HttpCall {
 
   /** Sends the request and returns a 2xx reply; any other is thrown as its error. */
   HttpReply send(byte @Nullable [] body) throws IOException {
-    byte[] content = body == null ? new byte[0] : body;
+    return send(new byte[0], body == null ? new byte[0] : body);
+  }
+
+  /** Sends a body of two parts, without copying {@code content}. */
+  HttpReply send(byte[] prefix, byte[] content) throws IOException {
     String origin = getOrigin(url);
-    HttpConnection answered = sendRequest(origin, createHead(origin, content.length), content);
+    byte[] head = createHead(origin, prefix.length + content.length);
+    byte[] start = ByteBuffer.allocate(head.length + prefix.length).put(head).put(prefix).array();
+    HttpConnection answered = sendRequest(origin, start, content);
     HttpReply reply;
     try {
       reply = new HttpReply(pool, origin, answered);

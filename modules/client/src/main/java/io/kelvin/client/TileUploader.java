@@ -4,6 +4,7 @@ import io.kelvin.core.DuplicateTile;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
+import io.kelvin.core.TileMetadata;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.util.HashSet;
@@ -55,24 +56,37 @@ public final class TileUploader {
    */
   public Map<String, Object> uploadTile(
       String tileId, byte[] tile, String contentHash, ConflictOptions options) {
+    return uploadTile(tileId, tile, contentHash, TileMetadata.EMPTY, options);
+  }
+
+  /** Like the other overloads, with what the tile's file states about it. */
+  public Map<String, Object> uploadTile(
+      String tileId,
+      byte[] tile,
+      String contentHash,
+      TileMetadata metadata,
+      ConflictOptions options) {
+    byte[] json =
+        metadata.equals(TileMetadata.EMPTY) ? new byte[0] : Json.writeBytes(metadata.toJson());
     boolean replace = options.replace();
     // A replace must see every earlier change of the tile, so it cannot use a cached version.
     Session session = replace ? fetchSession() : getSession();
     String parameters =
         "&tile_id=%s&replace=%s&base_version=%s&request_id=%s&content_hash=%s&keep_both=%s"
-            .formatted(
-                Coordinators.encode(tileId),
-                replace,
-                session.baseVersion(),
-                Coordinators.createRequestId(),
-                contentHash,
-                options.keepBoth());
+                .formatted(
+                    Coordinators.encode(tileId),
+                    replace,
+                    session.baseVersion(),
+                    Coordinators.createRequestId(),
+                    contentHash,
+                    options.keepBoth())
+            + (json.length == 0 ? "" : "&metadata_length=" + json.length);
     // The first conflict names the duplicate, which a second request may then supersede.
     long maxSupersededVersion = 0;
     while (true) {
       try {
         return putWithRetries(
-            session, parameters + "&max_superseded_version=" + maxSupersededVersion, tile);
+            session, parameters + "&max_superseded_version=" + maxSupersededVersion, json, tile);
       } catch (KelvinException failure) {
         DuplicateTile duplicate = DuplicateTile.parseConflict(failure).orElseThrow(() -> failure);
         if (!replace
@@ -85,7 +99,8 @@ public final class TileUploader {
     }
   }
 
-  private Map<String, Object> putWithRetries(Session firstSession, String parameters, byte[] tile) {
+  private Map<String, Object> putWithRetries(
+      Session firstSession, String parameters, byte[] metadata, byte[] tile) {
     Session session = firstSession;
     Retry retry = coordinators.createRetry();
     Set<String> untrustedOrigins = new HashSet<>();
@@ -97,7 +112,7 @@ public final class TileUploader {
           TIMEOUT_FACTOR * retry.getAttemptTimeoutMillis() + tile.length / MIN_BYTES_PER_MILLI;
       KelvinException failure;
       try {
-        return putTile(url + parameters, tile, timeoutMillis);
+        return putTile(url + parameters, metadata, tile, timeoutMillis);
       } catch (IOException networkFailure) {
         failure = Retry.toException(url, networkFailure);
       } catch (KelvinException errorReply) {
@@ -129,7 +144,7 @@ public final class TileUploader {
         || failure.getCode() == ErrorCode.UNAUTHENTICATED;
   }
 
-  private Map<String, Object> putTile(String url, byte[] tile, int timeoutMillis)
+  private Map<String, Object> putTile(String url, byte[] metadata, byte[] tile, int timeoutMillis)
       throws IOException {
     HttpCall call =
         coordinators
@@ -138,7 +153,7 @@ public final class TileUploader {
     call.setReadTimeout(
         Math.clamp((MAX_EXTENSION_COUNT + 1L) * timeoutMillis, 1, Integer.MAX_VALUE));
     Thread watchdog = Thread.startVirtualThread(() -> watchUpload(call, url, timeoutMillis));
-    try (HttpReply reply = call.send(tile)) {
+    try (HttpReply reply = call.send(metadata, tile)) {
       return reply.readJson();
     } catch (IOException failure) {
       throw call.isAborted()

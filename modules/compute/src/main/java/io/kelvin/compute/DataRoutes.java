@@ -52,7 +52,11 @@ record DataRoutes(
             .setRequestId(request.getRequiredParameter("request_id"))
             .build();
     return uploader
-        .upload(upload, request.getContentLength(), request.getBody())
+        .upload(
+            upload,
+            request.getContentLength(),
+            request.getLongParameter("metadata_length", 0),
+            request.getBody())
         .thenApply(DataRoutes::createResponse);
   }
 

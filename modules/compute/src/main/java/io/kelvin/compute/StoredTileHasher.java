@@ -1,7 +1,9 @@
 package io.kelvin.compute;
 
+import io.kelvin.core.CoordinateHashes;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
+import io.kelvin.core.VariableStats;
 import io.kelvin.format.PositionHasher;
 import io.kelvin.format.TileIndex;
 import io.kelvin.protocol.BlobHeader;
@@ -14,10 +16,15 @@ import io.kelvin.storage.RemoteBlob;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
-/** Computes the position hashes of tiles that were committed without one, by reading them. */
-record StoredTileHasher(BlobContext context) {
+/**
+ * Reads tiles that were committed without the hashes of their positions or coordinates.
+ *
+ * @param coordinateNames the variables to hash
+ */
+record StoredTileHasher(BlobContext context, Set<String> coordinateNames) {
   private static final long READ_TIMEOUT_MILLIS = 10_000;
 
   CompletableFuture<List<ComputedPositionHash>> hashTiles(List<UnhashedTile> tiles) {
@@ -27,19 +34,14 @@ record StoredTileHasher(BlobContext context) {
       completion =
           completion
               .thenCompose(_ -> hashTile(tile, 0))
-              .thenAccept(
-                  hash ->
-                      hashes.add(
-                          ComputedPositionHash.newBuilder()
-                              .setBlobId(tile.getBlobId())
-                              .setPositionHash(hash)
-                              .build()));
+              .thenAccept(hash -> hashes.add(hash.setBlobId(tile.getBlobId()).build()));
     }
     return completion.thenApply(_ -> hashes);
   }
 
   /** Hashes the first readable replica from {@code replicaIndex} on. */
-  private CompletableFuture<Long> hashTile(UnhashedTile tile, int replicaIndex) {
+  private CompletableFuture<ComputedPositionHash.Builder> hashTile(
+      UnhashedTile tile, int replicaIndex) {
     if (replicaIndex == tile.getReplicaAddressesCount()) {
       throw new KelvinException(
           tile.getIsLost() ? ErrorCode.CONFLICT : ErrorCode.UNAVAILABLE,
@@ -58,7 +60,9 @@ record StoredTileHasher(BlobContext context) {
               try (bytes) {
                 ByteBuffer content =
                     BlobHeader.getVerifiedContent(blob.key().toMessage(), bytes.getBuffer());
-                return hashRemainder(blob, new PositionHasher(TileIndex.parse(content)));
+                TileIndex index = TileIndex.parse(content);
+                return hashRemainder(blob, new PositionHasher(index))
+                    .thenApply(hashCoordinates(index)::setPositionHash);
               }
             },
             context.tileExecutor())
@@ -67,6 +71,19 @@ record StoredTileHasher(BlobContext context) {
               blob.reportIfCorrupt(KelvinException.from(failure));
               return hashTile(tile, replicaIndex + 1);
             });
+  }
+
+  private ComputedPositionHash.Builder hashCoordinates(TileIndex index) {
+    ComputedPositionHash.Builder hashes = ComputedPositionHash.newBuilder();
+    for (VariableStats stats : index.getSummary().variables()) {
+      if (coordinateNames.contains(stats.name())) {
+        hashes
+            .addCoordinatesBuilder()
+            .setName(stats.name())
+            .setHash(CoordinateHashes.hashRange(stats.min(), stats.max(), stats.units()));
+      }
+    }
+    return hashes;
   }
 
   private CompletableFuture<Long> hashRemainder(RemoteBlob blob, PositionHasher hasher) {

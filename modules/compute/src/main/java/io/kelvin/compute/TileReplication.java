@@ -14,6 +14,7 @@ import io.kelvin.protocol.StatsMessages;
 import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.BlobId;
 import io.kelvin.protocol.proto.CommitUploadRequest;
+import io.kelvin.protocol.proto.CoordinateHash;
 import io.kelvin.protocol.proto.NodeInfo;
 import io.kelvin.protocol.proto.PlaceTileRequest;
 import io.kelvin.protocol.proto.PlaceTileResponse;
@@ -25,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Collectors;
@@ -141,13 +143,19 @@ final class TileReplication {
                     : CompletableFuture.failedFuture(failure));
   }
 
-  /** A conflict is final unless it can be due to tiles that the catalog has no position hash of. */
+  /** A conflict is final unless it can be due to tiles that the catalog lacks a hash of. */
   private CompletableFuture<TileAcknowledgement> commitWithComputedHashes(
       CommitUploadRequest request, Throwable conflict) {
+    Set<String> coordinateNames =
+        upload.getMetadata().getCoordinatesList().stream()
+            .map(CoordinateHash::getName)
+            .collect(Collectors.toSet());
     return context
         .leader()
         .call(LeaderMethods.FIND_UNHASHED_TILES, request, leaderTimeoutMillis)
-        .thenCompose(response -> new StoredTileHasher(context).hashTiles(response.getTilesList()))
+        .thenCompose(
+            response ->
+                new StoredTileHasher(context, coordinateNames).hashTiles(response.getTilesList()))
         .thenCompose(
             hashes ->
                 hashes.isEmpty()

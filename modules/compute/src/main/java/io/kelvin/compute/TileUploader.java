@@ -2,6 +2,7 @@ package io.kelvin.compute;
 
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
+import io.kelvin.core.TileMetadata;
 import io.kelvin.format.TileIndex;
 import io.kelvin.protocol.proto.TileAcknowledgement;
 import io.kelvin.protocol.proto.TileUpload;
@@ -21,6 +22,9 @@ public final class TileUploader {
   /** The index itself, and the validator's records of its chunks and columns. */
   private static final long BYTES_PER_INDEX_BYTE = 2;
 
+  /** The JSON, its parsed values and their message. */
+  private static final long BYTES_PER_METADATA_BYTE = 16;
+
   private static final int MAX_WAITING_UPLOADS = 1024;
 
   private final BlobContext context;
@@ -39,6 +43,20 @@ public final class TileUploader {
   /** Completes once the catalog has committed the tile, whose bytes {@code body} supplies. */
   public CompletableFuture<TileAcknowledgement> upload(
       TileUpload upload, long length, PayloadSource body) {
+    return upload(upload, length, 0, body);
+  }
+
+  /** Like the other overload, for a body that starts with {@code metadataLength} bytes of JSON. */
+  public CompletableFuture<TileAcknowledgement> upload(
+      TileUpload upload, long bodyLength, long metadataLength, PayloadSource body) {
+    if (metadataLength < 0 || metadataLength > TileMetadata.MAX_JSON_BYTES) {
+      return CompletableFuture.failedFuture(
+          new KelvinException(
+              metadataLength > 0 ? ErrorCode.TOO_LARGE : ErrorCode.INVALID_INPUT,
+              "metadata_length must be from 0 to %d, got %d"
+                  .formatted(TileMetadata.MAX_JSON_BYTES, metadataLength)));
+    }
+    long length = bodyLength - metadataLength;
     if (length <= 0 || length > TileIndex.MAX_TILE_BYTES) {
       return CompletableFuture.failedFuture(
           new KelvinException(
@@ -50,14 +68,25 @@ public final class TileUploader {
       return CompletableFuture.failedFuture(
           new KelvinException(ErrorCode.UNAVAILABLE, "too many uploads are waiting"));
     }
-    PrefixedBody prefixedBody = new PrefixedBody(new StallGuard(body, budget, context.loop()));
-    AtomicLong heldBytes = new AtomicLong(BYTES_PER_UPLOAD);
-    return budget
-        .acquire(BYTES_PER_UPLOAD)
+    MetadataBody metadataBody =
+        new MetadataBody(
+            new StallGuard(body, budget, context.loop()),
+            (int) metadataLength,
+            context.tileExecutor());
+    PrefixedBody prefixedBody = new PrefixedBody(metadataBody);
+    AtomicLong heldBytes =
+        new AtomicLong(BYTES_PER_UPLOAD + BYTES_PER_METADATA_BYTE * metadataLength);
+    CompletableFuture<TileUpload> describedUpload =
+        budget
+            .acquire(heldBytes.get())
+            .thenCompose(_ -> metadataBody.readMetadata())
+            .thenApply(metadata -> upload.toBuilder().setMetadata(metadata).build());
+    return describedUpload
         .thenCompose(_ -> prefixedBody.readIndexLength())
         .thenCompose(indexLength -> acquireIndexMemory(length, indexLength, heldBytes))
         .thenComposeAsync(
-            _ -> spoolAndReplicate(upload, length, prefixedBody), context.tileExecutor())
+            _ -> spoolAndReplicate(describedUpload.resultNow(), length, prefixedBody),
+            context.tileExecutor())
         .whenComplete(
             (_, _) -> {
               prefixedBody.close();
@@ -84,9 +113,10 @@ public final class TileUploader {
           "the tile's index has %d bytes, and node.memory of %s allows %d"
               .formatted(indexLength, context.self().getNodeId(), maxIndexLength));
     }
+    long previousBytes = heldBytes.get();
     CompletableFuture<Void> grant =
         budget.acquire(heldBytes.addAndGet(BYTES_PER_INDEX_BYTE * indexLength));
-    budget.release(BYTES_PER_UPLOAD);
+    budget.release(previousBytes);
     return grant;
   }
 

@@ -2,6 +2,7 @@ package io.kelvin.ingest;
 
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
+import io.kelvin.core.TileMetadata;
 import io.kelvin.format.TileData;
 import io.kelvin.ingest.cf.CfTilePlan;
 import io.kelvin.ingest.geotiff.GeoTiffPlan;
@@ -66,6 +67,17 @@ public final class TileSource implements AutoCloseable {
           TileData data = plan.read();
           file.checkUnchanged();
           return data;
+        });
+  }
+
+  /** Reads what the file states about {@code data}, the result of {@link #read}. */
+  public TileMetadata readMetadata(TileData data) {
+    return translateFailures(
+        path,
+        () -> {
+          TileMetadata metadata = plan.readMetadata(data);
+          file.checkUnchanged();
+          return metadata;
         });
   }
 

@@ -4,108 +4,172 @@ import io.kelvin.client.KelvinClient;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
-import io.kelvin.ingest.FileDescription;
-import io.kelvin.ingest.FileDescription.Variable;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps one name from denoting variables of sibling groups in different tiles. A file with /day/sst
- * and /night/sst names them sst and night_sst, but one with only the latter names it sst.
- * Thread-safe.
+ * Gives a file's variables the names that their sources have in the dataset. A file with /day/sst
+ * and /night/sst names them sst and night_sst; one with only the latter would name it sst. The
+ * catalog rejects names that another upload has made obsolete. Thread-safe.
  */
 public final class GroupedNames {
-  private final Supplier<Set<String>> storedNamesSupplier;
-  private final Map<String, String> acceptedPathsByName = new HashMap<>();
-  private @Nullable Set<String> storedNames;
+  private final @Nullable Supplier<Map<String, List<String>>> storedSourcesSupplier;
 
-  /** {@code storedNamesSupplier} returns the dataset's variables, once a file has groups. */
-  GroupedNames(Supplier<Set<String>> storedNamesSupplier) {
-    this.storedNamesSupplier = storedNamesSupplier;
+  /** The dataset's variables, each with the sources that its tiles state. Null until needed. */
+  private @Nullable Map<String, List<String>> storedSources;
+
+  GroupedNames(@Nullable Supplier<Map<String, List<String>>> storedSourcesSupplier) {
+    this.storedSourcesSupplier = storedSourcesSupplier;
   }
 
-  /** Returns a check that compares files only with each other. */
+  /** Returns an instance that keeps each file's own names, and states no sources. */
   public static GroupedNames ignoreDataset() {
-    return new GroupedNames(Set::of);
+    return new GroupedNames(null);
   }
 
   public static GroupedNames forDataset(KelvinClient client, String dataset) {
     return new GroupedNames(
         () -> {
+          Map<String, List<String>> sources = new TreeMap<>();
           try {
-            return Json.getList(client.describeDataset(dataset), "variables").stream()
-                .map(variable -> Json.getString(Json.asObject(variable, "variable"), "name"))
-                .collect(Collectors.toSet());
-          } catch (KelvinException failure) {
-            if (failure.getCode() == ErrorCode.NOT_FOUND) {
-              return Set.of();
+            for (Object entry : Json.getList(client.describeDataset(dataset), "variables")) {
+              Map<String, Object> variable = Json.asObject(entry, "variable");
+              sources.put(
+                  Json.getString(variable, "name"),
+                  Json.asList(variable.getOrDefault("sources", List.of()), "sources").stream()
+                      .map(source -> Json.asString(source, "sources"))
+                      .toList());
             }
-            throw failure;
+          } catch (KelvinException failure) {
+            if (failure.getCode() != ErrorCode.NOT_FOUND) {
+              throw failure;
+            }
           }
+          return sources;
         });
   }
 
-  /** Throws if a name of {@code file} may denote another group in an earlier tile. */
-  synchronized void checkNames(FileDescription file) {
-    List<Variable> grouped =
-        file.variables().stream().filter(variable -> variable.path().lastIndexOf('/') > 0).toList();
-    Map<String, Variable> variablesByName = new HashMap<>();
-    file.variables().forEach(variable -> variablesByName.put(variable.name(), variable));
-    for (Variable variable : grouped) {
-      String prefix = getGroupPrefix(variable);
-      String prefixedName = prefix + variable.name();
-      boolean isOtherVariable =
-          variablesByName.containsKey(prefixedName)
-              || file.skipped().stream()
-                  .anyMatch(entry -> entry.path().endsWith("/" + prefixedName));
-      if (!isOtherVariable && mayDenote(prefixedName, variable.path())) {
-        throw createConflict(
-            "%s would be named %s, but other tiles name it %s"
-                .formatted(variable.path(), variable.name(), prefixedName));
-      }
-      Variable sibling =
-          variable.name().startsWith(prefix)
-              ? variablesByName.get(variable.name().substring(prefix.length()))
-              : null;
-      if (sibling != null
-          && areSiblings(variable, sibling)
-          && !mayDenote(variable.name(), variable.path())
-          && mayDenote(sibling.name(), variable.path())) {
-        throw createConflict(
-            "%s would be named %s, but other tiles have only %s, which may be that variable"
-                .formatted(variable.path(), variable.name(), sibling.name()));
-      }
+  TileContent assignNames(TileContent content, Consumer<String> warnings) {
+    if (storedSourcesSupplier == null) {
+      return content.removeSources();
     }
-    grouped.forEach(variable -> acceptedPathsByName.putIfAbsent(variable.name(), variable.path()));
+    Map<String, String> sources = content.metadata().sources();
+    Map<String, String> newNames = findNewNames(sources);
+    newNames.forEach(
+        (name, newName) ->
+            warnings.accept(
+                "variable %s is named %s, to agree with the dataset's other tiles; give --assume-same-groups if it is their %s"
+                    .formatted(sources.get(name), newName, name)));
+    return content.renameVariables(newNames);
   }
 
-  /** The catalog does not record paths, so a stored name may denote any. */
-  private boolean mayDenote(String name, String path) {
-    if (storedNames == null) {
-      storedNames = storedNamesSupplier.get();
+  /** Reads the dataset's names again, and returns whether they contradict {@code sources}. */
+  synchronized boolean refreshNames(Map<String, String> sources) {
+    if (storedSourcesSupplier == null || sources.isEmpty()) {
+      return false;
     }
-    return storedNames.contains(name) || path.equals(acceptedPathsByName.get(name));
+    storedSources = storedSourcesSupplier.get();
+    return !findNewNames(sources).isEmpty();
   }
 
-  private static String getGroupPrefix(Variable variable) {
-    String group = getParent(variable.path());
-    return group.substring(group.lastIndexOf('/') + 1).replaceAll("[^\\p{L}\\p{Nd}_]", "_") + "_";
+  /**
+   * Returns, by the name in the file, each other name that a variable must get.
+   *
+   * @param sources by the name in the file
+   */
+  synchronized Map<String, String> findNewNames(Map<String, String> sources) {
+    if (storedSources == null
+        && storedSourcesSupplier != null
+        && sources.values().stream().anyMatch(GroupedNames::hasGroup)) {
+      storedSources = storedSourcesSupplier.get();
+    }
+    Map<String, List<String>> stored = storedSources == null ? Map.of() : storedSources;
+    Map<String, String> namesBySource = new HashMap<>();
+    stored.forEach((name, known) -> known.forEach(source -> namesBySource.put(source, name)));
+    Map<String, String> newNames = new TreeMap<>();
+    Set<String> usedNames = new HashSet<>();
+    Map<String, String> unknownSources = new TreeMap<>(sources);
+    new TreeMap<>(sources)
+        .forEach(
+            (name, source) -> {
+              String storedName = namesBySource.get(source);
+              if (storedName != null && !usedNames.add(storedName)) {
+                throw createConflict(
+                    "%s and another one of the file are both named %s in other tiles"
+                        .formatted(source, storedName));
+              } else if (storedName != null) {
+                newNames.put(name, storedName);
+                unknownSources.remove(name);
+              }
+            });
+    unknownSources.forEach(
+        (name, source) -> {
+          checkUnknownGroup(name, sources, stored);
+          String prefixedName = getGroupPrefix(source) + name;
+          // A tile of an earlier release has that name if its file had a sibling of this variable.
+          boolean hasStoredPrefix =
+              hasGroup(source)
+                  && List.of().equals(stored.get(prefixedName))
+                  && !sources.containsKey(prefixedName);
+          String newName = hasStoredPrefix ? prefixedName : name;
+          while (usedNames.contains(newName)
+              || (!newName.equals(name) && unknownSources.containsKey(newName))
+              || (hasGroup(source) && hasGroupedSource(stored, newName))) {
+            newName = newName.equals(name) && hasGroup(source) ? prefixedName : newName + "_";
+          }
+          usedNames.add(newName);
+          newNames.put(name, newName);
+        });
+    newNames.entrySet().removeIf(entry -> entry.getKey().equals(entry.getValue()));
+    return newNames;
   }
 
-  private static boolean areSiblings(Variable first, Variable second) {
-    String name = first.path().substring(first.path().lastIndexOf('/'));
-    return second.path().endsWith(name)
-        && second.path().lastIndexOf('/') > 0
-        && getParent(getParent(first.path())).equals(getParent(getParent(second.path())));
+  /** Throws if the dataset has one variable of unknown group where the file has two siblings. */
+  private static void checkUnknownGroup(
+      String name, Map<String, String> sources, Map<String, List<String>> stored) {
+    String source = sources.getOrDefault(name, "");
+    String prefix = getGroupPrefix(source);
+    if (!hasGroup(source) || !name.startsWith(prefix) || stored.containsKey(name)) {
+      return;
+    }
+    String plainName = name.substring(prefix.length());
+    if (areSiblings(source, sources.getOrDefault(plainName, ""))
+        && stored.containsKey(plainName)
+        && !hasGroupedSource(stored, plainName)) {
+      throw createConflict(
+          "%s would be named %s, but other tiles have only %s, of a group that they do not record"
+              .formatted(source, name, plainName));
+    }
+  }
+
+  private static boolean hasGroupedSource(Map<String, List<String>> stored, String name) {
+    return stored.getOrDefault(name, List.of()).stream().anyMatch(GroupedNames::hasGroup);
+  }
+
+  private static boolean hasGroup(String source) {
+    return source.contains("/");
+  }
+
+  private static String getGroupPrefix(String source) {
+    String group = getParent(source);
+    String word = group.substring(group.lastIndexOf('/') + 1).replaceAll("[^\\p{L}\\p{Nd}_]", "_");
+    return (word.isEmpty() || !Character.isDigit(word.charAt(0)) ? "" : "_") + word + "_";
+  }
+
+  private static boolean areSiblings(String first, String second) {
+    return second.endsWith(first.substring(first.lastIndexOf('/')))
+        && getParent(getParent(first)).equals(getParent(getParent(second)));
   }
 
   private static String getParent(String path) {
-    return path.substring(0, path.lastIndexOf('/'));
+    return path.substring(0, Math.max(0, path.lastIndexOf('/')));
   }
 
   private static KelvinException createConflict(String problem) {

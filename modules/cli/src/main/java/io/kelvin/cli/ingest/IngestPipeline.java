@@ -6,6 +6,7 @@ import io.kelvin.client.ConflictOptions;
 import io.kelvin.client.TileUploader;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
+import io.kelvin.core.TileMetadata;
 import io.kelvin.format.EncodedTile;
 import io.kelvin.format.TileEncoder;
 import java.nio.charset.StandardCharsets;
@@ -40,6 +41,9 @@ public final class IngestPipeline {
   private static final long MAX_HEAP_BYTES_IN_FLIGHT = 2048 * ByteSize.MIB;
   private static final int KIB = 1024;
 
+  /** Each further attempt follows another upload's commit of a new name. */
+  private static final int MAX_NAMING_ATTEMPT_COUNT = 16;
+
   /** Failures that the remaining tiles would meet too, each after a full retry timeout. */
   private static final Set<ErrorCode> FATAL_CODES =
       Set.of(
@@ -49,6 +53,8 @@ public final class IngestPipeline {
           ErrorCode.INSUFFICIENT_NODES,
           ErrorCode.UNAUTHENTICATED,
           ErrorCode.FORBIDDEN);
+
+  private record Upload(EncodedTile tile, String contentHash, TileMetadata metadata) {}
 
   /** One tile's share of the heap. A tile that needs more than the whole budget runs alone. */
   private final class HeapReservation implements AutoCloseable {
@@ -130,24 +136,11 @@ public final class IngestPipeline {
 
   private void ingestTile(TileInput input, ConflictOptions options, IngestReport report) {
     String tileId = input.getTileId();
-    try (var reservation = new HeapReservation()) {
-      checkNoFatalFailure();
-      EncodedTile tile;
-      String contentHash;
-      cores.acquireUninterruptibly();
-      try {
-        tile =
-            TileEncoder.encode(
-                input.readData(
-                    reservation::reserve, warning -> report.addWarning(tileId, warning)));
-        contentHash = computeContentHash(tile, input);
-      } finally {
-        cores.release(INITIAL_CORE_COUNT + encodedCount.incrementAndGet() <= coreCount ? 2 : 1);
+    try {
+      int attempt = 1;
+      while (!uploadTile(input, options, report, attempt < MAX_NAMING_ATTEMPT_COUNT)) {
+        attempt++;
       }
-      reservation.shrink(tile.bytes().length);
-      checkNoFatalFailure(); // this tile may have waited for the heap of a tile that has failed
-      report.addAcknowledgement(
-          uploader.uploadTile(tileId, tile.bytes(), contentHash, options), tile);
     } catch (OutOfMemoryError failure) {
       String message =
           "the file does not fit in the heap of %s; select fewer --variables, or raise -Xmx in KELVIN_JAVA_OPTIONS"
@@ -160,6 +153,47 @@ public final class IngestPipeline {
       }
       report.addFailure(tileId, error);
     }
+  }
+
+  /** Returns false if the tile must be read again, since its variables need other names. */
+  private boolean uploadTile(
+      TileInput input, ConflictOptions options, IngestReport report, boolean canRetry) {
+    String tileId = input.getTileId();
+    try (var reservation = new HeapReservation()) {
+      checkNoFatalFailure();
+      Upload upload;
+      cores.acquireUninterruptibly();
+      try {
+        upload =
+            encodeContent(
+                input,
+                input.readData(
+                    reservation::reserve, warning -> report.addWarning(tileId, warning)));
+      } finally {
+        cores.release(INITIAL_CORE_COUNT + encodedCount.incrementAndGet() <= coreCount ? 2 : 1);
+      }
+      byte[] bytes = upload.tile().bytes();
+      reservation.shrink(bytes.length);
+      checkNoFatalFailure(); // this tile may have waited for the heap of a tile that has failed
+      try {
+        report.addAcknowledgement(
+            uploader.uploadTile(tileId, bytes, upload.contentHash(), upload.metadata(), options),
+            upload.tile());
+        return true;
+      } catch (KelvinException failure) {
+        if (canRetry
+            && failure.getCode() == ErrorCode.CONFLICT
+            && input.refreshNames(upload.metadata())) {
+          return false;
+        }
+        throw failure;
+      }
+    }
+  }
+
+  private static Upload encodeContent(TileInput input, TileContent content) {
+    EncodedTile tile = TileEncoder.encode(content.data());
+    return new Upload(tile, computeContentHash(tile, input), content.metadata());
   }
 
   private void checkNoFatalFailure() {

@@ -4,6 +4,7 @@ import io.kelvin.cli.console.Arguments;
 import io.kelvin.cli.console.Terminal;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
+import io.kelvin.core.TileMetadata;
 import io.kelvin.format.TileData;
 import io.kelvin.ingest.IngestOptions;
 import io.kelvin.ingest.TileReader;
@@ -48,16 +49,21 @@ public final class InputFiles {
     }
 
     @Override
-    public TileData readData(LongConsumer reserveHeap, Consumer<String> warnings) {
+    public TileContent readData(LongConsumer reserveHeap, Consumer<String> warnings) {
       if (failure != null) {
         throw failure;
       }
       try (TileSource source = TileReader.open(file, options)) {
-        groupedNames.checkNames(source.getDescription());
         source.getDescription().warnings().forEach(warnings);
         reserveHeap.accept(source.getDescription().estimatedHeapBytes());
-        return source.read();
+        TileData data = source.read();
+        return groupedNames.assignNames(new TileContent(data, source.readMetadata(data)), warnings);
       }
+    }
+
+    @Override
+    public boolean refreshNames(TileMetadata rejected) {
+      return groupedNames.refreshNames(rejected.sources());
     }
   }
 

@@ -1,8 +1,8 @@
 package io.kelvin.cli.ingest;
 
 import io.kelvin.cli.console.Arguments;
+import io.kelvin.core.TileMetadata;
 import io.kelvin.format.PackedColumn;
-import io.kelvin.format.TileData;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -25,30 +25,20 @@ public record RelabelledInput(TileInput input, Map<String, String> units) implem
   }
 
   @Override
-  public TileData readData(LongConsumer reserveHeap, Consumer<String> warnings) {
-    TileData data = input.readData(reserveHeap, warnings);
-    List<String> names = data.variables().stream().map(PackedColumn::name).toList();
+  public TileContent readData(LongConsumer reserveHeap, Consumer<String> warnings) {
+    TileContent content = input.readData(reserveHeap, warnings);
+    List<String> names = content.data().variables().stream().map(PackedColumn::name).toList();
     for (String name : units.keySet()) {
       if (!names.contains(name)) {
         throw Arguments.createError(
             "--units names '%s', but the variables are %s".formatted(name, names));
       }
     }
-    return new TileData(
-        data.shape(),
-        data.lat(),
-        data.lon(),
-        data.time(),
-        data.variables().stream().map(this::relabelColumn).toList());
+    return content.relabelVariables(units);
   }
 
-  private PackedColumn relabelColumn(PackedColumn column) {
-    return new PackedColumn(
-        column.name(),
-        units.getOrDefault(column.name(), column.units()),
-        column.type(),
-        column.values(),
-        column.strides(),
-        column.packing());
+  @Override
+  public boolean refreshNames(TileMetadata rejected) {
+    return input.refreshNames(rejected);
   }
 }

@@ -1,6 +1,6 @@
 package io.kelvin.cli.ingest;
 
-import io.kelvin.format.TileData;
+import io.kelvin.core.TileMetadata;
 import io.kelvin.synthetic.SyntheticDataset;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -21,8 +21,8 @@ public record SyntheticInput(SyntheticDataset dataset, int index) implements Til
   }
 
   @Override
-  public TileData readData(LongConsumer reserveHeap, Consumer<String> warnings) {
+  public TileContent readData(LongConsumer reserveHeap, Consumer<String> warnings) {
     reserveHeap.accept((long) HEAP_BYTES_PER_READING * dataset.tileSize() * dataset.tileSize());
-    return dataset.generateTile(index);
+    return new TileContent(dataset.generateTile(index), TileMetadata.EMPTY);
   }
 }

@@ -1,6 +1,6 @@
 package io.kelvin.cli.ingest;
 
-import io.kelvin.format.TileData;
+import io.kelvin.core.TileMetadata;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
@@ -18,5 +18,10 @@ public interface TileInput {
    *     blocks until they are available
    * @param warnings receives what the user should be told
    */
-  TileData readData(LongConsumer reserveHeap, Consumer<String> warnings);
+  TileContent readData(LongConsumer reserveHeap, Consumer<String> warnings);
+
+  /** Returns whether {@link #readData} would now give the variables of a conflict other names. */
+  default boolean refreshNames(TileMetadata rejected) {
+    return false;
+  }
 }

@@ -1,75 +1,67 @@
 package io.kelvin.cli.ingest;
 
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
-import io.kelvin.ingest.FileDescription;
-import io.kelvin.ingest.FileDescription.Variable;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
-import org.junit.jupiter.api.Disabled;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class GroupedNamesTest {
-  private static final FileDescription DAY = describeFile(createVariable("sst", "/day/sst"));
-  private static final FileDescription NIGHT = describeFile(createVariable("sst", "/night/sst"));
-  private static final FileDescription BOTH =
-      describeFile(createVariable("sst", "/day/sst"), createVariable("night_sst", "/night/sst"));
+  private static final Map<String, String> DAY = Map.of("sst", "day/sst");
+  private static final Map<String, String> NIGHT = Map.of("sst", "night/sst");
+  private static final Map<String, String> BOTH =
+      Map.of("sst", "day/sst", "night_sst", "night/sst");
+  private static final Map<String, String> FLAT = Map.of("sst", "sst");
 
-  private static Variable createVariable(String name, String path) {
-    return new Variable(name, path, "float32", "K");
+  private static Map<String, String> findNewNames(
+      Map<String, List<String>> stored, Map<String, String> file) {
+    return new GroupedNames(() -> stored).findNewNames(file);
   }
 
-  private static FileDescription describeFile(Variable... variables) {
-    return new FileDescription(
-        "memory",
-        "points",
-        List.of(1L),
-        1,
-        "/lat",
-        "/lon",
-        "/time",
-        List.of(variables),
-        List.of(),
-        List.of(),
-        0);
+  @Test
+  void otherGroupGetsAnotherName() {
+    Map<String, List<String>> day = Map.of("sst", List.of("day/sst"));
+    assertEquals(Map.of("sst", "night_sst"), findNewNames(day, NIGHT));
+    for (Map<String, String> file : List.of(DAY, BOTH, FLAT)) {
+      assertEquals(Map.of(), findNewNames(day, file));
+    }
+    Map<String, List<String>> night = Map.of("sst", List.of("night/sst"));
+    assertEquals(Map.of("sst", "day_sst", "night_sst", "sst"), findNewNames(night, BOTH));
+    assertEquals(
+        Map.of("sst", "sst_", "night_sst", "sst"),
+        findNewNames(night, Map.of("sst", "sst", "night_sst", "night/sst")));
+    assertEquals(
+        Map.of("sst", "night_sst_"),
+        findNewNames(day, Map.of("sst", "night/sst", "night_sst", "night_sst")));
   }
 
-  private static GroupedNames createAfterFiles(FileDescription... files) {
-    GroupedNames names = new GroupedNames(Set::of);
-    List.of(files).forEach(names::checkNames);
-    return names;
-  }
-
-  private static void assertConflict(GroupedNames names, FileDescription file) {
+  @Test
+  void tilesWithoutSourcesDecideByTheirNames() {
+    Map<String, List<String>> both = Map.of("sst", List.of(), "night_sst", List.of());
+    assertEquals(Map.of("sst", "night_sst"), findNewNames(both, NIGHT));
+    assertEquals(Map.of(), findNewNames(both, DAY));
+    assertEquals(Map.of(), findNewNames(both, BOTH));
+    Map<String, List<String>> one = Map.of("sst", List.of());
+    assertEquals(Map.of(), findNewNames(one, NIGHT));
     assertEquals(
         ErrorCode.CONFLICT,
-        assertThrows(KelvinException.class, () -> names.checkNames(file)).getCode());
+        assertThrows(KelvinException.class, () -> findNewNames(one, BOTH)).getCode());
   }
 
   @Test
-  void refusesNameOfSiblingGroupInEitherOrder() {
-    assertConflict(createAfterFiles(BOTH), NIGHT);
-    assertConflict(createAfterFiles(NIGHT), BOTH);
-    assertConflict(new GroupedNames(() -> Set.of("sst", "night_sst")), NIGHT);
-    assertConflict(new GroupedNames(() -> Set.of("sst")), BOTH);
-  }
-
-  @Test
-  void acceptsConsistentNames() {
-    assertDoesNotThrow(() -> createAfterFiles(DAY, BOTH, DAY, BOTH));
-    assertDoesNotThrow(
-        () ->
-            List.of(DAY, BOTH)
-                .forEach(new GroupedNames(() -> Set.of("sst", "night_sst"))::checkNames));
-  }
-
-  @Test
-  @Disabled("Expected to fail: the catalog does not record the path of a variable")
-  void refusesOtherGroupAlthoughNoTileHasBoth() {
-    assertConflict(createAfterFiles(DAY), NIGHT);
+  void refreshShowsTheNamesOfAConcurrentUpload() {
+    Map<String, List<String>> stored = new HashMap<>();
+    GroupedNames names = new GroupedNames(() -> Map.copyOf(stored));
+    assertEquals(Map.of(), names.findNewNames(NIGHT));
+    stored.put("sst", List.of("day/sst"));
+    assertFalse(names.refreshNames(DAY));
+    assertTrue(names.refreshNames(NIGHT));
+    assertEquals(Map.of("sst", "night_sst"), names.findNewNames(NIGHT));
   }
 }

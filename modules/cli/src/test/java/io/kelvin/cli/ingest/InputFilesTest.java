@@ -15,7 +15,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -35,7 +34,7 @@ class InputFilesTest {
 
   private List<TileInput> listInputs(Path... paths) throws IOException {
     return InputFiles.listInputs(
-        List.of(paths), null, IngestOptions.DEFAULTS, new GroupedNames(Set::of), terminal);
+        List.of(paths), null, IngestOptions.DEFAULTS, GroupedNames.ignoreDataset(), terminal);
   }
 
   private List<String> listTileIds(Path... paths) throws IOException {

@@ -16,12 +16,14 @@ import io.kelvin.protocol.proto.DeleteTile;
 import io.kelvin.protocol.proto.TileRecord;
 import io.kelvin.protocol.proto.TileSection;
 import io.kelvin.protocol.proto.VariableInfo;
+import io.kelvin.protocol.proto.VariableSource;
 import io.kelvin.transport.http.HttpResponse;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** Describing datasets, listing and deleting their tiles, and starting uploads. */
 final class DatasetRoutes {
@@ -118,8 +120,7 @@ final class DatasetRoutes {
         "reading_count", dataset.getReadingCount(),
         "stored_bytes", dataset.getStoredBytes(),
         "extent", dataset.hasExtent() ? describeExtent(dataset.getExtent()) : null,
-        "variables",
-            dataset.getVariablesList().stream().map(DatasetRoutes::describeVariable).toList());
+        "variables", describeVariables(dataset));
   }
 
   private static Map<String, Object> describeExtent(TileSection extent) {
@@ -145,7 +146,19 @@ final class DatasetRoutes {
         : List.of(bounds.west(), bounds.south(), bounds.east() - 360, bounds.north());
   }
 
-  private static Map<String, Object> describeVariable(VariableInfo variable) {
+  private static List<Map<String, Object>> describeVariables(DatasetRecord dataset) {
+    Map<String, List<String>> sourcesByName =
+        dataset.getSourcesList().stream()
+            .collect(
+                Collectors.groupingBy(
+                    VariableSource::getName,
+                    Collectors.mapping(VariableSource::getSource, Collectors.toList())));
+    return dataset.getVariablesList().stream()
+        .map(info -> describeVariable(info, sourcesByName.getOrDefault(info.getName(), List.of())))
+        .toList();
+  }
+
+  private static Map<String, Object> describeVariable(VariableInfo variable, List<String> sources) {
     boolean hasValues = variable.getMin() <= variable.getMax();
     return Json.createObject(
         "name",
@@ -155,7 +168,9 @@ final class DatasetRoutes {
         "min",
         hasValues ? variable.getMin() : null,
         "max",
-        hasValues ? variable.getMax() : null);
+        hasValues ? variable.getMax() : null,
+        "sources",
+        sources);
   }
 
   private static Map<String, Object> describeTile(ApiCall call, TileRecord tile) {

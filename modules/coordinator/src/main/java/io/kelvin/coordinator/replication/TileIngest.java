@@ -334,6 +334,7 @@ public final class TileIngest {
         .setContentHash(upload.getContentHash())
         .setReplace(upload.getReplace())
         .setKeepBoth(upload.getKeepBoth())
+        .setMetadata(upload.getMetadata())
         .setMaxSupersededVersion(upload.getMaxSupersededVersion())
         .setBaseVersion(upload.getBaseVersion())
         .setRequestId(upload.getRequestId());

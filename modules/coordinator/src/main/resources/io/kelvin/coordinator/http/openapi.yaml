@@ -206,7 +206,7 @@ paths:
   /v1/datasets/{name}/uploads:
     post:
       summary: Get URLs to which encoded tiles can be PUT for 15 minutes
-      description: Append the parameters tile_id, content_hash, base_version, request_id and, optionally, replace, keep_both and max_superseded_version to a URL.
+      description: Append the parameters tile_id, content_hash, base_version, request_id and, optionally, replace, keep_both, max_superseded_version and metadata_length to a URL.
       x-role: ingest
       parameters: [$ref: "#/components/parameters/Name"]
       responses:
@@ -511,7 +511,7 @@ components:
         extent:
           type: [object, "null"]
           properties: {bbox: {$ref: "#/components/schemas/Box"}, time: {$ref: "#/components/schemas/Strings"}}
-        variables: {type: array, items: {required: [name, units, min, max]}}
+        variables: {type: array, items: {required: [name, units, min, max, sources]}}
     Tile:
       required: [tile_id, version, reading_count, stored_bytes, replicas, unavailable_replicas]
       properties:

@@ -1,16 +1,20 @@
 package io.kelvin.ingest.cf;
 
+import io.kelvin.core.TileMetadata;
 import io.kelvin.format.PackedColumn;
+import io.kelvin.format.PositionSampler;
 import io.kelvin.format.Shape;
 import io.kelvin.format.TileData;
 import io.kelvin.ingest.FileDescription;
 import io.kelvin.ingest.FileDescription.Skipped;
 import io.kelvin.ingest.IngestOptions;
 import io.kelvin.ingest.cf.VariableSelector.Selection;
+import io.kelvin.ingest.source.Attributes;
 import io.kelvin.ingest.source.Container;
 import io.kelvin.ingest.source.Dimension;
 import io.kelvin.ingest.source.Failures;
 import io.kelvin.ingest.source.Overrides;
+import io.kelvin.ingest.source.PlatformAttributes;
 import io.kelvin.ingest.source.SourceVariable;
 import io.kelvin.ingest.source.TilePlan;
 import java.util.ArrayList;
@@ -23,6 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** The coordinates, time and variables that a NetCDF or HDF5 file contributes to its tile. */
 public final class CfTilePlan implements TilePlan {
@@ -32,6 +37,7 @@ public final class CfTilePlan implements TilePlan {
   private final List<Selection> selections;
   private final Map<SourceVariable, ColumnReader> readers = new LinkedHashMap<>();
   private final FileDescription description;
+  private final Supplier<Map<String, Long>> coordinateHasher;
 
   public CfTilePlan(Container container, String fileName, IngestOptions options) {
     FileConventions conventions = new FileConventions(container.groupAttributes().getFirst().get());
@@ -108,6 +114,15 @@ public final class CfTilePlan implements TilePlan {
     }
     addDimensionWarnings(warnings);
     description = createDescription(container.format(), skipped, warnings);
+    coordinateHasher =
+        () -> {
+          Attributes attributes = container.groupAttributes().getFirst().get();
+          Map<String, Long> hashes = PlatformAttributes.hashAttributes(attributes);
+          hashes.putAll(
+              new ExtraCoordinates(space, selections, attributes)
+                  .hashCoordinates(container, catalog, inputs, decoder));
+          return hashes;
+        };
   }
 
   @Override
@@ -137,6 +152,18 @@ public final class CfTilePlan implements TilePlan {
         space.isGrid() ? LongitudeAxis.wrap(lon) : lon,
         timeRule.evaluate(shape, timeInputs),
         variables);
+  }
+
+  @Override
+  public TileMetadata readMetadata(TileData data) {
+    SourceVariable lat = space.geolocation().lat();
+    VariableRoles roles = new VariableRoles(selections);
+    return new TileMetadata(
+        roles.findSources(lat),
+        roles.findAuxiliaryNames(timeRule.inputs()),
+        coordinateHasher.get(),
+        Set.of(),
+        PositionSampler.createSample(data, lat.getGroupPath()));
   }
 
   private static List<SourceVariable> resolveVariables(

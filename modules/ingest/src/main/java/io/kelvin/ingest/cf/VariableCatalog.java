@@ -172,7 +172,7 @@ final class VariableCatalog {
     return prefer(candidates, candidate -> score.applyAsInt(candidate) == highest);
   }
 
-  private static String getLastSegment(String path) {
+  static String getLastSegment(String path) {
     return path.substring(path.lastIndexOf('/') + 1);
   }
 }

@@ -1,5 +1,6 @@
 package io.kelvin.ingest.geotiff;
 
+import io.kelvin.core.CoordinateHashes;
 import io.kelvin.format.PackedType;
 import io.kelvin.format.TileData;
 import io.kelvin.ingest.cf.TimeValue;
@@ -18,6 +19,7 @@ import java.util.Optional;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** The nodata values, scaling, units and attributes in GDAL's private TIFF tags and its sidecar. */
 final class GdalMetadata {
@@ -27,6 +29,10 @@ final class GdalMetadata {
   private static final Pattern NUMBER =
       Pattern.compile("[+-]?(\\d+\\.?\\d*|\\.\\d+)([eE][+-]?\\d+)?");
   private static final Pattern PROPERTY = Pattern.compile("\\b(name|sample|role)=\"([^\"]*)\"");
+
+  private static final Pattern COORDINATE_ROLE =
+      Pattern.compile(
+          "(?i)item (NETCDF_DIM_(?!.*time).+|GRIB_SHORT_NAME|wavelength|CENTRAL_WAVELENGTH_UM)");
 
   /** The items that a conversion from NetCDF or HDF leaves, with or without GDAL's own. */
   private static final List<String> SCALING_ITEMS =
@@ -106,6 +112,23 @@ final class GdalMetadata {
           "band_%d has the times %s; give --time".formatted(band + 1, times));
     }
     return times.stream().findFirst();
+  }
+
+  /** Hashes the items that give the level, member or wavelength of {@code bands}, by item name. */
+  Map<String, Long> hashBandCoordinates(List<Integer> bands) {
+    Map<String, Long> hashes = new HashMap<>();
+    for (BandItem item : bandItems.keySet()) {
+      if (COORDINATE_ROLE.matcher(item.role()).matches()) {
+        hashes.computeIfAbsent(
+            item.role().substring("item ".length()),
+            _ ->
+                CoordinateHashes.hashText(
+                    bands.stream()
+                        .map(band -> getBandItem(band, item.role(), ""))
+                        .collect(Collectors.joining("\n"))));
+      }
+    }
+    return hashes;
   }
 
   boolean hasNodata(int band) {

@@ -1,8 +1,10 @@
 package io.kelvin.ingest.geotiff;
 
+import io.kelvin.core.TileMetadata;
 import io.kelvin.format.PackedColumn;
 import io.kelvin.format.PackedType;
 import io.kelvin.format.Packing;
+import io.kelvin.format.PositionSampler;
 import io.kelvin.format.Shape;
 import io.kelvin.format.Strides;
 import io.kelvin.format.TileData;
@@ -18,6 +20,7 @@ import io.kelvin.ingest.source.InputFile;
 import io.kelvin.ingest.source.Instants;
 import io.kelvin.ingest.source.NumericArray;
 import io.kelvin.ingest.source.Overrides;
+import io.kelvin.ingest.source.PlatformAttributes;
 import io.kelvin.ingest.source.TilePlan;
 import io.kelvin.ingest.source.UnwrittenElements;
 import java.nio.file.Path;
@@ -28,6 +31,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -243,6 +247,14 @@ public final class GeoTiffPlan implements TilePlan {
         createCoordinate("lon", lons, dense),
         time.toColumn(),
         variables);
+  }
+
+  @Override
+  public TileMetadata readMetadata(TileData data) {
+    Map<String, Long> hashes = PlatformAttributes.hashAttributes(metadata.getFileAttributes());
+    hashes.putAll(metadata.hashBandCoordinates(bands.stream().map(Band::index).toList()));
+    return new TileMetadata(
+        Map.of(), Set.of(), hashes, Set.of(), PositionSampler.createSample(data, "/"));
   }
 
   private List<PackedColumn> readBands() {

@@ -1,5 +1,6 @@
 package io.kelvin.ingest.source;
 
+import io.kelvin.core.TileMetadata;
 import io.kelvin.format.Shape;
 import io.kelvin.format.TileData;
 import io.kelvin.ingest.FileDescription;
@@ -10,6 +11,9 @@ public interface TilePlan {
   FileDescription getDescription();
 
   TileData read();
+
+  /** Reads what the file states about {@code data}, the result of {@link #read}. */
+  TileMetadata readMetadata(TileData data);
 
   /** Returns the number of readings in {@code shape}, or throws if a tile cannot have so many. */
   static int checkReadingCount(long... shape) {

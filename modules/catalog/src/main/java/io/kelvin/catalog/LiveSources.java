@@ -1,0 +1,94 @@
+package io.kelvin.catalog;
+
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.Json;
+import io.kelvin.protocol.proto.VariableSource;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The sources that the live tiles of a dataset state for their variables. A source has one name,
+ * and a name has one source in a group. Beside that it may have one without a group, since
+ * flattening a file drops the groups.
+ */
+final class LiveSources {
+  private final Map<Integer, Long> tileCountsBySchemaId = new HashMap<>();
+  private final Map<String, Map<String, Long>> tileCountsByNameAndSource = new TreeMap<>();
+  private final Map<String, String> namesBySource = new HashMap<>();
+
+  long getTileCount(int schemaId) {
+    return tileCountsBySchemaId.getOrDefault(schemaId, 0L);
+  }
+
+  void addTiles(int schemaId, TileSchema schema, long change) {
+    if (schema.sources().isEmpty() || change == 0) {
+      return;
+    }
+    LiveValueClasses.addToCount(tileCountsBySchemaId, schemaId, change);
+    for (VariableSource variable : schema.sources()) {
+      Map<String, Long> counts =
+          tileCountsByNameAndSource.computeIfAbsent(variable.getName(), _ -> new TreeMap<>());
+      LiveValueClasses.addToCount(counts, variable.getSource(), change);
+      if (counts.containsKey(variable.getSource())) {
+        // A replacement is added before the tile that it ends is removed, and may rename a source.
+        if (change > 0) {
+          namesBySource.put(variable.getSource(), variable.getName());
+        }
+      } else {
+        namesBySource.remove(variable.getSource(), variable.getName());
+      }
+    }
+  }
+
+  List<VariableSource> listSources() {
+    List<VariableSource> sources = new ArrayList<>();
+    tileCountsByNameAndSource.forEach(
+        (name, counts) -> counts.keySet().forEach(source -> sources.add(toMessage(name, source))));
+    return sources;
+  }
+
+  /** Rejects {@code sources} if they contradict the live tiles other than {@code endedSchemas}. */
+  void checkSources(List<VariableSource> sources, List<TileSchema> endedSchemas) {
+    Map<VariableSource, Long> endedCounts = new HashMap<>();
+    endedSchemas.forEach(
+        schema ->
+            schema
+                .sources()
+                .forEach(source -> LiveValueClasses.addToCount(endedCounts, source, 1)));
+    for (VariableSource variable : sources) {
+      String name = variable.getName();
+      String source = variable.getSource();
+      List<VariableSource> rivals = new ArrayList<>();
+      rivals.add(toMessage(namesBySource.getOrDefault(source, name), source));
+      for (String other : getCounts(name).keySet()) {
+        if (source.contains("/") && other.contains("/")) {
+          rivals.add(toMessage(name, other));
+        }
+      }
+      for (VariableSource rival : rivals) {
+        long tileCount = getCounts(rival.getName()).getOrDefault(rival.getSource(), 0L);
+        if (!rival.equals(variable) && tileCount > endedCounts.getOrDefault(rival, 0L)) {
+          throw Rejections.create(
+              ErrorCode.CONFLICT,
+              "variable %s has the source %s, but in live tiles variable %s has the source %s;"
+                  + " ingest the file again, so that it gets the dataset's names",
+              Json.describe(name),
+              Json.describe(source),
+              Json.describe(rival.getName()),
+              Json.describe(rival.getSource()));
+        }
+      }
+    }
+  }
+
+  private Map<String, Long> getCounts(String name) {
+    return tileCountsByNameAndSource.getOrDefault(name, Map.of());
+  }
+
+  private static VariableSource toMessage(String name, String source) {
+    return VariableSource.newBuilder().setName(name).setSource(source).build();
+  }
+}

@@ -1,0 +1,39 @@
+package io.kelvin.catalog;
+
+import io.kelvin.protocol.proto.CommitTile;
+import io.kelvin.protocol.proto.CoordinateHash;
+import io.kelvin.protocol.proto.StoredSchema;
+import io.kelvin.protocol.proto.VariableInfo;
+import io.kelvin.protocol.proto.VariableSource;
+import java.util.List;
+
+/**
+ * The names that many tiles of a dataset have in common.
+ *
+ * @param sources none if the upload stated none, as those of earlier releases did not
+ * @param coordinateNames in the order of {@link TileDetails#coordinateHashes}
+ */
+record TileSchema(
+    List<String> variableNames, List<VariableSource> sources, List<String> coordinateNames) {
+
+  static TileSchema of(CommitTile commit) {
+    return new TileSchema(
+        commit.getVariablesList().stream().map(VariableInfo::getName).toList(),
+        List.copyOf(commit.getMetadata().getSourcesList()),
+        commit.getMetadata().getCoordinatesList().stream().map(CoordinateHash::getName).toList());
+  }
+
+  static TileSchema load(StoredSchema stored) {
+    return new TileSchema(
+        List.copyOf(stored.getVariableNamesList()),
+        List.copyOf(stored.getSourcesList()),
+        List.copyOf(stored.getCoordinateNamesList()));
+  }
+
+  StoredSchema.Builder save() {
+    return StoredSchema.newBuilder()
+        .addAllVariableNames(variableNames)
+        .addAllSources(sources)
+        .addAllCoordinateNames(coordinateNames);
+  }
+}

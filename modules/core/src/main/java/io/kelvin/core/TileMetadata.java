@@ -1,0 +1,58 @@
+package io.kelvin.core;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a file states about its tile, for the comparison with the other tiles of a dataset. It is no
+ * part of the tile's bytes or content hash.
+ *
+ * @param sources by variable name, its path below the group that it shares with the coordinates; a
+ *     source without a slash is in the coordinates' own group
+ * @param auxiliaryNames the variables, such as a land mask, that files of different quantities
+ *     share
+ * @param coordinateHashes by name, the {@link CoordinateHashes hash} of each coordinate other than
+ *     position and time. That of a variable of the tile is ignored, and computed from its range
+ * @param relabelledNames the variables whose units the user has set
+ * @param sample null if too few readings have valid coordinates
+ */
+public record TileMetadata(
+    Map<String, String> sources,
+    Set<String> auxiliaryNames,
+    Map<String, Long> coordinateHashes,
+    Set<String> relabelledNames,
+    @Nullable PositionSample sample) {
+
+  public static final TileMetadata EMPTY =
+      new TileMetadata(Map.of(), Set.of(), Map.of(), Set.of(), null);
+
+  public static final int MAX_JSON_BYTES = 2 << 20;
+
+  public Map<String, Object> toJson() {
+    Map<String, String> hashes = new TreeMap<>();
+    coordinateHashes.forEach((name, hash) -> hashes.put(name, Long.toHexString(hash)));
+    Map<String, Object> json =
+        Json.createObject(
+            "sources",
+            new TreeMap<>(sources),
+            "auxiliary_names",
+            List.copyOf(new TreeSet<>(auxiliaryNames)),
+            "coordinate_hashes",
+            hashes,
+            "relabelled_names",
+            List.copyOf(new TreeSet<>(relabelledNames)));
+    if (sample != null) {
+      json.put(
+          "sample",
+          Json.createObject(
+              "degrees", sample.degrees().stream().map(Float::doubleValue).toList(),
+              "layout_hash", sample.layoutHash(),
+              "tolerance_degrees", (double) sample.toleranceDegrees()));
+    }
+    return json;
+  }
+}

@@ -1,0 +1,73 @@
+package io.kelvin.ingest.cf;
+
+import io.kelvin.ingest.cf.VariableSelector.Selection;
+import io.kelvin.ingest.source.Attributes;
+import io.kelvin.ingest.source.Dimension;
+import io.kelvin.ingest.source.SourceVariable;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/** Describes the selected variables of a file for {@link io.kelvin.core.TileMetadata}. */
+record VariableRoles(List<Selection> selections) {
+  /** Matches a whole name or standard name, in lower case. */
+  private static final Pattern STATIC_FIELD_NAME =
+      Pattern.compile(
+          ".*mask.*|lsm|land(_?(sea|flag|frac.*|area_fraction))?|sft[lo]f|orog|surface_altitude"
+              + "|areacell.*|cell_area");
+
+  /** Returns each variable's path below the group that it shares with {@code lat}. */
+  Map<String, String> findSources(SourceVariable lat) {
+    Map<String, String> sources = new HashMap<>();
+    Set<String> usedSources = new HashSet<>();
+    for (Selection selection : selections) {
+      SourceVariable variable = selection.binding().variable();
+      int sharedCount = variable.countSharedGroups(lat);
+      String path = variable.path().split("/", sharedCount + 2)[sharedCount + 1];
+      for (int component = 0; component < selection.names().size(); component++) {
+        String suffix = selection.binding().getComponentSuffix(component);
+        String source =
+            usedSources.contains(path + suffix) ? variable.path() + suffix : path + suffix;
+        while (!usedSources.add(source)) {
+          source = "/" + source;
+        }
+        sources.put(selection.names().get(component), source);
+      }
+    }
+    return sources;
+  }
+
+  /** Returns the flags, masks, and variables that repeat along a dimension of the measurements. */
+  Set<String> findAuxiliaryNames(List<SourceVariable> timeInputs) {
+    Set<String> referencedNames = new HashSet<>();
+    Set<Dimension> timeDimensions = new HashSet<>();
+    for (Selection selection : selections) {
+      SourceVariable variable = selection.binding().variable();
+      for (String name : List.of("coordinates", "ancillary_variables", "cell_measures")) {
+        referencedNames.addAll(List.of(variable.attributes().getText(name).split("[\\s,]+", -1)));
+      }
+      timeDimensions.addAll(variable.dimensions());
+    }
+    timeDimensions.retainAll(
+        timeInputs.stream().flatMap(input -> input.dimensions().stream()).toList());
+    return selections.stream()
+        .filter(
+            selection -> {
+              SourceVariable variable = selection.binding().variable();
+              Attributes attributes = variable.attributes();
+              return !selection.binding().hasAllAxes()
+                  || !variable.dimensions().containsAll(timeDimensions)
+                  || referencedNames.contains(variable.getName())
+                  || attributes.contains("flag_values")
+                  || attributes.contains("flag_masks")
+                  || STATIC_FIELD_NAME.matcher(VariableCatalog.getLowerCaseName(variable)).matches()
+                  || STATIC_FIELD_NAME.matcher(attributes.getText("standard_name")).matches();
+            })
+        .flatMap(selection -> selection.names().stream())
+        .collect(Collectors.toSet());
+  }
+}

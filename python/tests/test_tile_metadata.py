@@ -1,0 +1,130 @@
+"""What files state beside their readings: levels, masks, groups, and revised positions or times."""
+
+from pathlib import Path
+from typing import Any
+
+import netCDF4
+import numpy as np
+import pytest
+import xarray as xr
+
+import kelvin
+
+
+@pytest.fixture(scope="module")
+def client(cluster_directory: Path) -> kelvin.Client:
+    return kelvin.connect(cluster_directory)
+
+
+def create_grid(day: int = 1, **values: float) -> xr.Dataset:
+    return xr.Dataset(
+        {name: (("lat", "lon"), np.full((2, 3), value, "float32")) for name, value in values.items()},
+        coords={"lat": [1.1, 2.2], "lon": [1.1, 2.2, 3.3], "time": np.datetime64(f"2026-01-{day:02}", "ns")},
+    )
+
+
+def create_swath(lon_shift: float = 0, shift_milliseconds: int = 0, **attributes: str) -> xr.Dataset:
+    rows, columns = np.mgrid[:40, :30]
+    times = np.datetime64("2026-01-01", "ms") + (np.arange(40) * 1500 + shift_milliseconds).astype("m8[ms]")
+    return xr.Dataset(
+        {"sst": (("y", "x"), np.ones(rows.shape))},
+        coords={
+            "lat": (("y", "x"), 1 + 0.01 * rows + 0.001 * columns),
+            "lon": (("y", "x"), 1 + 0.01 * columns + lon_shift),
+            "time": ("y", times),
+        },
+        attrs=attributes,
+    )
+
+
+def write_file(dataset: xr.Dataset, path: Path) -> Path:
+    dataset.to_netcdf(path)
+    return path
+
+
+def write_groups(path: Path, day_number: int, **values: float) -> Path:
+    write_file(create_grid(day_number), path)
+    with netCDF4.Dataset(path, "a") as file:
+        for group, value in values.items():
+            file.createGroup(group).createVariable("sst", "f4", ("lat", "lon"))[:] = value
+    return path
+
+
+def query_sum(client: kelvin.Client, dataset: str, value: str, **options: Any) -> xr.DataArray:
+    query = {"dataset": dataset, "bbox": [0, 0, 10, 10], "grid": {"resolution": 10}}
+    return client.query({**query, "aggregates": {"sum": {"op": "sum", "value": value}}, **options})["sum"]
+
+
+def test_replace_supersedes_only_the_same_level(client: kelvin.Client, tmp_path: Path) -> None:
+    low = write_file(create_grid(ua=1).assign_coords(height=10.0), tmp_path / "low.nc")
+    high = write_file(create_grid(ua=2).expand_dims(height=[100]), tmp_path / "high.nc")
+    revised = write_file(create_grid(ua=3).assign(height=np.float32(100)), tmp_path / "revised.nc")
+    first = client.ingest("levels", low)
+    assert client.ingest("levels", high, replace=True)[0].superseded_tile_ids == []
+    assert client.ingest("levels", revised, replace=True)[0].superseded_tile_ids == ["high.nc"]
+    assert client.ingest("levels", low) == first
+    assert query_sum(client, "levels", "ua * height").item() == 6 * (10 + 300)
+
+
+@pytest.mark.parametrize(("first", "second"), [([1000, 850], [500, 250]), (["r1"], ["r2"])])
+def test_coordinate_that_is_no_variable_is_never_superseded(
+    client: kelvin.Client, tmp_path: Path, first: list[Any], second: list[Any]
+) -> None:
+    dataset = f"layers_{first[0]}"
+    client.ingest(dataset, write_file(create_grid(ua=1).expand_dims(layer=first), tmp_path / "a.nc"))
+    other = write_file(create_grid(ua=2).expand_dims(layer=second), tmp_path / "b.nc")
+    with pytest.raises(kelvin.IngestError, match=r'"layer" differs.*--keep-both'):
+        client.ingest(dataset, other, replace=True)
+    revised = write_file(create_grid(ua=3).expand_dims(layer=first), tmp_path / "c.nc")
+    assert client.ingest(dataset, revised, replace=True)[0].superseded_tile_ids == ["a.nc"]
+
+
+def test_files_may_share_a_land_mask(client: kelvin.Client, tmp_path: Path) -> None:
+    mask = (("lat", "lon"), np.eye(2, 3))
+    for name in ("tas", "pr"):
+        write_file(create_grid().assign({name: create_grid(value=2).value, "land_mask": mask}), tmp_path / f"{name}.nc")
+    assert len(client.ingest("masked", tmp_path)) == 2
+    assert query_sum(client, "masked", "tas * land_mask").item() == 4
+
+
+def test_name_denotes_one_group_in_all_tiles(client: kelvin.Client, tmp_path: Path) -> None:
+    layouts = [{"day": 1}, {"night": 100}, {"day": 1, "night": 100}] * 2
+    for index, values in enumerate(layouts):
+        write_groups(tmp_path / f"{index}.nc", index + 1, **values)
+    versions = {tile.tile_id: tile.version for tile in client.ingest("groups", tmp_path)}
+    variables = client.describe_dataset("groups")["variables"]
+    names = {source: variable["name"] for variable in variables for source in variable["sources"]}
+    assert query_sum(client, "groups", names["day/sst"]).item() == 24
+    assert query_sum(client, "groups", names["night/sst"]).item() == 2400
+    assert {tile.tile_id: tile.version for tile in client.ingest("groups", tmp_path, replace=True)} == versions
+    client.ingest("groups", write_groups(tmp_path / "renamed.nc", 9, other=0.5), assume_same_groups=True)
+    assert query_sum(client, "groups", "sst", where="sst < 1").item() == 3
+
+
+def test_revised_granule_is_a_conflict_unlike_its_neighbours(client: kelvin.Client, tmp_path: Path) -> None:
+    client.ingest("revised", write_file(create_swath(platform="Aqua"), tmp_path / "first.nc"))
+    moved = write_file(create_swath(0.003, platform="AQUA"), tmp_path / "moved.nc")
+    retimed = write_file(create_swath(0, 1000), tmp_path / "retimed.nc")
+    with pytest.raises(kelvin.IngestError, match=r'"first\.nc".*nearly the same.*--tile-id') as failure:
+        client.ingest("revised", [moved, retimed], replace=True)
+    assert failure.value.acknowledgements == []
+    others = [
+        create_swath(0.3),
+        create_swath(0, 60_000),
+        create_swath(0, 30_000),
+        create_swath(0.003, platform="Terra"),
+    ]
+    client.ingest("revised", [write_file(swath, tmp_path / f"{index}.nc") for index, swath in enumerate(others)])
+    client.ingest("revised", moved.replace(tmp_path / "first.nc"), replace=True)
+    assert query_sum(client, "revised", "sst").item() == 5 * 1200
+
+
+def test_dataset_is_relabelled_in_place(client: kelvin.Client, tmp_path: Path) -> None:
+    paths = [write_file(create_grid(day, sst=20), tmp_path / f"{day}.nc") for day in (1, 2, 3)]
+    client.ingest("relabelled", paths, units={"sst": "K"})
+    client.ingest("relabelled", paths[0], units={"sst": "degC"}, replace=True)
+    with pytest.raises(kelvin.KelvinError, match="only some tiles"):
+        query_sum(client, "relabelled", "sst")
+    client.ingest("relabelled", paths, units={"sst": "degC"}, replace=True)
+    result = query_sum(client, "relabelled", "sst")
+    assert (result.item(), result.attrs["units"]) == (360, "degC")
