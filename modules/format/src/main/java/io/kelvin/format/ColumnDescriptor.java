@@ -5,7 +5,8 @@ package io.kelvin.format;
  *
  * <pre>
  * u8   the {@link PackedType}
- * u8   flags: 1 = float32 arithmetic, 2 = float32 represents every value
+ * u8   flags: 1 = float32 arithmetic, 2 = float32 represents every value,
+ *      4 = unchanged float32 values whose declared decoded type is float64
  * i16  lowest bit exponent
  * f64  scale
  * f64  offset
@@ -18,16 +19,29 @@ record ColumnDescriptor(
     String units,
     ValueConverter converter,
     int lowestBitExponent,
-    boolean hasFloat32Values) {
+    boolean hasFloat32Values,
+    boolean isWidened) {
 
   private static final PackedType[] TYPES = PackedType.values();
   private static final int FLOAT32_ARITHMETIC = 1;
   private static final int FLOAT32_VALUES = 2;
+  private static final int WIDENED = 4;
   private static final int MIN_BIT_EXPONENT = -1074;
 
   /** Returns the descriptor of a column that has no values yet. */
   static ColumnDescriptor createEmpty(String name, String units, ValueConverter converter) {
-    return new ColumnDescriptor(name, units, converter, Double.MAX_EXPONENT, true);
+    return new ColumnDescriptor(name, units, converter, Double.MAX_EXPONENT, true, false);
+  }
+
+  /** Returns the descriptor of a variable that has no values yet. */
+  static ColumnDescriptor createEmpty(PackedColumn variable) {
+    ValueConverter converter = ValueConverter.forColumn(variable);
+    boolean isWidened =
+        variable.packing().declaresFloat64()
+            && variable.type() == PackedType.FLOAT32
+            && converter.isIdentity();
+    return new ColumnDescriptor(
+        variable.name(), variable.units(), converter, Double.MAX_EXPONENT, true, isWidened);
   }
 
   /** Returns a descriptor that also holds for the values of one more chunk. */
@@ -37,7 +51,8 @@ record ColumnDescriptor(
         units,
         converter,
         Math.min(lowestBitExponent, statistics.lowestBitExponent()),
-        hasFloat32Values && statistics.isFloat32());
+        hasFloat32Values && statistics.isFloat32(),
+        isWidened);
   }
 
   void writeTo(ByteWriter output) {
@@ -45,7 +60,8 @@ record ColumnDescriptor(
         .writeByte(converter.type().ordinal())
         .writeByte(
             (converter.isFloat32Arithmetic() ? FLOAT32_ARITHMETIC : 0)
-                | (hasFloat32Values ? FLOAT32_VALUES : 0))
+                | (hasFloat32Values ? FLOAT32_VALUES : 0)
+                | (isWidened ? WIDENED : 0))
         .writeShort(lowestBitExponent)
         .writeDouble(converter.scale())
         .writeDouble(converter.offset());
@@ -57,7 +73,7 @@ record ColumnDescriptor(
     PackedType type =
         TYPES[
             Corruption.checkRange("a packed type", input.readUnsignedByte(), 0, TYPES.length - 1)];
-    int flags = Corruption.checkRange("a column's flags", input.readUnsignedByte(), 0, 3);
+    int flags = Corruption.checkRange("a column's flags", input.readUnsignedByte(), 0, 7);
     int lowestBitExponent =
         Corruption.checkRange(
             "a lowest bit exponent",
@@ -77,6 +93,11 @@ record ColumnDescriptor(
     Corruption.checkRange("the length of a name", name.length(), 1, TileData.MAX_TEXT_LENGTH);
     Corruption.checkRange("the length of units", units.length(), 0, TileData.MAX_TEXT_LENGTH);
     return new ColumnDescriptor(
-        name, units, converter, lowestBitExponent, (flags & FLOAT32_VALUES) != 0);
+        name,
+        units,
+        converter,
+        lowestBitExponent,
+        (flags & FLOAT32_VALUES) != 0,
+        (flags & WIDENED) != 0);
   }
 }

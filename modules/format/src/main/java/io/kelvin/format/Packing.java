@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param missingValues packed values that mean missing: {@code _FillValue}, {@code missing_value}
  * @param packedRange the valid range of packed values
  * @param unpackedRange the valid range of decoded values
+ * @param declaresFloat64 whether CF's packing attributes make float64 the decoded type, which
+ *     matters only for float32 values that they leave unchanged
  */
 public record Packing(
     double scale,
@@ -24,11 +26,12 @@ public record Packing(
     boolean isFloat32Arithmetic,
     List<Number> missingValues,
     ValidRange packedRange,
-    ValidRange unpackedRange) {
+    ValidRange unpackedRange,
+    boolean declaresFloat64) {
 
   /** Every finite value decodes to itself. */
   public static final Packing IDENTITY =
-      new Packing(1, 0, false, List.of(), ValidRange.UNBOUNDED, ValidRange.UNBOUNDED);
+      new Packing(1, 0, false, List.of(), ValidRange.UNBOUNDED, ValidRange.UNBOUNDED, false);
 
   /** A closed interval; a null end is unbounded. */
   public record ValidRange(@Nullable Number min, @Nullable Number max) {
@@ -47,21 +50,50 @@ public record Packing(
 
   public Packing withScaling(double scale, double offset, boolean isFloat32Arithmetic) {
     return new Packing(
-        scale, offset, isFloat32Arithmetic, missingValues, packedRange, unpackedRange);
+        scale,
+        offset,
+        isFloat32Arithmetic,
+        missingValues,
+        packedRange,
+        unpackedRange,
+        declaresFloat64);
+  }
+
+  public Packing withDeclaredFloat64() {
+    return new Packing(
+        scale, offset, isFloat32Arithmetic, missingValues, packedRange, unpackedRange, true);
   }
 
   public Packing withMissingValues(Number... values) {
     return new Packing(
-        scale, offset, isFloat32Arithmetic, List.of(values), packedRange, unpackedRange);
+        scale,
+        offset,
+        isFloat32Arithmetic,
+        List.of(values),
+        packedRange,
+        unpackedRange,
+        declaresFloat64);
   }
 
   public Packing withPackedRange(@Nullable Number min, @Nullable Number max) {
     return new Packing(
-        scale, offset, isFloat32Arithmetic, missingValues, new ValidRange(min, max), unpackedRange);
+        scale,
+        offset,
+        isFloat32Arithmetic,
+        missingValues,
+        new ValidRange(min, max),
+        unpackedRange,
+        declaresFloat64);
   }
 
   public Packing withUnpackedRange(@Nullable Number min, @Nullable Number max) {
     return new Packing(
-        scale, offset, isFloat32Arithmetic, missingValues, packedRange, new ValidRange(min, max));
+        scale,
+        offset,
+        isFloat32Arithmetic,
+        missingValues,
+        packedRange,
+        new ValidRange(min, max),
+        declaresFloat64);
   }
 }

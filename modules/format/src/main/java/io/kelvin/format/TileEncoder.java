@@ -59,10 +59,12 @@ public final class TileEncoder {
               new PlaneEncoder.SearchHistory()));
       boolean isVariable = index >= COORDINATE_COUNT;
       descriptors.add(
-          ColumnDescriptor.createEmpty(
-              isVariable ? column.name() : TileIndex.COORDINATE_NAMES.get(index),
-              isVariable ? column.units() : TileIndex.COORDINATE_UNITS.get(index),
-              ValueConverter.forColumn(column)));
+          isVariable
+              ? ColumnDescriptor.createEmpty(column)
+              : ColumnDescriptor.createEmpty(
+                  TileIndex.COORDINATE_NAMES.get(index),
+                  TileIndex.COORDINATE_UNITS.get(index),
+                  ValueConverter.forColumn(column)));
     }
     for (int column = TileIndex.COARSE_LAT_COLUMN;
         column <= TileIndex.COARSE_LON_COLUMN;

@@ -160,7 +160,9 @@ public final class TileIndex {
   public boolean decodesToFloat32(int column) {
     ValueConverter converter = getConverter(column);
     return converter.isFloat32Arithmetic()
-        || (converter.type() == PackedType.FLOAT32 && converter.isIdentity());
+        || (converter.type() == PackedType.FLOAT32
+            && converter.isIdentity()
+            && !descriptors[column].isWidened());
   }
 
   /** Returns the number of readings that a decoder yields, including invalid ones. */

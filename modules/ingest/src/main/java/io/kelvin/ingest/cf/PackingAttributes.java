@@ -96,6 +96,12 @@ public final class PackingAttributes {
               scaling.factor(),
               scaling.offset(),
               scaling.isFloat32() && type.allowsFloat32Arithmetic());
+      // Other conventions state a factor of 1 for values that are not packed.
+      if (!scaling.isFloat32()
+          && overrides.findScale(path, isCoordinate) == null
+          && (attributes.contains("scale_factor") || attributes.contains("add_offset"))) {
+        packing = packing.withDeclaredFloat64();
+      }
     }
     IngestOptions.ValidRange range = overrides.findValidRange(path, isCoordinate);
     return range == null

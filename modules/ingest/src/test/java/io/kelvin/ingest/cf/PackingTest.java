@@ -17,7 +17,12 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import io.kelvin.format.PackedType;
 import io.kelvin.format.TileData;
 import io.kelvin.format.TileEncoder;
+import io.kelvin.format.TileIndex;
+import io.kelvin.format.TileValidator;
+import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -29,6 +34,23 @@ class PackingTest {
 
   static void assertDecodes(MemoryFile file, double... expected) {
     assertArrayEquals(expected, decode(file.read(), "v"));
+  }
+
+  @Test
+  void float64ScaleOfOneMakesTheDecodedTypeFloat64() {
+    MemoryFile file = MemoryFile.createPoints(2);
+    file.add("/scaled", "n=2", PackedType.FLOAT32).set("scale_factor", PackedType.FLOAT64, 1);
+    file.add("/offset", "n=2", PackedType.FLOAT32).set("add_offset", PackedType.FLOAT64, 0);
+    file.add("/narrow", "n=2", PackedType.FLOAT32).set("scale_factor", PackedType.FLOAT32, 1);
+    file.add("/other", "n=2", PackedType.FLOAT32).set("ScaleFactor", PackedType.FLOAT64, 1);
+    file.add("/plain", "n=2", PackedType.FLOAT32);
+    TileIndex index =
+        TileValidator.validate(ByteBuffer.wrap(TileEncoder.encode(file.read()).bytes()));
+    assertEquals(
+        List.of("narrow", "other", "plain"),
+        Stream.of("scaled", "offset", "narrow", "other", "plain")
+            .filter(name -> index.decodesToFloat32(index.getColumnIndex(name)))
+            .toList());
   }
 
   @Test
