@@ -12,6 +12,20 @@
   scenarios `roll_back_follower_across_restore` and `roll_back_all_coordinators_across_restore`.
 - **Rerun.** `earlier/K2-` passes.
 
+## Rollbacks without a restore
+
+- **How it showed.** On 61d18a1 the catalog listed 2 of 3 acknowledged tiles after each of these: all coordinators returned with disks that were
+  copied while they ran; an old disk stood beside an emptied one and a second restore of the same backup; a single coordinator lost its last
+  log segment. In the first two, collection then deleted both files of the third tile.
+- **Cause.** Nothing outside the coordinators recorded how far the catalog had come.
+- **Fix.** Two storage nodes record each version before its acknowledgement, and a leader that lacks one halts
+  ([lineage](lineage.md#rollbacks-within-a-generation)). The lost catalog entries cannot be rebuilt, since a tile's file has neither its
+  dataset nor its id.
+- **Cost.** A round trip and a durable write per acknowledgement. Snapshots have format version 3.
+- **Tests.** `LineageTest.copyOfARunningCatalogIsHaltedUntilItIsRestored`, `rollbackIsDetectedBeforeTheFirstHeartbeat` and
+  `rollbackIsDetectedAfterTheLostVersionsWereAssignedAgain`; `CatalogWitnessTest`; the scenario `roll_back_all_coordinators`.
+- **Rerun.** In all three cases requests fail with the remedy and no file is deleted; after the restore, `enable-collection` asks for the count.
+
 ## Retest
 
 An independent tester (a model): On b5248c9 a disk from before a restore still won, and deleted tiles unasked, if the same backup had been restored twice. On 4232225 that disk is fenced, as is one from before a single restore, and emptying it lets the group form.

@@ -26,12 +26,25 @@ and an old backup matches the nodes that were upgraded after it.
 | Letting the majority's log win | After two lost disks, the third holds the only catalog |
 | Exiting on a mismatch | A member cannot tell which side is wrong. One that waits recovers when its peers are corrected |
 
+## Rollbacks within a generation
+
+Copies of one generation have one identity, so only a record outside the coordinators can show that they have lost commits. The storage
+nodes keep the catalog's position (`CatalogWitness`), and a leader that lacks one halts (`RollbackCheck`).
+
+| Choice | Why |
+|---|---|
+| The position is recorded before the acknowledgement | With heartbeats alone, a kill of all processes directly after an acknowledgement leaves no witness |
+| A tile's replicas record it | A node that holds a lost tile never registers, so collection cannot reach its file |
+| It has the branch as well as the version | While the witnesses are down, the old catalog can assign the lost versions again |
+| It counts versions, not commands | An idle leader commits every 10 s, so the copy of an idle catalog would be refused although it lacks no tile |
+| The halt is not committed | A node of a copied cluster would otherwise force a restore. Each leader finds the same evidence again |
+| The remedy is a backup and its restore | That already skips the versions, blob ids and epochs, and asks before it deletes |
+
+Each acknowledgement costs one more round trip to two nodes and a durable file replacement there, which concurrent ones share.
+
 ## Limits
 
-- Copies of one generation have one identity. If all coordinators return with disks that were copied while a leader ran, the tiles that
-  this leader acknowledged later are collected.
-- The same holds for a single coordinator that loses the last segment of its log.
-- If one backup is restored twice, an emptied member can elect a disk of the first restore.
+- A rollback within a generation is detected only once a storage node that knows a lost version runs, and not if it loses no version.
 - Two logs of earlier releases are told apart only once both have loaded or applied their first reservation.
 
 ## Evidence

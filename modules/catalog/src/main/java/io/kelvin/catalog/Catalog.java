@@ -1,6 +1,7 @@
 package io.kelvin.catalog;
 
 import io.kelvin.protocol.proto.AcceptQuery;
+import io.kelvin.protocol.proto.CatalogPosition;
 import io.kelvin.protocol.proto.CommitTile;
 import io.kelvin.protocol.proto.DatasetRecord;
 import io.kelvin.protocol.proto.Lineage;
@@ -53,6 +54,12 @@ public interface Catalog {
 
   /** Returns the version of the latest tile commit or deletion, or 0. */
   long getVersion();
+
+  /** Returns the position of {@link #getVersion}. */
+  CatalogPosition getPosition();
+
+  /** Returns whether {@code position} is of this generation, and not in this catalog's history. */
+  boolean lacksPosition(CatalogPosition position);
 
   /** Returns the lowest snapshot version that a new query can name. */
   long getOldestVersion();

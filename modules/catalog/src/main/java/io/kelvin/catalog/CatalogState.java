@@ -7,6 +7,7 @@ import io.kelvin.consensus.ReplicatedState;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
 import io.kelvin.protocol.proto.AcceptQuery;
+import io.kelvin.protocol.proto.CatalogPosition;
 import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.CommandResult;
 import io.kelvin.protocol.proto.CommitTile;
@@ -123,6 +124,7 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
       tables.history.skipVersions(command.getVersionEntropy());
       tables.queries.skipEpochs(timeMillis, command.getBlobIdEntropy());
     }
+    tables.history.startBranch(command.getBranchId());
     long firstBlobId = tables.blobIds.reserveRange(command, getRunningTimeMillis());
     reportGeneration();
     return firstBlobId;
@@ -192,6 +194,22 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
   @Override
   public long getVersion() {
     return tables.history.getVersion();
+  }
+
+  @Override
+  public CatalogPosition getPosition() {
+    return CatalogPosition.newBuilder()
+        .setGenerationId(getGenerationId())
+        .setVersion(getVersion())
+        .setBranchId(tables.history.getBranchId(getVersion()))
+        .build();
+  }
+
+  @Override
+  public boolean lacksPosition(CatalogPosition position) {
+    return position.getGenerationId() == getGenerationId()
+        && (position.getVersion() > getVersion()
+            || position.getBranchId() != tables.history.getBranchId(position.getVersion()));
   }
 
   @Override

@@ -6,6 +6,8 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /** The catalog's version counter, the retention of old versions, and what purges have forgotten. */
 final class VersionHistory {
@@ -37,6 +39,8 @@ final class VersionHistory {
 
   /** The versions that may have been assigned between a backup and its restore. */
   private final IdRanges skippedVersions = new IdRanges();
+
+  private final NavigableMap<Long, Long> branchIdsByFirstVersion = new TreeMap<>();
 
   private boolean hasRunningTime;
   private long runningTimeMillis;
@@ -86,6 +90,19 @@ final class VersionHistory {
         || (candidate > version && skippedVersions.getEnd() > 0);
   }
 
+  /** Assigns the later versions under {@code branchId}, unless that is 0. */
+  void startBranch(long branchId) {
+    if (branchId != 0) {
+      branchIdsByFirstVersion.put(version + 1, branchId);
+    }
+  }
+
+  /** Returns the id of the branch that assigned {@code assignedVersion}, or 0. */
+  long getBranchId(long assignedVersion) {
+    Map.Entry<Long, Long> branch = branchIdsByFirstVersion.floorEntry(assignedVersion);
+    return branch == null ? 0 : branch.getValue();
+  }
+
   private long getNextVersion() {
     return Math.max(version + 1, skippedVersions.getEnd());
   }
@@ -132,6 +149,8 @@ final class VersionHistory {
         .setVersion(version)
         .setOldestVersion(oldestVersion)
         .addAllSkippedVersionBounds(skippedVersions.getBounds())
+        .addAllBranchFirstVersions(branchIdsByFirstVersion.keySet())
+        .addAllBranchIds(branchIdsByFirstVersion.values())
         .setCommandCount(commandCount);
     if (hasRunningTime) {
       stored.setRunningTimeMillis(runningTimeMillis);
@@ -149,6 +168,9 @@ final class VersionHistory {
     version = stored.getVersion();
     oldestVersion = stored.getOldestVersion();
     skippedVersions.addBounds(stored.getSkippedVersionBoundsList());
+    for (int index = 0; index < stored.getBranchIdsCount(); index++) {
+      branchIdsByFirstVersion.put(stored.getBranchFirstVersions(index), stored.getBranchIds(index));
+    }
     hasRunningTime = stored.hasRunningTimeMillis();
     runningTimeMillis = stored.getRunningTimeMillis();
     commandCount = stored.getCommandCount();

@@ -10,6 +10,7 @@ import io.kelvin.protocol.LeaderMethods;
 import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.BlobId;
 import io.kelvin.protocol.proto.BlobKind;
+import io.kelvin.protocol.proto.CatalogPosition;
 import io.kelvin.protocol.proto.ConfirmBlobResponse;
 import io.kelvin.protocol.proto.CopyBlobRequest;
 import io.kelvin.protocol.proto.DeleteBlobsRequest;
@@ -66,6 +67,7 @@ final class FakeNode {
   final Map<Long, StartDriverRequest> drivers = new TreeMap<>();
 
   Lineage lineage = Lineage.getDefaultInstance();
+  CatalogPosition position = CatalogPosition.getDefaultInstance();
   long freeDiskBytes = 1L << 40;
   long evictableDiskBytes;
   long heartbeatDelayMillis;
@@ -120,6 +122,7 @@ final class FakeNode {
     serve(transport, BlobMethods.COPY_BLOB, this::copyBlob);
     serve(transport, BlobMethods.STAT_BLOB, this::statBlob);
     serve(transport, BlobMethods.CONFIRM_BLOB, this::confirmBlob);
+    serve(transport, BlobMethods.RECORD_POSITION, this::recordPosition);
     serve(transport, DriverMethods.START_DRIVER, this::startDriver);
     serve(
         transport,
@@ -157,6 +160,7 @@ final class FakeNode {
         HeartbeatRequest.newBuilder()
             .setInfo(info)
             .setLineage(lineage)
+            .setCatalogPosition(position)
             .setFreeDiskBytes(freeDiskBytes)
             .setEvictableDiskBytes(evictableDiskBytes)
             .setHasDiskFault(hasDiskFault)
@@ -178,6 +182,16 @@ final class FakeNode {
               cluster.loop.schedule(
                   intervalMillis + heartbeatDelayMillis, () -> sendHeartbeat(process));
             });
+  }
+
+  /** Unlike a real node, this one takes no position from the response to a heartbeat. */
+  private CatalogPosition recordPosition(CatalogPosition received) {
+    if (received.getGenerationId() == lineage.getGenerationId()
+        && (received.getGenerationId() != position.getGenerationId()
+            || received.getVersion() > position.getVersion())) {
+      position = received;
+    }
+    return position;
   }
 
   private Empty startDriver(StartDriverRequest request) {

@@ -9,11 +9,13 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.kelvin.catalog.CatalogBackup;
 import io.kelvin.catalog.CatalogState;
 import io.kelvin.coordinator.leader.Coordinator;
+import io.kelvin.coordinator.leader.LeaderServices;
 import io.kelvin.coordinator.membership.Node;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.LeaderMethods;
 import io.kelvin.protocol.proto.AcceptQuery;
+import io.kelvin.protocol.proto.CatalogPosition;
 import io.kelvin.protocol.proto.HeartbeatRequest;
 import io.kelvin.protocol.proto.Lineage;
 import io.kelvin.protocol.proto.TileAcknowledgement;
@@ -117,6 +119,8 @@ class LineageTest {
     cluster.await(enableCollection(0));
     byte[] copy = captureCatalog(cluster.catalog);
     for (int round = 1; round <= 4; round++) {
+      // Otherwise the nodes would halt the copy.
+      cluster.storageNodes.forEach(other -> other.position = CatalogPosition.getDefaultInstance());
       replaceCatalog(copy);
       cluster.ingestTiles(3);
       cluster.loop.runFor(COLLECTION_MILLIS);
@@ -124,6 +128,69 @@ class LineageTest {
       cluster.loop.runFor(COLLECTION_MILLIS);
       assertEquals(3 * round, node.tiles.size());
     }
+  }
+
+  @Test
+  void copyOfARunningCatalogIsHaltedUntilItIsRestored() throws IOException {
+    cluster.ingestTiles(2);
+    byte[] copy = captureCatalog(cluster.catalog);
+    long lostVersion = cluster.ingestTiles(3).getLast().getVersion();
+    replaceCatalog(copy);
+    cluster.loop.runFor(COLLECTION_MILLIS);
+    assertEquals(5, node.tiles.size());
+    assertRefused(node, "has gone back in time");
+    cluster.awaitFailure(ErrorCode.UNAVAILABLE, cluster.uploadNewTile());
+
+    restoreBackup(captureCatalog(cluster.catalog));
+    assertTrue(cluster.ingestTiles(1).getFirst().getVersion() > lostVersion);
+    assertThrows(KelvinException.class, () -> checkVersion(lostVersion));
+    String message = cluster.awaitFailure(ErrorCode.CONFLICT, enableCollection(0));
+    assertTrue(message.contains("--delete-tiles 3"), message);
+  }
+
+  @Test
+  void rollbackIsDetectedBeforeTheFirstHeartbeat() throws IOException {
+    byte[] copy = captureCatalog(cluster.catalog);
+    cluster.ingestTiles(1);
+    byte[] latest = captureCatalog(cluster.catalog);
+    cluster.storageNodes.forEach(other -> other.heartbeatDelayMillis = 10_000);
+    cluster.loop.runFor(500);
+    replaceCatalog(copy);
+    String message =
+        cluster.awaitFailure(
+            ErrorCode.CORRUPT_DATA,
+            cluster.getLeader().rollbackCheck().awaitClearance(ErrorCode.CORRUPT_DATA));
+    assertTrue(message.contains("version 1, which the coordinators lack"), message);
+
+    cluster.storageNodes.forEach(other -> other.heartbeatDelayMillis = 0);
+    replaceCatalog(latest);
+    cluster.loop.runFor(10_000);
+    assertEquals(2, cluster.ingestTiles(1).getFirst().getVersion());
+  }
+
+  @Test
+  void rollbackIsDetectedAfterTheLostVersionsWereAssignedAgain() throws IOException {
+    byte[] copy = captureCatalog(cluster.catalog);
+    cluster.ingestTiles(2);
+    cluster.storageNodes.forEach(FakeNode::kill);
+    replaceCatalog(copy);
+    cluster.addStorageNode("host-a");
+    cluster.addStorageNode("host-b");
+    cluster.loop.runFor(5_000);
+    cluster.ingestTiles(3);
+    node.start();
+    cluster.loop.runFor(COLLECTION_MILLIS);
+    assertRefused(node, "has gone back in time");
+    assertEquals(2, node.tiles.size());
+  }
+
+  @Test
+  void deposedLeaderTakesNoLaterPositionForARollback() {
+    LeaderServices deposed = cluster.getLeader();
+    CatalogPosition later = cluster.catalog.getPosition().toBuilder().setVersion(1).build();
+    cluster.raft.deposeLeader(1_000);
+    cluster.awaitFailure(
+        ErrorCode.NOT_LEADER, deposed.rollbackCheck().checkPosition(node.id, later));
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.kelvin.protocol;
 
 import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.BlobId;
+import io.kelvin.protocol.proto.CatalogPosition;
 import io.kelvin.protocol.proto.ConfirmBlobResponse;
 import io.kelvin.protocol.proto.CopyBlobRequest;
 import io.kelvin.protocol.proto.DeleteBlobsRequest;
@@ -42,6 +43,13 @@ public final class BlobMethods {
   /** Shows that a node is reachable, while calls with payloads wait in its queues. */
   public static final Method<Empty, Empty> PING =
       new Method<>(104, "ping", Empty.parser(), Empty.parser());
+
+  /**
+   * Has a storage node fsync a position of the catalog, and returns the latest one that it has. An
+   * empty request only reads.
+   */
+  public static final Method<CatalogPosition, CatalogPosition> RECORD_POSITION =
+      new Method<>(120, "record_position", CatalogPosition.parser(), CatalogPosition.parser());
 
   private static final long CONFIRM_TIMEOUT_MILLIS = 5_000;
 

@@ -1,5 +1,6 @@
 package io.kelvin.storage;
 
+import io.kelvin.cluster.CatalogWitness;
 import io.kelvin.cluster.HeartbeatSender;
 import io.kelvin.cluster.NodeConfig;
 import io.kelvin.cluster.NodeLineage;
@@ -24,13 +25,23 @@ public final class StorageNode {
     if (scrubBytesPerSecond > 0) {
       blobs.startScrub(scrubBytesPerSecond);
     }
+    CatalogWitness witness =
+        new CatalogWitness(
+            config.dataDirectory(),
+            runtime.getTransport(),
+            runtime.getLoop(),
+            runtime.createThreadPool("position-disk", 1));
     HeartbeatSender heartbeats =
         new HeartbeatSender(
             runtime.getLeader(),
             new NodeLineage(config.dataDirectory(), () -> sampleTiles(blobs.getContext().store())),
             runtime.getLoop(),
-            () -> blobs.createHeartbeat(runtime.getInfo()).build(),
-            _ -> {});
+            () ->
+                blobs
+                    .createHeartbeat(runtime.getInfo())
+                    .setCatalogPosition(witness.getPosition())
+                    .build(),
+            witness::applyResponse);
     runtime.startHeartbeats(heartbeats);
     Executor probeThreads = runtime.createThreadPool("disk-probe", DiskMonitor.THREAD_COUNT);
     new DiskMonitor(blobs, probeThreads, heartbeats).start();

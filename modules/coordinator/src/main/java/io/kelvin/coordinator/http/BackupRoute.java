@@ -36,7 +36,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * coordinator that received the request sends its own copy, once that has every such command.
  */
 final class BackupRoute {
-  private static final String PATH = "/v1/cluster/backup";
+  static final String PATH = "/v1/cluster/backup";
   private static final int BUFFER_BYTES = 256 << 10;
   private static final long CATCH_UP_DELAY_MILLIS = 50;
   private static final int MAX_CATCH_UP_COUNT = 100;

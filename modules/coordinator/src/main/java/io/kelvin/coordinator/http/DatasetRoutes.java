@@ -92,6 +92,9 @@ final class DatasetRoutes {
     return call.leader()
         .term()
         .submit(Command.newBuilder().setDeleteTile(command))
+        .thenCompose(
+            result ->
+                call.leader().rollbackCheck().recordPosition(List.of()).thenApply(_ -> result))
         .thenApply(
             result ->
                 HttpResponse.json(

@@ -2,6 +2,7 @@ package io.kelvin.coordinator.http;
 
 import io.kelvin.coordinator.leader.Coordinator;
 import io.kelvin.coordinator.term.LeaderTerm;
+import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.proto.UserRole;
 import io.kelvin.transport.http.HttpRequest;
@@ -78,6 +79,14 @@ final class LeaderRouter {
   private CompletableFuture<HttpResponse> routeRequest(HttpRequest request) {
     // Without a valid token, a client learns nothing of which paths exist.
     authenticator.authorizeRequest(request, UserRole.USER_ROLE_QUERY);
-    return router.handle(request);
+    if (request.getPath().equals(BackupRoute.PATH)) {
+      // A backup and its restore are the remedy for a rollback.
+      return router.handle(request);
+    }
+    return coordinator
+        .getServices()
+        .rollbackCheck()
+        .awaitClearance(ErrorCode.CORRUPT_DATA)
+        .thenCompose(_ -> router.handle(request));
   }
 }

@@ -8,6 +8,7 @@ import io.kelvin.consensus.ReplicatedLog;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.coordinator.term.RunningClock;
 import io.kelvin.coordinator.term.TokenIds;
+import io.kelvin.core.ErrorCode;
 import io.kelvin.protocol.LeaderMethods;
 import io.kelvin.protocol.proto.GetCoordinatorsResponse;
 import io.kelvin.transport.Method;
@@ -45,7 +46,12 @@ public final class Coordinator implements ReplicatedLog.Listener {
                                 .map(RaftMember::address)
                                 .toList())
                         .build()));
-    register(LeaderMethods.HEARTBEAT, LeaderServices::handleHeartbeat);
+    environment
+        .transport()
+        .register(
+            LeaderMethods.HEARTBEAT,
+            environment.loop(),
+            request -> getServices().handleHeartbeat(request));
     register(
         LeaderMethods.GET_MEMBERS,
         (leader, request) -> completedFuture(leader.getMembers(request)));
@@ -71,12 +77,8 @@ public final class Coordinator implements ReplicatedLog.Listener {
     register(
         LeaderMethods.CHECK_TICKET,
         (leader, request) -> TokenIds.checkTicket(leader.term(), request));
-    register(
-        LeaderMethods.PLACE_TILE,
-        (leader, request) -> leader.replication().getIngest().placeTile(request));
-    register(
-        LeaderMethods.COMMIT_UPLOAD,
-        (leader, request) -> leader.replication().getIngest().commitUpload(request));
+    register(LeaderMethods.PLACE_TILE, LeaderServices::placeTile);
+    register(LeaderMethods.COMMIT_UPLOAD, LeaderServices::commitUpload);
     register(
         LeaderMethods.FIND_UNHASHED_TILES,
         (leader, request) -> leader.replication().getIngest().findUnhashedTiles(request));
@@ -122,6 +124,15 @@ public final class Coordinator implements ReplicatedLog.Listener {
       Method<Q, R> method, BiFunction<LeaderServices, Q, CompletableFuture<R>> handler) {
     environment
         .transport()
-        .register(method, environment.loop(), request -> handler.apply(getServices(), request));
+        .register(
+            method,
+            environment.loop(),
+            request -> {
+              LeaderServices leader = getServices();
+              return leader
+                  .rollbackCheck()
+                  .awaitClearance(ErrorCode.UNAVAILABLE)
+                  .thenCompose(_ -> handler.apply(leader, request));
+            });
   }
 }

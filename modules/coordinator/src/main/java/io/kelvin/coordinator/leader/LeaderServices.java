@@ -5,10 +5,13 @@ import io.kelvin.coordinator.membership.FailureDetector;
 import io.kelvin.coordinator.membership.LineageCheck;
 import io.kelvin.coordinator.membership.Membership;
 import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.membership.RollbackCheck;
 import io.kelvin.coordinator.query.QueryService;
 import io.kelvin.coordinator.replication.Replication;
 import io.kelvin.coordinator.term.LeaderTerm;
+import io.kelvin.core.ErrorCode;
 import io.kelvin.planner.Calibrator;
+import io.kelvin.protocol.proto.CommitUploadRequest;
 import io.kelvin.protocol.proto.Empty;
 import io.kelvin.protocol.proto.FinishQueryRequest;
 import io.kelvin.protocol.proto.GetMembersRequest;
@@ -17,6 +20,9 @@ import io.kelvin.protocol.proto.HeartbeatRequest;
 import io.kelvin.protocol.proto.HeartbeatResponse;
 import io.kelvin.protocol.proto.Lineage;
 import io.kelvin.protocol.proto.Member;
+import io.kelvin.protocol.proto.PlaceTileRequest;
+import io.kelvin.protocol.proto.PlaceTileResponse;
+import io.kelvin.protocol.proto.TileAcknowledgement;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 public record LeaderServices(
     LeaderTerm term,
     LineageCheck lineageCheck,
+    RollbackCheck rollbackCheck,
     Membership membership,
     Admission admission,
     Replication replication,
@@ -50,7 +57,14 @@ public record LeaderServices(
     Calibrator calibrator = new Calibrator();
     term.schedulePeriodic(CALIBRATION_INTERVAL_MILLIS, calibrator::fitRates);
     return new LeaderServices(
-        term, new LineageCheck(term), membership, admission, replication, queries, calibrator);
+        term,
+        new LineageCheck(term),
+        new RollbackCheck(term, membership),
+        membership,
+        admission,
+        replication,
+        queries,
+        calibrator);
   }
 
   /** Returns whether a draining node can be stopped without any loss of data or work. */
@@ -67,18 +81,42 @@ public record LeaderServices(
   }
 
   CompletableFuture<HeartbeatResponse> handleHeartbeat(HeartbeatRequest request) {
+    term.checkNotHalted(ErrorCode.UNAVAILABLE);
     Optional<Lineage> assignment = lineageCheck.findAssignment(request);
     if (assignment.isPresent()) {
       return CompletableFuture.completedFuture(
           HeartbeatResponse.newBuilder().setLineage(assignment.get()).build());
     }
-    return membership
-        .acceptHeartbeat(request)
+    return rollbackCheck
+        .checkPosition(request.getInfo().getNodeId(), request.getCatalogPosition())
+        .thenCompose(_ -> membership.acceptHeartbeat(request))
         .thenCompose(
             node ->
                 queries
                     .applyReservations(node, request.getReservationsList())
                     .thenApply(endedIds -> createHeartbeatResponse(request, node, endedIds)));
+  }
+
+  CompletableFuture<PlaceTileResponse> placeTile(PlaceTileRequest request) {
+    return replication
+        .getIngest()
+        .placeTile(request)
+        .thenCompose(
+            response ->
+                response.hasAcknowledgement()
+                    ? recordAcknowledgement(response.getAcknowledgement()).thenApply(_ -> response)
+                    : CompletableFuture.completedFuture(response));
+  }
+
+  CompletableFuture<TileAcknowledgement> commitUpload(CommitUploadRequest request) {
+    return replication.getIngest().commitUpload(request).thenCompose(this::recordAcknowledgement);
+  }
+
+  private CompletableFuture<TileAcknowledgement> recordAcknowledgement(
+      TileAcknowledgement acknowledgement) {
+    return rollbackCheck
+        .recordPosition(acknowledgement.getReplicaNodeIdsList())
+        .thenApply(_ -> acknowledgement);
   }
 
   CompletableFuture<Empty> finishQuery(FinishQueryRequest request) {
@@ -118,6 +156,7 @@ public record LeaderServices(
       HeartbeatRequest request, Node node, List<Long> endedQueryIds) {
     return HeartbeatResponse.newBuilder()
         .addAllEndedQueryIds(endedQueryIds)
+        .setCatalogPosition(term.getCatalog().getPosition())
         .setIsLive(node.isLive() && node.getIncarnation() == request.getInfo().getIncarnation())
         .setIntervalMillis((int) membership.getDetector().getIntervalMillis())
         .build();

@@ -39,6 +39,7 @@ final class BlobIdAllocator {
         ReserveBlobRange.newBuilder()
             .setMinBlobId(minBlobId)
             .setBlobIdEntropy(term.getRandom().nextLong())
+            .setBranchId(term.getRandom().nextLong() | 1)
             .setVersionEntropy(term.getRandom().nextLong());
     return term.submit(Command.newBuilder().setReserveBlobRange(command))
         .thenAccept(

@@ -13,6 +13,7 @@ import io.kelvin.transport.Method;
 import io.kelvin.transport.Transport;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,6 +40,7 @@ public final class LeaderTerm {
   private long fenceSequence;
   private long nextBlobId;
   private boolean hasEnded;
+  private @Nullable String haltReason;
 
   public LeaderTerm(Environment environment, long number, long runningTimeOffsetMillis) {
     this.environment = environment;
@@ -88,6 +90,18 @@ public final class LeaderTerm {
     hasEnded = true;
   }
 
+  /** Stops the commands, calls and timers of this term, whose catalog must not be acted on. */
+  public void halt(String reason) {
+    haltReason = reason;
+  }
+
+  /** Fails with {@code code} and the reason once the term has been halted. */
+  public void checkNotHalted(ErrorCode code) {
+    if (haltReason != null) {
+      throw new KelvinException(code, haltReason);
+    }
+  }
+
   /** Raises later fences to a reservation of this term; a later term's must not raise them. */
   public void recordReservation(long endBlobId) {
     nextBlobId = endBlobId;
@@ -104,6 +118,9 @@ public final class LeaderTerm {
   }
 
   public CompletableFuture<CommandResult> submit(Command.Builder command) {
+    if (haltReason != null) {
+      return CompletableFuture.failedFuture(new KelvinException(ErrorCode.UNAVAILABLE, haltReason));
+    }
     return hasEnded
         ? CompletableFuture.failedFuture(createNotLeaderError())
         : environment
@@ -134,6 +151,9 @@ public final class LeaderTerm {
     if (hasEnded) {
       return CompletableFuture.failedFuture(createNotLeaderError());
     }
+    if (haltReason != null) {
+      return CompletableFuture.failedFuture(new KelvinException(ErrorCode.UNAVAILABLE, haltReason));
+    }
     return environment
         .transport()
         .call(address, method, request, timeoutMillis)
@@ -145,13 +165,13 @@ public final class LeaderTerm {
     return CompletableFuture.runAsync(this::checkNotEnded, getLoop());
   }
 
-  /** Runs {@code action} every {@code intervalMillis} until the term ends. */
+  /** Runs {@code action} every {@code intervalMillis} until the term ends or is halted. */
   public void schedulePeriodic(long intervalMillis, Runnable action) {
     getLoop()
         .schedule(
             intervalMillis,
             () -> {
-              if (!hasEnded) {
+              if (!hasEnded && haltReason == null) {
                 schedulePeriodic(intervalMillis, action);
                 action.run();
               }

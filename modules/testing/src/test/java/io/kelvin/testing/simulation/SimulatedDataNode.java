@@ -1,5 +1,6 @@
 package io.kelvin.testing.simulation;
 
+import io.kelvin.cluster.CatalogWitness;
 import io.kelvin.cluster.HeartbeatSender;
 import io.kelvin.cluster.LeaderClient;
 import io.kelvin.cluster.NodeLineage;
@@ -88,9 +89,14 @@ sealed class SimulatedDataNode extends SimulatedNode permits SimulatedComputeNod
 
   void startRole() {
     blobs.startScrub(SCRUB_BYTES_PER_SECOND);
+    CatalogWitness witness = new CatalogWitness(null, transport, process, process);
     HeartbeatSender heartbeats =
         new HeartbeatSender(
-            leader, new NodeLineage(), process, () -> blobs.createHeartbeat(info).build(), _ -> {});
+            leader,
+            new NodeLineage(),
+            process,
+            () -> blobs.createHeartbeat(info).setCatalogPosition(witness.getPosition()).build(),
+            witness::applyResponse);
     heartbeats.start();
     int diskMillis = cluster.configuration.maxLatencyMillis();
     new DiskMonitor(blobs, createThreads(DiskMonitor.THREAD_COUNT, diskMillis), heartbeats).start();

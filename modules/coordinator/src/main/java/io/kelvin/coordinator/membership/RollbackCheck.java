@@ -1,0 +1,135 @@
+package io.kelvin.coordinator.membership;
+
+import io.kelvin.coordinator.term.LeaderOptions;
+import io.kelvin.coordinator.term.LeaderTerm;
+import io.kelvin.core.ErrorCode;
+import io.kelvin.protocol.BlobMethods;
+import io.kelvin.protocol.proto.CatalogPosition;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Detects a catalog that has lost acknowledged versions without a restore, and halts the term. Two
+ * storage nodes record each version before it is acknowledged. See journal/lineage.md.
+ */
+public final class RollbackCheck {
+  private static final Logger LOG = LoggerFactory.getLogger(RollbackCheck.class);
+  private static final int WITNESS_COUNT = LeaderOptions.MIN_REPLICA_COUNT;
+  private static final long TIMEOUT_MILLIS = 1_000;
+
+  private final LeaderTerm term;
+  private final Membership membership;
+
+  /** The storage nodes of earlier terms whose positions this term has not compared. */
+  private final Set<Node> uncheckedNodes = new HashSet<>();
+
+  private CompletableFuture<Void> poll = CompletableFuture.completedFuture(null);
+
+  public RollbackCheck(LeaderTerm term, Membership membership) {
+    this.term = term;
+    this.membership = membership;
+    uncheckedNodes.addAll(membership.getNodes(node -> node.isStorage() && node.isLiveOrPresumed()));
+    // A node becomes live only after the check of its heartbeat, and a dead one is not waited for.
+    membership.addListener(
+        node -> {
+          if (node.getState() != Node.State.PRESUMED_LIVE) {
+            uncheckedNodes.remove(node);
+          }
+        });
+  }
+
+  /** Halts the term if the catalog lacks the node's {@code position}, and then fails. */
+  public CompletableFuture<Void> checkPosition(String nodeId, CatalogPosition position) {
+    if (!term.getCatalog().lacksPosition(position)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    // A deposed leader lacks the versions of its successor.
+    return term.awaitReadBarrier()
+        .thenRun(
+            () -> {
+              term.checkNotHalted(ErrorCode.UNAVAILABLE);
+              if (term.getCatalog().lacksPosition(position)) {
+                String reason = describeRollback(nodeId, position);
+                LOG.error("{}", reason);
+                term.halt(reason);
+                term.checkNotHalted(ErrorCode.UNAVAILABLE);
+              }
+            });
+  }
+
+  /**
+   * Completes once the position of some witness of each version has been compared, or the nodes
+   * have failed to answer. Fails with {@code code} if the term is halted.
+   */
+  public CompletableFuture<Void> awaitClearance(ErrorCode code) {
+    if (uncheckedNodes.size() < WITNESS_COUNT) {
+      return CompletableFuture.<Void>completedFuture(null).thenRun(() -> term.checkNotHalted(code));
+    }
+    if (poll.isDone()) {
+      poll = pollNodes();
+    }
+    return poll.thenRun(
+        () -> {
+          term.checkNotEnded();
+          term.checkNotHalted(code);
+        });
+  }
+
+  /**
+   * Has two live storage nodes record the catalog's position, and by preference those of {@code
+   * replicaNodeIds}. A node that fails delays the acknowledgement, and does not prevent it.
+   */
+  public CompletableFuture<Void> recordPosition(List<String> replicaNodeIds) {
+    CatalogPosition position = term.getCatalog().getPosition();
+    return CompletableFuture.allOf(
+            Stream.concat(
+                    replicaNodeIds.stream().map(membership::findNode).filter(Objects::nonNull),
+                    membership.getNodes().stream().filter(Node::isStorage))
+                .filter(node -> node.isLiveWithoutDiskFault() && !membership.isLate(node))
+                .distinct()
+                .limit(Math.max(WITNESS_COUNT, replicaNodeIds.size()))
+                .map(node -> sendPosition(node, position))
+                .toArray(CompletableFuture<?>[]::new))
+        .exceptionally(_ -> null);
+  }
+
+  private CompletableFuture<Void> pollNodes() {
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    CompletableFuture.allOf(
+            membership.getNodes(uncheckedNodes::contains).stream()
+                .map(
+                    node ->
+                        sendPosition(node, CatalogPosition.getDefaultInstance())
+                            .thenCompose(position -> checkPosition(node.getId(), position))
+                            .thenRun(
+                                () -> {
+                                  uncheckedNodes.remove(node);
+                                  if (uncheckedNodes.size() < WITNESS_COUNT) {
+                                    result.complete(null);
+                                  }
+                                }))
+                .toArray(CompletableFuture<?>[]::new))
+        .whenComplete((_, _) -> result.complete(null));
+    return result;
+  }
+
+  private CompletableFuture<CatalogPosition> sendPosition(Node node, CatalogPosition position) {
+    return term.call(node.getAddress(), BlobMethods.RECORD_POSITION, position, TIMEOUT_MILLIS);
+  }
+
+  private String describeRollback(String nodeId, CatalogPosition position) {
+    return ("the catalog has gone back in time: node %s has recorded the acknowledged version %d,"
+            + " which the coordinators lack; their latest is %d. Nothing is answered or deleted."
+            + " Restart the coordinators on their latest data directories. If those are lost, run"
+            + " 'kelvin cluster backup', restore that file or a later backup, and ingest the later"
+            + " files again. If the node has the data directory of a copy of this cluster, stop it"
+            + " and restart the leader")
+        .formatted(nodeId, position.getVersion(), term.getCatalog().getVersion());
+  }
+}
