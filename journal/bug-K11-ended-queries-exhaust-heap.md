@@ -1,7 +1,15 @@
-# K11: ended queries exhaust heap (open)
+# K11: query records exhaust the coordinators' heap
 
 - **Found by** an earlier independent check (a model).
-- **How it shows.** The records of hundreds to thousands of ended queries with large masks exhaust the coordinators' heap.
-- **Cause.** A record keeps its query's text until it expires, and nothing bounds their sum.
-- **Fix.** None has been tried.
-- **Test.** `tests/known_bugs/scripts/k11_*.py`, which is expected to fail.
+- **How it showed.** The records of hundreds to thousands of queries with large masks exhausted the heap of all coordinators together.
+- **Cause.** A record kept its query's text for 25 hours, and nothing bounded the sum, whether the queries were queued, had a result or had
+  none. Responses that clients did not read had no bound either.
+- **Fix.** Records that are needed (active queries and retained results) get a quarter of the heap, beyond which new queries are refused.
+  The others get an eighth, in two tiers, so that a few large texts do not displace the idempotency keys of thousands of queries. The
+  limit travels in `AcceptQuery`, so every member forgets the same records, and old entries replay as before. Unread responses get an
+  eighth, and the log's cache and the leader's lists of recent slices follow the heap's size.
+- **Rejected.** A constant in the state machine would make members that replay an old log from different snapshots diverge. A limit in
+  `Expire` acts only every 10 s. Releasing results early breaks their retention.
+- **Cost.** An old ended query can lose its text, or be forgotten early. The limits are those of the leader's heap, so all coordinators need
+  the same. Slices that accepted queries add later count only against the next query.
+- **Tests.** `QueryRecordLimitTest`, `ResponseBudgetTest`.

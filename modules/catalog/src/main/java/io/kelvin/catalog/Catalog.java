@@ -1,5 +1,6 @@
 package io.kelvin.catalog;
 
+import java.util.Map;
 import io.kelvin.protocol.proto.AcceptQuery;
 import io.kelvin.protocol.proto.CatalogPosition;
 import io.kelvin.protocol.proto.CommitTile;
@@ -143,6 +144,9 @@ public interface Catalog {
 
   /** Returns the queued and running queries, in order of acceptance. */
   List<QueryRecord> getActiveQueries();
+
+  /** Returns an estimate of the heap that the records of active queries and of results take. */
+  Map<String, Long> getOpenQueryBytesByUser();
 
   Optional<QueryRecord> findQuery(long queryId);
 

@@ -1,5 +1,6 @@
 package io.kelvin.catalog;
 
+import java.util.Map;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Parser;
 import io.kelvin.catalog.Dataset.NumberedSegment;
@@ -356,6 +357,11 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
   @Override
   public List<QueryRecord> getActiveQueries() {
     return tables.queries.getActiveQueries();
+  }
+
+  @Override
+  public Map<String, Long> getOpenQueryBytesByUser() {
+    return tables.queries.getOpenBytesByUser();
   }
 
   @Override

@@ -23,7 +23,10 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
-/** The query records, and the snapshots that they pin. */
+/**
+ * The query records, and the snapshots that they pin. A record is open while its query is active or
+ * has a result, and then joins a history of bounded size.
+ */
 final class QueryTable {
   private static final long EPOCH_ORIGIN_MILLIS =
       Instant.parse("2025-01-01T00:00:00Z").toEpochMilli();
@@ -36,6 +39,13 @@ final class QueryTable {
   private final Map<Long, QueryRecord> queries = new LinkedHashMap<>();
   private final Map<Long, QueryRecord> activeQueries = new LinkedHashMap<>();
   private final Map<IdempotencyKey, Long> queryIdsByKey = new HashMap<>();
+  private final Map<String, Long> openBytesByUser = new HashMap<>();
+  private final QueryHistory completeHistory = new QueryHistory();
+  private final QueryHistory summaryHistory = new QueryHistory();
+
+  Map<String, Long> getOpenBytesByUser() {
+    return Map.copyOf(openBytesByUser);
+  }
 
   List<QueryRecord> getQueries() {
     return List.copyOf(queries.values());
@@ -69,6 +79,9 @@ final class QueryTable {
             .setPhase(QueryPhase.QUERY_PHASE_ACTIVE)
             .setIdempotencyKey(command.getIdempotencyKey())
             .setAcceptTimeMillis(timeMillis);
+    if (command.getMaxHistoryBytes() > 0) {
+      trimHistory(command.getMaxHistoryBytes());
+    }
     if (command.hasDriver()) {
       query.setEpoch(1).setDriver(command.getDriver());
     }
@@ -106,7 +119,7 @@ final class QueryTable {
   void skipEpochs(long timeMillis, long entropy) {
     long clockEpoch = (timeMillis - EPOCH_ORIGIN_MILLIS) / 1000;
     for (QueryRecord query : getQueries()) {
-      if (isActive(query) || hasResult(query)) {
+      if (isOpen(query)) {
         int floor = Math.max(query.getEpoch(), query.getMinNextEpoch()) + MIN_SKIPPED_EPOCH_COUNT;
         int epoch =
             clockEpoch > floor && clockEpoch < MAX_CLOCK_EPOCH
@@ -182,8 +195,7 @@ final class QueryTable {
           releaseResult(query);
         }
       } else if (!isActive(query) && ageMillis >= command.getRecordRetentionMillis()) {
-        queries.remove(query.getSpec().getQueryId());
-        queryIdsByKey.remove(getIdempotencyKey(query));
+        forgetQuery(query);
       }
     }
     return expired;
@@ -192,7 +204,7 @@ final class QueryTable {
   /** Returns the lowest pinned snapshot version, or {@code Long.MAX_VALUE} if there is none. */
   long getOldestPinnedVersion() {
     return queries.values().stream()
-        .filter(query -> isActive(query) || hasResult(query))
+        .filter(QueryTable::isOpen)
         .mapToLong(query -> query.getSpec().getSnapshotVersion())
         .min()
         .orElse(Long.MAX_VALUE);
@@ -200,7 +212,11 @@ final class QueryTable {
 
   QueryRecord putQuery(QueryRecord query) {
     long queryId = query.getSpec().getQueryId();
-    queries.put(queryId, query);
+    QueryRecord previous = queries.put(queryId, query);
+    if (previous != null) {
+      subtractUsage(previous);
+    }
+    addUsage(query);
     if (isActive(query)) {
       activeQueries.put(queryId, query);
     } else {
@@ -218,6 +234,49 @@ final class QueryTable {
 
   private QueryRecord releaseResult(QueryRecord query) {
     return putQuery(query.toBuilder().setIsReleased(true).clearSlices().build());
+  }
+
+  /** Complete records get a quarter of {@code maxBytes}, so large ones displace few summaries. */
+  private void trimHistory(long maxBytes) {
+    while (completeHistory.getHeapBytes() > maxBytes / 4) {
+      QueryRecord.Builder summary = completeHistory.getOldestRecord().toBuilder();
+      summary.setSpec(summary.getSpec().toBuilder().clearQueryJson().clearVariables());
+      putQuery(summary.clearShape().clearPlanJson().build());
+    }
+    while (summaryHistory.getHeapBytes() > maxBytes - maxBytes / 4) {
+      forgetQuery(summaryHistory.getOldestRecord());
+    }
+  }
+
+  private void forgetQuery(QueryRecord query) {
+    queries.remove(query.getSpec().getQueryId());
+    queryIdsByKey.remove(getIdempotencyKey(query));
+    subtractUsage(query);
+  }
+
+  private void addUsage(QueryRecord query) {
+    if (isOpen(query)) {
+      addOpenBytes(query, QueryHistory.estimateHeapBytes(query));
+    } else {
+      getHistory(query).addRecord(query);
+    }
+  }
+
+  private void subtractUsage(QueryRecord query) {
+    if (isOpen(query)) {
+      addOpenBytes(query, -QueryHistory.estimateHeapBytes(query));
+    } else {
+      getHistory(query).removeRecord(query);
+    }
+  }
+
+  private void addOpenBytes(QueryRecord query, long byteCount) {
+    openBytesByUser.merge(query.getSpec().getUser(), byteCount, Long::sum);
+    openBytesByUser.remove(query.getSpec().getUser(), 0L);
+  }
+
+  private QueryHistory getHistory(QueryRecord query) {
+    return query.getSpec().getQueryJson().isEmpty() ? summaryHistory : completeHistory;
   }
 
   private QueryRecord getQuery(long queryId) {
@@ -240,6 +299,10 @@ final class QueryTable {
 
   private static IdempotencyKey getIdempotencyKey(QueryRecord query) {
     return new IdempotencyKey(query.getSpec().getUser(), query.getIdempotencyKey());
+  }
+
+  private static boolean isOpen(QueryRecord query) {
+    return isActive(query) || hasResult(query);
   }
 
   private static boolean isActive(QueryRecord query) {

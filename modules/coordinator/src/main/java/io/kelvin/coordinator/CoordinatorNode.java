@@ -96,6 +96,7 @@ public final class CoordinatorNode implements AutoCloseable {
         1_000 * cluster.get(Setting.SNAPSHOT_RETENTION_SECONDS),
         1_000 * cluster.get(Setting.RESULT_RETENTION_SECONDS),
         1_000 * cluster.get(Setting.UPLOAD_TIMEOUT_SECONDS),
-        1_000 * cluster.get(Setting.REPAIR_GRACE_SECONDS));
+        1_000 * cluster.get(Setting.REPAIR_GRACE_SECONDS),
+ Runtime.getRuntime().maxMemory());
   }
 }

@@ -48,6 +48,7 @@ final class TestCluster {
   static final long RETENTION_MILLIS = 120_000;
   static final long UPLOAD_TIMEOUT_MILLIS = 30_000;
   static final long REPAIR_GRACE_MILLIS = 5_000;
+  static final long HEAP_BYTES = 16 << 20;
   static final int MAX_QUEUE_LENGTH = 20;
   static final String QUERY_JSON =
       """
@@ -89,7 +90,8 @@ final class TestCluster {
             RETENTION_MILLIS,
             RETENTION_MILLIS,
             UPLOAD_TIMEOUT_MILLIS,
-            REPAIR_GRACE_MILLIS);
+            REPAIR_GRACE_MILLIS,
+ HEAP_BYTES);
     for (RaftMember member : members) {
       CatalogState state = new CatalogState();
       ReplicatedLog<Command, CommandResult> log = raft.createLog(member, state, loop);

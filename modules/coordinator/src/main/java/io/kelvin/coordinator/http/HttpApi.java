@@ -22,10 +22,12 @@ import java.util.concurrent.Executor;
 /** Assembles the routes of one coordinator. docs/http-api.md describes them. */
 public final class HttpApi implements HttpHandler {
   private static final String FORWARDED_PATTERN = "/{path...}";
+  private static final int RESPONSE_HEAP_DIVISOR = 8;
   private static final List<String> METHODS =
       List.of("GET", "POST", "PUT", "DELETE", "PATCH", "OPTIONS");
 
   private final HttpRouter localRouter = new HttpRouter();
+  private final ResponseBudget responses = new ResponseBudget(Runtime.getRuntime().maxMemory() / RESPONSE_HEAP_DIVISOR);
   private final LeaderRouter leaderRouter;
 
   /**
@@ -66,7 +68,7 @@ public final class HttpApi implements HttpHandler {
       localRouter.add(
           method,
           FORWARDED_PATTERN,
-          request -> forwarder.sendToLeader(request, ChunkResponses.getForwardedHeaders(request)));
+          request -> forwarder.sendToLeader(request, ChunkResponses.getForwardedHeaders(request)).thenApply(responses::chargeResponse));
     }
   }
 

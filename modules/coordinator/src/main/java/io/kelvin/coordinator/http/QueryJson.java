@@ -46,7 +46,8 @@ final class QueryJson {
   /** Adds the query and its plan to {@link #describeStatus}. */
   static Map<String, Object> describeInFull(QueryStatus status) {
     Map<String, Object> json = describeStatus(status);
-    json.put("query", Json.parse(status.record().getSpec().getQueryJson()));
+    String queryJson = status.record().getSpec().getQueryJson();
+    json.put("query", queryJson.isEmpty() ? null : Json.parse(queryJson));
     json.put("plan", status.planJson().isEmpty() ? null : Json.parse(status.planJson()));
     return json;
   }

@@ -1,5 +1,7 @@
 package io.kelvin.coordinator.http;
 
+import io.kelvin.core.KelvinException;
+import io.kelvin.core.ErrorCode;
 import io.kelvin.coordinator.leader.LeaderServices;
 import io.kelvin.coordinator.membership.Node;
 import io.kelvin.core.BlockLayout;
@@ -39,6 +41,10 @@ final class SliceMapRoute {
         call -> {
           QueryRecord record =
               call.leader().queries().getTable().getRecord(QueryRoutes.getQueryId(call));
+          if (record.getSpec().getQueryJson().isEmpty()) {
+            throw new KelvinException(
+                ErrorCode.CONFLICT, "the query has ended, and its text and plan are no longer kept");
+          }
           return fetchSlices(call.leader(), record)
               .thenApplyAsync(
                   slices -> HttpResponse.json(200, describeMap(call, record, slices)), worker);

@@ -112,6 +112,7 @@ public final class QueryService {
         getUsableNodes(),
         term.getOptions().maxResultBytes());
     checkQueueLength(user);
+    RecordBudget.applyLimits(term, command);
     Node node = chooseComputeNode();
     acceptingUsers.add(user);
     return term.submit(Command.newBuilder().setAcceptQuery(command.setDriver(node.toCopy())))

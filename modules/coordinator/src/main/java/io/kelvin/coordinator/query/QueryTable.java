@@ -24,6 +24,9 @@ public final class QueryTable {
   /** The catalog forgets the slices of a released result, so those of recent ones are kept here. */
   private static final int MAX_RECENT_RESULT_COUNT = 100;
 
+  /** Those results have at most one slice per this many bytes of heap, unless there is only one. */
+  private static final int HEAP_BYTES_PER_RECENT_SLICE = 10_000;
+
   /**
    * Slices that a client has not seen.
    *
@@ -138,7 +141,10 @@ public final class QueryTable {
   private void retainEndedQuery(ActiveQuery query, QueryRecord record) {
     totals.addQuery(record);
     recentResults.putLast(query.getId(), record.getSlicesList());
-    if (recentResults.size() > MAX_RECENT_RESULT_COUNT) {
+    long maxSliceCount = term.getOptions().heapBytes() / HEAP_BYTES_PER_RECENT_SLICE;
+    while (recentResults.size() > MAX_RECENT_RESULT_COUNT
+        || (recentResults.size() > 1
+            && recentResults.values().stream().mapToLong(List::size).sum() > maxSliceCount)) {
       recentResults.pollFirstEntry();
     }
 

@@ -9,6 +9,7 @@ package io.kelvin.coordinator.term;
  * @param resultRetentionMillis how long a result stays readable after its query succeeded
  * @param uploadTimeoutMillis how long an upload can take from placement to commit
  * @param repairGraceMillis how long a dead node's replicas wait before they are restored elsewhere
+ * @param heapBytes the largest heap of this coordinator, of which query records get a share
  */
 public record LeaderOptions(
     int replicaCount,
@@ -17,7 +18,8 @@ public record LeaderOptions(
     long snapshotRetentionMillis,
     long resultRetentionMillis,
     long uploadTimeoutMillis,
-    long repairGraceMillis) {
+    long repairGraceMillis,
+ long heapBytes) {
   public static final int MIN_REPLICA_COUNT = 2;
 
   public LeaderOptions {

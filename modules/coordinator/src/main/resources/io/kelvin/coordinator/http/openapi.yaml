@@ -450,7 +450,7 @@ components:
         ended_at: {type: [string, "null"], format: date-time}
         is_released: {type: boolean}
         is_recomputing: {type: boolean}
-        query: {$ref: "#/components/schemas/Query"}
+        query: {oneOf: [{$ref: "#/components/schemas/Query"}, {type: "null"}]}
         plan: {$ref: "#/components/schemas/Plan"}
     Candidate:
       type: [object, "null"]

@@ -9,12 +9,12 @@ export function showQuery(query, nodeColors) {
   const isAborted = query.state === "cancelled" || query.state === "failed";
   setChildren(findElement("#query-title"), `Query ${query.query_id} `, createBadge(query.state));
   setChildren(findElement("#query-reason"), describeReason(query));
-  setChildren(findElement("#query-text"), JSON.stringify(query.query, null, 2));
+  setChildren(findElement("#query-text"), query.query ? JSON.stringify(query.query, null, 2) : "No longer kept.");
   fillFacts("#query-facts", {
     Progress: isAborted ? null : createBar(query.progress, `${Math.floor(100 * query.progress)}%`),
     Time: formatElapsedTime(query),
     User: query.user,
-    Dataset: query.query.dataset,
+    Dataset: query.query?.dataset,
     Snapshot: query.snapshot_version,
     Driver: query.driver,
     Strategy: query.strategy,

@@ -1,0 +1,99 @@
+package io.kelvin.coordinator;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
+import io.kelvin.core.Query;
+import io.kelvin.core.QueryParser;
+import io.kelvin.protocol.proto.QueryPhase;
+import io.kelvin.protocol.proto.QueryRecord;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The heap that the records of queries take. */
+class QueryRecordLimitTest {
+  private static final int VERTEX_COUNT = 10_000;
+  private static final Query SMALL_QUERY = parseQuery(TestCluster.QUERY_JSON);
+  private static final Query MASKED_QUERY = createMaskedQuery();
+
+  private final TestCluster cluster = new TestCluster(2, 1);
+
+  @BeforeEach
+  void ingestTile() {
+    cluster.ingestTiles(1);
+  }
+
+  @Test
+  void endedQueriesLoseTheirTextAndKeepTheirKeyAndOutcome() {
+    List<Long> ids =
+        IntStream.range(0, 30).mapToObj(index -> cancelQuery(MASKED_QUERY, "k" + index)).toList();
+    assertTrue(countRecordBytes() < TestCluster.HEAP_BYTES / 8);
+    QueryRecord first = submitQuery(MASKED_QUERY, "ada", "k0");
+    assertEquals(ids.getFirst(), first.getSpec().getQueryId());
+    assertEquals(QueryPhase.QUERY_PHASE_CANCELLED, first.getPhase());
+    assertEquals("", first.getSpec().getQueryJson());
+    assertEquals(
+        MASKED_QUERY.json(),
+        cluster.catalog.findQuery(ids.getLast()).orElseThrow().getSpec().getQueryJson());
+  }
+
+  @Test
+  void oldestEndedQueriesAreForgottenAndActiveOnesAreNot() {
+    long activeId = submitQuery(SMALL_QUERY, "ada", "active").getSpec().getQueryId();
+    List<Long> ids =
+        IntStream.range(0, 2_500).mapToObj(index -> cancelQuery(SMALL_QUERY, "k" + index)).toList();
+    assertTrue(cluster.catalog.findQuery(ids.getFirst()).isEmpty());
+    assertTrue(cluster.catalog.findQuery(ids.get(1_500)).isPresent());
+    assertEquals(
+        SMALL_QUERY.json(),
+        cluster.catalog.findQuery(activeId).orElseThrow().getSpec().getQueryJson());
+  }
+
+  @Test
+  void activeQueriesAreRefusedBeyondTheirShareOfTheHeap() {
+    KelvinException error =
+        assertThrows(
+            KelvinException.class,
+            () -> IntStream.range(0, 15).forEach(i -> submitQuery(MASKED_QUERY, "ada", "k" + i)));
+    assertEquals(ErrorCode.REFUSED, error.getCode());
+    assertTrue(error.getMessage().contains("a quarter of the leader's heap"), error.getMessage());
+    long firstId = cluster.catalog.getQueries().getFirst().getSpec().getQueryId();
+    cluster.await(cluster.getLeader().queries().cancelQuery(firstId));
+    submitQuery(MASKED_QUERY, "ada", "again");
+  }
+
+  private long countRecordBytes() {
+    return cluster.catalog.getQueries().stream().mapToLong(QueryRecord::getSerializedSize).sum();
+  }
+
+  private QueryRecord submitQuery(Query query, String user, String key) {
+    return cluster.await(cluster.getLeader().queries().submitQuery(query, user, key));
+  }
+
+  private long cancelQuery(Query query, String key) {
+    long queryId = submitQuery(query, "ada", key).getSpec().getQueryId();
+    cluster.await(cluster.getLeader().queries().cancelQuery(queryId));
+    return queryId;
+  }
+
+  private static Query createMaskedQuery() {
+    String ring =
+        IntStream.rangeClosed(0, VERTEX_COUNT)
+            .mapToDouble(index -> 2 * Math.PI * (index % VERTEX_COUNT) / VERTEX_COUNT)
+            .mapToObj(angle -> "[" + (4 + Math.cos(angle)) + "," + (4 + Math.sin(angle)) + "]")
+            .collect(Collectors.joining(","));
+    String mask = "\"mask\": {\"type\": \"Polygon\", \"coordinates\": [[" + ring + "]]}, ";
+    return parseQuery(TestCluster.QUERY_JSON.replace("\"grid\"", mask + "\"grid\""));
+  }
+
+  private static Query parseQuery(String json) {
+    return QueryParser.parse(json.getBytes(StandardCharsets.UTF_8));
+  }
+}
