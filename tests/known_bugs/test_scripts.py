@@ -31,7 +31,6 @@ SHARED_SCRIPTS = {
     "K106": "answers/02-*.py",
     "K108": "limits/06-*.py",
     "K109": "limits/07-*.py",
-    "K119": "history/01-*.py",
     "K123": "clock-and-log/12-*.py",
     "K14": "history/known-bugs.py K14",
 }

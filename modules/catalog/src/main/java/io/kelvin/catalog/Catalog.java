@@ -1,5 +1,7 @@
 package io.kelvin.catalog;
 
+import com.google.protobuf.ByteString;
+import io.kelvin.protocol.proto.RequestReply;
 import java.util.Map;
 import io.kelvin.protocol.proto.AcceptQuery;
 import io.kelvin.protocol.proto.CatalogPosition;
@@ -160,4 +162,6 @@ public interface Catalog {
 
   /** Returns the user whose token is {@code token}. */
   Optional<UserRecord> findUserByToken(String token);
+
+  Optional<RequestReply> findReply(ByteString requestHash);
 }

@@ -1,5 +1,6 @@
 package io.kelvin.catalog;
 
+import io.kelvin.protocol.proto.RequestReply;
 import java.util.Map;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Parser;
@@ -109,6 +110,7 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
               command.getEnableCollection().getLastConfirmedNodeNumber());
       case PUT_USER -> tables.users.putUser(command.getPutUser().getUser());
       case REMOVE_USER -> tables.users.removeUser(command.getRemoveUser().getName());
+      case RECORD_REPLY -> tables.replies.recordReply(command.getRecordReply());
       case KIND_NOT_SET -> {
         if (!command.getUnknownFields().isEmpty()) {
           // Skipping a command that newer members apply would make this replica diverge.
@@ -420,5 +422,10 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
   @Override
   public Optional<UserRecord> findUserByToken(String token) {
     return tables.users.findUser(hashToken(token));
+  }
+
+  @Override
+  public Optional<RequestReply> findReply(ByteString requestHash) {
+    return tables.replies.findReply(requestHash);
   }
 }

@@ -22,6 +22,7 @@ final class CatalogTables {
   final NodeRegistry nodes = new NodeRegistry();
   final QueryTable queries = new QueryTable();
   final UserTable users = new UserTable();
+  final ReplyTable replies = new ReplyTable();
   final TileCommands tileCommands = new TileCommands(tiles, history, nodes, blobIds);
   final TileSelector tileSelector = new TileSelector(tiles, history);
 
@@ -30,6 +31,7 @@ final class CatalogTables {
     StoredCatalog.Builder stored =
         StoredCatalog.newBuilder()
             .addAllUsers(users.getUsers())
+            .addAllReplies(replies.getReplies())
             .setQueryCount(queryRecords.size())
             .setDatasetCount(tiles.getDatasets().size());
     history.save(stored);
@@ -62,6 +64,7 @@ final class CatalogTables {
     tables.blobIds.load(stored);
     tables.nodes.load(stored);
     tables.tiles.getReplicaSets().load(stored);
+    stored.getRepliesList().forEach(tables.replies::recordReply);
     stored.getUsersList().forEach(tables.users::putUser);
     for (int index = 0; index < stored.getQueryCount(); index++) {
       tables.queries.putQuery(QueryRecord.parseFrom(SnapshotFrames.readFrame(input)));

@@ -164,6 +164,51 @@ class HttpApiTest {
   }
 
   @Test
+  void delayedAdministrativeRequestsUndoNothing() {
+    String drainPath = "/v1/cluster/nodes/" + storage.id + "/drain";
+    headers.put("Idempotency-Key", "early");
+    getJson(404, "DELETE", "/v1/users/ada", "");
+    Map<String, Object> first = getJson(200, "PUT", "/v1/users/bob", "{\"role\": \"query\"}");
+    getJson(200, "DELETE", "/v1/users/bob", "");
+    getJson(200, "PUT", drainPath, "");
+    headers.put("Idempotency-Key", "late");
+    getJson(200, "PUT", "/v1/users/ada", "{\"role\": \"query\"}");
+    Map<String, Object> second = getJson(200, "PUT", "/v1/users/bob", "{\"role\": \"query\"}");
+    getJson(200, "DELETE", drainPath, "");
+    cluster.electLeader(2);
+
+    headers.put("Idempotency-Key", "early");
+    getJson(404, "DELETE", "/v1/users/ada", "");
+    assertEquals(first, getJson(200, "PUT", "/v1/users/bob", "{\"role\": \"query\"}"));
+    getJson(200, "DELETE", "/v1/users/bob", "");
+    getJson(200, "PUT", drainPath, "");
+    assertEquals(2, cluster.catalog.getUsers().size());
+    assertEquals(false, cluster.getMember(storage).isDraining());
+    assertEquals(List.of("name", "role", "token"), List.copyOf(second.keySet()));
+    setToken(Json.getString(second, "token"));
+    getJson(200, "GET", "/v1/cluster", "");
+  }
+
+  @Test
+  void administrativeRequestsSucceedAcrossAnElectionAfterTheirCommit() {
+    cluster.raft.addCommitListener(
+        (command, _) -> {
+          boolean isFirstUser = command.hasPutUser() && cluster.getLeader().term().getNumber() == 1;
+          if (isFirstUser || command.hasRemoveUser() || command.hasRemoveNode()) {
+            cluster.loop.execute(() -> cluster.electLeader(2));
+          }
+        });
+    Map<String, Object> user = getJson(200, "PUT", "/v1/users/ada", "{\"role\": \"query\"}");
+    assertEquals(2, cluster.getLeader().term().getNumber());
+    assertTrue(cluster.catalog.findUserByToken(Json.getString(user, "token")).isPresent());
+    getJson(200, "DELETE", "/v1/users/ada", "");
+    compute.kill();
+    cluster.loop.runFor(10_000);
+    getJson(200, "DELETE", "/v1/cluster/nodes/" + compute.id, "");
+    getJson(404, "DELETE", "/v1/cluster/nodes/" + compute.id, "");
+  }
+
+  @Test
   void invalidRefusedAndOversizedQueriesAreNotAccepted() {
     String query = TestCluster.QUERY_JSON;
     getJson(400, "POST", "/v1/queries", "{");

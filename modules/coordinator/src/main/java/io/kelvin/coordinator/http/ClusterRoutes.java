@@ -22,6 +22,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** The state of the cluster, and the operator's changes to it. */
 final class ClusterRoutes {
+  static final String COORDINATORS_PATH = "/v1/cluster/coordinators";
+
   private final String selfId;
   private final List<ClusterConfig.Coordinator> coordinators;
   private final ReplicatedLog<?, ?> log;
@@ -41,13 +43,11 @@ final class ClusterRoutes {
   void addTo(LeaderRouter router) {
     router.addRoute("GET", "/v1/cluster", USER_ROLE_QUERY, this::getCluster);
     String nodePath = "/v1/cluster/nodes/{id}";
-    router.addRoute("PUT", nodePath + "/drain", USER_ROLE_ADMIN, call -> setDraining(call, true));
-    router.addRoute(
-        "DELETE", nodePath + "/drain", USER_ROLE_ADMIN, call -> setDraining(call, false));
-    router.addRoute("DELETE", nodePath, USER_ROLE_ADMIN, ClusterRoutes::removeNode);
-    router.addRoute("PUT", "/v1/cluster/coordinators", USER_ROLE_ADMIN, this::setCoordinators);
-    router.addRoute(
-        "PUT", "/v1/cluster/collection", USER_ROLE_ADMIN, ClusterRoutes::enableCollection);
+    router.addAdminRoute("PUT", nodePath + "/drain", call -> setDraining(call, true));
+    router.addAdminRoute("DELETE", nodePath + "/drain", call -> setDraining(call, false));
+    router.addAdminRoute("DELETE", nodePath, ClusterRoutes::removeNode);
+    router.addAdminRoute("PUT", COORDINATORS_PATH, this::setCoordinators);
+    router.addAdminRoute("PUT", "/v1/cluster/collection", ClusterRoutes::enableCollection);
   }
 
   private CompletableFuture<HttpResponse> getCluster(ApiCall call) {
@@ -154,11 +154,13 @@ final class ClusterRoutes {
   }
 
   private static CompletableFuture<HttpResponse> removeNode(ApiCall call) {
-    Node node = getNode(call);
-    return call.leader()
-        .replication()
-        .removeNode(node, call.request().getBooleanParameter("force", false))
-        .thenApply(_ -> HttpResponse.json(200, Map.of("id", node.getId())));
+    String nodeId = call.request().getPathParameter("id");
+    boolean isForced = call.request().getBooleanParameter("force", false);
+    return AdminRequests.removeOnce(
+            call,
+            call.leader().membership().findNode(nodeId) != null,
+            () -> call.leader().replication().removeNode(getNode(call), isForced))
+        .thenApply(_ -> HttpResponse.json(200, Map.of("id", nodeId)));
   }
 
   private CompletableFuture<HttpResponse> setCoordinators(ApiCall call) {

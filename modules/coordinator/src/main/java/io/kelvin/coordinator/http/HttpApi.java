@@ -53,7 +53,7 @@ public final class HttpApi implements HttpHandler {
             environment.log(),
             new CoordinatorProbe(environment))
         .addTo(leaderRouter);
-    UserRoutes.addTo(localRouter, leaderRouter, forwarder);
+    UserRoutes.addTo(localRouter, leaderRouter, forwarder, config.cluster().secret());
     new BackupRoute(catalog, environment.loop(), worker, config.dataDirectory())
         .addTo(localRouter, leaderRouter, forwarder);
     MetricsRoute.addTo(localRouter, coordinator, authenticator, worker);

@@ -18,6 +18,7 @@ final class LeaderRouter {
   private final Coordinator coordinator;
   private final Authenticator authenticator;
   private final HttpRouter router = new HttpRouter();
+  private final AdminRequests adminRequests = new AdminRequests();
 
   LeaderRouter(Coordinator coordinator, Authenticator authenticator) {
     this.coordinator = coordinator;
@@ -39,6 +40,17 @@ final class LeaderRouter {
                     request,
                     authenticator.authorizeRequest(request, role),
                     coordinator.getServices())));
+  }
+
+  /** Adds a route for admins that changes the cluster, and runs once per idempotency key. */
+  void addAdminRoute(
+      String method, String pattern, Function<ApiCall, CompletableFuture<HttpResponse>> handler) {
+    boolean canEndLeadership = pattern.equals(ClusterRoutes.COORDINATORS_PATH);
+    addRoute(
+        method,
+        pattern,
+        UserRole.USER_ROLE_ADMIN,
+        call -> adminRequests.serveOnce(call, canEndLeadership, handler));
   }
 
   /** Adds a GET route for every user, whose response is the handler's value as JSON. */

@@ -1,5 +1,8 @@
 package io.kelvin.coordinator.http;
 
+import io.kelvin.coordinator.term.LeaderTerm;
+import java.nio.charset.StandardCharsets;
+import io.kelvin.transport.Secret;
 import static io.kelvin.protocol.proto.UserRole.USER_ROLE_ADMIN;
 import static io.kelvin.protocol.proto.UserRole.USER_ROLE_INGEST;
 import static io.kelvin.protocol.proto.UserRole.USER_ROLE_QUERY;
@@ -29,16 +32,18 @@ import org.slf4j.LoggerFactory;
 /** Issuing and revoking users' tokens. The catalog holds only their hashes. */
 final class UserRoutes {
   private static final Logger LOG = LoggerFactory.getLogger(UserRoutes.class);
-  private static final int TOKEN_BYTES = 32;
+  private static final int NONCE_BYTES = 32;
   private static final String NEW_TOKEN_HASH_HEADER = "Kelvin-New-Token-Hash";
+  private static final String NONCE_HEADER = "Kelvin-Token-Nonce";
+  private static final String NONCE_KEY = "token_nonce";
 
   private UserRoutes() {}
 
-  static void addTo(HttpRouter localRouter, LeaderRouter router, Forwarder forwarder) {
-    localRouter.add("PUT", "/v1/users/{name}", request -> issueToken(request, forwarder));
+  static void addTo(HttpRouter localRouter, LeaderRouter router, Forwarder forwarder, Secret secret) {
+    localRouter.add("PUT", "/v1/users/{name}", request -> issueToken(request, forwarder, secret));
     router.addRoute("GET", "/v1/users", USER_ROLE_ADMIN, UserRoutes::listUsers);
-    router.addRoute("PUT", "/v1/users/{name}", USER_ROLE_ADMIN, UserRoutes::putUser);
-    router.addRoute("DELETE", "/v1/users/{name}", USER_ROLE_ADMIN, UserRoutes::removeUser);
+    router.addAdminRoute("PUT", "/v1/users/{name}", UserRoutes::putUser);
+    router.addAdminRoute("DELETE", "/v1/users/{name}", UserRoutes::removeUser);
   }
 
   private static CompletableFuture<HttpResponse> listUsers(ApiCall call) {
@@ -49,19 +54,21 @@ final class UserRoutes {
     return CompletableFuture.completedFuture(HttpResponse.json(200, Map.of("users", users)));
   }
 
-  /** Runs on the coordinator that received the request, which alone ever sees the new token. */
+  /** Runs on the coordinator that received the request, which alone ever sees the new token. Each attempt draws a nonce, and the reply has that of the attempt that took effect. */
   private static CompletableFuture<HttpResponse> issueToken(
-      HttpRequest request, Forwarder forwarder) {
-    String token = createToken();
+      HttpRequest request, Forwarder forwarder, Secret secret) {
+    String nonce = createNonce();
+    String tokenHash = Authenticator.formatHash(deriveToken(secret, request, nonce));
     return forwarder
-        .sendToLeader(request, Map.of(NEW_TOKEN_HASH_HEADER, Authenticator.formatHash(token)))
+        .sendToLeader(request, Map.of(NEW_TOKEN_HASH_HEADER, tokenHash, NONCE_HEADER, nonce))
         .thenApply(
             response -> {
               if (response.status() != 200) {
                 return response;
               }
               Map<String, Object> body = Json.parseObject(response.getBodyBytes());
-              body.put("token", token);
+              body.put("token", deriveToken(secret, request, Json.getString(body, NONCE_KEY)));
+ body.remove(NONCE_KEY);
               return HttpResponse.json(200, body).withHeader("Cache-Control", "no-store");
             });
   }
@@ -85,19 +92,28 @@ final class UserRoutes {
         .thenApply(
             user -> {
               LOG.info("user {} issued a token for user {}", call.user().getName(), name);
-              return HttpResponse.json(200, describeUser(user));
+              Map<String, Object> reply = describeUser(user);
+              reply.put(NONCE_KEY, call.request().getHeader(NONCE_HEADER));
+              return HttpResponse.json(200, reply);
             });
   }
 
   private static CompletableFuture<HttpResponse> removeUser(ApiCall call) {
     String name = getUserName(call);
-    if (call.leader().term().getCatalog().getUsers().stream()
-        .noneMatch(user -> user.getName().equals(name))) {
-      throw new KelvinException(ErrorCode.NOT_FOUND, "no user has the name " + Json.describe(name));
-    }
-    return call.leader()
-        .term()
-        .submit(Command.newBuilder().setRemoveUser(RemoveUser.newBuilder().setName(name)))
+    LeaderTerm term = call.leader().term();
+    boolean isPresent =
+        term.getCatalog().getUsers().stream().anyMatch(user -> user.getName().equals(name));
+    return AdminRequests.removeOnce(
+            call,
+            isPresent,
+            () -> {
+              if (!isPresent) {
+                throw new KelvinException(
+                    ErrorCode.NOT_FOUND, "no user has the name " + Json.describe(name));
+              }
+              return term.submit(
+                  Command.newBuilder().setRemoveUser(RemoveUser.newBuilder().setName(name)));
+            })
         .thenApply(
             _ -> {
               LOG.info("user {} removed user {}", call.user().getName(), name);
@@ -132,8 +148,15 @@ final class UserRoutes {
                     "role must be query, ingest or admin, got " + Json.describe(name)));
   }
 
-  private static String createToken() {
-    byte[] bytes = new byte[TOKEN_BYTES];
+  /** The catalog holds the nonce, so the token also depends on the secret and the admin's token. */
+  private static String deriveToken(Secret secret, HttpRequest request, String nonce) {
+    byte[] adminToken = Authenticator.getToken(request).getBytes(StandardCharsets.UTF_8);
+    return HexFormat.of()
+        .formatHex(secret.sign("user-token", HexFormat.of().parseHex(nonce), adminToken));
+  }
+
+  private static String createNonce() {
+    byte[] bytes = new byte[NONCE_BYTES];
     new SecureRandom().nextBytes(bytes);
     return HexFormat.of().formatHex(bytes);
   }

@@ -238,7 +238,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       pendingRead = read;
       if (isMalformed) {
         failRead(ErrorCode.INVALID_INPUT, MALFORMED_BODY);
-      } else if (isResponding || (!channel.isActive() && !hasBodyEnded)) {
+      } else if (isResponding || !channel.isActive()) {
+        // Also for an empty body: a node that was paused must not serve an abandoned request.
         failRead(ErrorCode.UNAVAILABLE, "the request body is no longer available");
       } else if (hasBodyEnded) {
         completeRead(Payload.EMPTY);
