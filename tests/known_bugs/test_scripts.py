@@ -32,7 +32,6 @@ SHARED_SCRIPTS = {
     "K108": "limits/06-*.py",
     "K109": "limits/07-*.py",
     "K123": "clock-and-log/12-*.py",
-    "K14": "history/known-bugs.py K14",
 }
 """By bug, the pattern of a script's path and its further arguments. The longest scripts are first."""
 

@@ -1,8 +1,6 @@
 package io.kelvin.catalog;
 
 import com.google.protobuf.ByteString;
-import io.kelvin.protocol.proto.RequestReply;
-import java.util.Map;
 import io.kelvin.protocol.proto.AcceptQuery;
 import io.kelvin.protocol.proto.CatalogPosition;
 import io.kelvin.protocol.proto.CommitTile;
@@ -12,10 +10,12 @@ import io.kelvin.protocol.proto.ListTilesRequest;
 import io.kelvin.protocol.proto.NodeRecord;
 import io.kelvin.protocol.proto.QueryRecord;
 import io.kelvin.protocol.proto.QuerySpec;
+import io.kelvin.protocol.proto.RequestReply;
 import io.kelvin.protocol.proto.TilePage;
 import io.kelvin.protocol.proto.TileRecord;
 import io.kelvin.protocol.proto.UserRecord;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 

@@ -1,7 +1,5 @@
 package io.kelvin.catalog;
 
-import io.kelvin.protocol.proto.RequestReply;
-import java.util.Map;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Parser;
 import io.kelvin.catalog.Dataset.NumberedSegment;
@@ -20,6 +18,7 @@ import io.kelvin.protocol.proto.ListTilesRequest;
 import io.kelvin.protocol.proto.NodeRecord;
 import io.kelvin.protocol.proto.QueryRecord;
 import io.kelvin.protocol.proto.QuerySpec;
+import io.kelvin.protocol.proto.RequestReply;
 import io.kelvin.protocol.proto.ReserveBlobRange;
 import io.kelvin.protocol.proto.TilePage;
 import io.kelvin.protocol.proto.TileRecord;
@@ -28,6 +27,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;

@@ -5,7 +5,10 @@ import java.util.Comparator;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 
-/** Records of ended queries without a result, in the order of their end, with the heap that they take. */
+/**
+ * Records of ended queries without a result, in the order of their end, with the heap that they
+ * take.
+ */
 final class QueryHistory {
   /** A record's objects and index entries, beyond its serialized bytes. */
   private static final int RECORD_OVERHEAD_BYTES = 1_000;
@@ -15,7 +18,7 @@ final class QueryHistory {
   private final NavigableSet<QueryRecord> records =
       new TreeSet<>(
           Comparator.comparingLong(QueryRecord::getEndRunningTimeMillis)
-.thenComparingLong(QueryRecord::getEndTimeMillis)
+              .thenComparingLong(QueryRecord::getEndTimeMillis)
               .thenComparingLong(query -> query.getSpec().getQueryId()));
   private long heapBytes;
 

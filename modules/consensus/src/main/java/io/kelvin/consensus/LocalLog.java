@@ -39,6 +39,10 @@ public final class LocalLog<C, R> implements ReplicatedLog<C, R> {
     return Optional.of(self);
   }
 
+  /** Does nothing, since there is no other member. */
+  @Override
+  public void resignLeadership(String reason) {}
+
   @Override
   public boolean isReady() {
     return true;

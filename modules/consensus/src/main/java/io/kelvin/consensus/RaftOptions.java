@@ -27,9 +27,19 @@ public record RaftOptions(
     long snapshotThresholdBytes,
     int warmUpEntryCount) {
 
-  /** Creates options with the default election timeout, snapshot threshold and warm-up. The log's cache holds about one threshold of entries, so a small heap gets a smaller threshold. */
+  /**
+   * Creates options with the default election timeout, snapshot threshold and warm-up. The log's
+   * cache holds about one threshold of entries, so a small heap gets a smaller threshold.
+   */
   public RaftOptions(
       String selfId, List<RaftMember> members, Path directory, boolean allowMissingMembers) {
-    this(selfId, members, directory, allowMissingMembers, 500, Math.min(32L << 20, Runtime.getRuntime().maxMemory() / 16), 1000);
+    this(
+        selfId,
+        members,
+        directory,
+        allowMissingMembers,
+        500,
+        Math.min(32L << 20, Runtime.getRuntime().maxMemory() / 16),
+        1000);
   }
 }

@@ -27,6 +27,8 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A {@link ReplicatedLog} on Apache Ratis, with an fsynced log, whose calls travel over the node's
@@ -34,7 +36,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RatisLog<C extends MessageLite, R>
     implements ReplicatedLog<C, R>, AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RatisLog.class);
   private static final long LEADERSHIP_POLL_MILLIS = 50;
+  private static final long FLUSH_TIMEOUT_MILLIS = 2_000;
+
+  /** Long enough for the next leader to resign too, so that the third member is elected. */
+  private static final long RESIGNATION_MILLIS = 6_000;
 
   private final RaftOptions options;
   private final EventLoop loop;
@@ -47,6 +54,7 @@ public final class RatisLog<C extends MessageLite, R>
   private final ReadBarriers barriers;
   private final MembershipCheck membershipCheck;
   private final LoopStateMachine<C, R> stateMachine;
+  private final FlushMonitor flushMonitor = new FlushMonitor();
   private final Thread starter =
       Thread.ofPlatform().name("raft-start").daemon().unstarted(this::startServer);
 
@@ -195,11 +203,16 @@ public final class RatisLog<C extends MessageLite, R>
           "coordinator %s was removed from the group, or its Raft server failed; see the log above"
               .formatted(options.selfId()));
     }
+    long stalledMillis = flushMonitor.updateStalledMillis(getServer(), LEADERSHIP_POLL_MILLIS);
+    if (stalledMillis >= FLUSH_TIMEOUT_MILLIS) {
+      resignLeadership("its fsync is " + stalledMillis + " ms behind those of the followers");
+    }
     loop.schedule(LEADERSHIP_POLL_MILLIS, this::pollServer);
   }
 
   private void refreshLeadership() {
-    long term = findServer().map(RatisServer::getLeaderTerm).orElse(0L);
+    long term =
+        rpc.areCallsSuspended() ? 0 : findServer().map(RatisServer::getLeaderTerm).orElse(0L);
     if (term == pipeline.getTerm() || listener == null) {
       return;
     }
@@ -229,6 +242,15 @@ public final class RatisLog<C extends MessageLite, R>
       return CompletableFuture.failedFuture(CommandPipeline.createNotLeaderError());
     }
     return barriers.addBarrier(pipeline.getTerm());
+  }
+
+  @Override
+  public void resignLeadership(String reason) {
+    if (getServer().getInfo().isLeader() && !rpc.areCallsSuspended()) {
+      LOGGER.warn("this coordinator resigns the leadership, because {}", reason);
+      rpc.suspendCalls(RESIGNATION_MILLIS);
+      loop.execute(this::refreshLeadership);
+    }
   }
 
   @Override

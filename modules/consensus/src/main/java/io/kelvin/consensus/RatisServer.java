@@ -4,6 +4,7 @@ import io.kelvin.consensus.proto.CommandBatch;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -96,6 +97,21 @@ final class RatisServer implements AutoCloseable {
     }
     SnapshotInfo snapshot = division.getStateMachine().getLatestSnapshot();
     return snapshot == null ? TermIndex.INITIAL_VALUE : snapshot.getTermIndex();
+  }
+
+  /** Returns the index of the last entry that this member has fsynced. */
+  long getFlushIndex() {
+    return division.getRaftLog().getFlushIndex();
+  }
+
+  /**
+   * Returns whether this member leads, and a majority without it has fsynced past {@code index}.
+   */
+  boolean haveFollowersFlushedPast(long index) {
+    long[] matchIndices = getInfo().getFollowerMatchIndices();
+    return matchIndices != null
+        && 2 * Arrays.stream(matchIndices).filter(matchIndex -> matchIndex > index).count()
+            > getConfiguration().getCurrentPeers().size();
   }
 
   CompletableFuture<Void> appendBatch(CommandBatch batch) {

@@ -37,6 +37,9 @@ public interface ReplicatedLog<C, R> {
    */
   CompletableFuture<Void> awaitReadBarrier();
 
+  /** Ends this member's leadership, and keeps it from standing for a few seconds. */
+  void resignLeadership(String reason);
+
   /** Returns the member that this one believes to lead, which can be itself. */
   Optional<RaftMember> getLeader();
 

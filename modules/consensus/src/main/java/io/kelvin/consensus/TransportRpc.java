@@ -20,6 +20,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -69,6 +70,7 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
   private final ExecutorService handlerThreads =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("raft-rpc-", 0).daemon().factory());
   private volatile @Nullable SafetyGuard guard;
+  private volatile long suspensionEndNanos = System.nanoTime();
 
   TransportRpc(
       RaftOptions options,
@@ -97,6 +99,18 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
         .map(RaftMember::address)
         .findFirst()
         .orElseGet(() -> learnedAddresses.getOrDefault(id, ""));
+  }
+
+  /**
+   * Drops this member's own calls for {@code durationMillis}, so that the others elect one of
+   * themselves. It still votes and follows. Raft is safe under any loss of messages.
+   */
+  void suspendCalls(long durationMillis) {
+    suspensionEndNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(durationMillis);
+  }
+
+  boolean areCallsSuspended() {
+    return System.nanoTime() - suspensionEndNanos < 0;
   }
 
   private void registerHandler(Method<BytesValue, BytesValue> method, BlockingHandler handler) {
@@ -253,6 +267,9 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
       AbstractMessage request,
       long callTimeoutMillis)
       throws IOException {
+    if (areCallsSuspended()) {
+      throw new CallException("coordinator " + options.selfId() + " has resigned");
+    }
     String address = getAddress(header.getReplyId().toStringUtf8());
     try {
       return getBytes(

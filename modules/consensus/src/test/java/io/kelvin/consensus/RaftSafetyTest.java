@@ -39,7 +39,7 @@ import org.junit.jupiter.api.parallel.Isolated;
 /** Message orders in which Ratis by itself breaks a rule of Raft; see journal/raft-safety.md. */
 @Isolated("Ratis's injection points are global")
 class RaftSafetyTest {
-  private static final String LOG_WORKER_INJECTION_POINT = "SegmentedRaftLogWorker.runWorker";
+  static final String LOG_WORKER_INJECTION_POINT = "SegmentedRaftLogWorker.runWorker";
 
   private TestGroup group;
 

@@ -97,6 +97,6 @@ public final class CoordinatorNode implements AutoCloseable {
         1_000 * cluster.get(Setting.RESULT_RETENTION_SECONDS),
         1_000 * cluster.get(Setting.UPLOAD_TIMEOUT_SECONDS),
         1_000 * cluster.get(Setting.REPAIR_GRACE_SECONDS),
- Runtime.getRuntime().maxMemory());
+        Runtime.getRuntime().maxMemory());
   }
 }

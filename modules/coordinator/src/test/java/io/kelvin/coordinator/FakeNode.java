@@ -122,6 +122,7 @@ final class FakeNode {
     serve(transport, BlobMethods.COPY_BLOB, this::copyBlob);
     serve(transport, BlobMethods.STAT_BLOB, this::statBlob);
     serve(transport, BlobMethods.CONFIRM_BLOB, this::confirmBlob);
+    serve(transport, BlobMethods.PING, request -> request);
     serve(transport, BlobMethods.RECORD_POSITION, this::recordPosition);
     serve(transport, DriverMethods.START_DRIVER, this::startDriver);
     serve(

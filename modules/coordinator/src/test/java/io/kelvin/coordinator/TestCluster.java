@@ -82,6 +82,7 @@ final class TestCluster {
     List<RaftMember> members =
         IntStream.range(0, 3).mapToObj(i -> new RaftMember("c" + i, "c" + i + ":1")).toList();
     raft = new FakeRaftGroup<>(loop, members, catalog);
+    raft.resignationHandler = () -> loop.execute(() -> electLeader((leaderIndex + 1) % 3));
     LeaderOptions options =
         new LeaderOptions(
             replicaCount,
@@ -91,7 +92,7 @@ final class TestCluster {
             RETENTION_MILLIS,
             UPLOAD_TIMEOUT_MILLIS,
             REPAIR_GRACE_MILLIS,
- HEAP_BYTES);
+            HEAP_BYTES);
     for (RaftMember member : members) {
       CatalogState state = new CatalogState();
       ReplicatedLog<Command, CommandResult> log = raft.createLog(member, state, loop);

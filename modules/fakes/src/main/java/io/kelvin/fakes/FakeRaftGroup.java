@@ -33,6 +33,9 @@ public final class FakeRaftGroup<C, R> {
   /** The time from a commit until a member applies the command. */
   public LongSupplier applyDelayMillis = () -> 0;
 
+  /** Runs when the leader resigns. */
+  public Runnable resignationHandler = () -> deposeLeader(0);
+
   private final FakeLoop clock;
   private final List<RaftMember> members;
   private final ReplicatedState<C, R> committedState;
@@ -177,6 +180,13 @@ public final class FakeRaftGroup<C, R> {
     @Override
     public Optional<RaftMember> getLeader() {
       return Optional.ofNullable(leader).map(log -> log.self);
+    }
+
+    @Override
+    public void resignLeadership(String reason) {
+      if (equals(leader)) {
+        resignationHandler.run();
+      }
     }
 
     @Override

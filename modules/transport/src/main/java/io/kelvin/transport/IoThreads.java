@@ -21,6 +21,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetAddress;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -39,6 +40,7 @@ public final class IoThreads implements AutoCloseable {
   private final ByteBufAllocator allocator =
       new PooledByteBufAllocator(true, 1, 1, PAGE_LENGTH, CHUNK_ORDER, 0, 0, false);
   private final EventLoopGroup controlGroup = createGroup("control-io", 1);
+  private final BackgroundResolvers resolvers = new BackgroundResolvers(InetAddress::getAllByName);
   private final EventLoopGroup bulkGroup;
   private final PayloadArena arena;
   private final PayloadPool pool;
@@ -88,6 +90,7 @@ public final class IoThreads implements AutoCloseable {
   ChannelFuture connect(HostPort address, EventLoopGroup loop, Consumer<Channel> initializer) {
     return new Bootstrap()
         .group(loop)
+        .resolver(resolvers)
         .channelFactory(
             () -> prepare(isEpoll ? new EpollSocketChannel() : new NioSocketChannel(), address))
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)

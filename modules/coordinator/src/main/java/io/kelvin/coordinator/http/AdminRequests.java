@@ -64,8 +64,9 @@ final class AdminRequests {
   }
 
   /**
-   * Runs {@code removal}, which fails with NOT_FOUND unless its target exists. If an earlier attempt
-   * of the request found the target, and its leader was deposed before the reply, that is a success.
+   * Runs {@code removal}, which fails with NOT_FOUND unless its target exists. If an earlier
+   * attempt of the request found the target, and its leader was deposed before the reply, that is a
+   * success.
    */
   static CompletableFuture<?> removeOnce(
       ApiCall call, boolean isTargetPresent, Supplier<CompletableFuture<?>> removal) {

@@ -1,6 +1,5 @@
 package io.kelvin.coordinator.http;
 
-import static io.kelvin.protocol.proto.UserRole.USER_ROLE_ADMIN;
 import static io.kelvin.protocol.proto.UserRole.USER_ROLE_QUERY;
 
 import io.kelvin.catalog.Catalog;

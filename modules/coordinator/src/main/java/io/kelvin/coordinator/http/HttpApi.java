@@ -27,7 +27,8 @@ public final class HttpApi implements HttpHandler {
       List.of("GET", "POST", "PUT", "DELETE", "PATCH", "OPTIONS");
 
   private final HttpRouter localRouter = new HttpRouter();
-  private final ResponseBudget responses = new ResponseBudget(Runtime.getRuntime().maxMemory() / RESPONSE_HEAP_DIVISOR);
+  private final ResponseBudget responses =
+      new ResponseBudget(Runtime.getRuntime().maxMemory() / RESPONSE_HEAP_DIVISOR);
   private final LeaderRouter leaderRouter;
 
   /**
@@ -68,7 +69,10 @@ public final class HttpApi implements HttpHandler {
       localRouter.add(
           method,
           FORWARDED_PATTERN,
-          request -> forwarder.sendToLeader(request, ChunkResponses.getForwardedHeaders(request)).thenApply(responses::chargeResponse));
+          request ->
+              forwarder
+                  .sendToLeader(request, ChunkResponses.getForwardedHeaders(request))
+                  .thenApply(responses::chargeResponse));
     }
   }
 

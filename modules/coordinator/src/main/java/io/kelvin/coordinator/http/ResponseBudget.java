@@ -34,7 +34,11 @@ final class ResponseBudget {
               .formatted(length));
     }
     return new HttpResponse(
-        response.status(), response.headers(), response.contentLength(), new ChargedBody(body), null);
+        response.status(),
+        response.headers(),
+        response.contentLength(),
+        new ChargedBody(body),
+        null);
   }
 
   /** A response leaves its own length free, so that large ones cannot keep out smaller ones. */

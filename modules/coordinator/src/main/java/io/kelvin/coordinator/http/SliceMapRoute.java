@@ -1,12 +1,12 @@
 package io.kelvin.coordinator.http;
 
-import io.kelvin.core.KelvinException;
-import io.kelvin.core.ErrorCode;
 import io.kelvin.coordinator.leader.LeaderServices;
 import io.kelvin.coordinator.membership.Node;
 import io.kelvin.core.BlockLayout;
+import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Grid;
 import io.kelvin.core.Json;
+import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.BlockLayouts;
 import io.kelvin.protocol.DriverMethods;
 import io.kelvin.protocol.QuerySpecs;
@@ -43,7 +43,8 @@ final class SliceMapRoute {
               call.leader().queries().getTable().getRecord(QueryRoutes.getQueryId(call));
           if (record.getSpec().getQueryJson().isEmpty()) {
             throw new KelvinException(
-                ErrorCode.CONFLICT, "the query has ended, and its text and plan are no longer kept");
+                ErrorCode.CONFLICT,
+                "the query has ended, and its text and plan are no longer kept");
           }
           return fetchSlices(call.leader(), record)
               .thenApplyAsync(

@@ -1,13 +1,11 @@
 package io.kelvin.coordinator.http;
 
-import io.kelvin.coordinator.term.LeaderTerm;
-import java.nio.charset.StandardCharsets;
-import io.kelvin.transport.Secret;
 import static io.kelvin.protocol.proto.UserRole.USER_ROLE_ADMIN;
 import static io.kelvin.protocol.proto.UserRole.USER_ROLE_INGEST;
 import static io.kelvin.protocol.proto.UserRole.USER_ROLE_QUERY;
 
 import io.kelvin.coordinator.replication.Names;
+import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
@@ -16,9 +14,11 @@ import io.kelvin.protocol.proto.PutUser;
 import io.kelvin.protocol.proto.RemoveUser;
 import io.kelvin.protocol.proto.UserRecord;
 import io.kelvin.protocol.proto.UserRole;
+import io.kelvin.transport.Secret;
 import io.kelvin.transport.http.HttpRequest;
 import io.kelvin.transport.http.HttpResponse;
 import io.kelvin.transport.http.HttpRouter;
+import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
@@ -39,7 +39,8 @@ final class UserRoutes {
 
   private UserRoutes() {}
 
-  static void addTo(HttpRouter localRouter, LeaderRouter router, Forwarder forwarder, Secret secret) {
+  static void addTo(
+      HttpRouter localRouter, LeaderRouter router, Forwarder forwarder, Secret secret) {
     localRouter.add("PUT", "/v1/users/{name}", request -> issueToken(request, forwarder, secret));
     router.addRoute("GET", "/v1/users", USER_ROLE_ADMIN, UserRoutes::listUsers);
     router.addAdminRoute("PUT", "/v1/users/{name}", UserRoutes::putUser);
@@ -54,7 +55,10 @@ final class UserRoutes {
     return CompletableFuture.completedFuture(HttpResponse.json(200, Map.of("users", users)));
   }
 
-  /** Runs on the coordinator that received the request, which alone ever sees the new token. Each attempt draws a nonce, and the reply has that of the attempt that took effect. */
+  /**
+   * Runs on the coordinator that received the request, which alone ever sees the new token. Each
+   * attempt draws a nonce, and the reply has that of the attempt that took effect.
+   */
   private static CompletableFuture<HttpResponse> issueToken(
       HttpRequest request, Forwarder forwarder, Secret secret) {
     String nonce = createNonce();
@@ -68,7 +72,7 @@ final class UserRoutes {
               }
               Map<String, Object> body = Json.parseObject(response.getBodyBytes());
               body.put("token", deriveToken(secret, request, Json.getString(body, NONCE_KEY)));
- body.remove(NONCE_KEY);
+              body.remove(NONCE_KEY);
               return HttpResponse.json(200, body).withHeader("Cache-Control", "no-store");
             });
   }

@@ -33,6 +33,7 @@ public final class Coordinator implements ReplicatedLog.Listener {
   public Coordinator(LeaderTerm.Environment environment) {
     this.environment = environment;
     runningClock = new RunningClock(environment.loop(), environment.catalog());
+    ConnectivityMonitor.registerMethod(environment);
     environment
         .transport()
         .register(
@@ -110,6 +111,7 @@ public final class Coordinator implements ReplicatedLog.Listener {
     LOG.info("this coordinator leads in term {}", term);
     services =
         LeaderServices.start(new LeaderTerm(environment, term, runningClock.getOffsetMillis()));
+    ConnectivityMonitor.startMonitor(environment, services);
   }
 
   @Override

@@ -19,7 +19,7 @@ public record LeaderOptions(
     long resultRetentionMillis,
     long uploadTimeoutMillis,
     long repairGraceMillis,
- long heapBytes) {
+    long heapBytes) {
   public static final int MIN_REPLICA_COUNT = 2;
 
   public LeaderOptions {

@@ -84,6 +84,7 @@ final class SimulatedCluster {
             clock,
             coordinators.stream().map(node -> new RaftMember(node.id, node.id)).toList(),
             catalog);
+    raft.resignationHandler = this::deposeLeader;
     raft.commitDelayMillis = () -> random.nextInt(3 * latencyMillis) + 1;
     raft.applyDelayMillis = () -> random.nextInt(latencyMillis + 1);
   }

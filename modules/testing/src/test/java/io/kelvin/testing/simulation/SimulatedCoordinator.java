@@ -35,7 +35,8 @@ final class SimulatedCoordinator extends SimulatedNode {
             SNAPSHOT_RETENTION_MILLIS,
             RESULT_RETENTION_MILLIS,
             UPLOAD_TIMEOUT_MILLIS,
-            REPAIR_GRACE_MILLIS, 1L << 30);
+            REPAIR_GRACE_MILLIS,
+            1L << 30);
     coordinator =
         new Coordinator(
             new LeaderTerm.Environment(

@@ -1,0 +1,170 @@
+package io.kelvin.coordinator.leader;
+
+import io.kelvin.consensus.RaftMember;
+import io.kelvin.coordinator.membership.FailureDetector;
+import io.kelvin.coordinator.membership.Membership;
+import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.term.LeaderTerm;
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.PeerProber;
+import io.kelvin.protocol.proto.NodeAddresses;
+import io.kelvin.transport.Method;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Resigns the leadership if this coordinator is cut off from half of the storage nodes or compute
+ * nodes, and a follower is not. Nodes that are down or slow are so for both, and cause no election.
+ */
+final class ConnectivityMonitor {
+  private static final int SAMPLE_SIZE_PER_ROLE = 16;
+  private static final long PING_TIMEOUT_MILLIS = 1_000;
+  private static final long RETRY_DELAY_MILLIS = 1_000;
+
+  /** Returns those of the nodes that the receiver reaches. */
+  private static final Method<NodeAddresses, NodeAddresses> PING_NODES =
+      new Method<>(223, "ping_nodes", NodeAddresses.parser(), NodeAddresses.parser());
+
+  private final LeaderTerm.Environment environment;
+  private final LeaderTerm term;
+  private final Membership membership;
+  private long nextCheckMillis;
+
+  private ConnectivityMonitor(LeaderTerm.Environment environment, LeaderServices leader) {
+    this.environment = environment;
+    term = leader.term();
+    membership = leader.membership();
+    // The nodes first have to find the new leader.
+    nextCheckMillis = term.getMillis() + 2 * membership.getDetector().getIntervalMillis();
+  }
+
+  /** Serves the comparisons of other leaders. */
+  static void registerMethod(LeaderTerm.Environment environment) {
+    environment
+        .transport()
+        .register(
+            PING_NODES,
+            environment.loop(),
+            request -> {
+              if (!environment.log().isReady()) {
+                throw new KelvinException(ErrorCode.UNAVAILABLE, "the coordinator is catching up");
+              }
+              return pingNodes(environment, request, false);
+            });
+  }
+
+  /** Monitors {@code leader} until its term ends. */
+  static void startMonitor(LeaderTerm.Environment environment, LeaderServices leader) {
+    leader
+        .term()
+        .schedulePeriodic(
+            FailureDetector.TICK_MILLIS,
+            new ConnectivityMonitor(environment, leader)::checkConnectivity);
+  }
+
+  private void checkConnectivity() {
+    if (term.getMillis() < nextCheckMillis) {
+      return;
+    }
+    List<List<Node>> roles =
+        List.of(
+            membership.getNodes(Node::isStorage), membership.getNodes(node -> !node.isStorage()));
+    if (roles.stream().noneMatch(this::isHalfSilent)) {
+      return;
+    }
+    nextCheckMillis = term.getMillis() + RETRY_DELAY_MILLIS;
+    List<List<Node>> samples = roles.stream().map(ConnectivityMonitor::drawSample).toList();
+    NodeAddresses.Builder addresses = NodeAddresses.newBuilder();
+    samples.forEach(nodes -> nodes.forEach(node -> addresses.addAddresses(node.getAddress())));
+    List<RaftMember> followers = new ArrayList<>(environment.log().getMembers());
+    environment.log().getLeader().ifPresent(followers::remove);
+    for (RaftMember follower : followers) {
+      // In this order, a node that starts between the two sets of pings causes no resignation.
+      term.call(follower.address(), PING_NODES, addresses.build(), 2 * PING_TIMEOUT_MILLIS)
+          .thenCompose(
+              other ->
+                  pingNodes(environment, other, true)
+                      .thenAccept(own -> compareReach(samples, own, follower, other)));
+    }
+  }
+
+  private boolean isSilent(Node node) {
+    return node.getState() == Node.State.DEAD
+        || node.getState() == Node.State.PRESUMED_LIVE
+        || membership.isLate(node);
+  }
+
+  private boolean isHalfSilent(List<Node> nodes) {
+    return !nodes.isEmpty() && 2 * nodes.stream().filter(this::isSilent).count() >= nodes.size();
+  }
+
+  /** Incarnations are random, so the sample is, and is the same for every leader. */
+  private static List<Node> drawSample(List<Node> nodes) {
+    return nodes.stream()
+        .sorted(Comparator.comparingLong(Node::getIncarnation))
+        .limit(SAMPLE_SIZE_PER_ROLE)
+        .toList();
+  }
+
+  /**
+   * Resigns if the follower reaches twice as many nodes of one role, and not half as many of any.
+   */
+  private void compareReach(
+      List<List<Node>> samples, NodeAddresses own, RaftMember follower, NodeAddresses other) {
+    String reason = null;
+    for (List<Node> nodes : samples) {
+      long ownCount = nodes.stream().filter(node -> !isSilent(node) || isListed(own, node)).count();
+      long otherCount = nodes.stream().filter(node -> isListed(other, node)).count();
+      if (ownCount > 0 && ownCount >= 2 * otherCount) {
+        return;
+      }
+      if (otherCount > 0 && otherCount >= 2 * ownCount) {
+        reason =
+            "it reaches %d of %d sampled %s nodes, and %s reaches %d"
+                .formatted(
+                    ownCount,
+                    nodes.size(),
+                    nodes.getFirst().isStorage() ? "storage" : "compute",
+                    follower.id(),
+                    otherCount);
+      }
+    }
+    if (reason != null && !term.hasEnded()) {
+      environment.log().resignLeadership(reason);
+    }
+  }
+
+  private static boolean isListed(NodeAddresses addresses, Node node) {
+    return addresses.getAddressesList().contains(node.getAddress());
+  }
+
+  /**
+   * Returns the nodes that answer, on the event loop.
+   *
+   * @param includesUnknown whether to add those whose ping timed out while this process was paused
+   */
+  private static CompletableFuture<NodeAddresses> pingNodes(
+      LeaderTerm.Environment environment, NodeAddresses nodes, boolean includesUnknown) {
+    PeerProber prober = new PeerProber(environment.transport(), environment.loop());
+    Set<String> reached = new TreeSet<>();
+    return CompletableFuture.allOf(
+            nodes.getAddressesList().stream()
+                .map(
+                    address ->
+                        prober
+                            .probePeer(address, PING_TIMEOUT_MILLIS)
+                            .thenAccept(
+                                hasAnswered -> {
+                                  if (hasAnswered || includesUnknown) {
+                                    reached.add(address);
+                                  }
+                                }))
+                .toArray(CompletableFuture<?>[]::new))
+        .handle((_, _) -> NodeAddresses.newBuilder().addAllAddresses(reached).build());
+  }
+}
