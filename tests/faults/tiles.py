@@ -41,7 +41,8 @@ def create_tiles(directory: Path) -> list[Tile]:
         def do_PUT(self) -> None:
             parameters = dict(parse_qsl(urlsplit(self.path).query))
             name, body = parameters["tile_id"], self.rfile.read(int(self.headers["Content-Length"]))
-            tiles[name] = Tile(directory / name, parameters["content_hash"], body)
+            metadata_length = int(parameters.get("metadata_length", 0))
+            tiles[name] = Tile(directory / name, parameters["content_hash"], body[metadata_length:])
             self.send_json({"tile_id": name, "version": 1, "reading_count": 0, "replicas": []})
 
         def send_json(self, reply: dict[str, Any]) -> None:
