@@ -11,5 +11,6 @@
 - **Limits.** A change of the members that removes the leader may not get its reply recorded. A request whose leader was deposed before
   the reply runs again, while its client still waits.
 - **Cost.** One or two more commits per administrative change.
-- **Tests.** `HttpApiTest.delayedAdministrativeRequestsUndoNothing` and `administrativeRequestsSucceedAcrossAnElectionAfterTheirCommit`.
+- **Tests.** `HttpApiTest.delayedAdministrativeRequestsUndoNothing` and `administrativeRequestsSucceedAcrossAnElectionAfterTheirCommit`;
+  `HttpServerTest.emptyBodyOfAClosedConnectionCannotBeRead`.
 - **Rerun.** `history/01` passes.

@@ -17,20 +17,23 @@ class ResignationTest {
   void leaderWhoseDiskHangsIsReplaced() {
     CompletableFuture<Boolean> diskResumption = new CompletableFuture<>();
     try (TestGroup group = new TestGroup(directory, "x", "y", "z")) {
-      String leaderId = group.startAll().id;
       try {
+        // Ratis passes this point only when its log writer starts.
         CodeInjectionForTesting.put(
             RaftSafetyTest.LOG_WORKER_INJECTION_POINT,
-            (id, _, _) -> String.valueOf(id).equals(leaderId) && diskResumption.join());
-        // The writer can take one more entry before it reaches the injection point.
-        group.commit("first");
-        group.commit("second");
-        assertNotEquals(leaderId, group.waitForLeader().id);
+            (id, _, _) -> String.valueOf(id).equals("x") && diskResumption.join());
+        List<String> followerIds = List.of("y", "z");
+        followerIds.forEach(group::blockCandidacy);
+        List.of("x", "y", "z").forEach(group::startMember);
+        followerIds.forEach(id -> group.waitForStatus(id, status -> status.getLastIndex() >= 0));
+        followerIds.forEach(group::allowCandidacy);
+        group.commit("value");
+        assertNotEquals("x", group.waitForLeader().id);
       } finally {
         diskResumption.complete(true);
         CodeInjectionForTesting.remove(RaftSafetyTest.LOG_WORKER_INJECTION_POINT);
       }
-      assertEquals(List.of("first", "second"), group.waitForAgreement());
+      assertEquals(List.of("value"), group.waitForAgreement());
     }
   }
 }

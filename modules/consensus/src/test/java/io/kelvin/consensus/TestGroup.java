@@ -297,6 +297,10 @@ final class TestGroup implements AutoCloseable {
     getEndpoint(id).isCandidacyBlocked = true;
   }
 
+  void allowCandidacy(String id) {
+    getEndpoint(id).isCandidacyBlocked = false;
+  }
+
   /** Stops a member once it has recorded that it waits for missing members. */
   void stopWhenWaiting(String id) {
     waitUntil(id + " waits", () -> Files.exists(getDirectory(id).resolve("waiting")));

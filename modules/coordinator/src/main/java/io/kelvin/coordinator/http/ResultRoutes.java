@@ -45,7 +45,10 @@ final class ResultRoutes {
   private static final int MAX_CACHED_SCHEMA_COUNT = 32;
   private static final Pattern CHUNK_KEY = Pattern.compile(".+/c[./][0-9./]+");
 
-  private record SchemaKey(long queryId, long planHash) {}
+  /** A schema holds its query's text and mask, which take about four times the text's length. */
+  private static final long MAX_CACHED_TEXT_LENGTH = Runtime.getRuntime().maxMemory() / 128;
+
+  private record SchemaKey(long queryId, long planHash, int textLength) {}
 
   private final NodeUrls urls;
   private final Executor worker;
@@ -245,13 +248,16 @@ final class ResultRoutes {
   }
 
   private CompletableFuture<ResultSchema> getSchema(QuerySpec spec, PlanShape shape) {
-    SchemaKey key = new SchemaKey(spec.getQueryId(), shape.getPlanHash());
+    SchemaKey key =
+        new SchemaKey(spec.getQueryId(), shape.getPlanHash(), spec.getQueryJson().length());
     CompletableFuture<ResultSchema> schema = schemas.get(key);
     if (schema == null) {
       schema = CompletableFuture.supplyAsync(() -> createSchema(spec, shape), worker);
     }
     schemas.putLast(key, schema);
-    if (schemas.size() > MAX_CACHED_SCHEMA_COUNT) {
+    while (schemas.size() > MAX_CACHED_SCHEMA_COUNT
+        || schemas.keySet().stream().mapToLong(SchemaKey::textLength).sum()
+            > MAX_CACHED_TEXT_LENGTH) {
       schemas.pollFirstEntry();
     }
     return schema;

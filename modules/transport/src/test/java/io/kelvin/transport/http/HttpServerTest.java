@@ -96,6 +96,24 @@ class HttpServerTest {
   }
 
   @Test
+  void emptyBodyOfAClosedConnectionCannotBeRead() throws IOException {
+    CompletableFuture<HttpRequest> received = new CompletableFuture<>();
+    router.add(
+        "DELETE",
+        "/user",
+        request -> {
+          received.complete(request);
+          return new CompletableFuture<>();
+        });
+    try (Socket socket = new Socket(InetAddress.ofLiteral(HOST), url.getPort())) {
+      socket.getOutputStream().write("DELETE /user HTTP/1.1\r\n\r\n".getBytes(UTF_8));
+      socket.shutdownOutput();
+      assertEquals(-1, socket.getInputStream().read());
+    }
+    assertThrows(CompletionException.class, received.join().readBody(0)::join);
+  }
+
+  @Test
   void keepsLineBreaksOutOfHeaders() throws IOException {
     router.add("GET", "/moved", _ -> completedFuture(HttpResponse.redirect("/a\r\nInjected: 1")));
     String reply = send("GET /moved HTTP/1.1\r\nConnection: close\r\n\r\n");
