@@ -5,6 +5,7 @@ import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.protocol.BlobMethods;
 import io.kelvin.protocol.proto.CatalogPosition;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -90,8 +91,9 @@ public final class RollbackCheck {
     return CompletableFuture.allOf(
             Stream.concat(
                     replicaNodeIds.stream().map(membership::findNode).filter(Objects::nonNull),
-                    membership.getNodes().stream().filter(Node::isStorage))
-                .filter(node -> node.isLiveWithoutDiskFault() && !membership.isLate(node))
+                    membership.getNodes(Node::isStorage).stream()
+                        .sorted(Comparator.comparing(membership::isLate)))
+                .filter(Node::isLiveWithoutDiskFault)
                 .distinct()
                 .limit(Math.max(WITNESS_COUNT, replicaNodeIds.size()))
                 .map(node -> sendPosition(node, position))
