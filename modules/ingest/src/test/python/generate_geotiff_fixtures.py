@@ -98,6 +98,8 @@ def main() -> None:
     create_image("pole_to_pole", np.ones((1, 1801, 1), "u1"), transform=Affine(0.1, 0, 0, 0, -0.1, 90.05)).close()
     write_series("netcdf_series", "NETCDF_DIM_time", [0, 20])
     write_series("grib_series", "GRIB_VALID_TIME", [1577836800, 1579564800])
+    with create_image("date_time", values) as target:
+        target.update_tags(TIFFTAG_DATETIME="2026:05:06 07:08:09")
     create_image("no_crs", values, crs=None).close()
 
 

@@ -36,6 +36,31 @@ def write_unclosed(path: Path) -> None:
         shutil.copy(path, OUTPUT_DIRECTORY / "unclosed.tif")
 
 
+def write_classic_files(path: Path) -> None:
+    """Write a finished file with the values of unclosed_classic.nc, and an unclosed one with uncounted records."""
+    with netCDF4.Dataset(OUTPUT_DIRECTORY / "closed_classic.nc", "w", format="NETCDF3_CLASSIC") as dataset:
+        add_points(dataset, 2)
+        dataset.createVariable("value", "f4", ("n",))[:] = np.ma.masked_invalid([1, np.nan])
+    with netCDF4.Dataset(path, "w", format="NETCDF3_CLASSIC") as dataset:
+        dataset.time_coverage_start = "2026-01-01T00:00:00Z"
+        dataset.createDimension("n", None)
+        variables = [dataset.createVariable(name, "i2", ("n",)) for name in ("lat", "lon", "value")]
+        for index in range(3000):
+            for variable in variables:
+                variable[index] = 1
+            if index == 1:
+                dataset.sync()
+        shutil.copy(path, OUTPUT_DIRECTORY / "unclosed_records.nc")
+
+
+def write_byte_pair() -> None:
+    """Write a byte variable with an unwritten element, and one with a reading of 255 in its place."""
+    for name, values in (("unwritten_byte.nc", [1]), ("saturated_byte.nc", [1, 255])):
+        with netCDF4.Dataset(OUTPUT_DIRECTORY / name, "w", format="NETCDF3_64BIT_DATA") as dataset:
+            add_points(dataset, 2)
+            dataset.createVariable("value", "u1", ("n",))[: len(values)] = values
+
+
 def write_partly_written() -> None:
     with netCDF4.Dataset(OUTPUT_DIRECTORY / "partly_written.nc", "w") as dataset:
         add_points(dataset, 6)
@@ -47,4 +72,6 @@ def write_partly_written() -> None:
 if __name__ == "__main__":
     with tempfile.TemporaryDirectory() as directory:
         write_unclosed(Path(directory, "open"))
+        write_classic_files(Path(directory, "open"))
+    write_byte_pair()
     write_partly_written()

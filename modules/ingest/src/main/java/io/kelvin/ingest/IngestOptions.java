@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param lat the latitude variable ({@code --lat})
  * @param lon the longitude variable ({@code --lon})
- * @param time a time variable, optionally followed by {@code =UNITS}, or an ISO 8601 instant
- *     ({@code --time})
+ * @param time a time variable, optionally followed by {@code =UNITS}, an ISO 8601 instant, or
+ *     {@link #DATE_TIME_TAG_NAME} ({@code --time})
  * @param variables the variables to ingest, or empty for all that fit ({@code --variables})
  * @param fillValues packed values that are missing besides those that the file declares, by
  *     variable or {@link #ALL_VARIABLES} ({@code --fill})
@@ -41,6 +41,9 @@ public record IngestOptions(
 
   /** The key of an override that applies to every variable except the coordinates. */
   public static final String ALL_VARIABLES = "*";
+
+  /** The value of {@code --time} that selects a GeoTIFF's DateTime tag, by GDAL's name for it. */
+  public static final String DATE_TIME_TAG_NAME = "TIFFTAG_DATETIME";
 
   /** Options that leave everything to detection. */
   public static final IngestOptions DEFAULTS =
@@ -78,14 +81,16 @@ public record IngestOptions(
   /**
    * Stored tiles' content hashes include this text, so a new option appears only when it is set. Of
    * several fill values it has the last; any effect of the others shows in the tile's bytes, which
-   * the hash includes too.
+   * the hash includes too. {@link #DATE_TIME_TAG_NAME} is omitted, since stored tiles took their
+   * time from that tag without an option.
    */
   @Override
   public String toString() {
     Map<String, Double> lastFillValues = new TreeMap<>();
     fillValues.forEach((key, values) -> lastFillValues.put(key, values.getLast()));
+    String statedTime = DATE_TIME_TAG_NAME.equals(time) ? null : time;
     return "IngestOptions[lat=%s, lon=%s, time=%s, variables=%s, fillValues=%s, validRanges=%s"
-            .formatted(lat, lon, time, variables, lastFillValues, validRanges)
+            .formatted(lat, lon, statedTime, variables, lastFillValues, validRanges)
         + (scales.isEmpty() ? "" : ", scales=" + scales)
         + "]";
   }

@@ -111,7 +111,7 @@ public final class TileSource implements AutoCloseable {
     }
     Container container =
         magic.startsWith("CDF")
-            ? ClassicReader.parse(file)
+            ? ClassicReader.parse(file, options.assumesComplete())
             : Hdf5Reader.parse(file)
                 .orElseThrow(() -> Failures.createInvalid(describeUnsupported(magic)));
     return new CfTilePlan(container, String.valueOf(path.getFileName()), options);

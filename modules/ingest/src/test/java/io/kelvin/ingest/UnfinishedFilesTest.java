@@ -15,12 +15,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
-import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class UnfinishedFilesTest {
@@ -35,7 +35,7 @@ class UnfinishedFilesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"unclosed.tif", "unclosed.nc", "unclosed.h5"})
+  @ValueSource(strings = {"unclosed.tif", "unclosed.nc", "unclosed.h5", "unclosed_records.nc"})
   void refusesCopyOfUnclosedFileUnlessAssumedComplete(String name) {
     Path path = FIXTURES.resolve(name);
     assertRefused(() -> readFile(path), "unfinished", "--assume-complete");
@@ -100,15 +100,25 @@ class UnfinishedFilesTest {
   }
 
   @Test
-  @Disabled("Expected to fail: without chunks, the file does not show which bytes were written")
-  void makesUnwrittenPartOfContiguousByteVariableMissing() {
-    TileData tile = Readings.readFixture("partly_written.nc", "--variables", "contiguous");
-    assertEquals(Double.NaN, decode(tile, "contiguous")[1]);
+  void acceptsZerosAfterLastRecord() throws IOException {
+    Path path = copyFixture("classic_1.nc");
+    int expectedCount = readFile(path).shape().getReadingCount();
+    Files.write(path, new byte[100_000], StandardOpenOption.APPEND);
+    assertEquals(expectedCount, readFile(path).shape().getReadingCount());
+    Files.write(path, new byte[] {1}, StandardOpenOption.APPEND);
+    assertRefused(() -> readFile(path), "unfinished", "further bytes");
   }
 
-  @Test
-  @Disabled("Expected to fail: NetCDF-3 has no mark of a writer that was killed or is remote")
-  void refusesCopyOfUnclosedClassicFile() {
-    assertRefused(() -> readFile(FIXTURES.resolve("unclosed_classic.nc")), "unfinished");
+  /** No reader can tell the files of a pair apart, so each is read as the finished one must be. */
+  @ParameterizedTest
+  @CsvSource({
+    "unclosed_classic.nc, closed_classic.nc, NaN",
+    "unwritten_byte.nc, saturated_byte.nc, 255"
+  })
+  void readsPartlyWrittenFileLikeFinishedFileWithSameBytes(
+      String partlyWrittenName, String finishedName, double expectedValue) throws IOException {
+    Path path = FIXTURES.resolve(partlyWrittenName);
+    assertEquals(-1, Files.mismatch(path, FIXTURES.resolve(finishedName)));
+    assertArrayEquals(new double[] {1, expectedValue}, decode(readFile(path), "value"));
   }
 }

@@ -1,6 +1,8 @@
 package io.kelvin.ingest.cf;
 
 import io.kelvin.format.PackedType;
+import io.kelvin.format.Packing;
+import io.kelvin.ingest.crs.CoordinateSystem;
 import io.kelvin.ingest.projection.MapProjection;
 import io.kelvin.ingest.source.ArrayStorage;
 import io.kelvin.ingest.source.Attributes;
@@ -11,7 +13,6 @@ import io.kelvin.ingest.source.Overrides;
 import io.kelvin.ingest.source.SourceVariable;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -38,7 +39,8 @@ final class ProjectedGrid {
       SourceVariable y,
       boolean isMeteosatAzimuth,
       Overrides overrides) {
-    this.isMeteosatAzimuth = isMeteosatAzimuth;
+    // With --scale, the user states the conversion to CF's direction.
+    this.isMeteosatAzimuth = isMeteosatAzimuth && overrides.findScale(x.path(), true) == null;
     xReader = ColumnReader.create(x, overrides, true);
     yReader = ColumnReader.create(y, overrides, true);
     xFactor = reference.xFactor();
@@ -79,7 +81,7 @@ final class ProjectedGrid {
             projection.get(),
             x,
             y,
-            isMeteosatAzimuth(mappings.getFirst(), x),
+            isMeteosatAzimuth(mappings.getFirst(), reference.system(), x),
             overrides);
     String suffix = " from " + x.getName() + " and " + y.getName();
     String group = x.getGroupPath();
@@ -120,12 +122,32 @@ final class ProjectedGrid {
   }
 
   /** Meteosat Third Generation's scan angle x is positive to the west, contrary to CF. */
-  private static boolean isMeteosatAzimuth(GridMapping mapping, SourceVariable x) {
-    return x.getUnits().toLowerCase(Locale.ROOT).contains("rad")
+  private static boolean isMeteosatAzimuth(
+      GridMapping mapping, CoordinateSystem system, SourceVariable x) {
+    return system.method().isGeostationary()
         && (mapping.path().endsWith("/mtg_geos_projection")
             || x.attributes()
                 .getText("long_name")
                 .equalsIgnoreCase("azimuth angle encoded as column"));
+  }
+
+  /**
+   * Throws unless Meteosat's azimuth has its original, negative scale or descending order. An
+   * ascending one may have been sorted, or converted to CF's direction.
+   */
+  private void checkOriginalAzimuth(double[] xs) {
+    Packing packing = xReader.packings().getFirst();
+    if (packing.scale() < 0 || xs.length == 0 || xs[xs.length - 1] < xs[0]) {
+      return;
+    }
+    throw Failures.createInvalid(
+        "Meteosat Third Generation's %s is positive to the west, but here it does not descend, so it was sorted or converted; give --scale %<s=%s:%s if it is still positive to the west, or --scale %1$s=%s:%s if it is positive to the east"
+            .formatted(
+                xReader.variable(),
+                -packing.scale(),
+                0 - packing.offset(),
+                packing.scale(),
+                packing.offset()));
   }
 
   private static void checkDegrees(SourceVariable axis) {
@@ -188,13 +210,10 @@ final class ProjectedGrid {
     }
     double[] xs = xReader.read().decodeValues();
     double[] ys = yReader.read().decodeValues();
-    // Meteosat's columns run from west to east, so an x that increases with them has been converted
-    // to CF's.
-    boolean isWestward =
-        isMeteosatAzimuth
-            && (xReader.packings().getFirst().scale() < 0
-                || (xReader.type().isFloatingPoint() && xs.length > 1 && xs[1] < xs[0]));
-    double eastwardFactor = isWestward ? -xFactor : xFactor;
+    if (isMeteosatAzimuth) {
+      checkOriginalAzimuth(xs);
+    }
+    double eastwardFactor = isMeteosatAzimuth ? -xFactor : xFactor;
     double[] other = new double[target.length];
     projection.locatePixels(
         xs.length,

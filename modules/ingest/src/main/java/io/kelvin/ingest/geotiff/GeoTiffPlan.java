@@ -1,6 +1,7 @@
 package io.kelvin.ingest.geotiff;
 
 import io.kelvin.core.TileMetadata;
+import io.kelvin.core.KelvinException;
 import io.kelvin.format.PackedColumn;
 import io.kelvin.format.PackedType;
 import io.kelvin.format.Packing;
@@ -24,6 +25,7 @@ import io.kelvin.ingest.source.PlatformAttributes;
 import io.kelvin.ingest.source.TilePlan;
 import io.kelvin.ingest.source.UnwrittenElements;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -99,6 +101,15 @@ public final class GeoTiffPlan implements TilePlan {
   }
 
   private FileTime findTime(@Nullable String flag, TiffDirectory image, String fileName) {
+    Optional<Instant> tagTime = Instants.parse(image.getText(DATE_TIME_TAG));
+    if (IngestOptions.DATE_TIME_TAG_NAME.equals(flag)) {
+      return tagTime
+          .map(instant -> new FileTime(instant, "the TIFF DateTime tag"))
+          .orElseThrow(
+              () ->
+                  Failures.createInvalid(
+                      "--time " + flag + " needs a DateTime tag with a date; the file has none"));
+    }
     if (flag != null) {
       return FileTime.parseFlag(flag)
           .orElseThrow(
@@ -124,17 +135,18 @@ public final class GeoTiffPlan implements TilePlan {
       return declared.get();
     }
     FileTime inferred =
-        FileTime.findInProductName(fileName)
-            .or(
-                () ->
-                    Instants.parse(image.getText(DATE_TIME_TAG))
-                        .map(instant -> new FileTime(instant, "the TIFF DateTime tag")))
-            .orElseThrow(
-                () ->
-                    Failures.createInvalid(
-                        "the file has no time; give one, as in --time 2026-01-01T00:00:00Z"));
+        FileTime.findInProductName(fileName).orElseThrow(() -> createMissingTimeError(tagTime));
     warnings.add("all readings get the time " + inferred + "; give --time to change that");
     return inferred;
+  }
+
+  /** TIFF defines the DateTime tag as the time of the image's creation, not of its observation. */
+  private static KelvinException createMissingTimeError(Optional<Instant> tagTime) {
+    return Failures.createInvalid(
+        tagTime.isEmpty()
+            ? "the file has no time; give one, as in --time 2026-01-01T00:00:00Z"
+            : "the file's only time is its DateTime tag, %s, which may be when it was written; give --time %s if that is the time of the readings, or else their time, as in --time 2026-01-01T00:00:00Z"
+                .formatted(tagTime.get(), IngestOptions.DATE_TIME_TAG_NAME));
   }
 
   private void selectBands(IngestOptions options) {

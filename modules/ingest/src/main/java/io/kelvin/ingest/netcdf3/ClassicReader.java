@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Parses the header of a classic NetCDF file, and checks that all its data is present. */
@@ -24,6 +25,7 @@ public final class ClassicReader {
   private static final int DIMENSION_TAG = 10;
   private static final int VARIABLE_TAG = 11;
   private static final int ATTRIBUTE_TAG = 12;
+  private static final int SCAN_BYTES = 64 << 10;
 
   /**
    * A variable as the header has it.
@@ -57,11 +59,11 @@ public final class ClassicReader {
     }
   }
 
-  public static Container parse(InputFile file) {
-    return new ClassicReader(file).parseHeader();
+  public static Container parse(InputFile file, boolean assumesComplete) {
+    return new ClassicReader(file).parseHeader(assumesComplete);
   }
 
-  private Container parseHeader() {
+  private Container parseHeader(boolean assumesComplete) {
     long recordCount = version == 5 ? readBytes(8).getLong() : readBytes(4).getInt();
     if (recordCount < 0) {
       throw Failures.createInvalid("the record count is unset: the file was not closed");
@@ -77,6 +79,9 @@ public final class ClassicReader {
     }
 
     long recordStride = computeRecordStride(entries);
+    if (!assumesComplete) {
+      checkNoUncountedRecord(entries, recordCount, recordStride);
+    }
     List<SourceVariable> variables = new ArrayList<>();
     List<Unreadable> unreadable = new ArrayList<>();
     for (Entry entry : entries) {
@@ -99,6 +104,30 @@ public final class ClassicReader {
     }
     return new Container(
         "NetCDF-3 (CDF-" + version + ")", variables, unreadable, List.of(() -> globalAttributes));
+  }
+
+  /**
+   * A writer updates the header's record count only when it synchronizes or closes the file, so
+   * data after the last counted record shows that it did neither. Zeros are ignored, since a file
+   * that was built in memory is padded with them.
+   */
+  private void checkNoUncountedRecord(List<Entry> entries, long recordCount, long recordStride) {
+    OptionalLong recordsOffset =
+        entries.stream().filter(Entry::hasRecords).mapToLong(Entry::offset).min();
+    if (recordsOffset.isEmpty()) {
+      return;
+    }
+    long end =
+        Math.addExact(
+            recordsOffset.getAsLong(), pad(Math.multiplyExact(recordCount, recordStride)));
+    for (long offset = end; offset < file.getSize(); offset += SCAN_BYTES) {
+      int length = (int) Math.min(SCAN_BYTES, file.getSize() - offset);
+      if (!file.readMetadata(offset, length).equals(ByteBuffer.allocate(length))) {
+        throw Failures.createUnfinished(
+            "its header counts %d records, but %d further bytes follow them"
+                .formatted(recordCount, file.getSize() - end));
+      }
+    }
   }
 
   /** Each variable's part of a record is padded to 4 bytes, unless it is the only one. */

@@ -2,6 +2,7 @@ package io.kelvin.ingest.cf;
 
 import static io.kelvin.format.PackedType.FLOAT64;
 import static io.kelvin.format.PackedType.INT16;
+import static io.kelvin.ingest.Readings.assertRefused;
 import static io.kelvin.ingest.Readings.decode;
 import static io.kelvin.ingest.Readings.formatTimes;
 import static io.kelvin.ingest.Readings.getVariableNames;
@@ -13,8 +14,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.kelvin.format.TileData;
 import java.util.Arrays;
 import java.util.List;
-import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Files that state positions in several ways. */
 class CoordinateChoiceTest {
@@ -75,8 +77,7 @@ class CoordinateChoiceTest {
             createGeostationary(name)
                 .add("/x", "x=2", INT16, 1, 2)
                 .set("scale_factor", FLOAT64, -0.01),
-            createGeostationary(name).add("/x", "x=2", -0.01, -0.02),
-            createGeostationary(name).add("/x", "x=2", 0.01, 0.02))) {
+            createGeostationary(name).add("/x", "x=2", -0.01, -0.02))) {
       assertArrayEquals(expected, decode(file.set("units", "radian").read(), "lon"), 1e-9);
     }
   }
@@ -128,14 +129,32 @@ class CoordinateChoiceTest {
     assertEquals(List.of("moisture"), getVariableNames(file.read()));
   }
 
-  @Test
-  @Disabled("Expected to fail: an unpacked, sorted x resembles one that was converted to CF's")
-  void readsSortedMeteosatAzimuthAsPositiveToTheWest() {
+  @ParameterizedTest
+  @CsvSource({"radian, 1", "m, 35786400"})
+  void refusesAscendingMeteosatAzimuthUntilScaleGivesItsDirection(String units, double factor) {
     MemoryFile file =
         createGeostationary("mtg_geos_projection")
-            .add("/x", "x=2", -0.02, -0.01)
+            .add("/x", "x=2", -0.02 * factor, -0.01 * factor)
+            .set("units", units);
+    double[] expected =
+        decode(
+            createGeostationary("crs").add("/x", "x=2", 0.02, 0.01).set("units", "rad").read(),
+            "lon");
+    assertRefused(file::read, "--scale /x=-1.0:0.0 if it is still", "--scale /x=1.0:0.0 if");
+    assertArrayEquals(expected, decode(file.read("--scale", "/x=-1.0:0.0"), "lon"), 1e-9);
+    assertArrayEquals(
+        Arrays.stream(expected).map(lon -> -lon).toArray(),
+        decode(file.read("--scale", "/x=1.0:0.0"), "lon"),
+        1e-9);
+  }
+
+  @Test
+  void refusesUnpackedMeteosatAzimuthOfOneColumn() {
+    MemoryFile file =
+        createGeostationary("crs")
+            .add("/x", "x=1", -0.02)
             .set("units", "radian")
             .set("long_name", "azimuth angle encoded as column");
-    assertTrue(decode(file.read(), "lon")[0] > 0);
+    assertRefused(file::read, "--scale");
   }
 }

@@ -150,6 +150,18 @@ class GeoTiffTest {
   }
 
   @Test
+  void usesDateTimeTagOnlyIfTimeOptionNamesIt() {
+    assertRefused(
+        () -> readFixture("date_time.tif"), "2026-05-06T07:08:09Z", "--time TIFFTAG_DATETIME");
+    String[] flags = {"--time", "TIFFTAG_DATETIME"};
+    assertEquals(
+        "2026-05-06T07:08:09Z", formatTimes(readFixture("date_time.tif", flags)).getFirst());
+    assertRefused(() -> readFixture("masked.tif", flags), "the file has none");
+    // The content hash of a tile that took the tag's time without an option stays the same.
+    assertEquals(IngestOptions.DEFAULTS.toString(), Readings.parseOptions(flags).toString());
+  }
+
+  @Test
   void keepsOneValuePerPixelForEachMaskedBand() {
     TileData tile = readImage("mask_file");
     assertEquals(2, tile.variables().size());
