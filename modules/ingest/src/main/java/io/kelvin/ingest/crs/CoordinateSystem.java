@@ -7,6 +7,7 @@ import static io.kelvin.ingest.crs.Parameter.SCALE_FACTOR;
 import static io.kelvin.ingest.crs.Parameter.SECOND_PARALLEL;
 
 import io.kelvin.core.KelvinException;
+import io.kelvin.ingest.crs.RegionalShifts.Region;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -53,6 +54,11 @@ public record CoordinateSystem(
 
   public CoordinateSystem withUnit(double meters) {
     return new CoordinateSystem(method, parameters, datum, meters);
+  }
+
+  /** Returns this system with the regional shifts {@code regions} in its datum. */
+  public CoordinateSystem withRegions(List<Region> regions) {
+    return new CoordinateSystem(method, parameters, datum.withRegions(regions), metersPerUnit);
   }
 
   /**
@@ -118,7 +124,7 @@ public record CoordinateSystem(
             && ORIGIN_LONGITUDE.areEqual(datum.primeMeridian(), other.datum.primeMeridian())
             && Math.abs(getScaleFactor() - other.getScaleFactor()) < 1e-7
             && Math.abs(metersPerUnit / other.metersPerUnit - 1) < 1e-9;
-    return isEquivalent ? other : this;
+    return isEquivalent ? other.withRegions(datum.regions()) : this;
   }
 
   private double getScaleFactor() {

@@ -1,5 +1,6 @@
 package io.kelvin.ingest.crs;
 
+import io.kelvin.ingest.crs.RegionalShifts.Region;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -12,9 +13,16 @@ import java.util.stream.Collectors;
  * @param shift the 3 or 7 Helmert parameters of PROJ's {@code +towgs84}; empty for no shift
  * @param projParameters the words of a PROJ string that stated the ellipsoid and the shift, or
  *     empty. A named ellipsoid and its axes give positions that differ in their last bits
+ * @param regions the shifts that replace {@code shift} within their areas, by priority; empty if
+ *     the file states the shift
  */
 public record Datum(
-    double major, double minor, double primeMeridian, List<Double> shift, String projParameters) {
+    double major,
+    double minor,
+    double primeMeridian,
+    List<Double> shift,
+    String projParameters,
+    List<Region> regions) {
   public static final Datum WGS84 = createFromFlattening(6_378_137, 298.257223563);
 
   public static final double DEGREES_PER_GRAD = 0.9;
@@ -37,7 +45,7 @@ public record Datum(
   }
 
   public Datum(double major, double minor, double primeMeridian, List<Double> shift) {
-    this(major, minor, primeMeridian, shift, "");
+    this(major, minor, primeMeridian, shift, "", List.of());
   }
 
   /** Creates an unshifted datum; an {@code inverseFlattening} of 0 denotes a sphere. */
@@ -50,12 +58,19 @@ public record Datum(
     return new Datum(major, minor, 0, List.of());
   }
 
+  /** Returns this datum with one shift for all positions. */
   public Datum withShift(List<Double> parameters) {
-    return parameters.equals(shift) ? this : new Datum(major, minor, primeMeridian, parameters);
+    return parameters.equals(shift)
+        ? withRegions(List.of())
+        : new Datum(major, minor, primeMeridian, parameters);
+  }
+
+  public Datum withRegions(List<Region> replacements) {
+    return new Datum(major, minor, primeMeridian, shift, projParameters, replacements);
   }
 
   public Datum withPrimeMeridian(double longitude) {
-    return new Datum(major, minor, longitude, shift, projParameters);
+    return new Datum(major, minor, longitude, shift, projParameters, regions);
   }
 
   /**
@@ -65,7 +80,9 @@ public record Datum(
   public Datum resolveShift(Optional<Datum> registered, List<String> names) {
     Optional<Datum> known = registered.or(() -> EpsgTable.findDatum(names));
     if (known.isPresent()) {
-      return hasSameEllipsoid(known.get()) ? withShift(known.get().shift) : this;
+      return hasSameEllipsoid(known.get())
+          ? withShift(known.get().shift).withRegions(known.get().regions)
+          : this;
     }
     // Xrail84 is 40 m from WGS 84, although it has the same ellipsoid.
     if (!names.isEmpty()

@@ -103,7 +103,7 @@ public final class EpsgTable {
 
   private EpsgTable() {}
 
-  private static List<String> readLines(String resource) {
+  static List<String> readLines(String resource) {
     try (InputStream input =
         Objects.requireNonNull(EpsgTable.class.getResourceAsStream(resource))) {
       return new String(input.readAllBytes(), StandardCharsets.UTF_8).lines().toList();
@@ -119,6 +119,7 @@ public final class EpsgTable {
   public static CoordinateSystem getSystem(int code) {
     return findDefinition(code)
         .map(definition -> ProjString.parseSystem(definition, Datum.WGS84))
+        .map(system -> system.withRegions(RegionalShifts.getRegions(code)))
         .orElseThrow(
             () ->
                 CrsFailures.createUnsupported(
@@ -144,7 +145,9 @@ public final class EpsgTable {
 
   /** Finds the datum of the geographic or projected system {@code code}. */
   public static Optional<Datum> findDatum(int code) {
-    return findDefinition(code).map(ProjString::parseDatum);
+    return findDefinition(code)
+        .map(ProjString::parseDatum)
+        .map(datum -> datum.withRegions(RegionalShifts.getRegions(code)));
   }
 
   /** Finds a datum by the first of {@code names} that is its own or its geographic system's. */

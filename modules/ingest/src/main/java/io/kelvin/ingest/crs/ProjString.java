@@ -1,6 +1,7 @@
 package io.kelvin.ingest.crs;
 
 import io.kelvin.core.KelvinException;
+import io.kelvin.ingest.crs.RegionalShifts.Region;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -30,6 +31,26 @@ public final class ProjString {
 
   /** The mean shift of NAD27 in the conterminous United States; Proj4J has no grid for it. */
   private static final List<Double> NAD27_SHIFT = List.of(-8.0, 160.0, 176.0);
+
+  /** The values of {@code +datum} that PROJ identifies with an EPSG datum of several shifts. */
+  private static final Map<String, Integer> GEOGRAPHIC_CODES_BY_DATUM =
+      Map.of(
+          "NAD27",
+          4267,
+          "NAD83",
+          4269,
+          "carthage",
+          4223,
+          "hermannskogel",
+          4312,
+          "ire65",
+          4299,
+          "nzgd49",
+          4272,
+          "OSGB36",
+          4277,
+          "potsdam",
+          4314);
 
   private static final List<String> DATUM_KEYS =
       List.of("datum", "ellps", "a", "b", "rf", "f", "R", "towgs84", "nadgrids");
@@ -177,7 +198,19 @@ public final class ProjString {
         datum.shift(),
         DATUM_KEYS.stream().anyMatch(valuesByKey::containsKey)
             ? formatDatumParameters()
-            : fileDatum.projParameters());
+            : fileDatum.projParameters(),
+        findRegions(fileDatum));
+  }
+
+  private List<Region> findRegions(Datum fileDatum) {
+    if (valuesByKey.containsKey("towgs84") || valuesByKey.containsKey("nadgrids")) {
+      return List.of();
+    }
+    if (DATUM_KEYS.stream().noneMatch(valuesByKey::containsKey)) {
+      return fileDatum.regions();
+    }
+    Integer code = GEOGRAPHIC_CODES_BY_DATUM.get(getText("datum"));
+    return code == null ? List.of() : RegionalShifts.getRegions(code);
   }
 
   /** Returns the words that state the datum, or none if Proj4J would misread them. */

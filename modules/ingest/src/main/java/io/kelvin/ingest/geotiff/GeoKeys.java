@@ -142,6 +142,9 @@ final class GeoKeys {
           findRegisteredDatum().filter(Datum::hasNonzeroShift).map(Datum::shift);
       CoordinateSystem system =
           Wkt.parseSystem(wkt.get(), findShift().or(() -> registeredShift).orElse(List.of()));
+      if (findShift().isEmpty() && registeredShift.equals(Optional.of(system.datum().shift()))) {
+        system = system.withRegions(findRegisteredDatum().orElseThrow().regions());
+      }
       return MapProjection.createIfProjected(
           system.preferEquivalent(this::createUserDefinedSystem));
     }

@@ -10,10 +10,9 @@ import java.math.BigDecimal;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import org.locationtech.proj4j.BasicCoordinateTransform;
+import java.util.function.Consumer;
 import org.locationtech.proj4j.CRSFactory;
 import org.locationtech.proj4j.CoordinateReferenceSystem;
-import org.locationtech.proj4j.CoordinateTransform;
 import org.locationtech.proj4j.Proj4jException;
 import org.locationtech.proj4j.ProjCoordinate;
 import org.locationtech.proj4j.datum.Ellipsoid;
@@ -36,8 +35,6 @@ final class Proj4Projection implements MapProjection {
   private static final double MAX_ROUND_TRIP_METERS = 10;
 
   private static final CRSFactory FACTORY = new CRSFactory();
-  private static final CoordinateReferenceSystem WGS84 =
-      FACTORY.createFromParameters("WGS 84", "+proj=longlat +datum=WGS84");
 
   private final String name;
   private final CoordinateSystem system;
@@ -62,7 +59,7 @@ final class Proj4Projection implements MapProjection {
   private final boolean hasOuterEdge;
 
   private final boolean isSphericalTransverse;
-  private final CoordinateReferenceSystem geographicSystem;
+  private final DatumShift datumShift;
 
   Proj4Projection(String name, CoordinateSystem system) {
     this.name = name;
@@ -78,7 +75,7 @@ final class Proj4Projection implements MapProjection {
           "the equatorial stereographic projection on an ellipsoid");
     }
     CoordinateReferenceSystem converted = convertSystem(system);
-    geographicSystem = converted.createGeographic();
+    datumShift = new DatumShift(system.datum(), converted.createGeographic());
     centered = converted.getProjection();
     centralLongitude =
         Math.toDegrees(
@@ -177,17 +174,17 @@ final class Proj4Projection implements MapProjection {
 
   @Override
   public void invert(double[] xs, double[] ys, int start, int end) {
-    CoordinateTransform datumShift = new BasicCoordinateTransform(geographicSystem, WGS84);
+    Consumer<ProjCoordinate> datumTransform = datumShift.createTransform();
     ProjCoordinate position = new ProjCoordinate();
     for (int index = start; index < end; index++) {
       position.setValue(xs[index], ys[index]);
-      boolean isOnEarth = invertPosition(position, datumShift);
+      boolean isOnEarth = invertPosition(position, datumTransform);
       xs[index] = isOnEarth ? position.x : Double.NaN;
       ys[index] = isOnEarth ? position.y : Double.NaN;
     }
   }
 
-  private boolean invertPosition(ProjCoordinate position, CoordinateTransform datumShift) {
+  private boolean invertPosition(ProjCoordinate position, Consumer<ProjCoordinate> datumTransform) {
     if (!(Math.abs(position.x) + Math.abs(position.y) < MAX_POSITION)) {
       return false;
     }
@@ -223,7 +220,7 @@ final class Proj4Projection implements MapProjection {
       }
       double longitude = position.x + centralLongitude;
       position.x = longitude - 360 * Math.rint(longitude / 360);
-      datumShift.transform(position, position);
+      datumTransform.accept(position);
       return true;
     } catch (Proj4jException _) {
       return false;

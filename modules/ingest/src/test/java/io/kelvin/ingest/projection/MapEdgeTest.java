@@ -5,10 +5,10 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.kelvin.format.TileEncoder;
 import io.kelvin.ingest.Readings;
+import io.kelvin.ingest.crs.CoordinateSystem;
 import io.kelvin.ingest.crs.Datum;
 import io.kelvin.ingest.crs.EpsgTable;
 import io.kelvin.ingest.crs.ProjString;
-import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -50,13 +50,24 @@ class MapEdgeTest {
     assertArrayEquals(new double[] {142.2377569, -27.2949752}, new double[] {xs[0], ys[0]}, 1e-5);
   }
 
-  @Test
-  @Disabled(
-      "Expected to fail: PROJ chooses a datum's shift by position, and ingest has one per system")
-  void usesRegionalDatumShift() {
-    double[] xs = {440_000};
-    double[] ys = {4_470_000};
-    MapProjection.create(EpsgTable.getSystem(23030), "EPSG:23030").invert(xs, ys, 0, 1);
-    assertArrayEquals(new double[] {-3.7080880, 40.3765503}, new double[] {xs[0], ys[0]}, 2e-5);
+  @ParameterizedTest
+  @CsvSource({
+    "23030, 440000, 4470000, -3.7080880, 40.3765503",
+    "23030, 600000, 6400000, -1.3224752, 57.7290055",
+    "26706, 400000, 6800000, -148.8702242, 61.3225240",
+    "26717, 400000, 2500000, -81.9727938, 22.6057006",
+    "+proj=utm +zone=6 +datum=NAD27, 400000, 6800000, -148.8702242, 61.3225240",
+    "'+proj=utm +zone=6 +ellps=clrk66 +towgs84=-8,160,176', 400000, 6800000, -148.8706527, 61.3226228"
+  })
+  void usesRegionalDatumShiftUnlessFileStatesOne(
+      String definition, double x, double y, double expectedLon, double expectedLat) {
+    double[] xs = {x};
+    double[] ys = {y};
+    CoordinateSystem system =
+        definition.startsWith("+")
+            ? ProjString.parseSystem(definition, Datum.WGS84)
+            : EpsgTable.getSystem(Integer.parseInt(definition));
+    MapProjection.create(system, definition).invert(xs, ys, 0, 1);
+    assertArrayEquals(new double[] {expectedLon, expectedLat}, new double[] {xs[0], ys[0]}, 2e-6);
   }
 }
