@@ -2,7 +2,10 @@
 
 import json
 import subprocess
+import threading
 from collections.abc import Iterator
+from functools import partial
+from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from typing import Any
 
@@ -79,28 +82,54 @@ def test_gdal_reads_the_values_and_masks_only_missing_ones(
 
 
 @pytest.mark.usefixtures("headers")
-def test_gdal_fails_on_a_result_that_is_released_after_it_was_opened(client: kelvin.Client) -> None:
+@pytest.mark.parametrize("options", [{}, {"GDAL_HTTP_USERAGENT": "Mozilla/5.0"}])
+def test_gdal_fails_on_a_result_that_is_released_after_it_was_opened(
+    client: kelvin.Client, options: dict[str, str]
+) -> None:
     query = client.submit(QUERY)
-    with rasterio.open(f'ZARR:"/vsicurl/{get_store_url(client, query)}":/mean') as raster:
+    with rasterio.Env(**options), rasterio.open(f'ZARR:"/vsicurl/{get_store_url(client, query)}":/mean') as raster:
         query.cancel()
         with pytest.raises(rasterio.errors.RasterioIOError):
             raster.read(1)
 
 
-def test_gdal_is_not_redirected_to_a_compute_node(client: kelvin.Client, headers: dict[str, str]) -> None:
+@pytest.mark.xfail(
+    raises=pytest.fail.Exception, strict=True, reason="K73: GDAL takes a refused connection for an empty chunk"
+)
+def test_gdal_fails_after_it_loses_its_server(client: kelvin.Client, cluster_directory: Path, tmp_path: Path) -> None:
+    """GDAL gets no byte from a server that is gone, so a file server stands for any coordinator."""
+    write_output(cluster_directory, QUERY, tmp_path / "a.zarr")
+    with ThreadingHTTPServer(("127.0.0.1", 0), partial(SimpleHTTPRequestHandler, directory=str(tmp_path))) as server:
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            raster = rasterio.open(f'ZARR:"/vsicurl/http://127.0.0.1:{server.server_port}/a.zarr":/mean')
+        finally:
+            server.shutdown()
+    with raster, pytest.raises(rasterio.errors.RasterioIOError):
+        raster.read(1)
+
+
+@pytest.mark.parametrize(
+    "reader_headers", [{"User-Agent": "GDAL/3.12", "Kelvin-Allow-Redirect": "true"}, {"User-Agent": "aiohttp/3.12"}]
+)
+def test_reader_without_failover_is_not_redirected_to_a_compute_node(
+    client: kelvin.Client, headers: dict[str, str], reader_headers: dict[str, str]
+) -> None:
     query = client.submit(QUERY)
     query.wait()
     path = f"/v1/queries/{query.id}/result.zarr/count/c.0.0"
     expected = client._transport.request("GET", path).data
     for endpoint in client.get_cluster_status()["endpoints"]:
-        response = client._transport.send_once("GET", endpoint + path, 120, headers | {"User-Agent": "GDAL/3.12"})
+        response = client._transport.send_once("GET", endpoint + path, 120, headers | reader_headers)
         assert (response.status, response.data) == (200, expected)
 
 
-@pytest.mark.parametrize("is_consolidated", [True, False])
-def test_xarray_reads_the_http_store(client: kelvin.Client, headers: dict[str, str], is_consolidated: bool) -> None:
+@pytest.mark.parametrize(("is_consolidated", "suffix"), [(True, ""), (False, ""), (False, "/")])
+def test_xarray_reads_the_http_store(
+    client: kelvin.Client, headers: dict[str, str], is_consolidated: bool, suffix: str
+) -> None:
     query = client.submit(QUERY)
-    url = get_store_url(client, query)
+    url = get_store_url(client, query) + suffix
     result = xr.open_zarr(url, chunks=None, consolidated=is_consolidated, storage_options={"headers": headers})
     xr.testing.assert_identical(result.load(), query.get_result())
 

@@ -324,8 +324,13 @@ def recompute_lost_slices(testbed: Testbed) -> None:
 
         cluster.destroy_packs()
         headers = {"Authorization": f"Bearer {cluster.token}"}
-        redirect = session.transport.send_once("GET", cluster.endpoints[0] + chunk_path, 10, headers)
+        chunk_url = cluster.endpoints[0] + chunk_path
+        redirect = session.transport.send_once("GET", chunk_url, 10, headers | {"Kelvin-Allow-Redirect": "true"})
         assert session.transport.send_once("GET", redirect.headers["location"], 60).data == expected_chunk
+        session.fetch_outcome(submit)
+
+        cluster.destroy_packs()
+        assert session.transport.send_once("GET", chunk_url, 60, headers).data == expected_chunk
         session.fetch_outcome(submit)
 
     assert wait_until(lambda: [node.role for node in find_pack_nodes(testbed, submit)] == ["storage", "compute"], 60)

@@ -137,7 +137,7 @@ class Transport:
 
         `parse_response` raises the code "unavailable" for a truncated or altered response, which causes a retry.
         """
-        headers = {"Authorization": f"Bearer {self.token}"}
+        headers = {"Authorization": f"Bearer {self.token}", "Kelvin-Allow-Redirect": "true"}
         if method != "GET":
             headers |= {"Idempotency-Key": idempotency_key or uuid.uuid4().hex, "Content-Type": "application/json"}
         retry = retry or self.create_retry()

@@ -23,18 +23,28 @@ import java.util.zip.CRC32C;
  */
 public final class ChunkResponses {
   private static final String KEY_HEADER = "Kelvin-Chunk-Key";
-  private static final String USER_AGENT_HEADER = "User-Agent";
-  private static final String GDAL_USER_AGENT = "GDAL/";
+  private static final String ALLOW_REDIRECT_HEADER = "Kelvin-Allow-Redirect";
 
   private ChunkResponses() {}
 
-  public static boolean isFromGdal(HttpRequest request) {
-    return String.valueOf(request.getHeader(USER_AGENT_HEADER)).startsWith(GDAL_USER_AGENT);
+  /**
+   * An application can replace GDAL's user agent, but its requests for chunks keep their Accept and
+   * Accept-Encoding headers.
+   */
+  private static boolean isFromGdal(HttpRequest request) {
+    return String.valueOf(request.getHeader("User-Agent")).startsWith("GDAL/")
+        || ("*/*".equals(request.getHeader("Accept"))
+            && "gzip".equals(request.getHeader("Accept-Encoding")));
   }
 
-  /** Returns the headers that keep {@link #isFromGdal} true of a request at the leader. */
+  /** Returns whether the client has stated that it handles the failure of a redirect's location. */
+  public static boolean allowsRedirect(HttpRequest request) {
+    return "true".equals(request.getHeader(ALLOW_REDIRECT_HEADER)) && !isFromGdal(request);
+  }
+
+  /** Returns the headers that keep {@link #allowsRedirect} true of a request at the leader. */
   public static Map<String, String> getForwardedHeaders(HttpRequest request) {
-    return isFromGdal(request) ? Map.of(USER_AGENT_HEADER, GDAL_USER_AGENT) : Map.of();
+    return allowsRedirect(request) ? Map.of(ALLOW_REDIRECT_HEADER, "true") : Map.of();
   }
 
   /** Redirects to the first of the URLs of the chunk's slice pack, and lists the others. */

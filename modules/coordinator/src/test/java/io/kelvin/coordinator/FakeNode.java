@@ -23,6 +23,7 @@ import io.kelvin.protocol.proto.ListBlobsRequest;
 import io.kelvin.protocol.proto.ListBlobsResponse;
 import io.kelvin.protocol.proto.NodeInfo;
 import io.kelvin.protocol.proto.NodeRole;
+import io.kelvin.protocol.proto.ReadChunkResponse;
 import io.kelvin.protocol.proto.ReportProgressRequest;
 import io.kelvin.protocol.proto.Reservation;
 import io.kelvin.protocol.proto.StartDriverRequest;
@@ -69,6 +70,7 @@ final class FakeNode {
   Lineage lineage = Lineage.getDefaultInstance();
   CatalogPosition position = CatalogPosition.getDefaultInstance();
   long freeDiskBytes = 1L << 40;
+  CompletableFuture<ReadChunkResponse> chunkResponse = new CompletableFuture<>();
   long evictableDiskBytes;
   long heartbeatDelayMillis;
   boolean areDriversStalled;
@@ -117,6 +119,7 @@ final class FakeNode {
     isRunning = true;
     hasBeenLive = false;
     Transport transport = cluster.network.connect(info.getAddress(), cluster.loop);
+    transport.register(DriverMethods.READ_CHUNK, cluster.loop, _ -> chunkResponse);
     serve(transport, BlobMethods.LIST_BLOBS, this::listBlobs);
     serve(transport, BlobMethods.DELETE_BLOBS, this::deleteBlobs);
     serve(transport, BlobMethods.COPY_BLOB, this::copyBlob);

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.protobuf.ByteString;
 import io.kelvin.catalog.CatalogState;
 import io.kelvin.cluster.NodeConfig;
 import io.kelvin.coordinator.http.HttpApi;
@@ -13,6 +14,7 @@ import io.kelvin.protocol.LeaderMethods;
 import io.kelvin.protocol.QueryIds;
 import io.kelvin.protocol.proto.AcceptQuery;
 import io.kelvin.protocol.proto.Command;
+import io.kelvin.protocol.proto.ReadChunkResponse;
 import io.kelvin.protocol.proto.SliceResult;
 import io.kelvin.transport.Payload;
 import io.kelvin.transport.PayloadSource;
@@ -267,6 +269,7 @@ class HttpApiTest {
 
   @Test
   void zarrStoreGives404OnlyForChunksThatAreEmpty() {
+    headers.put("Kelvin-Allow-Redirect", "true");
     TestQuery query = submitQuery();
     String store = getPath(query) + "/result.zarr/";
     getJson(409, "GET", store + "zarr.json", "");
@@ -296,6 +299,32 @@ class HttpApiTest {
     getJson(200, "DELETE", getPath(query), "");
     getJson(409, "GET", store + "sst_max/c.0.0", "");
     getJson(409, "GET", "/v1/queries/0123456789abcdef/result.zarr/sst_max/c.0.0", "");
+  }
+
+  @Test
+  void relaysConcurrentChunksFromAnotherNodeAfterLongRecomputation() {
+    TestQuery query = submitQuery();
+    cluster.await(query.finish(1, query.writeSlice(0, compute, storage), query.writeSlice(1)));
+    HttpRequest request =
+        HttpRequest.of("GET", getPath(query) + "/result.zarr/sst_max/c.0.0", headers, new byte[0]);
+    List<CompletableFuture<HttpResponse>> responses = new ArrayList<>();
+    for (int index = 0; index < 200; index++) {
+      responses.add(handlers.get(1).handle(request));
+    }
+    // The node that has the slice never responds.
+    cluster.loop.runFor(70_000);
+    ByteString chunk = ByteString.copyFromUtf8("chunk");
+    cluster
+        .computeNodes
+        .getFirst()
+        .chunkResponse
+        .complete(ReadChunkResponse.newBuilder().setChunk(chunk).build());
+    compute.kill();
+    for (CompletableFuture<HttpResponse> pending : responses) {
+      HttpResponse response = cluster.await(pending);
+      assertEquals(200, response.status());
+      assertEquals(chunk, ByteString.copyFrom(response.getBodyBytes()));
+    }
   }
 
   /** The command is one that commit d6359ce logged: it has no language_version. */

@@ -186,7 +186,7 @@ final class ResultRoutes {
     }
     NodeUrls.Downloads downloads = urls.createDownloads(call, record.getShape().getPlanHash());
     downloads.checkRelays();
-    return ChunkResponses.isFromGdal(call.request())
+    return !ChunkResponses.allowsRedirect(call.request())
         ? relay.fetchChunk(
             call.leader(),
             downloads.chooseServers(slice),
