@@ -32,7 +32,7 @@ TEST_DIRECTORY = Path(__file__).resolve().parent.parent
 LIBRARY_DIRECTORY = TEST_DIRECTORY.parents[3] / "build" / "current" / "lib"
 START_TIME = "2026-01-01T00:00:00Z"
 TOLERANCE_METERS = 2
-OUTCOMES = ("equal", "other shift", "refused", "not encodable", "wrong")
+OUTCOMES = ("equal", "other shift", "unshifted in PROJ", "refused", "not encodable", "wrong")
 
 # Parameter combinations that EPSG lacks. Each is compared on every figure of ELLIPSOIDS.
 CUSTOM_PROJECTIONS = (
@@ -109,27 +109,38 @@ class Grid:
         return np.array(transformer.transform(xs.ravel(), ys.ravel()))
 
     @cached_property
+    def unshifted_positions(self) -> Any:
+        return self.transform_points(Transformer.from_crs(self.crs, self.crs.geodetic_crs, always_xy=True))
+
+    @cached_property
     def alternative_positions(self) -> list[Any]:
         """The positions by each published shift of the datum."""
-        geographic = self.crs.geodetic_crs
-        longitudes, latitudes = self.transform_points(Transformer.from_crs(self.crs, geographic, always_xy=True))
-        group = TransformerGroup(geographic, 4326, always_xy=True, allow_ballpark=False, allow_superseded=True)
-        return [transformer.transform(longitudes, latitudes) for transformer in group.transformers]
+        group = TransformerGroup(
+            self.crs.geodetic_crs, 4326, always_xy=True, allow_ballpark=False, allow_superseded=True
+        )
+        return [transformer.transform(*self.unshifted_positions) for transformer in group.transformers]
 
     def classify_positions(self, actual: Any) -> tuple[str, float]:
-        """Return the outcome, and the distance in metres from PROJ's default result."""
-        distance = compute_distance(actual, self.transform_points(self.transformer))
-        if distance <= TOLERANCE_METERS:
-            return "equal", distance
-        if any(compute_distance(actual, other) <= TOLERANCE_METERS for other in self.alternative_positions):
-            return "other shift", distance
-        return "wrong", distance
+        """Return the worst outcome of the points, and their largest distance in metres from PROJ's default result."""
+        expected = self.transform_points(self.transformer)
+        distances = compute_distances(actual, expected)
+        is_equal = distances <= TOLERANCE_METERS
+        if is_equal.all():
+            return "equal", distances.max()
+        has_published_shift = np.any(
+            [compute_distances(actual, other) <= TOLERANCE_METERS for other in self.alternative_positions], axis=0
+        )
+        if not (is_equal | has_published_shift).all():
+            return "wrong", distances.max()
+        is_other_shift = ~is_equal & (compute_distances(expected, self.unshifted_positions) > 1e-3)
+        if is_other_shift.any():
+            return "other shift", distances[is_other_shift].max()
+        return "unshifted in PROJ", distances.max()
 
 
-def compute_distance(first: Any, second: Any) -> float:
-    """Return the largest distance in metres between corresponding points; infinity if one is missing."""
-    distances = Geod(ellps="WGS84").inv(first[0], first[1], second[0], second[1])[2]
-    return float(np.max(np.nan_to_num(distances, nan=np.inf)))
+def compute_distances(first: Any, second: Any) -> Any:
+    """Return the distances in metres between corresponding points; infinity where one is missing."""
+    return np.nan_to_num(Geod(ellps="WGS84").inv(first[0], first[1], second[0], second[1])[2], nan=np.inf)
 
 
 def write_netcdf(path: Path, grid: Grid, mapping: dict[str, Any]) -> bool:
@@ -240,7 +251,7 @@ def print_summary(results: list[Result]) -> None:
     print("| Encoding |", " | ".join(OUTCOMES), "|")
     for encoding in ENCODINGS:
         print(f"| {encoding} |", " | ".join(f"{counts[encoding, outcome]:,}" for outcome in OUTCOMES), "|")
-    for outcome in ("other shift", "wrong"):
+    for outcome in ("other shift", "unshifted in PROJ", "wrong"):
         if distances := [result.distance_meters for result in results if result.outcome == outcome]:
             print(f"{outcome}: median {np.median(distances):.0f} m, maximum {max(distances):.0f} m")
 

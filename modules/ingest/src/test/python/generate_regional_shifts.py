@@ -21,6 +21,8 @@ from pyproj.transformer import TransformerGroup
 
 OUTPUT_PATH = Path(__file__).resolve().parents[2] / "main/resources/io/kelvin/ingest/crs/regional-shifts"
 TOLERANCE_METERS = 0.5
+# Ingest resolves the name SAD69 to a deprecated code, which has none of the regional shifts.
+SUCCESSOR_CODES = {4291: 4618}
 CONVERSION_STEP = re.compile(r"(inv )?proj=(pipeline|noop|axisswap|unitconvert|longlat|push|pop|cart)\b")
 
 Position = tuple[float, float]
@@ -158,7 +160,8 @@ def main() -> None:
     ]
     for base, regions in zip(bases, region_lists, strict=True):
         if regions:
-            lines.append(" ".join(["codes", str(base), *codes_by_geographic_code[base]]))
+            own_codes = [code for code in (base, *SUCCESSOR_CODES) if SUCCESSOR_CODES.get(code, code) == base]
+            lines.append(" ".join(map(str, ["codes", *own_codes, *codes_by_geographic_code[base]])))
             lines.extend(" ".join(map(str, region)) for region in regions)
     OUTPUT_PATH.write_text("\n".join(lines) + "\n")
 
