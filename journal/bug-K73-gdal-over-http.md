@@ -3,13 +3,17 @@
 - **Found by** an independent tester (a model); case `clients/01`.
 - **How it showed.** Every cell was NaN, with exit status 0. The same held for a result that was released after it had been opened.
 - **Cause.** GDAL takes a chunk behind the status 307, with any error status, or behind a failed connection, for absent.
-- **Fix.** For GDAL, known by its user agent, the leader relays each chunk from any compute node, and an error has the status 200, which
-  GDAL reports as an undecodable chunk. Other readers are redirected with 302. A first fix redirected GDAL too; a second tester (a model)
-  then killed a compute node, and got 85,452 of 158,475 values. No server can help if GDAL cannot reach the coordinator in its URL.
-- **Cost.** Responses depend on `User-Agent`, and the chunks that GDAL reads pass through the leader.
+- **Fix.** The leader relays each chunk from any compute node. For GDAL, an error has the status 200, which it reports as an undecodable chunk.
+  GDAL is known by its user agent or, since an application can replace that, by its `Accept` and `Accept-Encoding` headers.
+- **Failed attempts.** A first fix redirected GDAL; a second tester (a model) then killed a compute node, and got 85,452 of 158,475 values.
+  No error status serves all readers: GDAL 3.13.3 read a chunk with each of 11 statuses from 400 to 600 as absent.
+- **What no server can fix.** If the coordinator in its URL is gone, GDAL gets a refused connection and no byte from Kelvin. Its Zarr driver
+  then fills the chunk, as it does for one that does not exist, and Zarr's metadata cannot state that a chunk must exist. A plain file server
+  shows the same.
+- **Cost.** Responses depend on the request's headers; another client with GDAL's gets an error's body with the status 200.
 - **Tests.** `test_gdal_reads_the_values_and_masks_only_missing_ones`, `test_gdal_fails_on_a_result_that_is_released_after_it_was_opened`,
-  `test_gdal_is_not_redirected_to_a_compute_node`.
-- **Rerun.** `clients/01` and the second tester's script exit 0.
+  `test_reader_without_failover_is_not_redirected_to_a_compute_node`. `test_gdal_fails_after_it_loses_its_server` is expected to fail.
+- **Rerun.** `clients/01` exits 0.
 
 ## Retest
 

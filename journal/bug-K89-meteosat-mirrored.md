@@ -1,11 +1,12 @@
 # K89: Meteosat Third Generation grids were mirrored
 
 - **Found by.** An independent tester (a model).
-- **Symptom.** 25.35 E became 25.35 W.
+- **How it showed.** 25.35 E became 25.35 W.
 - **Cause.** That product's x is positive to the west, contrary to CF.
-- **Fix.** For its mapping name or axis description, x is negated if its scale is negative or its unpacked values descend. No real file was
-  available; an unpacked x that was sorted ascending cannot be told from a corrected one.
-- **Cost.** None.
-- **Tests.** `CoordinateChoiceTest.readsMeteosatAzimuthAsPositiveToTheWest`.
-- **Case.** `mtg_westward_scan_angle` passes.
-- **Expected failure.** `CoordinateChoiceTest.readsSortedMeteosatAzimuthAsPositiveToTheWest` is disabled, and shows what remains.
+- **Fix.** For its mapping name or axis description, x is negated if its scale is negative or its values descend, in any unit. Any other x is
+  refused: sorting a scene and negating the x of its mirror image give the same file. `--scale x=-1` or `--scale x=1` states the direction.
+  No real file was available.
+- **Cost.** A file whose x was converted to CF's direction needs `--scale x=1`, which changes its tile's hash.
+- **Tests.** `CoordinateChoiceTest.readsMeteosatAzimuthAsPositiveToTheWest`, `refusesAscendingMeteosatAzimuthUntilScaleGivesItsDirection`,
+  `refusesUnpackedMeteosatAzimuthOfOneColumn`.
+- **Rerun.** `mtg_westward_scan_angle` passes.

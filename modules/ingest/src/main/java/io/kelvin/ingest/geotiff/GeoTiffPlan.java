@@ -1,7 +1,7 @@
 package io.kelvin.ingest.geotiff;
 
-import io.kelvin.core.TileMetadata;
 import io.kelvin.core.KelvinException;
+import io.kelvin.core.TileMetadata;
 import io.kelvin.format.PackedColumn;
 import io.kelvin.format.PackedType;
 import io.kelvin.format.Packing;
