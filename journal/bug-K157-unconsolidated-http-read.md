@@ -3,7 +3,7 @@
 - **Found by** an independent tester (a model).
 - **How it showed.** The dataset had the attributes, no variables and no error.
 - **Cause.** fsspec lists a group with a GET of its URL, which got 404.
-- **Fix.** That request gets a link for each array.
+- **Fix.** That request gets a link for each array. The links spell the query id as the request does, since fsspec ignores any other.
 - **Cost.** None.
 - **Tests.** `test_xarray_reads_the_http_store`.
 - **Rerun.** The tester's script exits 0.

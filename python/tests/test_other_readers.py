@@ -124,12 +124,12 @@ def test_reader_without_failover_is_not_redirected_to_a_compute_node(
         assert (response.status, response.data) == (200, expected)
 
 
-@pytest.mark.parametrize(("is_consolidated", "suffix"), [(True, ""), (False, ""), (False, "/")])
+@pytest.mark.parametrize(("is_consolidated", "is_uppercase"), [(True, False), (False, False), (False, True)])
 def test_xarray_reads_the_http_store(
-    client: kelvin.Client, headers: dict[str, str], is_consolidated: bool, suffix: str
+    client: kelvin.Client, headers: dict[str, str], is_consolidated: bool, is_uppercase: bool
 ) -> None:
     query = client.submit(QUERY)
-    url = get_store_url(client, query) + suffix
+    url = get_store_url(client, query).replace(query.id, query.id.upper() if is_uppercase else query.id)
     result = xr.open_zarr(url, chunks=None, consolidated=is_consolidated, storage_options={"headers": headers})
     xr.testing.assert_identical(result.load(), query.get_result())
 

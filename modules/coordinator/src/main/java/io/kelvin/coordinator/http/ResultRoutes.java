@@ -165,7 +165,8 @@ final class ResultRoutes {
               return block.isPresent()
                   ? serveChunk(call, record, block.getAsInt(), key, schema.findZeroChunk(key))
                   : CompletableFuture.supplyAsync(
-                      () -> getMetadataObject(schema, queryId, key), worker);
+                      () -> getMetadataObject(schema, call.request().getPathParameter("id"), key),
+                      worker);
             },
             call.leader().term().getLoop());
   }
@@ -198,7 +199,7 @@ final class ResultRoutes {
             ChunkResponses.createRedirect(key, zeroChunk, downloads.createUrls(slice)));
   }
 
-  private static HttpResponse getMetadataObject(ResultSchema schema, long queryId, String key) {
+  private static HttpResponse getMetadataObject(ResultSchema schema, String queryId, String key) {
     Map<String, byte[]> objects = schema.getMetadata();
     if (key.isEmpty()) {
       return listGroup(queryId, objects.keySet());
@@ -215,12 +216,12 @@ final class ResultRoutes {
   }
 
   /**
-   * Returns the links by which fsspec finds the arrays without consolidated metadata. No character
-   * of a key is special in HTML.
+   * Returns the links by which fsspec finds the arrays without consolidated metadata. It ignores
+   * links that do not start with the requested URL, so {@code queryId} is spelled as in the
+   * request. No character of a valid id or of a key is special in HTML.
    */
-  private static HttpResponse listGroup(long queryId, Set<String> keys) {
-    String link =
-        "<a href=\"/v1/queries/" + QueryIds.format(queryId) + "/result.zarr/%s\">%<s</a>\n";
+  private static HttpResponse listGroup(String queryId, Set<String> keys) {
+    String link = "<a href=\"/v1/queries/" + queryId + "/result.zarr/%s\">%<s</a>\n";
     String page =
         keys.stream()
             .map(key -> key.replaceFirst("/.*", "/"))
