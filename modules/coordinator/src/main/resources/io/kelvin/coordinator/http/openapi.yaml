@@ -63,6 +63,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/QueryId"
         - {name: key, in: path, required: true, description: May contain slashes, schema: {type: string}}
+        - {name: Kelvin-Allow-Redirect, in: header, description: Whether a chunk may get 302, schema: {type: boolean, default: false}}
       responses:
         "200": {$ref: "#/components/responses/Bytes"}
         "302":
