@@ -7,9 +7,11 @@
 - **Fix.** Records that are needed (active queries and retained results) get a quarter of the heap, beyond which new queries are refused.
   The others get an eighth, in two tiers, so that a few large texts do not displace the idempotency keys of thousands of queries. The
   limit travels in `AcceptQuery`, so every member forgets the same records, and old entries replay as before. Unread responses get an
-  eighth, and the log's cache and the leader's lists of recent slices follow the heap's size.
+  eighth, and the log's cache and the leader's lists of recent slices follow the heap's size. Requests that parse a long query wait for a budget.
 - **Rejected.** A constant in the state machine would make members that replay an old log from different snapshots diverge. A limit in
   `Expire` acts only every 10 s. Releasing results early breaks their retention.
+- **Failed attempt.** With only the bound on responses, 1,200 clients that asked for the `/metadata` of 62 masked queries still exhausted a
+  leader of 256 MiB: each waiting request held its own parsed mask.
 - **Cost.** An old ended query can lose its text, or be forgotten early. The limits are those of the leader's heap, so all coordinators need
   the same. Slices that accepted queries add later count only against the next query.
 - **Tests.** `QueryRecordLimitTest`, `ResponseBudgetTest`.

@@ -64,13 +64,16 @@ final class Forwarder {
   private final boolean encryptsResponses;
   private final Authenticator authenticator;
   private final RequestBodies bodies;
+  private final ResponseBudget responses;
   private int tokenCheckCount;
 
   Forwarder(
       NodeConfig config,
       Coordinator coordinator,
       LeaderRouter router,
-      Authenticator authenticator) {
+      Authenticator authenticator,
+      ResponseBudget responses) {
+    this.responses = responses;
     selfId = config.nodeId();
     coordinators = config.cluster().coordinators();
     cipher = new MessageCipher(config.cluster().secret());
@@ -248,10 +251,19 @@ final class Forwarder {
     byte[] body = takeBytes(request.payload());
     return CompletableFuture.completedFuture(request.message())
         .thenComposeAsync(message -> serveLocally(message, body), loop)
-        .thenApply(response -> encodeResponse(response, request.message().getEncryptsResponse()))
-        .thenApply(
-            bytes ->
-                new Envelope<>(Empty.getDefaultInstance(), Payload.wrap(ByteBuffer.wrap(bytes))));
+        .thenApply(response -> createPayload(response, request.message().getEncryptsResponse()))
+        .thenApply(payload -> new Envelope<>(Empty.getDefaultInstance(), payload));
+  }
+
+  /** A follower can be as slow a reader as a client. */
+  private Payload createPayload(HttpResponse response, boolean isEncrypted) {
+    Payload payload = Payload.wrap(ByteBuffer.wrap(encodeResponse(response, isEncrypted)));
+    try {
+      return responses.chargeBody(payload);
+    } catch (KelvinException refusal) {
+      return Payload.wrap(
+          ByteBuffer.wrap(encodeResponse(HttpResponse.error(refusal), isEncrypted)));
+    }
   }
 
   private byte[] encodeResponse(HttpResponse response, boolean isEncrypted) {

@@ -42,7 +42,8 @@ public final class HttpApi implements HttpHandler {
     NodeUrls urls = new NodeUrls(new DataUrls(config.cluster().secret()));
     Authenticator authenticator = new Authenticator(config.cluster().readAdminToken(), catalog);
     leaderRouter = new LeaderRouter(coordinator, authenticator);
-    Forwarder forwarder = new Forwarder(config, coordinator, leaderRouter, authenticator);
+    Forwarder forwarder =
+        new Forwarder(config, coordinator, leaderRouter, authenticator, responses);
 
     QueryRoutes.addTo(leaderRouter);
     SliceMapRoute.addTo(leaderRouter, worker);

@@ -21,24 +21,30 @@ final class ResponseBudget {
 
   /** Returns {@code response}, charged until its body is closed, or fails with UNAVAILABLE. */
   HttpResponse chargeResponse(HttpResponse response) {
-    Payload body = response.body();
-    if (body.getLength() <= MAX_UNCHARGED_BYTES || response.remainder() != null) {
-      return response;
+    return response.remainder() != null
+        ? response
+        : new HttpResponse(
+            response.status(),
+            response.headers(),
+            response.contentLength(),
+            chargeBody(response.body()),
+            null);
+  }
+
+  /** Like {@link #chargeResponse}, for the encoded response to a forwarded request. */
+  Payload chargeBody(Payload body) {
+    int length = body.getLength();
+    if (length <= MAX_UNCHARGED_BYTES) {
+      return body;
     }
-    if (!tryAcquire(body.getLength())) {
-      int length = body.getLength();
+    if (!tryAcquire(length)) {
       body.close();
       throw new KelvinException(
           ErrorCode.UNAVAILABLE,
           "a response of %d bytes does not fit beside those that other clients are still reading"
               .formatted(length));
     }
-    return new HttpResponse(
-        response.status(),
-        response.headers(),
-        response.contentLength(),
-        new ChargedBody(body),
-        null);
+    return new ChargedBody(body);
   }
 
   /** A response leaves its own length free, so that large ones cannot keep out smaller ones. */

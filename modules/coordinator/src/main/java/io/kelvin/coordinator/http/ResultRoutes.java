@@ -6,6 +6,7 @@ import io.kelvin.aggregate.AccumulatorLayout;
 import io.kelvin.cluster.ChunkResponses;
 import io.kelvin.coordinator.query.QueryStatus;
 import io.kelvin.coordinator.query.QueryTable;
+import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
@@ -23,6 +24,7 @@ import io.kelvin.result.ExplicitZeros;
 import io.kelvin.result.ResultSchema;
 import io.kelvin.result.SlicePackWriter;
 import io.kelvin.result.ZeroChunk;
+import io.kelvin.transport.ByteBudget;
 import io.kelvin.transport.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -37,6 +39,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
@@ -48,10 +51,13 @@ final class ResultRoutes {
   /** A schema holds its query's text and mask, which take about four times the text's length. */
   private static final long MAX_CACHED_TEXT_LENGTH = Runtime.getRuntime().maxMemory() / 128;
 
+  private static final int MAX_UNCHARGED_TEXT_LENGTH = 4 << 10;
+
   private record SchemaKey(long queryId, long planHash, int textLength) {}
 
   private final NodeUrls urls;
   private final Executor worker;
+  private final ByteBudget textBudget = new ByteBudget(MAX_CACHED_TEXT_LENGTH);
   private final ChunkRelay relay = new ChunkRelay();
   private final SequencedMap<SchemaKey, CompletableFuture<ResultSchema>> schemas =
       new LinkedHashMap<>();
@@ -76,10 +82,44 @@ final class ResultRoutes {
 
   void addTo(LeaderRouter router) {
     router.addRoute("GET", "/v1/queries/{id}/slices", USER_ROLE_QUERY, this::listSlices);
-    router.addRoute("GET", "/v1/queries/{id}/metadata", USER_ROLE_QUERY, this::getMetadata);
-    router.addRoute("GET", "/v1/queries/{id}/preview", USER_ROLE_QUERY, this::getPreview);
     router.addRoute(
-        "GET", "/v1/queries/{id}/result.zarr/{key...}", USER_ROLE_QUERY, this::getZarrObject);
+        "GET",
+        "/v1/queries/{id}/metadata",
+        USER_ROLE_QUERY,
+        call -> serveWithinBudget(call, this::getMetadata));
+    router.addRoute(
+        "GET",
+        "/v1/queries/{id}/preview",
+        USER_ROLE_QUERY,
+        call -> serveWithinBudget(call, this::getPreview));
+    router.addRoute(
+        "GET",
+        "/v1/queries/{id}/result.zarr/{key...}",
+        USER_ROLE_QUERY,
+        call -> serveWithinBudget(call, this::getZarrObject));
+  }
+
+  /** Each running request can hold a schema that has left the cache, so they wait for a budget. */
+  private CompletableFuture<HttpResponse> serveWithinBudget(
+      ApiCall call, Function<ApiCall, CompletableFuture<HttpResponse>> handler) {
+    LeaderTerm term = call.leader().term();
+    int textLength =
+        term.getCatalog()
+            .findQuery(QueryRoutes.getQueryId(call))
+            .map(record -> record.getSpec().getQueryJson().length())
+            .orElse(0);
+    if (textLength <= MAX_UNCHARGED_TEXT_LENGTH) {
+      return handler.apply(call);
+    }
+    return textBudget
+        .acquire(textLength)
+        .thenComposeAsync(
+            _ -> {
+              term.checkNotEnded();
+              return handler.apply(call);
+            },
+            term.getLoop())
+        .whenComplete((_, _) -> textBudget.release(textLength));
   }
 
   private CompletableFuture<HttpResponse> listSlices(ApiCall call) {
