@@ -11,6 +11,7 @@ import io.kelvin.protocol.proto.QueryPhase;
 import io.kelvin.protocol.proto.QueryRecord;
 import io.kelvin.protocol.proto.QuerySpec;
 import io.kelvin.protocol.proto.SliceResult;
+import io.kelvin.protocol.proto.StageSlices;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -99,7 +100,33 @@ final class QueryTable {
   QueryRecord finishRecomputation(CheckpointQuery command) {
     QueryRecord query = getQuery(command.getQueryId());
     checkEpoch(query, command.getEpoch(), hasResult(query));
-    return putSlices(query, command.getShape(), command.getSlicesList());
+    List<SliceResult> slices =
+        appendToStaged(query, command.getStagedSliceCount(), command.getSlicesList());
+    return putSlices(query.toBuilder().clearStagedSlices().build(), command.getShape(), slices);
+  }
+
+  void stageSlices(StageSlices command) {
+    QueryRecord query = getQuery(command.getQueryId());
+    checkEpoch(query, command.getEpoch(), isActive(query) || hasResult(query));
+    List<SliceResult> slices =
+        appendToStaged(query, command.getFirstIndex(), command.getSlicesList());
+    putQuery(query.toBuilder().clearStagedSlices().addAllStagedSlices(slices).build());
+  }
+
+  /** An epoch has one result, so its staged slices are the same whichever leader staged them. */
+  private static List<SliceResult> appendToStaged(
+      QueryRecord query, int stagedCount, List<SliceResult> further) {
+    if (stagedCount > query.getStagedSlicesCount()) {
+      throw Rejections.create(
+          ErrorCode.UNAVAILABLE,
+          "query %016x has %d staged slices, expected at least %d",
+          query.getSpec().getQueryId(),
+          query.getStagedSlicesCount(),
+          stagedCount);
+    }
+    List<SliceResult> slices = new ArrayList<>(query.getStagedSlicesList().subList(0, stagedCount));
+    slices.addAll(further);
+    return slices;
   }
 
   private QueryRecord assignDriver(AssignDriver command, Predicate<QueryRecord> isPhaseAllowed) {
@@ -108,7 +135,12 @@ final class QueryTable {
       return query;
     }
     int epoch = Math.max(command.getEpoch(), query.getMinNextEpoch());
-    return putQuery(query.toBuilder().setEpoch(epoch).setDriver(command.getDriver()).build());
+    return putQuery(
+        query.toBuilder()
+            .setEpoch(epoch)
+            .setDriver(command.getDriver())
+            .clearStagedSlices()
+            .build());
   }
 
   /**
@@ -155,12 +187,16 @@ final class QueryTable {
             .setStrategy(command.getStrategy())
             .setStatsJson(command.getStatsJson())
             .setPlanJson(command.getPlanJson())
+            .clearStagedSlices()
             .clearSlices();
     if (command.hasShape()) {
       finished.setShape(command.getShape());
     }
     if (command.getErrorCode().isEmpty()) {
-      finished.setPhase(QueryPhase.QUERY_PHASE_SUCCEEDED).addAllSlices(command.getSlicesList());
+      finished
+          .setPhase(QueryPhase.QUERY_PHASE_SUCCEEDED)
+          .addAllSlices(
+              appendToStaged(query, command.getStagedSliceCount(), command.getSlicesList()));
     } else {
       finished
           .setPhase(QueryPhase.QUERY_PHASE_FAILED)
@@ -176,6 +212,7 @@ final class QueryTable {
       return putQuery(
           query.toBuilder()
               .setPhase(QueryPhase.QUERY_PHASE_CANCELLED)
+              .clearStagedSlices()
               .setEndTimeMillis(timeMillis)
               .setEndRunningTimeMillis(runningTimeMillis)
               .clearSlices()
@@ -233,7 +270,8 @@ final class QueryTable {
   }
 
   private QueryRecord releaseResult(QueryRecord query) {
-    return putQuery(query.toBuilder().setIsReleased(true).clearSlices().build());
+    return putQuery(
+        query.toBuilder().setIsReleased(true).clearStagedSlices().clearSlices().build());
   }
 
   /** Complete records get a quarter of {@code maxBytes}, so large ones displace few summaries. */

@@ -12,6 +12,7 @@ import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.core.Query;
 import io.kelvin.core.QueryParser;
+import io.kelvin.protocol.LeaderMethods;
 import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.BlobId;
 import io.kelvin.protocol.proto.Empty;
@@ -198,6 +199,42 @@ class QueryLifecycleTest {
       cluster.loop.runFor(5_000);
     }
     assertEquals("insufficient_nodes", query.getRecord().getErrorCode());
+  }
+
+  @Test
+  void queryOutlivesAnyNumberOfCrashedDrivers() {
+    for (int crashCount = 0; crashCount < 30; crashCount++) {
+      FakeNode driver = query.getDriverNode();
+      driver.kill();
+      cluster.loop.runUntil(() -> !query.getDriverNode().equals(driver), 5_000);
+      driver.start();
+      cluster.loop.runFor(500);
+    }
+    assertEquals(31, query.getRecord().getEpoch());
+    assertEquals("", query.getRecord().getErrorMessage());
+  }
+
+  @Test
+  void queryThatExhaustsTwoNodesFailsAndTheirEarlierQueryDoesNot() {
+    cluster.await(query.reserveMemory());
+    cluster.loop.runFor(1_000);
+    TestQuery cause = TestQuery.submit(cluster, "bo");
+    FakeNode first = cause.getDriverNode();
+    reportOutOfMemory(first);
+    reportOutOfMemory(first);
+    first.kill();
+    cluster.loop.runUntil(() -> cause.getRecord().getEpoch() == 2, 5_000);
+    assertEquals("", cause.getRecord().getErrorCode());
+
+    reportOutOfMemory(cause.getDriverNode());
+    cluster.loop.runFor(100);
+    assertEquals("refused", cause.getRecord().getErrorCode());
+    assertTrue(cause.getRecord().getErrorMessage().contains("ran out of memory"));
+    assertEquals("", query.getRecord().getErrorCode());
+  }
+
+  private void reportOutOfMemory(FakeNode node) {
+    cluster.await(cluster.callLeader(LeaderMethods.REPORT_OUT_OF_MEMORY, node.getInfo()));
   }
 
   @Test

@@ -65,6 +65,18 @@ class SliceRecoveryTest {
   }
 
   @Test
+  void readersWaitForASliceHoweverOftenItsNodeCrashes() {
+    for (int attemptId = 2; attemptId < 10; attemptId++) {
+      SliceResult pack = query.writeSlice(0, owner).toBuilder().setAttemptId(attemptId).build();
+      cluster.await(query.finish(query.getRecord().getEpoch(), pack));
+      owner.start();
+      cluster.loop.runFor(50);
+      pollLeader(firstPoll);
+      assertTrue(query.getStatus().isRecomputing(), "loss " + attemptId);
+    }
+  }
+
+  @Test
   void readerOfAnEarlierPlanLosesNoSliceOfTheNewOne() {
     query.shape = query.shape.toBuilder().setPlanHash(7).build();
     SliceResult replanned = query.writeSlice(0, owner);

@@ -75,9 +75,12 @@ final class Execution implements Roster.Listener {
   }
 
   /** Starts from the slices that earlier drivers finished, without a silent node, if any. */
-  void start(List<SliceResult> earlierResults, String silentNodeId) {
+  void start(List<SliceResult> earlierResults, String silentNodeId, boolean isRecomputation) {
     roster.suspectNode(silentNodeId);
     completion.recordInitialResults(earlierResults);
+    if (isRecomputation) {
+      roster.limitReservation(ledger.getPendingBytes());
+    }
     lastTickMillis = scope.getMillis();
     tick();
   }

@@ -8,9 +8,11 @@ import io.kelvin.planner.Task;
 import io.kelvin.protocol.LeaderMethods;
 import io.kelvin.protocol.proto.DescribeSlicesResponse;
 import io.kelvin.protocol.proto.FinishQueryRequest;
+import io.kelvin.protocol.proto.ListFinishedSlicesRequest;
 import io.kelvin.protocol.proto.ReportProgressRequest;
 import io.kelvin.protocol.proto.SliceResult;
 import io.kelvin.protocol.proto.StartDriverRequest;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -26,6 +28,7 @@ final class QueryDriver implements Execution.Listener {
   private static final long LEADER_TIMEOUT_MILLIS = 5_000;
   private static final long RETRY_DELAY_MILLIS = 100;
   private static final long PLANNING_TIMEOUT_MILLIS = 60_000;
+  private static final int SLICES_PER_PAGE = 8192;
 
   /** A driver whose reports arrive, and get no response for this long, is to be replaced. */
   private static final long MAX_UNANSWERED_MILLIS = 10_000;
@@ -125,7 +128,7 @@ final class QueryDriver implements Execution.Listener {
   private void planQuery() {
     awaitPlanning(
         () -> planning.planQuery(request.hasShape() ? request.getShape() : null),
-        planned -> planned.ifPresent(this::startExecution),
+        planned -> planned.ifPresent(this::acceptPlan),
         running.getMillis());
   }
 
@@ -140,6 +143,10 @@ final class QueryDriver implements Execution.Listener {
         step.get(),
         onSuccess,
         failure -> {
+          if (isFenced(failure)) {
+            stop();
+            return;
+          }
           if (!isTransient(failure)) {
             throw failure;
           }
@@ -154,15 +161,45 @@ final class QueryDriver implements Execution.Listener {
         });
   }
 
-  private void startExecution(Planner planned) {
+  private void acceptPlan(Planner planned) {
+    if (request.getShape().getPlanHash() != planned.getDecomposition().shape().getPlanHash()) {
+      startExecution(planned, List.of());
+    } else if (request.getMustListSlices()) {
+      listFinishedSlices(planned, 0, new ArrayList<>());
+    } else {
+      startExecution(planned, request.getFinishedSlicesList());
+    }
+  }
+
+  private void listFinishedSlices(Planner planned, int firstSlice, List<SliceResult> results) {
+    if (firstSlice >= planned.getDecomposition().slices().size()) {
+      startExecution(planned, results);
+      return;
+    }
+    ListFinishedSlicesRequest page =
+        ListFinishedSlicesRequest.newBuilder()
+            .setQueryId(request.getSpec().getQueryId())
+            .setEpoch(request.getEpoch())
+            .setPlanHash(request.getShape().getPlanHash())
+            .setFirstSlice(firstSlice)
+            .setSliceCount(SLICES_PER_PAGE)
+            .build();
+    awaitPlanning(
+        () ->
+            context.leader().call(LeaderMethods.LIST_FINISHED_SLICES, page, LEADER_TIMEOUT_MILLIS),
+        response -> {
+          results.addAll(response.getSlicesList());
+          listFinishedSlices(planned, firstSlice + SLICES_PER_PAGE, results);
+        },
+        running.getMillis());
+  }
+
+  private void startExecution(Planner planned, List<SliceResult> earlierResults) {
     planner = planned;
     stats.endPlanning(planned);
-    boolean hasSamePlan =
-        request.getShape().getPlanHash() == planned.getDecomposition().shape().getPlanHash();
     needsFullReport = true;
     execution = new Execution(running, members, planned, stats, this);
-    execution.start(
-        hasSamePlan ? request.getFinishedSlicesList() : List.of(), request.getSilentNodeId());
+    execution.start(earlierResults, request.getSilentNodeId(), request.getIsRecomputation());
     isReportDue = true;
     sendReport();
   }

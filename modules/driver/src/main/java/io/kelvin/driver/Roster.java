@@ -49,6 +49,7 @@ final class Roster {
   private static final int MAX_UNSTARVED_HOST_NODES = 32;
   private static final int MIN_FAILED_OPEN_COUNT = 5;
   private static final int MAX_DOUBLINGS = 5;
+  private static final int MIN_RECOMPUTED_SLICE_COUNT = 2;
 
   /** After this many evictions for one disk or link, a node rejoins only if it is needed. */
   private static final int LASTING_FAULT_COUNT = 2;
@@ -76,7 +77,7 @@ final class Roster {
 
   private final QueryScope scope;
   private final Members members;
-  private final Plan plan;
+
   private final Listener listener;
   private final boolean isForced;
   private final OpenQueryRequest.Builder openRequest;
@@ -84,6 +85,9 @@ final class Roster {
   private final Set<String> usedNodeIds = new HashSet<>();
   private final Map<String, History> histories = new HashMap<>();
   private final Map<Set<String>, Integer> linkFaultCounts = new HashMap<>();
+  private final long largestSliceBytes;
+  private final long totalDenseBytes;
+  private Plan plan;
   private int targetCount;
   private int openingCount;
 
@@ -101,6 +105,8 @@ final class Roster {
     this.members = members;
     this.listener = listener;
     plan = planner.getPlan();
+    largestSliceBytes = planner.getDecomposition().getLargestSliceBytes();
+    totalDenseBytes = planner.getDecomposition().getDenseBytes();
     isForced = planner.getModel().query().strategy() != Strategy.AUTO;
     openRequest =
         OpenQueryRequest.newBuilder()
@@ -139,6 +145,16 @@ final class Roster {
         .filter(participant -> participant.node.getAddress().equals(address))
         .findFirst()
         .orElse(null);
+  }
+
+  /**
+   * Reserves memory only for slices of {@code pendingBytes}. Any that are lost later take passes.
+   */
+  void limitReservation(long pendingBytes) {
+    plan =
+        plan.limitToShare(
+            Math.max(pendingBytes, MIN_RECOMPUTED_SLICE_COUNT * largestSliceBytes),
+            totalDenseBytes);
   }
 
   /** Replaces lost nodes. A query that holds no memory goes through the leader's queue. */

@@ -37,6 +37,22 @@ public record Plan(
       double bytesShuffled,
       double bytesMerged) {}
 
+  /** Returns the plan for slices of {@code shareBytes}, out of {@code totalBytes} for all. */
+  public Plan limitToShare(long shareBytes, long totalBytes) {
+    double share = Math.min(1, (double) shareBytes / (double) Math.max(1, totalBytes));
+    long limitedDenseBytes = Math.min(denseBytes, shareBytes);
+    return new Plan(
+        strategy,
+        nodeCount,
+        groupCount,
+        hotSliceReadingCount,
+        limitedDenseBytes,
+        // One node may get all of those slices.
+        (long) (Math.min(1, share * nodeCount) * (double) growthBytes),
+        Math.min(minBytes, limitedDenseBytes),
+        prediction);
+  }
+
   public long getReservationBytes() {
     return denseBytes + growthBytes;
   }

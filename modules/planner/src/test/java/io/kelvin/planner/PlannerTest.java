@@ -32,10 +32,27 @@ import java.util.stream.DoubleStream;
 import org.junit.jupiter.api.Test;
 
 class PlannerTest {
+
   private static final long BUDGET_BYTES = 256 * MIB;
   private static final long CAPACITY_BYTES = new MemoryBudget(BUDGET_BYTES).getAccumulatorBytes();
   private static final SectionTable SECTIONS = createSections(70_000, drawUniformBoxes());
   private static final ClusterProfile CLUSTER = createCluster(200, BUDGET_BYTES);
+
+  @Test
+  void recomputationReservesOnlyForItsSlices() {
+    Planner planner =
+        Fixtures.planQuery(
+            Fixtures.createGlobalSpec(0.05, ""),
+            Fixtures.createSections(4000, Fixtures.drawUniformBoxes()),
+            Fixtures.createCluster(4, 256 * Fixtures.MIB));
+    long sliceBytes = planner.getDecomposition().getLargestSliceBytes();
+    Plan limited =
+        planner.getPlan().limitToShare(sliceBytes, planner.getDecomposition().getDenseBytes());
+
+    assertEquals(sliceBytes, limited.denseBytes());
+    assertTrue(limited.minBytes() <= limited.getReservationBytes());
+    assertTrue(limited.getReservationBytes() < planner.getPlan().getReservationBytes() / 4);
+  }
 
   @Test
   void usesFewNodesForASmallQueryAndManyForALargeOne() {

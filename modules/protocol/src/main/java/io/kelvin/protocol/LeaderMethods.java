@@ -12,9 +12,12 @@ import io.kelvin.protocol.proto.GetMembersRequest;
 import io.kelvin.protocol.proto.GetMembersResponse;
 import io.kelvin.protocol.proto.HeartbeatRequest;
 import io.kelvin.protocol.proto.HeartbeatResponse;
+import io.kelvin.protocol.proto.ListFinishedSlicesRequest;
+import io.kelvin.protocol.proto.ListFinishedSlicesResponse;
 import io.kelvin.protocol.proto.ListTilesRequest;
 import io.kelvin.protocol.proto.LocateTilesRequest;
 import io.kelvin.protocol.proto.LocateTilesResponse;
+import io.kelvin.protocol.proto.NodeInfo;
 import io.kelvin.protocol.proto.PlaceTileRequest;
 import io.kelvin.protocol.proto.PlaceTileResponse;
 import io.kelvin.protocol.proto.RecoverSliceRequest;
@@ -72,6 +75,18 @@ public final class LeaderMethods {
   /** The last call of a storage or compute node's process, which names it. */
   public static final Method<BlobCopy, Empty> REPORT_STOP =
       new Method<>(213, "report_stop", BlobCopy.parser(), Empty.parser());
+
+  public static final Method<ListFinishedSlicesRequest, ListFinishedSlicesResponse>
+      LIST_FINISHED_SLICES =
+          new Method<>(
+              250,
+              "list_finished_slices",
+              ListFinishedSlicesRequest.parser(),
+              ListFinishedSlicesResponse.parser());
+
+  /** Has the node id and the process id of a compute node that is about to exit. */
+  public static final Method<NodeInfo, Empty> REPORT_OUT_OF_MEMORY =
+      new Method<>(251, "report_out_of_memory", NodeInfo.parser(), Empty.parser());
 
   /** Unlike the others, this is served by followers too. */
   public static final Method<Empty, GetCoordinatorsResponse> GET_COORDINATORS =

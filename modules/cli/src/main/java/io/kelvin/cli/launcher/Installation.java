@@ -11,6 +11,11 @@ import org.jspecify.annotations.Nullable;
 /** The JDK, jars and caches of this Kelvin, as the start script passes them. */
 public final class Installation {
   private static final String NODE_MAIN_CLASS = "io.kelvin.server.NodeMain";
+
+  /** The JVM passes this to a shell, with its process id for %p. */
+  private static final String OUT_OF_MEMORY_COMMAND =
+      "\"$KELVIN_JAVA\" -Xmx32m -XX:+UseSerialGC -XX:TieredStopAtLevel=1 --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow io.kelvin.server.OutOfMemoryReporter %p";
+
   private static final String HOME_PROPERTY = "kelvin.home";
 
   private Installation() {}
@@ -27,6 +32,8 @@ public final class Installation {
     return Map.of(
         "CLASSPATH",
         getNodeClassPath(),
+        "KELVIN_JAVA",
+        getJavaCommand(),
         "MALLOC_ARENA_MAX",
         "1",
         "MALLOC_MMAP_THRESHOLD_",
@@ -63,6 +70,9 @@ public final class Installation {
     // Shows in the process list which installation is in use, so that a build does not delete it.
     command.add("-D" + HOME_PROPERTY + "=" + System.getProperty(HOME_PROPERTY, ""));
     command.addAll(sizing.getOptions());
+    if (sizing.role() == Role.COMPUTE) {
+      command.add("-XX:OnOutOfMemoryError=" + OUT_OF_MEMORY_COMMAND);
+    }
     command.addAll(jvmOptions);
     String userOptions = System.getenv().getOrDefault("KELVIN_NODE_JAVA_OPTIONS", "");
     new Scanner(userOptions).tokens().forEach(command::add);

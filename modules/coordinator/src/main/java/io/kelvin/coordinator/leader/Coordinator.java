@@ -71,6 +71,12 @@ public final class Coordinator implements ReplicatedLog.Listener {
     register(
         LeaderMethods.REPORT_PROGRESS,
         (leader, request) -> leader.queries().reportProgress(request));
+    register(
+        LeaderMethods.LIST_FINISHED_SLICES,
+        (leader, request) -> leader.queries().listFinishedSlices(request));
+    register(
+        LeaderMethods.REPORT_OUT_OF_MEMORY,
+        (leader, request) -> leader.queries().recordOutOfMemory(request));
     register(LeaderMethods.FINISH_QUERY, LeaderServices::finishQuery);
     register(
         LeaderMethods.RECOVER_SLICE,

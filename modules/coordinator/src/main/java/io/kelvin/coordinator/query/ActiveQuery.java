@@ -7,7 +7,9 @@ import io.kelvin.protocol.proto.QueryRecord;
 import io.kelvin.protocol.proto.QuerySpec;
 import io.kelvin.protocol.proto.ReportProgressRequest;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -34,8 +36,22 @@ final class ActiveQuery {
   /** On the failure detector's clock: when the lack of any compute node began, or -1. */
   long withoutDriverSinceMillis = -1;
 
-  /** The nodes whose drivers failed since the query last advanced, in order. */
-  final List<String> failedDriverNodeIds = new ArrayList<>();
+  /** The processes whose drivers failed since the query last advanced, in order. */
+  final List<BlobCopy> failedDrivers = new ArrayList<>();
+
+  /** On the failure detector's clock: the present driver's start. */
+  long driverStartMillis;
+
+  final Map<String, MemoryFailures.Presence> presenceByNode = new HashMap<>();
+
+  /** The nodes that ran out of memory while the query was on them. */
+  final List<String> exhaustedNodeIds = new ArrayList<>();
+
+  /** The commit of the present driver's result, while it is in flight. */
+  @Nullable CompletableFuture<Void> finishCommit;
+
+  boolean isCheckpointing;
+  private double greatestProgress;
 
   /** Since when the nodes chosen for the driver have been unreachable, or -1 after a report. */
   long unreachableSinceMillis = -1;
@@ -68,6 +84,7 @@ final class ActiveQuery {
     epoch = record.getEpoch();
     driver = record.getDriver();
     lastReportMillis = reportMillis;
+    driverStartMillis = reportMillis;
     hasBeenGranted = record.hasShape();
     slices.setShape(record.getShape());
     slices.putSlices(record.getSlicesList());
@@ -86,6 +103,13 @@ final class ActiveQuery {
     return !isRecoveryFailing && (isRecomputation || !slices.getLostSlices().isEmpty());
   }
 
+  void recordPresence(String nodeId, long nowMillis) {
+    presenceByNode.merge(
+        nodeId,
+        new MemoryFailures.Presence(nowMillis, nowMillis),
+        (earlier, _) -> new MemoryFailures.Presence(earlier.firstMillis(), nowMillis));
+  }
+
   void applyReport(ReportProgressRequest report) {
     planQueuePosition = report.getPlanQueuePosition();
     unreachableSinceMillis = -1;
@@ -96,13 +120,17 @@ final class ActiveQuery {
     slices.putSlices(report.getFinishedSlicesList());
     hasFullReport |= report.getIsFullReport();
     progress = Double.isFinite(report.getProgress()) ? Math.clamp(report.getProgress(), 0, 1) : 0;
+    if (progress > greatestProgress) {
+      greatestProgress = progress;
+      failedDrivers.clear();
+    }
     waitReason = report.getWaitReason();
     strategy = report.getStrategy().isEmpty() ? strategy : report.getStrategy();
     statsJson = report.getStatsJson().isEmpty() ? statsJson : report.getStatsJson();
     planJson = report.getPlanJson().isEmpty() ? planJson : report.getPlanJson();
     if (slices.getLastSequence() != previousSequence) {
       if (report.getFinishedSlicesCount() > 0) {
-        failedDriverNodeIds.clear();
+        failedDrivers.clear();
       }
       wakeWatchers(sliceWatchers);
     }

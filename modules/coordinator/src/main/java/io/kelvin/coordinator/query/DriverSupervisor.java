@@ -36,6 +36,13 @@ final class DriverSupervisor {
 
   static final long NO_NODE_TIMEOUT_MILLIS = 15_000;
   static final int MAX_FAILED_DRIVER_COUNT = 10;
+
+  /** A driver holds these before its plan has memory. */
+  private static final int MAX_SENT_SLICE_COUNT = 32;
+
+  /** A driver that has waited in a queue for this long shows that its query stalls no driver. */
+  private static final long MIN_HEALTHY_WAIT_MILLIS = 10_000;
+
   private static final long CALL_TIMEOUT_MILLIS = 30_000;
   private static final long PENDING_CHOICE_TIMEOUT_MILLIS = 2_000;
 
@@ -133,7 +140,11 @@ final class DriverSupervisor {
             .setEpoch(epoch)
             .setIncarnation(node.getIncarnation())
             .setSilentNodeId(silentNodeId);
-    if (query.slices.hasShape()) {
+    query.recordPresence(node.getId(), term.getMillis());
+    request.setIsRecomputation(query.isRecomputation);
+    if (query.slices.getSliceCount() > MAX_SENT_SLICE_COUNT) {
+      request.setShape(query.slices.getShape()).setMustListSlices(true);
+    } else if (query.slices.hasShape()) {
       request.setShape(query.slices.getShape());
       query.slices.getSlicesAfter(0).stream()
           .filter(slice -> !query.slices.isLost(slice.getSlice()))
@@ -164,7 +175,7 @@ final class DriverSupervisor {
       // Each failure lengthens the timeout, in case the query itself stalls its drivers.
       long timeoutMillis =
           (isNodeSilent(query) ? SILENT_NODE_TIMEOUT_MILLIS : SILENCE_TIMEOUT_MILLIS)
-                  * (1 + query.failedDriverNodeIds.size())
+                  * (1 + Math.min(query.failedDrivers.size(), MAX_FAILED_DRIVER_COUNT))
               + detector.getExtensionMillis();
       long silenceMillis = detector.getObservedMillis() - query.lastReportMillis;
       if (findDriverNode(query) == null) {
@@ -174,6 +185,12 @@ final class DriverSupervisor {
         replaceDriver(query, "it sent no report for " + silenceMillis + " ms", true);
       } else {
         query.withoutDriverSinceMillis = -1;
+        boolean isQueued =
+            query.planQueuePosition > 0 || admission.getQueueStatus(query.getId()) != null;
+        if (isQueued
+            && query.lastReportMillis - query.driverStartMillis > MIN_HEALTHY_WAIT_MILLIS) {
+          query.failedDrivers.clear();
+        }
       }
     }
   }
@@ -190,12 +207,22 @@ final class DriverSupervisor {
   }
 
   private @Nullable Node findDriverNode(ActiveQuery query) {
-    Node node = membership.findNode(query.driver.getNodeId());
+    return findProcessNode(query.driver);
+  }
+
+  private @Nullable Node findProcessNode(BlobCopy process) {
+    Node node = membership.findNode(process.getNodeId());
     return node != null
             && node.isLiveOrPresumed()
-            && node.getIncarnation() == query.driver.getIncarnation()
+            && node.getIncarnation() == process.getIncarnation()
         ? node
         : null;
+  }
+
+  /** Only such a failure can be the query's own fault; see also {@link MemoryFailures}. */
+  private boolean hasOutlivedDriver(BlobCopy process) {
+    Node node = findProcessNode(process);
+    return node != null && !membership.isLate(node);
   }
 
   private void handleStartFailure(ActiveQuery query, KelvinException error) {
@@ -227,14 +254,18 @@ final class DriverSupervisor {
     return nowMillis - query.unreachableSinceMillis > NO_NODE_TIMEOUT_MILLIS;
   }
 
-  /** {@code isCounted} says whether the failure counts towards {@link #MAX_FAILED_DRIVER_COUNT}. */
+  /**
+   * {@code isCounted} says whether the failure counts towards {@link #MAX_FAILED_DRIVER_COUNT}
+   * while the driver's process lives.
+   */
   private void replaceDriver(ActiveQuery query, String reason, boolean isCounted) {
     if (query.isReplacingDriver || query.isEnding || query.hasEnded || term.hasEnded()) {
       return;
     }
     String oldNodeId = query.driver.getNodeId();
     failureMillisByNode.put(oldNodeId, term.getMillis());
-    List<String> avoidedNodeIds = new ArrayList<>(query.failedDriverNodeIds);
+    List<String> avoidedNodeIds =
+        new ArrayList<>(query.failedDrivers.stream().map(BlobCopy::getNodeId).toList());
     avoidedNodeIds.add(oldNodeId);
     Node node = chooseNode(avoidedNodeIds);
     if (node == null) {
@@ -243,12 +274,17 @@ final class DriverSupervisor {
     }
     query.withoutDriverSinceMillis = -1;
     if (isCounted) {
-      query.failedDriverNodeIds.add(oldNodeId);
+      query.failedDrivers.add(query.driver);
     }
-    if (query.failedDriverNodeIds.size() >= MAX_FAILED_DRIVER_COUNT) {
+    List<String> failedNodeIds =
+        query.failedDrivers.stream()
+            .filter(this::hasOutlivedDriver)
+            .map(BlobCopy::getNodeId)
+            .toList();
+    if (failedNodeIds.size() >= MAX_FAILED_DRIVER_COUNT) {
       String message =
-          "the query's driver failed on nodes %s without finishing a slice; the last one because %s"
-              .formatted(query.failedDriverNodeIds, reason);
+          "the query's driver failed on the live nodes %s without any progress; the last one because %s"
+              .formatted(failedNodeIds, reason);
       failureHandler.accept(query, new KelvinException(ErrorCode.INSUFFICIENT_NODES, message));
       return;
     }
@@ -301,6 +337,7 @@ final class DriverSupervisor {
     query.driver = record.getDriver();
     query.hasFullReport = false;
     query.lastReportMillis = membership.getDetector().getObservedMillis();
+    query.driverStartMillis = query.lastReportMillis;
     startDriver(query, silentNodeId);
   }
 }

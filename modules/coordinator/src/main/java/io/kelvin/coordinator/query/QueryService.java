@@ -22,6 +22,8 @@ import io.kelvin.protocol.proto.CommandResult;
 import io.kelvin.protocol.proto.Empty;
 import io.kelvin.protocol.proto.ExplainResponse;
 import io.kelvin.protocol.proto.FinishQueryRequest;
+import io.kelvin.protocol.proto.ListFinishedSlicesRequest;
+import io.kelvin.protocol.proto.ListFinishedSlicesResponse;
 import io.kelvin.protocol.proto.NodeInfo;
 import io.kelvin.protocol.proto.QueryPhase;
 import io.kelvin.protocol.proto.QueryRecord;
@@ -33,10 +35,12 @@ import io.kelvin.protocol.proto.ReserveMemoryRequest;
 import io.kelvin.protocol.proto.ReserveMemoryResponse;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -58,6 +62,7 @@ public final class QueryService {
   private final QueryTable table;
   private final DriverSupervisor drivers;
   private final SliceRecovery recovery;
+  private final MemoryFailures memoryFailures;
 
   /** The user of each acceptance whose commit is in flight. */
   private final List<String> acceptingUsers = new ArrayList<>();
@@ -72,6 +77,8 @@ public final class QueryService {
     drivers =
         new DriverSupervisor(
             term, membership, admission, table.getActiveQueries(), this::failQuery);
+    memoryFailures =
+        new MemoryFailures(term, membership, table.getActiveQueries(), this::failQuery);
     recovery = new SliceRecovery(term, membership, table, drivers, this::failQuery);
     for (QueryRecord record : term.getCatalog().getActiveQueries()) {
       table.addQuery(new ActiveQuery(record, getObservedMillis() + FAILOVER_GRACE_MILLIS));
@@ -165,6 +172,9 @@ public final class QueryService {
         .thenApply(
             grant -> {
               query.hasBeenGranted |= grant.getNodesCount() > 0;
+              grant
+                  .getNodesList()
+                  .forEach(node -> query.recordPresence(node.getNodeId(), term.getMillis()));
               return grant;
             });
   }
@@ -177,6 +187,7 @@ public final class QueryService {
     if (!report.getMissesResponses()) {
       query.lastReportMillis = getObservedMillis();
     }
+    query.recordPresence(query.driver.getNodeId(), term.getMillis());
     query.applyReport(report);
     return CompletableFuture.completedFuture(
         ReportProgressResponse.newBuilder()
@@ -187,7 +198,41 @@ public final class QueryService {
   }
 
   public CompletableFuture<Empty> finishQuery(FinishQueryRequest request) {
-    return commitEnd(request, false).thenApply(_ -> Empty.getDefaultInstance());
+    ActiveQuery query = table.findActiveQuery(request.getQueryId());
+    CompletableFuture<Void> commit;
+    if (query == null || query.epoch != request.getEpoch()) {
+      // A repeated call must not stage the slices of a published result again.
+      boolean hasEnded = term.getCatalog().findQuery(request.getQueryId()).filter(record -> record.getPhase() != QueryPhase.QUERY_PHASE_ACTIVE).isPresent();
+      commit = commitEnd(hasEnded ? request.toBuilder().clearSlices().build() : request, false);
+    } else {
+      // A driver repeats the call if the commits of a large result outlast its timeout.
+      if (query.finishCommit == null || query.finishCommit.isDone()) {
+        query.finishCommit = commitEnd(request, false);
+      }
+      commit = query.finishCommit;
+    }
+    return commit.thenApply(_ -> Empty.getDefaultInstance());
+  }
+
+  public CompletableFuture<ListFinishedSlicesResponse> listFinishedSlices(
+      ListFinishedSlicesRequest request) {
+    ActiveQuery query = table.findActiveQuery(request.getQueryId());
+    if (query == null || query.epoch != request.getEpoch()) {
+      return rejectDriver(request.getQueryId(), request.getEpoch());
+    }
+    boolean isSamePlan = query.slices.getShape().getPlanHash() == request.getPlanHash();
+    ListFinishedSlicesResponse.Builder response = ListFinishedSlicesResponse.newBuilder();
+    IntStream.range(request.getFirstSlice(), request.getFirstSlice() + request.getSliceCount())
+        .filter(index -> isSamePlan && !query.slices.isLost(index))
+        .mapToObj(query.slices::findSlice)
+        .filter(Objects::nonNull)
+        .forEach(response::addSlices);
+    return CompletableFuture.completedFuture(response.build());
+  }
+
+  public CompletableFuture<Empty> recordOutOfMemory(NodeInfo process) {
+    memoryFailures.recordFailure(process);
+    return CompletableFuture.completedFuture(Empty.getDefaultInstance());
   }
 
   /** Applies a heartbeat's reservations, and returns the ids of those whose query has ended. */
@@ -201,6 +246,7 @@ public final class QueryService {
         inactiveIds.add(reservation.getQueryId());
       } else if (!query.isEnding) {
         query.hasBeenGranted = true;
+        query.recordPresence(node.getId(), term.getMillis());
         heldReservations.add(reservation);
       }
     }
@@ -305,8 +351,12 @@ public final class QueryService {
     CompletableFuture<Void> commit =
         (query != null && query.isRecomputation && query.epoch == request.getEpoch()
                 ? recovery.commitEnd(request)
-                : term.submit(Command.newBuilder().setFinishQuery(request))
-                    .thenApply(CommandResult::getQuery))
+                : SliceCommits.stageSlices(
+                    term,
+                    request,
+                    last ->
+                        term.submit(Command.newBuilder().setFinishQuery(last))
+                            .thenApply(CommandResult::getQuery)))
             .thenAccept(record -> endQuery(record, stopsDriver));
     if (query != null && query.epoch == request.getEpoch() && !query.isReplacingDriver) {
       // The next query gets the memory without waiting for the commit.
@@ -362,22 +412,33 @@ public final class QueryService {
 
   /** Only a query that has had a grant is checkpointed, so a new leader knows that it runs. */
   private void checkpointQuery(ActiveQuery query) {
-    long sequence = query.slices.getLastSequence();
-    if (sequence == query.checkpointedSequence
+    if (query.slices.getLastSequence() == query.checkpointedSequence
+        || query.isCheckpointing
+        || query.hasEnded
         || !query.hasBeenGranted
         || query.isEnding
         || query.isReplacingDriver) {
       return;
     }
+    long sequence = query.slices.findBatchEnd(query.checkpointedSequence);
+    boolean isLastBatch = sequence == query.slices.getLastSequence();
     CheckpointQuery.Builder command =
         CheckpointQuery.newBuilder()
             .setQueryId(query.getId())
             .setEpoch(query.epoch)
             .setShape(query.slices.getShape())
-            .addAllSlices(query.slices.getSlicesAfter(query.checkpointedSequence));
+            .addAllSlices(query.slices.getSlicesBetween(query.checkpointedSequence, sequence));
+    query.isCheckpointing = true;
     // After a failure the next checkpoint has the same slices.
     term.submit(Command.newBuilder().setCheckpointQuery(command))
-        .thenRun(() -> query.checkpointedSequence = sequence);
+        .whenComplete((_, _) -> query.isCheckpointing = false)
+        .thenRun(
+            () -> {
+              query.checkpointedSequence = sequence;
+              if (!isLastBatch) {
+                checkpointQuery(query);
+              }
+            });
   }
 
   private Set<Long> getActivePlanHashes() {

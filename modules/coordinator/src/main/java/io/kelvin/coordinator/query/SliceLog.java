@@ -78,6 +78,29 @@ final class SliceLog {
     return lostSlices.values();
   }
 
+  int getSliceCount() {
+    return sequencesBySlice.size();
+  }
+
+  /** Returns the sequence up to which the slices after {@code sequence} fit in one log entry. */
+  long findBatchEnd(long sequence) {
+    NavigableMap<Long, SliceResult> later = slicesBySequence.tailMap(sequence, false);
+    int count = SliceCommits.countBatchSlices(later.values());
+    return later.keySet().stream()
+        .skip(count)
+        .findFirst()
+        .map(next -> next - 1)
+        .orElse(lastSequence);
+  }
+
+  /**
+   * Returns the slices whose last change is after {@code sequence}, and at most {@code
+   * endSequence}.
+   */
+  List<SliceResult> getSlicesBetween(long sequence, long endSequence) {
+    return List.copyOf(slicesBySequence.subMap(sequence, false, endSequence, true).values());
+  }
+
   /** Returns the slices that were added or changed after {@code sequence}. */
   List<SliceResult> getSlicesAfter(long sequence) {
     return List.copyOf(slicesBySequence.tailMap(sequence, false).values());

@@ -53,8 +53,14 @@ public final class SliceRecovery {
   /** A recomputation that no reader waits for is not repeated for this long if it did not help. */
   private static final long BACKGROUND_RETRY_DELAY_MILLIS = 120_000;
 
-  /** Clients are not told to wait for a slice that has been lost more often than this. */
+  /**
+   * Clients are not told to wait for a slice whose new pack was unreadable at once, on a node that
+   * had not failed, more often than this in a row.
+   */
   private static final int MAX_EXPECTED_LOSS_COUNT = 3;
+
+  /** A waiting reader reports an unreadable pack within this time. */
+  private static final long LOSS_REPORT_MILLIS = 60_000;
 
   /** No recomputation that no reader waits for starts while this many are in progress. */
   private static final int MAX_BACKGROUND_COUNT = 2;
@@ -71,6 +77,9 @@ public final class SliceRecovery {
     @Nullable QueryRecord replacedRecord;
 
     long lastUseMillis;
+
+    /** When a recomputation last started or was seen in progress. */
+    long lastRecomputationMillis;
 
     boolean isLostTooOften(SliceResult slice) {
       return lossCounts.getOrDefault(slice.getSlice(), 0) > MAX_EXPECTED_LOSS_COUNT;
@@ -106,6 +115,7 @@ public final class SliceRecovery {
     if (record == null || slice == null) {
       return completedFuture(describeUnknownBlob(blob));
     }
+    forgetOldLosses(record.getSpec().getQueryId());
     if (request.hasLostResult() && !slice.equals(request.getLostResult())) {
       return completedFuture(createResponse(slice));
     }
@@ -164,14 +174,7 @@ public final class SliceRecovery {
       if (earlier.getShape().getPlanHash() != request.getShape().getPlanHash()) {
         history.replacedRecord = earlier;
       }
-      CheckpointQuery.Builder command =
-          CheckpointQuery.newBuilder()
-              .setQueryId(queryId)
-              .setEpoch(request.getEpoch())
-              .setShape(request.getShape())
-              .addAllSlices(request.getSlicesList());
-      return term.submit(Command.newBuilder().setFinishRecomputation(command))
-          .thenApply(CommandResult::getQuery);
+      return SliceCommits.stageSlices(term, request, this::commitRecomputation);
     }
     LOG.warn(
         "query {}: the recomputation failed: {}",
@@ -181,6 +184,18 @@ public final class SliceRecovery {
     history.failure =
         new Failure(request.getErrorMessage(), isFinal, term.getMillis(), membership.getVersion());
     return term.yieldLoop().thenApply(_ -> table.getRecord(queryId));
+  }
+
+  private CompletableFuture<QueryRecord> commitRecomputation(FinishQueryRequest request) {
+    CheckpointQuery.Builder command =
+        CheckpointQuery.newBuilder()
+            .setQueryId(request.getQueryId())
+            .setEpoch(request.getEpoch())
+            .setShape(request.getShape())
+            .setStagedSliceCount(request.getStagedSliceCount())
+            .addAllSlices(request.getSlicesList());
+    return term.submit(Command.newBuilder().setFinishRecomputation(command))
+        .thenApply(CommandResult::getQuery);
   }
 
   /** Returns the query that recomputes the selected slices, or null if none can start now. */
@@ -193,7 +208,10 @@ public final class SliceRecovery {
       // A recomputation with another plan, as after an upgrade, replaces every slice anyway.
       if (query.slices.getShape().getPlanHash() == planHash) {
         // A query would never end if each new pack were as unreachable as the last.
-        markLostSlices(query, history, isLost.and(slice -> !history.isLostTooOften(slice)));
+        markLostSlices(
+            query,
+            history,
+            isLost.and(slice -> !history.isLostTooOften(slice) || haveHoldersFailed(slice)));
       }
       return query;
     }
@@ -217,6 +235,10 @@ public final class SliceRecovery {
       if (slice.getLength() > 0 && !query.slices.isLost(slice.getSlice()) && isLost.test(slice)) {
         query.slices.markLost(slice);
         indices.add(slice.getSlice());
+        history.lastRecomputationMillis = term.getMillis();
+        if (haveHoldersFailed(slice)) {
+          history.lossCounts.remove(slice.getSlice());
+        }
         query.isRecoveryFailing |=
             history.lossCounts.merge(slice.getSlice(), 1, Integer::sum) > MAX_EXPECTED_LOSS_COUNT;
       }
@@ -228,6 +250,18 @@ public final class SliceRecovery {
           query.isRecomputation ? "published" : "finished",
           indices);
     }
+  }
+
+  /** Returns whether every process that stored the pack has died, which explains its loss. */
+  private boolean haveHoldersFailed(SliceResult slice) {
+    return slice.getCopiesList().stream()
+        .allMatch(
+            copy -> {
+              Node node = membership.findNode(copy.getNodeId());
+              return node == null
+                  || node.getState() == Node.State.DEAD
+                  || node.getIncarnation() != copy.getIncarnation();
+            });
   }
 
   private RecoverSliceResponse describeOutcome(long queryId, BlobId blob, SliceResult lost) {
@@ -325,6 +359,19 @@ public final class SliceRecovery {
         : null;
   }
 
+  /** The last recomputation has helped if no reader has reported its packs since. */
+  private void forgetOldLosses(long queryId) {
+    History history = histories.get(queryId);
+    if (history != null
+        && term.getMillis() - history.lastRecomputationMillis > LOSS_REPORT_MILLIS) {
+      history.lossCounts.clear();
+      ActiveQuery query = table.findActiveQuery(queryId);
+      if (query != null) {
+        query.isRecoveryFailing = false;
+      }
+    }
+  }
+
   private History getHistory(long queryId) {
     History history = histories.computeIfAbsent(queryId, _ -> new History());
     history.lastUseMillis = term.getMillis();
@@ -335,6 +382,11 @@ public final class SliceRecovery {
     histories
         .values()
         .removeIf(history -> term.getMillis() - history.lastUseMillis > HISTORY_RETENTION_MILLIS);
+    for (ActiveQuery query : table.getActiveQueries()) {
+      if (query.isRecomputation || !query.slices.getLostSlices().isEmpty()) {
+        getHistory(query.getId()).lastRecomputationMillis = term.getMillis();
+      }
+    }
     for (ActiveQuery query : listRecomputations()) {
       if (!ResultCollector.isRetained(table.getRecord(query.getId()))) {
         failureHandler.accept(
