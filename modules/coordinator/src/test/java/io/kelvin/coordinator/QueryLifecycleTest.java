@@ -226,7 +226,12 @@ class QueryLifecycleTest {
     cluster.loop.runUntil(() -> cause.getRecord().getEpoch() == 2, 5_000);
     assertEquals("", cause.getRecord().getErrorCode());
 
-    reportOutOfMemory(cause.getDriverNode());
+    FakeNode second = cause.getDriverNode();
+    cluster.loop.runFor(500);
+    second.kill();
+    cluster.loop.runFor(5_000);
+    assertEquals(2, cause.getRecord().getEpoch());
+    reportOutOfMemory(second);
     cluster.loop.runFor(100);
     assertEquals("refused", cause.getRecord().getErrorCode());
     assertTrue(cause.getRecord().getErrorMessage().contains("ran out of memory"));

@@ -28,6 +28,9 @@ final class CoverageLedger {
   /** A later pass binds tasks without listing any. */
   private static final int BINDINGS_PER_COMPRESSION = 1 << 19;
 
+  /** A call for each partial of each slice would saturate the event loop on a large cluster. */
+  private static final int MAX_IMMEDIATE_RELEASE_COUNT = 2;
+
   private final QueryScope scope;
   private final Query query;
   private final Plan plan;
@@ -269,6 +272,8 @@ final class CoverageLedger {
 
   private Partial addPartial(SliceState slice, long id, Participant holder) {
     unmarkPending(slice);
+    // The partial may need the memory of released ones.
+    holder.channel.sendDeferredCommands();
     Partial partial = new Partial(slice, id, holder);
     slice.partials.add(partial);
     holder.partials.put(slice, partial);
@@ -277,8 +282,13 @@ final class CoverageLedger {
   }
 
   private static void sendRelease(Partial partial) {
-    partial.holder.channel.send(
-        ExecutorCommand.newBuilder().setReleasePartial(partial.createRef(partial.holder)).build());
+    ExecutorCommand command =
+        ExecutorCommand.newBuilder().setReleasePartial(partial.createRef(partial.holder)).build();
+    if (partial.slice.partials.size() > MAX_IMMEDIATE_RELEASE_COUNT) {
+      partial.holder.channel.deferCommand(command);
+    } else {
+      partial.holder.channel.send(command);
+    }
   }
 
   private boolean removeMissing(int task, SliceState slice) {

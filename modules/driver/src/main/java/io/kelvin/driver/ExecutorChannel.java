@@ -35,6 +35,7 @@ final class ExecutorChannel {
   private final long sessionId;
   private final Timeouts timeouts;
   private final List<ExecutorCommand> unacknowledgedCommands = new ArrayList<>();
+  private final List<ExecutorCommand> deferredCommands = new ArrayList<>();
   private BiConsumer<List<AttemptReport>, SyncResponse> onResponse = (reports, response) -> {};
   private Consumer<String> onFailure = reason -> {};
   private long firstCommandIndex;
@@ -64,8 +65,26 @@ final class ExecutorChannel {
 
   /** Sends the command, together with the others of the present event. */
   void send(ExecutorCommand command) {
+    sendDeferredCommands();
     unacknowledgedCommands.add(command);
     scheduleFlush();
+  }
+
+  /** Sends the command with the next one, or with the next poll. */
+  void deferCommand(ExecutorCommand command) {
+    deferredCommands.add(command);
+  }
+
+  void sendDeferredCommands() {
+    if (!deferredCommands.isEmpty()) {
+      takeDeferredCommands();
+      scheduleFlush();
+    }
+  }
+
+  private void takeDeferredCommands() {
+    unacknowledgedCommands.addAll(deferredCommands);
+    deferredCommands.clear();
   }
 
   long getLastResponseMillis() {
@@ -103,6 +122,9 @@ final class ExecutorChannel {
 
   private void flush() {
     isFlushScheduled = false;
+    if (outstandingCount == 0) {
+      takeDeferredCommands();
+    }
     long endIndex = firstCommandIndex + unacknowledgedCommands.size();
     if (isClosed || (outstandingCount > 0 && nextUnsentIndex == endIndex)) {
       return;

@@ -15,6 +15,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The leader's soft state of a query that is queued or running, or that recomputes lost slices. */
 final class ActiveQuery {
+  /**
+   * @param millis when the driver was replaced
+   */
+  record FailedDriver(BlobCopy process, long millis) {
+    String getNodeId() {
+      return process.getNodeId();
+    }
+  }
+
   final QuerySpec spec;
   final SliceLog slices = new SliceLog();
 
@@ -37,7 +46,7 @@ final class ActiveQuery {
   long withoutDriverSinceMillis = -1;
 
   /** The processes whose drivers failed since the query last advanced, in order. */
-  final List<BlobCopy> failedDrivers = new ArrayList<>();
+  final List<FailedDriver> failedDrivers = new ArrayList<>();
 
   /** On the failure detector's clock: the present driver's start. */
   long driverStartMillis;

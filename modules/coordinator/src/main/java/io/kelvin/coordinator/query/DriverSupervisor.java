@@ -4,6 +4,7 @@ import io.kelvin.coordinator.admission.Admission;
 import io.kelvin.coordinator.membership.FailureDetector;
 import io.kelvin.coordinator.membership.Membership;
 import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.query.ActiveQuery.FailedDriver;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
@@ -43,6 +44,7 @@ final class DriverSupervisor {
   /** A driver that has waited in a queue for this long shows that its query stalls no driver. */
   private static final long MIN_HEALTHY_WAIT_MILLIS = 10_000;
 
+  private static final long MEMORY_REPORT_TIMEOUT_MILLIS = 10_000;
   private static final long CALL_TIMEOUT_MILLIS = 30_000;
   private static final long PENDING_CHOICE_TIMEOUT_MILLIS = 2_000;
 
@@ -178,6 +180,9 @@ final class DriverSupervisor {
                   * (1 + Math.min(query.failedDrivers.size(), MAX_FAILED_DRIVER_COUNT))
               + detector.getExtensionMillis();
       long silenceMillis = detector.getObservedMillis() - query.lastReportMillis;
+      if (isAwaitingMemoryReport(query, silenceMillis)) {
+        continue;
+      }
       if (findDriverNode(query) == null) {
         Node node = membership.findNode(query.driver.getNodeId());
         replaceDriver(query, "its node died or restarted", node == null || !node.hasStopped());
@@ -207,22 +212,27 @@ final class DriverSupervisor {
   }
 
   private @Nullable Node findDriverNode(ActiveQuery query) {
-    return findProcessNode(query.driver);
-  }
-
-  private @Nullable Node findProcessNode(BlobCopy process) {
-    Node node = membership.findNode(process.getNodeId());
+    Node node = membership.findNode(query.driver.getNodeId());
     return node != null
             && node.isLiveOrPresumed()
-            && node.getIncarnation() == process.getIncarnation()
+            && node.getIncarnation() == query.driver.getIncarnation()
         ? node
         : null;
   }
 
   /** Only such a failure can be the query's own fault; see also {@link MemoryFailures}. */
-  private boolean hasOutlivedDriver(BlobCopy process) {
-    Node node = findProcessNode(process);
-    return node != null && !membership.isLate(node);
+  private boolean hasProcessSurvived(FailedDriver driver) {
+    Node node = membership.findNode(driver.getNodeId());
+    return node != null
+        && node.getIncarnation() == driver.process().getIncarnation()
+        && (node.isLiveOrPresumed() || node.getHeartbeatMillis() > driver.millis());
+  }
+
+  /** The report of a second node that has run out of memory would spare a third. */
+  private boolean isAwaitingMemoryReport(ActiveQuery query, long silenceMillis) {
+    return !query.exhaustedNodeIds.isEmpty()
+        && !query.exhaustedNodeIds.contains(query.driver.getNodeId())
+        && silenceMillis < MEMORY_REPORT_TIMEOUT_MILLIS;
   }
 
   private void handleStartFailure(ActiveQuery query, KelvinException error) {
@@ -265,7 +275,7 @@ final class DriverSupervisor {
     String oldNodeId = query.driver.getNodeId();
     failureMillisByNode.put(oldNodeId, term.getMillis());
     List<String> avoidedNodeIds =
-        new ArrayList<>(query.failedDrivers.stream().map(BlobCopy::getNodeId).toList());
+        new ArrayList<>(query.failedDrivers.stream().map(FailedDriver::getNodeId).toList());
     avoidedNodeIds.add(oldNodeId);
     Node node = chooseNode(avoidedNodeIds);
     if (node == null) {
@@ -274,12 +284,12 @@ final class DriverSupervisor {
     }
     query.withoutDriverSinceMillis = -1;
     if (isCounted) {
-      query.failedDrivers.add(query.driver);
+      query.failedDrivers.add(new FailedDriver(query.driver, term.getMillis()));
     }
     List<String> failedNodeIds =
         query.failedDrivers.stream()
-            .filter(this::hasOutlivedDriver)
-            .map(BlobCopy::getNodeId)
+            .filter(this::hasProcessSurvived)
+            .map(FailedDriver::getNodeId)
             .toList();
     if (failedNodeIds.size() >= MAX_FAILED_DRIVER_COUNT) {
       String message =

@@ -202,7 +202,11 @@ public final class QueryService {
     CompletableFuture<Void> commit;
     if (query == null || query.epoch != request.getEpoch()) {
       // A repeated call must not stage the slices of a published result again.
-      boolean hasEnded = term.getCatalog().findQuery(request.getQueryId()).filter(record -> record.getPhase() != QueryPhase.QUERY_PHASE_ACTIVE).isPresent();
+      boolean hasEnded =
+          term.getCatalog()
+              .findQuery(request.getQueryId())
+              .filter(record -> record.getPhase() != QueryPhase.QUERY_PHASE_ACTIVE)
+              .isPresent();
       commit = commitEnd(hasEnded ? request.toBuilder().clearSlices().build() : request, false);
     } else {
       // A driver repeats the call if the commits of a large result outlast its timeout.

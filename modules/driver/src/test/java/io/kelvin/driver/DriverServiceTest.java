@@ -1,0 +1,89 @@
+package io.kelvin.driver;
+
+import static io.kelvin.driver.StubCluster.createSpec;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.kelvin.protocol.DriverMethods;
+import io.kelvin.protocol.proto.ExplainResponse;
+import io.kelvin.protocol.proto.StopDriverRequest;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class DriverServiceTest {
+  @Test
+  void usersPlanningDoesNotDelayAnother() {
+    StubCluster cluster = new StubCluster(2, 10);
+    cluster.holdsJobs = true;
+    IntStream.range(1, 20).forEach(id -> cluster.startDriver(createSpec(id, "ada", 1, "")));
+    assertEquals(2, cluster.heldJobs.size());
+
+    cluster.holdsJobs = false;
+    cluster.startDriver(createSpec(20, "grace", 1, ""));
+    cluster.loop.runUntil(() -> cluster.endsByQuery.containsKey(20L), 5_000);
+    assertEquals("", cluster.endsByQuery.get(20L).getErrorMessage());
+  }
+
+  @Test
+  void plannerOfAStoppedDriverTakesNoFurtherMemory() {
+    StubCluster cluster = new StubCluster(2, 10);
+    cluster.holdsJobs = true;
+    cluster.startDriver(createSpec(1, "ada", 0.002, ""));
+    var _ =
+        cluster.callDriverNode(
+            DriverMethods.STOP_DRIVER,
+            StopDriverRequest.newBuilder().setQueryId(1).setEpoch(1).build());
+    cluster.loop.runFor(10);
+
+    cluster.heldJobs.remove().run();
+    assertEquals(192 << 20, cluster.accumulators.getFreeBytes());
+  }
+
+  @Test
+  void explanationsWaitForMemoryAndReturnIt() {
+    StubCluster cluster = new StubCluster(2, 1);
+    assertTrue(cluster.accumulators.tryBorrowBytes(192 << 20));
+    List<CompletableFuture<ExplainResponse>> large =
+        IntStream.range(1, 4)
+            .mapToObj(
+                id ->
+                    cluster.callDriverNode(DriverMethods.EXPLAIN, createSpec(id, "ada", 0.003, "")))
+            .toList();
+    CompletableFuture<ExplainResponse> small =
+        cluster.callDriverNode(DriverMethods.EXPLAIN, createSpec(4, "ada", 1, ""));
+    cluster.loop.runFor(1_000);
+    assertTrue(small.isDone() && !small.isCompletedExceptionally());
+    assertFalse(large.stream().anyMatch(CompletableFuture::isDone));
+
+    cluster.accumulators.returnBytes(192 << 20);
+    cluster.loop.runFor(1_000);
+    assertTrue(large.stream().allMatch(explanation -> explanation.state() == Future.State.SUCCESS));
+    assertEquals(192 << 20, cluster.accumulators.getFreeBytes());
+  }
+
+  @Test
+  void denseReplicasCostNoMessagePerSliceAndNode() {
+    int nodeCount = 200;
+    StubCluster cluster = new StubCluster(nodeCount, 2000);
+    cluster.startDriver(
+        createSpec(
+            1,
+            "ada",
+            0.075,
+            """
+            , "strategy": "replicated", "disabled_optimizations":
+            ["sparse_replicas", "equal_work_slices", "task_locality", "work_stealing", "combining"]
+            """));
+    cluster.loop.runUntil(() -> cluster.endsByQuery.containsKey(1L), 120_000);
+
+    assertEquals("", cluster.endsByQuery.get(1L).getErrorMessage());
+    int sliceCount = cluster.endsByQuery.get(1L).getSlicesCount();
+    assertTrue(
+        cluster.syncCount < sliceCount * nodeCount / 5,
+        cluster.syncCount + " calls for " + sliceCount + " slices");
+  }
+}

@@ -1,0 +1,247 @@
+package io.kelvin.driver;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.protobuf.MessageLite;
+import io.kelvin.core.Bounds;
+import io.kelvin.fakes.FakeLoop;
+import io.kelvin.fakes.FakeNetwork;
+import io.kelvin.protocol.DriverMethods;
+import io.kelvin.protocol.ExecutorMethods;
+import io.kelvin.protocol.Leader;
+import io.kelvin.protocol.LeaderMethods;
+import io.kelvin.protocol.PackedBox;
+import io.kelvin.protocol.proto.AttemptReport;
+import io.kelvin.protocol.proto.Empty;
+import io.kelvin.protocol.proto.ExecutorCommand;
+import io.kelvin.protocol.proto.FinishQueryRequest;
+import io.kelvin.protocol.proto.GetMembersResponse;
+import io.kelvin.protocol.proto.Member;
+import io.kelvin.protocol.proto.NodeInfo;
+import io.kelvin.protocol.proto.NodeRole;
+import io.kelvin.protocol.proto.OpenQueryResponse;
+import io.kelvin.protocol.proto.QuerySpec;
+import io.kelvin.protocol.proto.ReportProgressResponse;
+import io.kelvin.protocol.proto.ReserveMemoryResponse;
+import io.kelvin.protocol.proto.SliceResult;
+import io.kelvin.protocol.proto.StartDriverRequest;
+import io.kelvin.protocol.proto.SyncRequest;
+import io.kelvin.protocol.proto.SyncResponse;
+import io.kelvin.protocol.proto.TilePage;
+import io.kelvin.protocol.proto.VariableInfo;
+import io.kelvin.transport.Method;
+import io.kelvin.transport.Transport;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** A real driver service on the first of some nodes, whose leader and executors are stubs. */
+final class StubCluster implements Leader {
+  private static final long MAX_ATTEMPT_MILLIS = 200;
+
+  /** Completes one attempt at a time. */
+  private final class StubExecutor {
+    final List<AttemptReport> reports = new ArrayList<>();
+    CompletableFuture<SyncResponse> poll = new CompletableFuture<>();
+    long commandCount;
+    int acknowledgedCount;
+    long busyUntilMillis;
+
+    CompletableFuture<SyncResponse> sync(SyncRequest request) {
+      syncCount++;
+      acknowledgedCount = (int) request.getNextReportIndex();
+      answerPoll(poll);
+      request.getCommandsList().stream()
+          .skip(commandCount - request.getFirstCommandIndex())
+          .forEach(this::runCommand);
+      CompletableFuture<SyncResponse> response = new CompletableFuture<>();
+      poll = response;
+      loop.schedule(request.getWaitMillis(), () -> answerPoll(response));
+      return response;
+    }
+
+    void runCommand(ExecutorCommand command) {
+      commandCount++;
+      AttemptReport.Builder report = AttemptReport.newBuilder();
+      if (command.hasRunTask()) {
+        report.setAttemptId(command.getRunTask().getAttemptId());
+        command
+            .getRunTask()
+            .getBindingsList()
+            .forEach(binding -> report.addAppliedSlices(binding.getSlice()));
+      } else if (command.hasFinishSlice()) {
+        report
+            .setAttemptId(command.getFinishSlice().getAttemptId())
+            .setResult(SliceResult.newBuilder().setSlice(command.getFinishSlice().getSlice()));
+      } else {
+        return;
+      }
+      busyUntilMillis =
+          Math.max(busyUntilMillis, loop.getMillis()) + random.nextLong(1, MAX_ATTEMPT_MILLIS);
+      loop.schedule(
+          busyUntilMillis - loop.getMillis(),
+          () -> {
+            reports.add(report.build());
+            answerPoll(poll);
+          });
+    }
+
+    void answerPoll(CompletableFuture<SyncResponse> response) {
+      response.complete(
+          SyncResponse.newBuilder()
+              .setNextCommandIndex(commandCount)
+              .setFirstReportIndex(acknowledgedCount)
+              .addAllReports(reports.subList(acknowledgedCount, reports.size()))
+              .build());
+    }
+  }
+
+  final FakeLoop loop = new FakeLoop();
+  final FakeMemoryLender accumulators = new FakeMemoryLender(192 << 20);
+
+  /** While this is set, the planner's jobs are added to {@link #heldJobs} instead of being run. */
+  boolean holdsJobs;
+
+  final Queue<Runnable> heldJobs = new ArrayDeque<>();
+  final Map<Long, FinishQueryRequest> endsByQuery = new HashMap<>();
+
+  int syncCount;
+
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final List<NodeInfo> nodes;
+  private final TilePage page;
+  private final Transport client;
+
+  /** Each tile has 65,536 readings from the whole globe. */
+  StubCluster(int nodeCount, int tileCount) {
+    FakeNetwork network = new FakeNetwork(loop);
+    client = network.connect("client", loop);
+    nodes = IntStream.range(0, nodeCount).mapToObj(StubCluster::createNode).toList();
+    page = createPage(tileCount);
+    for (NodeInfo node : nodes) {
+      Transport transport = network.connect(node.getAddress(), loop);
+      Map<Long, StubExecutor> executors = new HashMap<>();
+      transport.register(
+          ExecutorMethods.OPEN_QUERY,
+          loop,
+          request ->
+              completedFuture(
+                  OpenQueryResponse.newBuilder().setDenseBytes(request.getDenseBytes()).build()));
+      transport.register(
+          ExecutorMethods.SYNC,
+          loop,
+          request ->
+              executors
+                  .computeIfAbsent(request.getQueryId(), _ -> new StubExecutor())
+                  .sync(request));
+      if (node.equals(nodes.getFirst())) {
+        var _ =
+            new DriverService(
+                new DriverContext(node, loop, transport, this, this::runJob, accumulators, random));
+      }
+    }
+  }
+
+  /** Returns a global mean, with further JSON members {@code keys}. */
+  static QuerySpec createSpec(long queryId, String user, double resolution, String keys) {
+    return QuerySpec.newBuilder()
+        .setQueryId(queryId)
+        .setUser(user)
+        .setDatasetReadingCount(1 << 30)
+        .addVariables(
+            VariableInfo.newBuilder()
+                .setName("sst")
+                .setMin(-300)
+                .setMax(300)
+                .setLowestBitExponent(-15)
+                .setIsFloat32(true))
+        .setQueryJson(
+            """
+            {"dataset": "d", "bbox": [-180, -90, 180, 90], "grid": {"resolution": %s},
+             "aggregates": {"a": {"op": "mean", "value": "sst"}}%s}
+            """
+                .formatted(resolution, keys))
+        .build();
+  }
+
+  <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callDriverNode(
+      Method<Q, R> method, Q request) {
+    return client.call(nodes.getFirst().getAddress(), method, request, 30_000);
+  }
+
+  void startDriver(QuerySpec spec) {
+    var _ =
+        callDriverNode(
+            DriverMethods.START_DRIVER,
+            StartDriverRequest.newBuilder().setSpec(spec).setEpoch(1).build());
+    loop.runFor(10);
+  }
+
+  @Override
+  @SuppressWarnings("unchecked") // Each method gets its own type of response.
+  public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
+      Method<Q, R> method, Q request, long timeoutMillis) {
+    return CompletableFuture.supplyAsync(() -> (R) createResponse(method, request), loop);
+  }
+
+  private MessageLite createResponse(Method<?, ?> method, MessageLite request) {
+    if (method.equals(LeaderMethods.GET_MEMBERS)) {
+      GetMembersResponse.Builder response = GetMembersResponse.newBuilder().setVersion(1);
+      nodes.forEach(node -> response.addMembers(Member.newBuilder().setInfo(node).setIsLive(true)));
+      return response.build();
+    } else if (method.equals(LeaderMethods.LIST_TILES)) {
+      return page;
+    } else if (method.equals(LeaderMethods.RESERVE_MEMORY)) {
+      return ReserveMemoryResponse.newBuilder()
+          .addAllNodes(nodes)
+          .setBytesPerNode(192 << 20)
+          .build();
+    } else if (request instanceof FinishQueryRequest finish) {
+      endsByQuery.put(finish.getQueryId(), finish);
+      return Empty.getDefaultInstance();
+    }
+    return ReportProgressResponse.getDefaultInstance();
+  }
+
+  private void runJob(Runnable job) {
+    if (holdsJobs) {
+      heldJobs.add(job);
+    } else {
+      loop.execute(job);
+    }
+  }
+
+  private static NodeInfo createNode(int index) {
+    return NodeInfo.newBuilder()
+        .setNodeId("node-" + index)
+        .setAddress("node-" + index)
+        .setHost("host-" + index)
+        .setRole(NodeRole.NODE_ROLE_COMPUTE)
+        .setCoreCount(1)
+        .setMemoryBudgetBytes(256 << 20)
+        .build();
+  }
+
+  private static TilePage createPage(int tileCount) {
+    TilePage.Builder page = TilePage.newBuilder().setPageCount(1);
+    for (int tile = 0; tile < tileCount; tile++) {
+      page.addBlobIds(tile + 1)
+          .addIndexLengths(1000)
+          .addReplicaCounts(0)
+          .addSectionCounts(1)
+          .addBoxes(PackedBox.pack(new Bounds(-180, -90, 180, 90, 0, 0)))
+          .addMinTimeMillis(0)
+          .addMaxTimeMillis(0)
+          .addFirstChunks(0)
+          .addChunkCounts(4)
+          .addReadingCounts(65_536);
+    }
+    return page.build();
+  }
+}
