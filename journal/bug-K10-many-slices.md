@@ -1,7 +1,10 @@
-# K10: many slices (open)
+# K10: a result of 180,000 slices exceeds a Raft entry
 
 - **Found by** an earlier independent check (a model).
-- **How it shows.** A result of about 180,000 slices, such as a 41 GB median on nodes of 1 GiB, fails at its end as `insufficient_nodes`.
-- **Cause.** Its final commit exceeds the limit of 6 MiB on a Raft entry.
-- **Fix.** None has been tried.
-- **Test.** `tests/known_bugs/scripts/k10_*.py`, which is expected to fail. CI skips it for its length, and it has not been run to its end.
+- **How it showed.** A 41 GB median on nodes of 1 GiB failed at its end as `insufficient_nodes`.
+- **Cause.** Its final commit listed all slices, and exceeded the limit of 6 MiB on a Raft entry. A checkpoint after an election, and the end of a recomputation, could too.
+- **Fix.** The leader commits at most 1 MiB of slices at a time (`SliceCommits`). Checkpoints follow each other until none is left. A result's first batches are staged in the
+  query's record, and the last commit publishes them all, so readers never see a part. A driver that inherits over 32 slices lists them in pages once its plan has memory.
+- **Cost.** A new catalog command, `stage_slices`; old logs replay as before. A driver still sends all slices in one message, of at most 64 MiB. That is about a million, and
+  a query has at most 2,097,152 blocks, usually four to a slice.
+- **Test.** `ManySlicesTest`.

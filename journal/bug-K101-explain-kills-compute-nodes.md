@@ -6,8 +6,7 @@
 - **Fix.** An explanation gets the same checks, other than that of a forced strategy, which it explains.
 - **Failed attempt.** A node also explained one query at a time, because `PlanMemory` does not count those plans. One slow explanation, and its
   client's repeats, then delayed those of every other user by 15 to 30 s. That was worse than the burst that it guarded against, and is undone.
-- **Not covered.** A query that passes these checks, and whose plan still exceeds the heap, is K102; it can be explained or submitted. With a forced
-  strategy its submission is refused, but its explanation is still planned.
+- **The rest.** An explanation now reserves its plan's memory like a driver, waits for it, or is refused (K102, K35). Each user has planner threads of their own (K103).
 - **Cost.** An explanation builds the accumulator layout on the leader.
 - **Test.** `HttpApiTest.queryThatFitsUnderNoStrategyIsNotExplained`.
 - **Rerun.** `limits/01` passes.

@@ -1,7 +1,15 @@
-# K36: ten lost drivers (open)
+# K36: ten crashes fail a query, and one query can end node after node
 
 - **Found by** an earlier independent check (a model).
-- **How it shows.** A query fails after ten lost drivers in a row without a finished slice, and continuing faults can delay it without limit.
-- **Cause.** The limit also counts ordinary crashes. K141 and K152 removed two ways to reach it. Whether the query of `random --dataset many_tiles --seed 36` still advanced is not established.
-- **Fix.** None has been tried for the rest.
-- **Test.** `tests/known_bugs/scripts/k36_*.py`, which is expected to fail.
+- **How it showed.** A query failed after ten lost drivers in a row without a finished slice. That limit was also all that stopped a query which exhausted each driver's heap.
+- **Cause.** The leader could not tell an ordinary crash from one that the query caused.
+- **Fix.** A lost driver counts only if its process lives on, and any progress, or 10 s in a queue, resets the count. A compute node's JVM runs
+  `OutOfMemoryReporter` before it exits for lack of heap, which tells the leader. `MemoryFailures` fails the query that was on two such nodes, as a driver or with a
+  reservation; of several, the one that came last. After the first report, the query's next driver is replaced only after 10 s, so that a second report can arrive.
+- **Failed attempts.** Counting only processes whose heartbeat was not late never ended a query on a node that gets no responses (simulation seed 40).
+  Without the wait of 10 s, a third node exited on a loaded machine, where a report took 2 to 4 s.
+- **Not covered.** Only the heap is reported, not direct memory or a fatal error of the JVM. The executors of one query can fail together before any report. A new leader forgets the reports.
+- **Cost.** A node that has run out of heap exits up to about 6 s later.
+- **Test.** `QueryLifecycleTest.queryOutlivesAnyNumberOfCrashedDrivers` and `queryThatExhaustsTwoNodesFailsAndTheirEarlierQueryDoesNot`, and
+  `test_query_with_a_wrong_estimate_does_not_end_node_after_node` in tests/operations.
+- **Rerun.** On three real nodes, a query was still running in epoch 15, after its driver's node had been killed 14 times.

@@ -1,7 +1,10 @@
-# K40: download gives up (open)
+# K40: a download gives up after four losses of a slice
 
 - **Found by** the project's own measurements.
-- **How it shows.** A download can give up once a slice was lost four times, and a recomputation reserves the whole query's memory.
-- **Cause.** After `MAX_EXPECTED_LOSS_COUNT` losses, `is_recomputing` is false, so the clients' 60 s apply.
-- **Fix.** None has been tried.
-- **Test.** None yet; it is known from the code.
+- **How it showed.** After the fourth loss of one slice, clients no longer waited for its recomputation. A recomputation also reserved the whole query's memory.
+- **Cause.** The limit that ends a download whose new packs are never readable counted every loss.
+- **Fix.** The count starts again if the processes that stored the pack have died, or if no reader reported the new pack for 60 s. So only packs that are unreadable at once, on
+  running nodes, four times in a row reach it. A recomputation reserves memory for its lost slices, and for at least two.
+- **Cost.** Slices that are lost during a recomputation can take further passes.
+- **Test.** `SliceRecoveryTest.readersWaitForASliceHoweverOftenItsNodeCrashes`, `PlannerTest.recomputationReservesOnlyForItsSlices`.
+- **Rerun.** It was known only from the code.

@@ -1,7 +1,8 @@
-# K49: burst test out of memory (open)
+# K49: the burst test ran out of memory
 
 - **Found by** a run of the tests of 846ce79.
-- **How it shows.** `test_burst_whose_plans_exceed_the_heap_completes` once found a node out of memory, in unreleased code; see K35.
-- **Cause.** Not established; probably K35 or K107.
-- **Fix.** None has been tried.
-- **Test.** That test, which has not failed on this code and is not marked.
+- **How it showed.** `test_burst_whose_plans_exceed_the_heap_completes` once found a node out of memory, in unreleased code.
+- **Cause.** Not reproduced on released code. [The heap dumps of that code](unreleased/heap-bounds.md) showed plans beside full accumulators (K35), uncounted first
+  pages of tiles, and allocations of the executor (K104 to K107).
+- **Fix.** Those of the bugs named.
+- **Test.** That test.

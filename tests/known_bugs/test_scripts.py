@@ -21,11 +21,9 @@ SHARED_DIRECTORY = REPOSITORY.parent / "shared/bugs"
 SCRIPT_DIRECTORY = Path(__file__).resolve().parent / "scripts"
 TIMEOUT_SECONDS = 240
 CLEANUP_TIMEOUT_SECONDS = 60
-LONG_SCRIPT_PREFIXES = ("k10_", "k163_")
+LONG_SCRIPT_PREFIXES = ("k163_",)
 
 SHARED_SCRIPTS = {
-    "K102": "limits/03-*.py",
-    "K103": "limits/04-*.py",
     "K104": "limits/08-*.py",
     "K105": "answers/01-*.py",
     "K106": "answers/02-*.py",

@@ -26,7 +26,7 @@ public final class PlanSize {
   private static final long BYTES_PER_SECTION_ROW = 56;
   private static final long BYTES_PER_RANGE = 28;
   private static final long BYTES_PER_TILE = 52;
-  private static final long BYTES_PER_SLICE = 750;
+  private static final long BYTES_PER_SLICE = 900;
   private static final long BYTES_PER_PARTIAL = 80;
   private static final long BYTES_PER_BOUND_PARTIAL = 140;
   private static final long BYTES_PER_RUNNING_PAIR = 8;
