@@ -230,6 +230,18 @@ class AdmissionTest {
   }
 
   @Test
+  void nodeWhosePlansLeaveNoRoomForOneSliceIsLeftOut() {
+    PlanUsage usage = PlanUsage.newBuilder().setBorrowedBytes(CAPACITY / 8 * 7).build();
+    nodes.forEach(node -> admission.setPlanUsage(node.getNodeId(), usage));
+    reserve(createRequest(1, 0, CAPACITY / 2, 1).setFloorBytesPerNode(CAPACITY / 4), "a");
+    assertEquals(Set.of(), grants.keySet());
+
+    admission.setPlanUsage("n2", PlanUsage.getDefaultInstance());
+    admission.scheduleQueue();
+    assertEquals(List.of("n2"), getNodeIds(1));
+  }
+
+  @Test
   void memoryThatAPlanAwaitsGoesOnlyToSmallQueries() {
     admission.setPlanUsage("n0", PlanUsage.newBuilder().setAwaitedBytes(CAPACITY).build());
     reserve(createRequest(1, 0, CAPACITY / 2, 1_000), "a");

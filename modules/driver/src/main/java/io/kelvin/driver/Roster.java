@@ -222,6 +222,7 @@ final class Roster {
             .setNodeCount(isForced ? 0 : plan.nodeCount())
             .setBytesPerNode(plan.getReservationBytes())
             .setMinBytesPerNode(plan.minBytes())
+            .setFloorBytesPerNode(plan.getFloorBytes(largestSliceBytes))
             .setPredictedCoreSeconds(plan.prediction().coreSeconds())
             .build();
     scope.await(

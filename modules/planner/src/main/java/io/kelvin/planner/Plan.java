@@ -53,6 +53,11 @@ public record Plan(
         prediction);
   }
 
+  /** Returns the reservation in which a node holds one slice of {@code sliceBytes}. */
+  public long getFloorBytes(long sliceBytes) {
+    return getReservationBytes() - growthBytes - Math.max(0, denseBytes - sliceBytes);
+  }
+
   public long getReservationBytes() {
     return denseBytes + growthBytes;
   }

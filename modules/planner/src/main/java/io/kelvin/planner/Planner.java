@@ -49,9 +49,11 @@ public final class Planner {
       autoCandidates = List.of();
     }
     driverBytes =
-        PlanSize.checkBytes(
-            fixedBytes + PlanSize.estimateDriverBytes(model, decomposition, chosen.plan(), cluster),
-            cluster.budget);
+        fixedBytes + PlanSize.estimateDriverBytes(model, decomposition, chosen.plan(), cluster);
+    // The driver's node must have room for one slice beside the plan.
+    long floorBytes = chosen.plan().getFloorBytes(decomposition.getLargestSliceBytes());
+    PlanSize.checkBytes(
+        driverBytes + Math.max(0, floorBytes - cluster.budget.getUnlentBytes()), cluster.budget);
   }
 
   /**

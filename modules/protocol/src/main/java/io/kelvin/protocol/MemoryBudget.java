@@ -36,6 +36,11 @@ public record MemoryBudget(long totalBytes) {
     return getAccumulatorBytes() / 8 * 7;
   }
 
+  /** Returns the accumulator memory that plans always leave. */
+  public long getUnlentBytes() {
+    return getAccumulatorBytes() - getMaxPlanLoanBytes();
+  }
+
   /** Returns the size of the largest plan. */
   public long getMaxPlanBytes() {
     return PLAN_ALLOWANCE_BYTES + getMaxPlanLoanBytes();

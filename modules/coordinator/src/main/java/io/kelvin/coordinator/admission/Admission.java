@@ -203,8 +203,10 @@ public final class Admission {
     for (NodeInfo node : liveNodes) {
       long bytes = reservations.getHeldBytes(node.getNodeId(), queryId);
       // Beside plans, the earlier grant may have been as small as this.
-      MemoryBudget budget = new MemoryBudget(node.getMemoryBudgetBytes());
-      long leastCapacityBytes = budget.getAccumulatorBytes() - budget.getMaxPlanLoanBytes();
+      long leastCapacityBytes =
+          Math.max(
+              waiter.request.getFloorBytesPerNode(),
+              new MemoryBudget(node.getMemoryBudgetBytes()).getUnlentBytes());
       if (bytes >= Math.min(MemoryPool.getMinBytes(waiter.request), leastCapacityBytes)) {
         grant.addNodes(node).setBytesPerNode(Math.min(grant.getBytesPerNode(), bytes));
       }
@@ -232,6 +234,11 @@ public final class Admission {
       }
       if (MemoryPool.getMinBytes(request) > pool.getMaxBytes(request)) {
         refuseRequest(waiter, pool, replies);
+        continue;
+      }
+      if (!pool.hasRoomBesidePlans(request)) {
+        waiter.status =
+            new QueueStatus(++position, "waiting for memory that the plans of other queries hold");
         continue;
       }
       request = pool.fitBesidePlans(request);

@@ -99,10 +99,20 @@ final class MemoryPool {
    * must not wait for them, because they may be waiting for it, or be its own.
    */
   ReserveMemoryRequest fitBesidePlans(ReserveMemoryRequest request) {
-    long maxBytes = ascendingCapacities[request.getNodeCount() == 0 ? 0 : nodes.size() - 1];
-    return getMinBytes(request) <= maxBytes
-        ? request
-        : request.toBuilder().setBytesPerNode(maxBytes).setMinBytesPerNode(maxBytes).build();
+    ReserveMemoryRequest.Builder fitted = request.toBuilder();
+    if (request.getNodeCount() == 0 && ascendingCapacities[0] < request.getFloorBytesPerNode()) {
+      fitted.setNodeCount(nodes.size());
+    }
+    long maxBytes = ascendingCapacities[fitted.getNodeCount() == 0 ? 0 : nodes.size() - 1];
+    if (getMinBytes(request) > maxBytes) {
+      fitted.setBytesPerNode(maxBytes).setMinBytesPerNode(maxBytes);
+    }
+    return fitted.build();
+  }
+
+  /** Returns whether the plans leave some node room for one slice of the query. */
+  boolean hasRoomBesidePlans(ReserveMemoryRequest request) {
+    return ascendingCapacities[nodes.size() - 1] >= request.getFloorBytesPerNode();
   }
 
   /** Returns the node count of a full grant. */
