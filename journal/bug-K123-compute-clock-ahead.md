@@ -1,7 +1,10 @@
-# K123: compute clock ahead (open)
+# K123: a compute node whose clock was ahead failed ingests
 
-- **Found by** an independent tester (a model).
-- **How it shows.** A compute node whose clock is over 15 minutes ahead fails ingests.
-- **Cause.** It takes fresh tickets for expired, and the client does not try another node.
-- **Fix.** None has been tried.
-- **Test.** `test_shared_script[K123]` in tests/known_bugs, which is expected to fail.
+- **Found by** an independent tester (a model); case `clock-and-log/12`.
+- **How it showed.** With one compute node 20 minutes ahead, every ingest failed with `the ticket has expired`.
+- **Cause.** The node compared the leader's expiry time with its own clock, and the client took that answer as final.
+- **Fix.** The leader's confirmation of a ticket ([K46](bug-K46-access-after-revocation.md)) carries its time, which decides. After a 401 from a compute
+  node the client fetches new URLs, which covers a new leader with another clock.
+- **Cost.** None beyond that of K46.
+- **Tests.** `TileUploadTest.ticketExpiresByTheLeadersClock`, `KelvinClientTest.uploadIsRetriedAfterItsUrlIsRefused`.
+- **Rerun.** The case passes.

@@ -27,9 +27,6 @@ SHARED_SCRIPTS = {
     "K104": "limits/08-*.py",
     "K105": "answers/01-*.py",
     "K106": "answers/02-*.py",
-    "K108": "limits/06-*.py",
-    "K109": "limits/07-*.py",
-    "K123": "clock-and-log/12-*.py",
 }
 """By bug, the pattern of a script's path and its further arguments. The longest scripts are first."""
 

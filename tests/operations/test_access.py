@@ -1,8 +1,10 @@
 """Tokens, roles, TLS, secrets, hostile names and limits."""
 
 import json
+import re
 import socket
 import ssl
+import subprocess
 import urllib.request
 from pathlib import Path
 
@@ -66,7 +68,9 @@ def test_data_urls_end_with_their_token(deployment: Deployment) -> None:
     token = add_user(deployment, "uploader", "ingest")
     query = deployment.create_client(token).submit(create_query())
     query.wait(progress=False)
-    download_url = deployment.send_request("GET", f"/v1/queries/{query.id}/slices", token).json()["slices"][0]["urls"][0]
+    download_url = deployment.send_request("GET", f"/v1/queries/{query.id}/slices", token).json()["slices"][0]["urls"][
+        0
+    ]
     upload_url = deployment.send_request("POST", "/v1/datasets/revoked/uploads", token).json()["urls"][0]
     assert deployment.send_request("GET", download_url, None).status == 200
     deployment.run_command("user", "revoke", "uploader")
@@ -78,8 +82,20 @@ def test_nodes_of_the_documented_installation_speak_tls(deployment: Deployment) 
     context = ssl.create_default_context(cafile=deployment.ca_file)
     for node in deployment.get_status()["nodes"]:
         host, port = node["address"].rsplit(":", 1)
-        with socket.create_connection((host, int(port))) as plain, context.wrap_socket(plain, server_hostname=host) as tls:
+        with (
+            socket.create_connection((host, int(port))) as plain,
+            context.wrap_socket(plain, server_hostname=host) as tls,
+        ):
             assert tls.version() == "TLSv1.3"
+
+
+def test_storage_nodes_may_optimize_the_cipher(deployment: Deployment) -> None:
+    """Only the compiler of tier 4 uses the processor's AES instructions."""
+    process = deployment.get_nodes("storage")[0].process
+    assert process
+    command = [str(Path(f"/proc/{process.pid}/exe").resolve().with_name("jcmd")), str(process.pid)]
+    assert re.search(r"TieredStopAtLevel += 4", subprocess.check_output([*command, "VM.flags", "-all"], text=True))
+    assert "CounterMode.crypt" in subprocess.check_output([*command, "Compiler.directives_print"], text=True)
 
 
 def test_secrets_are_not_in_logs_arguments_or_data_directories(deployment: Deployment) -> None:

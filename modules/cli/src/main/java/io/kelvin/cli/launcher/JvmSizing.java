@@ -76,12 +76,25 @@ public record JvmSizing(Role role, long memoryBytes, int coreCount) {
    */
   public List<String> getTlsOptions() {
     Path directives = Installation.getConfFile("tls-directives.json");
-    return directives == null || !getOptions().contains("-XX:TieredStopAtLevel=1")
-        ? List.of()
-        : List.of(
-            "-XX:TieredStopAtLevel=4",
-            "-XX:+UnlockDiagnosticVMOptions",
-            "-XX:CompilerDirectivesFile=" + directives);
+    if (directives == null || !getOptions().contains("-XX:TieredStopAtLevel=1")) {
+      return List.of();
+    }
+    List<String> options =
+        new ArrayList<>(
+            List.of(
+                "-XX:TieredStopAtLevel=4",
+                "-XX:+UnlockDiagnosticVMOptions",
+                "-XX:CompilerDirectivesFile=" + directives));
+    if (role == Role.STORAGE) {
+      // Less compiled code and smaller compilations keep the node within its memory.
+      options.addAll(
+          List.of(
+              "-XX:-SegmentedCodeCache",
+              "-XX:MaxInlineLevel=3",
+              "-XX:CompileThresholdScaling=4",
+              "-XX:TrimNativeHeapInterval=1000"));
+    }
+    return options;
   }
 
   /** Returns the resident memory to plan for when many nodes share a machine. */
@@ -149,7 +162,9 @@ public record JvmSizing(Role role, long memoryBytes, int coreCount) {
                 "-XX:FreqInlineSize=100",
                 "-XX:-UseProfiledLoopPredicate",
                 // Optimized code then reuses the memory of the profiling code that it replaces.
+                // These two keep a storage node within its memory.
                 "-XX:-SegmentedCodeCache",
+                "-XX:MaxInlineLevel=3",
                 "-XX:Tier3BackEdgeThreshold=6000",
                 "-XX:Tier3InvokeNotifyFreqLog=7",
                 "-XX:Tier4InvocationThreshold=500",
