@@ -39,6 +39,20 @@ class StagedOutputTest {
   }
 
   @Test
+  void deletesSidecarsOfPreviousOutputOnlyWhenItIsReplaced() throws IOException {
+    Set<String> names = Set.of("out.tif", "out.tif.aux.xml", "out.tif.ovr", "out.tif.txt");
+    for (String name : names) {
+      Files.writeString(directory.resolve(name), "old");
+    }
+    new StagedOutput(directory.resolve("out.tif"), _ -> true).close();
+    assertEquals(names, listNames(directory));
+    try (var output = new StagedOutput(directory.resolve("out.tif"), _ -> true)) {
+      output.publish(Files.writeString(output.getStagingDirectory().resolve("result"), "new"));
+    }
+    assertEquals(Set.of("out.tif", "out.tif.txt"), listNames(directory));
+  }
+
+  @Test
   void keepsPreviousResultIfPublishingFails() throws IOException {
     Path target = createResult(directory.resolve("out.zarr"), "old");
     try (var output = new StagedOutput(target, StagedOutput::isZarrResult)) {

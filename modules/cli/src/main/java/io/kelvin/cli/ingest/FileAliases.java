@@ -1,6 +1,7 @@
 package io.kelvin.cli.ingest;
 
 import io.kelvin.cli.console.Terminal;
+import io.kelvin.ingest.geotiff.Sidecars;
 import io.kelvin.ingest.source.FileTime;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -25,8 +26,8 @@ final class FileAliases {
         path -> pathsByFile.computeIfAbsent(getFileKey(path), _ -> new ArrayList<>()).add(path));
     List<Path> keptPaths = new ArrayList<>();
     List<String> aliasNotes = new ArrayList<>();
-    for (List<Path> aliases : pathsByFile.values()) {
-      aliases.sort(Comparator.comparing(FileAliases::isRenamingLink));
+    for (List<Path> aliases :
+        pathsByFile.values().stream().flatMap(links -> groupBySidecars(links).stream()).toList()) {
       // A deduplicated archive links the equal images of different days, whose names give the time.
       Map<Optional<FileTime>, Path> pathsByTime = new LinkedHashMap<>();
       aliases.forEach(
@@ -51,6 +52,31 @@ final class FileAliases {
               .formatted(aliasNotes.size(), aliasNotes.getFirst()));
     }
     return keptPaths;
+  }
+
+  /**
+   * Separates the paths of one file whose sidecars, and so positions or times, differ. In each
+   * group the file's own names come first. A symbolic link without sidecars stands for its target.
+   */
+  private static List<List<Path>> groupBySidecars(List<Path> aliases) {
+    List<List<Path>> groups = new ArrayList<>();
+    aliases.sort(
+        Comparator.comparing(FileAliases::isRenamingLink).thenComparing(FileAliases::isBareLink));
+    for (Path path : aliases) {
+      groups.stream()
+          .filter(
+              group ->
+                  isBareLink(path)
+                      || new Sidecars(path).hasSameContent(new Sidecars(group.getFirst())))
+          .findFirst()
+          .ifPresentOrElse(
+              group -> group.add(path), () -> groups.add(new ArrayList<>(List.of(path))));
+    }
+    return groups;
+  }
+
+  private static boolean isBareLink(Path path) {
+    return Files.isSymbolicLink(path) && new Sidecars(path).isEmpty();
   }
 
   private static Object getFileKey(Path path) {

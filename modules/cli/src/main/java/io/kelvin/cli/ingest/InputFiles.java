@@ -9,6 +9,7 @@ import io.kelvin.format.TileData;
 import io.kelvin.ingest.IngestOptions;
 import io.kelvin.ingest.TileReader;
 import io.kelvin.ingest.TileSource;
+import io.kelvin.ingest.geotiff.Sidecars;
 import java.io.IOException;
 import java.nio.file.FileSystemLoopException;
 import java.nio.file.FileVisitOption;
@@ -120,13 +121,14 @@ public final class InputFiles {
       } else if (firstFile == null) {
         firstFiles.put(tileId, file);
       } else {
-        if (Files.mismatch(firstFile, file) < 0) {
+        if (Files.mismatch(firstFile, file) < 0
+            && new Sidecars(firstFile).hasSameContent(new Sidecars(file))) {
           continue;
         }
         failure =
             new KelvinException(
                 ErrorCode.CONFLICT,
-                "%s has the same tile id as %s, but other content; ingest it with --tile-id"
+                "%s has the same tile id as %s, but other content or sidecars; ingest it with --tile-id"
                     .formatted(file, firstFile));
       }
       inputs.add(new FileInput(tileId, file, options, groupedNames, failure));

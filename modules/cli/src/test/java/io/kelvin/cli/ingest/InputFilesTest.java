@@ -61,6 +61,22 @@ class InputFilesTest {
   }
 
   @Test
+  void keepsLinksAndCopiesWhoseSidecarsDiffer() throws IOException {
+    Path first = createFile("a/mask.tif");
+    createFile("a/mask.tif.aux.xml");
+    Files.createSymbolicLink(directory.resolve("a/latest.tif"), first);
+    Files.createLink(directory.resolve("a/other.tif"), first);
+    createFile("a/other.tfw");
+    assertEquals(List.of("mask.tif", "other.tif"), listTileIds(directory));
+
+    Path copy = Files.copy(first, createFile("b/mask.tif.aux.xml").resolveSibling("mask.tif"));
+    TileInput input = listInputs(first, copy).getLast();
+    KelvinException failure =
+        assertThrows(KelvinException.class, () -> input.readData(_ -> {}, _ -> {}));
+    assertTrue(failure.getMessage().contains("or sidecars"), failure.getMessage());
+  }
+
+  @Test
   void keepsLinksWhoseNamesGiveDifferentTimes() throws IOException {
     Path first = createFile("MOD10A1.A2020001.h01v01.061.tif");
     Files.createLink(directory.resolve("MOD10A1.A2020002.h01v01.061.tif"), first);

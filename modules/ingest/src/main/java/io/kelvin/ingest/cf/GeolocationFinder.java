@@ -5,6 +5,7 @@ import static io.kelvin.ingest.cf.VariableCatalog.listsCoordinate;
 import static io.kelvin.ingest.cf.VariableCatalog.prefer;
 import static io.kelvin.ingest.cf.VariableCatalog.preferHighest;
 
+import io.kelvin.format.Packing;
 import io.kelvin.ingest.IngestOptions;
 import io.kelvin.ingest.source.Dimension;
 import io.kelvin.ingest.source.Failures;
@@ -140,8 +141,39 @@ final class GeolocationFinder {
             "coordinate %s has units '%s'; expected degrees"
                 .formatted(coordinate, coordinate.getUnits()));
       }
+      // Writers use such units both for reversed values and for ordinary, negative ones.
+      if (coordinate.getUnits().matches("(?i)deg(rees?|s)?+[_ ]?(w(est)?|s(outh)?)")
+          && overrides.findScale(coordinate.path(), true) == null) {
+        Packing packing = ColumnReader.create(coordinate, overrides, true).packings().getFirst();
+        throw Failures.createInvalid(
+            "coordinate %s has units '%s'; give --scale %1$s=%s:%s if its values grow in that direction, or --scale %1$s=%s:%s if they grow to the east or north"
+                .formatted(
+                    coordinate,
+                    coordinate.getUnits(),
+                    -packing.scale(),
+                    0 - packing.offset(),
+                    packing.scale(),
+                    packing.offset()));
+      }
+    }
+    if (options.lat() == null && options.lon() == null && isRotated(chosen)) {
+      throw Failures.createInvalid(
+          "%s and %s are the axes of a rotated-pole grid, which is not supported; give --lat and --lon with true latitudes and longitudes"
+              .formatted(chosen.lat(), chosen.lon()));
     }
     return chosen;
+  }
+
+  /** A regridded file may keep its rotated mapping beside axes that are declared as true ones. */
+  private boolean isRotated(Geolocation pair) {
+    String declaredName = pair.lat().attributes().getText("standard_name");
+    return declaredName.equals("grid_latitude")
+        || (!declaredName.equals("latitude")
+            && pair.lat().dimensions().size() == 1
+            && !pair.lat().dimensions().equals(pair.lon().dimensions())
+            && catalog.findGridMappings().stream()
+                .map(mapping -> mapping.attributes().getText("grid_mapping_name"))
+                .anyMatch("rotated_latitude_longitude"::equals));
   }
 
   /**

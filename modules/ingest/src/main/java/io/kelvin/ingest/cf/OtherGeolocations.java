@@ -3,18 +3,29 @@ package io.kelvin.ingest.cf;
 import static io.kelvin.ingest.cf.VariableCatalog.listsCoordinate;
 import static io.kelvin.ingest.cf.VariableCatalog.splitWords;
 
+import io.kelvin.ingest.source.Dimension;
 import io.kelvin.ingest.source.SourceVariable;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * The coordinate pairs that locate other readings than the chosen pair, and the variables that
  * belong to them. Dimensions alone do not decide this: two beams can have equal lengths.
  */
 final class OtherGeolocations {
+  /** The qualifiers of a pair that describes the chosen readings, instead of locating others. */
+  private static final Pattern ANNOTATION_QUALIFIER =
+      Pattern.compile(
+          "err.*|unc.*|std.*|sigma|precision|corr.*|parallax|pc|raw|orig.*|min|max|mean|centroid|offset|(sub)?(sun|solar)|moon|lunar");
+
+  private final VariableCatalog catalog;
+  private final List<Geolocation> pairs;
   private final Geolocation chosen;
   private final ReadingSpace space;
 
@@ -30,6 +41,8 @@ final class OtherGeolocations {
       Geolocation chosen,
       List<Geolocation> pairs,
       boolean hasCoordinateFlag) {
+    this.catalog = catalog;
+    this.pairs = pairs;
     this.chosen = chosen;
     followsListing = !hasCoordinateFlag || catalog.isListedAsCoordinate(chosen.lat());
     space = ReadingSpace.create(chosen, catalog);
@@ -91,8 +104,44 @@ final class OtherGeolocations {
         && (other.hasPlainNames()
             || other.hasSameNames(chosen)
             || (!isNested
-                && (!chosen.hasPlainNames() || isNamedAfterGroup(other))
-                && hasSameShape(other)));
+                && (!chosen.hasPlainNames() || isNamedAfterGroup(other) || areSeparateSwaths(other))
+                && hasSameShape(other))
+            || (group.startsWith(chosenGroup)
+                && isNamedAfterGroup(other)
+                && hasSameShape(other)
+                && areSeparateSwaths(other)));
+  }
+
+  /** Returns whether the groups of {@code other} and of the chosen pair both have measurements. */
+  private boolean areSeparateSwaths(Geolocation other) {
+    return !isAnnotation(other)
+        && Stream.of(chosen, other)
+            .allMatch(
+                pair ->
+                    hasMeasurement(
+                        pair,
+                        variable -> variable.getGroupPath().equals(pair.lat().getGroupPath())));
+  }
+
+  private boolean isAnnotation(Geolocation other) {
+    return other.isPlatformPosition()
+        || getQualifiers(other, chosen).stream().anyMatch(ANNOTATION_QUALIFIER.asMatchPredicate());
+  }
+
+  /** Returns whether a variable with the dimensions of {@code pair} meets {@code condition}. */
+  private boolean hasMeasurement(Geolocation pair, Predicate<SourceVariable> condition) {
+    return catalog.getAll().stream()
+        .anyMatch(
+            variable ->
+                variable.dimensions().containsAll(pair.lat().dimensions())
+                    && variable.dimensions().containsAll(pair.lon().dimensions())
+                    && condition.test(variable)
+                    && !catalog.isBounds(variable)
+                    && !TimeNames.isLikelyTime(variable)
+                    && (pair.equals(chosen) || !listsCoordinate(variable, chosen.lat()))
+                    && pairs.stream()
+                        .noneMatch(
+                            any -> any.lat().equals(variable) || any.lon().equals(variable)));
   }
 
   /** For example, /PM/latitude_pm. */
@@ -115,11 +164,18 @@ final class OtherGeolocations {
    */
   private boolean isTrack(Geolocation other, VariableCatalog catalog) {
     ReadingSpace series = space.extendByTime(other.lat());
-    return space.dimensions().size() > 1
+    boolean isImage = space.dimensions().size() > 1;
+    // An image of one row or pixel has dimensions of length 1, which are no part of the space.
+    List<Dimension> imageDimensions = chosen.lat().dimensions();
+    return (isImage || imageDimensions.size() > 1)
         && series.timeRank() == 1
         && other.lat().dimensions().equals(other.lon().dimensions())
         && !space.bind(other.lat()).hasAnyAxis()
-        && catalog.getAll().stream().anyMatch(variable -> series.bind(variable).hasAllAxes());
+        && catalog.getAll().stream()
+            .anyMatch(
+                variable ->
+                    series.bind(variable).hasAllAxes()
+                        && (isImage || variable.dimensions().containsAll(imageDimensions)));
   }
 
   private boolean hasSameShape(Geolocation other) {
@@ -136,8 +192,14 @@ final class OtherGeolocations {
         && Collections.disjoint(words, getQualifiers(chosen, other));
   }
 
+  /** Beside a pair without a qualifier, latitude_pm needs a measurement such as sm_pm. */
   private boolean hasDistinctQualifiers(Geolocation other) {
-    return !getQualifiers(other, chosen).isEmpty() && !getQualifiers(chosen, other).isEmpty();
+    List<String> qualifiers = getQualifiers(other, chosen);
+    return !qualifiers.isEmpty()
+        && (!getQualifiers(chosen, other).isEmpty()
+            || (!isAnnotation(other)
+                && hasMeasurement(
+                    other, variable -> splitWords(variable.getName()).containsAll(qualifiers))));
   }
 
   /** Returns the words in both names of {@code pair} that the latitude of {@code other} lacks. */

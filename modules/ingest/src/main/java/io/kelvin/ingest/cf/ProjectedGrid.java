@@ -107,8 +107,11 @@ final class ProjectedGrid {
                 .anyMatch(
                     pair -> {
                       ReadingSpace space = ReadingSpace.create(pair, catalog);
+                      // Axes of length 1 bind to any pair.
+                      boolean isPixel = x.getElementCount() == 1 && y.getElementCount() == 1;
                       return space.bind(x).getExtraDimensions().isEmpty()
-                          && space.bind(y).getExtraDimensions().isEmpty();
+                          && space.bind(y).getExtraDimensions().isEmpty()
+                          && (!isPixel || pair.sharesDimension(x) || axes.getFirst().isAnonymous());
                     });
         if (!isLocated
             && !x.dimensions().equals(y.dimensions())

@@ -78,6 +78,7 @@ final class TimeFinder {
           .orElseGet(this::createFromMetadata);
     }
     SourceVariable chosen = choose(absolute);
+    checkSeriesOfSinglePosition(chosen, absolute);
     TimeRule rule =
         isForecastReference(chosen)
             ? createValidTime(chosen, absolute)
@@ -95,6 +96,31 @@ final class TimeFinder {
     }
     checkNoFinerTime(rule);
     return rule;
+  }
+
+  /**
+   * Throws if the only position has a time of its own and no variable along {@code series}. It may
+   * be one detection beside housekeeping data, or a station with its date of deployment.
+   */
+  private void checkSeriesOfSinglePosition(SourceVariable series, List<SourceVariable> absolute) {
+    Geolocation pair = space.geolocation();
+    if (!space.dimensions().isEmpty() || series.getElementCount() <= 1) {
+      return;
+    }
+    List<SourceVariable> ownTimes =
+        absolute.stream()
+            .filter(time -> time.getElementCount() == 1 && pair.sharesDimension(time))
+            .toList();
+    if (!ownTimes.isEmpty()
+        && catalog.getAll().stream()
+            .noneMatch(
+                variable ->
+                    pair.sharesDimension(variable)
+                        && variable.dimensions().containsAll(series.dimensions()))) {
+      throw Failures.createInvalid(
+          "the time is ambiguous; give --time %s if the file has one reading, or --time %s if it has a series at one position"
+              .formatted(ownTimes.getFirst(), series));
+    }
   }
 
   /**
@@ -499,6 +525,7 @@ final class TimeFinder {
         .anyMatch(
             variable ->
                 !variable.equals(time)
+                    && !(space.dimensions().isEmpty() && catalog.isBounds(variable))
                     && extended.bind(variable).hasAllAxes()
                     && (!needsOwnDimension || space.geolocation().sharesDimension(variable)));
   }

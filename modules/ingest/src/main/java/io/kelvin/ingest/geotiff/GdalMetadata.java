@@ -155,14 +155,25 @@ final class GdalMetadata {
     return units.substring(0, Math.min(units.length(), TileData.MAX_TEXT_LENGTH));
   }
 
+  /** Returns whether GDAL itself scales {@code band}, as it does not for metadata items. */
+  boolean hasOwnScaling(int band) {
+    return getScale(band) != 1 || getOffset(band) != 0;
+  }
+
+  private double getScale(int band) {
+    return parseNumber("scale", getBandItem(band, "scale", "1"));
+  }
+
+  private double getOffset(int band) {
+    return parseNumber("offset", getBandItem(band, "offset", "0"));
+  }
+
   /** Returns the packing of {@code band} as CF attributes. */
   Attributes getPackingAttributes(int band, PackedType type) {
     Map<String, Object> attributes = new HashMap<>();
-    double scale = parseNumber("scale", getBandItem(band, "scale", "1"));
-    double offset = parseNumber("offset", getBandItem(band, "offset", "0"));
-    if (scale != 1 || offset != 0) {
-      attributes.put("scale_factor", Double.toString(scale));
-      attributes.put("add_offset", Double.toString(offset));
+    if (hasOwnScaling(band)) {
+      attributes.put("scale_factor", Double.toString(getScale(band)));
+      attributes.put("add_offset", Double.toString(getOffset(band)));
     } else if (!type.isFloatingPoint() && getBandItem(band, "item NETCDF_VARNAME", "").isEmpty()) {
       // gdal_translate -unscale keeps these items. Packed values from NetCDF have GDAL's own scale.
       copyItems(band, SCALING_ITEMS, attributes);

@@ -165,6 +165,13 @@ public final class GeoTiffPlan implements TilePlan {
                     FileConventions.NONE)
                 .createPackings(metadata.getNodataValues(index, raster.type), overrides, false)
                 .getFirst();
+        if ((packing.scale() != 1 || packing.offset() != 0)
+            && !metadata.hasOwnScaling(index)
+            && overrides.findScale(name, false) == null) {
+          throw Failures.createInvalid(
+              "%s has the metadata item scale_factor or add_offset, which gdal_translate keeps after it has applied them; give --scale %<s=%s:%s if the values are still packed, or else --scale %1$s=1"
+                  .formatted(name, packing.scale(), packing.offset()));
+        }
         bands.add(new Band(index, name, metadata.getUnits(index), packing));
       } else {
         skipped.add(new Skipped(name, "it is not in --variables"));

@@ -10,7 +10,10 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -18,7 +21,39 @@ import java.util.stream.Stream;
 /**
  * The files beside the image at {@code imagePath} in which GDAL keeps what its tags do not hold.
  */
-record Sidecars(Path imagePath) {
+public record Sidecars(Path imagePath) {
+  /** Returns whether the image has no sidecar that ingest reads. */
+  public boolean isEmpty() {
+    return listByKind().stream().allMatch(Optional::isEmpty);
+  }
+
+  /** Returns whether each kind of sidecar is absent or has the same bytes for both images. */
+  public boolean hasSameContent(Sidecars other) {
+    List<Optional<Path>> own = listByKind();
+    List<Optional<Path>> others = other.listByKind();
+    try {
+      for (int kind = 0; kind < own.size(); kind++) {
+        Path first = own.get(kind).orElse(null);
+        Path second = others.get(kind).orElse(null);
+        if (first == null || second == null
+            ? !Objects.equals(first, second)
+            : Files.mismatch(first, second) >= 0) {
+          return false;
+        }
+      }
+      return true;
+    } catch (IOException _) {
+      return false; // Reading the image reports the failure.
+    }
+  }
+
+  /** GDAL also writes an .aux.xml beside a NetCDF or HDF5 file, which ingest does not read. */
+  private List<Optional<Path>> listByKind() {
+    return getImageName().matches("(?i).*\\.tiff?")
+        ? List.of(findAuxiliaryXml(), findMask(), findWorldFile())
+        : Collections.nCopies(3, Optional.empty());
+  }
+
   Optional<Path> findAuxiliaryXml() {
     return findFile(getImageName(), ".aux.xml");
   }

@@ -21,13 +21,17 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Files that state positions in several ways. */
 class CoordinateChoiceTest {
   private static MemoryFile createGeostationary(String mappingName) {
+    return createGeostationary(mappingName, "y=2");
+  }
+
+  private static MemoryFile createGeostationary(String mappingName, String rows) {
     return MemoryFile.createWithStartTime()
         .add("/" + mappingName, "")
         .set("grid_mapping_name", "geostationary")
         .set("perspective_point_height", FLOAT64, 35_786_400)
         .set("longitude_of_projection_origin", FLOAT64, 0)
         .set("sweep_angle_axis", "y")
-        .add("/y", "y=2", 0.1, 0.09)
+        .add("/y", rows, 0.1, 0.09)
         .set("units", "rad");
   }
 
@@ -80,6 +84,86 @@ class CoordinateChoiceTest {
             createGeostationary(name).add("/x", "x=2", -0.01, -0.02))) {
       assertArrayEquals(expected, decode(file.set("units", "radian").read(), "lon"), 1e-9);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1", "1, 2", "2, 1"})
+  void locatesSeriesOfOnePixelOrLineByItsProjection(int rowCount, int columnCount) {
+    String rows = "y=" + rowCount;
+    String columns = "x=" + columnCount;
+    TileData tile =
+        createGeostationary("crs", rows)
+            .add("/x", columns, 0.01, 0.02)
+            .set("units", "rad")
+            .add("/t", "t=3")
+            .set("units", "s since 2020-01-01")
+            .add("/subpoint_lat", "t=3", 0, 0, 0)
+            .add("/subpoint_lon", "t=3", 0, 0, 0)
+            .add("/CMI", "t=3 " + rows + " " + columns)
+            .set("grid_mapping", "crs")
+            .read();
+    int expectedCount = 3 * rowCount * columnCount;
+    assertEquals(expectedCount, Arrays.stream(decode(tile, "lat")).filter(lat -> lat > 30).count());
+    assertEquals(expectedCount - 1, decode(tile, "CMI")[expectedCount - 1]);
+    assertEquals("2020-01-01T00:00:02Z", formatTimes(tile).getLast());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "/Ascending/, /Descending/, _d, second_d",
+    "/day/, /night/, _nav, second",
+    "/, /PM/, _pm, second",
+    "/, /, _pm, second_pm"
+  })
+  void skipsMeasurementOfSecondPairBesidePlainOne(
+      String firstGroup, String secondGroup, String suffix, String name) {
+    MemoryFile file =
+        MemoryFile.createWithStartTime()
+            .add(firstGroup + "latitude", "n=2", 10, 10)
+            .add(firstGroup + "longitude", "n=2")
+            .add(firstGroup + "first", "n=2")
+            .add(secondGroup + "latitude" + suffix, "n=2", 50, 50)
+            .add(secondGroup + "longitude" + suffix, "n=2")
+            .add(secondGroup + name, "n=2");
+    assertEquals(List.of("first"), getVariableNames(file.read()));
+    assertEquals(50, decode(file.read("--variables", name), "lat")[0]);
+  }
+
+  @Test
+  void keepsVariablesThatShareQualifierWithErrorsOfCoordinates() {
+    MemoryFile file =
+        MemoryFile.createPoints(2)
+            .add("/lat_error", "n=2")
+            .add("/lon_error", "n=2")
+            .add("/height_error", "n=2");
+    assertTrue(getVariableNames(file.read()).contains("height_error"));
+  }
+
+  @Test
+  void refusesAxesOfRotatedPoleGrid() {
+    MemoryFile file =
+        MemoryFile.createWithStartTime()
+            .add("/pole", "")
+            .set("grid_mapping_name", "rotated_latitude_longitude")
+            .add("/value", "lat=2 lon=2")
+            .set("grid_mapping", "pole")
+            .add("/lon", "lon=2")
+            .add("/lat", "lat=2")
+            .set("units", "degrees_north");
+    assertRefused(file::read, "rotated-pole");
+    assertRefused(file.set("standard_name", "grid_latitude")::read, "rotated-pole");
+    assertEquals(4, decode(file.set("standard_name", "latitude").read(), "value").length);
+  }
+
+  @Test
+  void refusesWestwardLongitudeUntilScaleGivesItsDirection() {
+    MemoryFile file =
+        MemoryFile.createWithStartTime()
+            .add("/lat", "n=1")
+            .add("/lon", "n=1", 3)
+            .set("units", "degrees_west");
+    assertRefused(file::read, "--scale /lon=-1.0:0.0 if", "--scale /lon=1.0:0.0 if");
+    assertArrayEquals(new double[] {-3}, decode(file.read("--scale", "/lon=-1.0:0.0"), "lon"));
   }
 
   @Test

@@ -217,6 +217,26 @@ class TimeChoiceTest {
   }
 
   @Test
+  void refusesSinglePositionWithOwnTimeBesideSeries() {
+    MemoryFile file =
+        new MemoryFile()
+            .add("/lat", "n=1")
+            .add("/lon", "n=1")
+            .add("/power", "n=1", 7)
+            .add("/detection_time", "n=1", 9)
+            .set("units", "s since 2020-01-01")
+            .add("/time", "time=4")
+            .set("units", "s since 2020-01-01")
+            .set("bounds", "time_bnds")
+            .add("/time_bnds", "time=4 nv=2");
+    assertArrayEquals(new double[] {7}, decode(file.read(), "power"));
+    file.add("/temperature", "time=4");
+    assertRefused(file::read, "--time /detection_time", "--time /time");
+    assertArrayEquals(new double[] {7}, decode(file.read("--time", "/detection_time"), "power"));
+    assertEquals(4, decode(file.read("--time", "/time"), "temperature").length);
+  }
+
+  @Test
   void readsSeriesOfSingleStation() {
     MemoryFile file =
         new MemoryFile()

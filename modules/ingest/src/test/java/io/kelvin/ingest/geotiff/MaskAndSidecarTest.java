@@ -11,6 +11,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.kelvin.format.TileData;
 import io.kelvin.ingest.IngestOptions;
+import io.kelvin.ingest.Readings;
 import io.kelvin.ingest.TileReader;
 import java.io.IOException;
 import java.nio.charset.Charset;
@@ -114,9 +115,15 @@ class MaskAndSidecarTest {
   }
 
   @Test
-  void appliesCfItemsToIntegersWithoutGdalScaling() throws IOException {
+  void appliesFillItemAndRefusesScalingItemOfIntegersWithoutGdalScaling() throws IOException {
     String items = formatItem("scale_factor", "2") + formatBand(1, formatItem("_FillValue", "0"));
-    assertStartsWith(readImage(copyWithXml("encoding_plain", items)), "band_1", NaN, 14);
+    Path path = copyWithXml("encoding_plain", items);
+    assertRefused(() -> readImage(path), "--scale band_1=2.0:0.0", "--scale band_1=1");
+    for (int factor : new int[] {1, 2}) {
+      IngestOptions options =
+          Readings.parseOptions("--time", "2026-01-01", "--scale", Integer.toString(factor));
+      assertStartsWith(TileReader.read(path, options), "band_1", NaN, 7 * factor);
+    }
     assertStartsWith(readImage(copyWithXml("encoding_lzw", items)), "band_1", NaN, 7);
     assertStartsWith(readImage(copyWithXml("south_up", items)), "band_1", NaN, 100, 105);
   }
