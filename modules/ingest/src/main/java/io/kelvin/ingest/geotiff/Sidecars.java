@@ -35,7 +35,7 @@ public record Sidecars(Path imagePath) {
       for (int kind = 0; kind < own.size(); kind++) {
         Path first = own.get(kind).orElse(null);
         Path second = others.get(kind).orElse(null);
-        if (first == null || second == null
+        if ((first == null || second == null)
             ? !Objects.equals(first, second)
             : Files.mismatch(first, second) >= 0) {
           return false;
