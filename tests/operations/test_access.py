@@ -98,6 +98,13 @@ def test_storage_nodes_may_optimize_the_cipher(deployment: Deployment) -> None:
     assert "CounterMode.crypt" in subprocess.check_output([*command, "Compiler.directives_print"], text=True)
 
 
+def test_nodes_get_untranslated_system_errors(deployment: Deployment) -> None:
+    """A full disk is known only by the C library's message, which LANGUAGE selects before any other variable."""
+    for node in deployment.nodes:
+        assert node.process
+        assert b"LANGUAGE=C" in Path(f"/proc/{node.process.pid}/environ").read_bytes().split(b"\0")
+
+
 def test_secrets_are_not_in_logs_arguments_or_data_directories(deployment: Deployment) -> None:
     token = add_user(deployment, "reader", "query")
     deployment.create_client(token).query(create_query(), progress=False)

@@ -114,7 +114,9 @@ public final class Main {
     }
     Throwable cause = failure instanceof UncheckedIOException ? failure.getCause() : failure;
     if (cause instanceof IOException) {
-      boolean isDiskFull = String.valueOf(cause.getMessage()).contains("No space left on device");
+      boolean isDiskFull =
+          String.valueOf(cause.getMessage())
+              .matches("(?s).*(No space left on device|quota exceeded).*");
       return new KelvinException(
           isDiskFull ? ErrorCode.DISK_FULL : ErrorCode.INTERNAL,
           "I/O error on this machine: " + cause);

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The requests that change users and nodes; see {@link KelvinClient}. Thread-safe. */
 public final class AdminClient {
@@ -46,12 +47,10 @@ public final class AdminClient {
 
   /** Replaces the members of the Raft group; the values are transport addresses. */
   public Map<String, Object> setCoordinators(Map<String, String> addressesById) {
-    return coordinators.send(
+    return sendSlowRequest(
         "PUT",
         "/v1/cluster/coordinators",
         Json.writeBytes(Map.of("coordinators", addressesById)),
-        SLOW_REQUEST_MILLIS,
-        coordinators.createRetry(),
         HttpReply::readJson);
   }
 
@@ -59,12 +58,10 @@ public final class AdminClient {
    * Turns collection on, if that deletes no tile or {@code deleteTileCount} that a backup lacks.
    */
   public Map<String, Object> enableCollection(long deleteTileCount) {
-    return coordinators.send(
+    return sendSlowRequest(
         "PUT",
         "/v1/cluster/collection?delete_tile_count=" + deleteTileCount,
         null,
-        SLOW_REQUEST_MILLIS,
-        coordinators.createRetry(),
         HttpReply::readJson);
   }
 
@@ -73,19 +70,28 @@ public final class AdminClient {
     Path temporary = Files.createTempFile(file.toAbsolutePath().resolveSibling(""), ".kelvin-", "");
     try {
       long byteCount =
-          coordinators.send(
-              "GET",
-              "/v1/cluster/backup",
-              null,
-              SLOW_REQUEST_MILLIS,
-              coordinators.createRetry(),
-              reply -> copyDurably(reply, temporary));
+          sendSlowRequest(
+              "GET", "/v1/cluster/backup", null, reply -> copyDurably(reply, temporary));
+
       Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
       FileTrees.syncPath(file.toAbsolutePath().resolveSibling(""));
       return byteCount;
     } finally {
       Files.deleteIfExists(temporary);
     }
+  }
+
+  /** A short request first finds a coordinator that responds, which the slow one cannot tell. */
+  private <T> T sendSlowRequest(
+      String method, String path, byte @Nullable [] body, Coordinators.ReplyReader<T> reader) {
+    coordinators.getJson("/v1/cluster");
+    return coordinators.send(
+        method,
+        path,
+        body,
+        SLOW_REQUEST_MILLIS,
+        coordinators.createRetry().deferDeadline(),
+        reader);
   }
 
   private static long copyDurably(InputStream body, Path file) throws IOException {

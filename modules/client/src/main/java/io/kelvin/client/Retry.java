@@ -20,6 +20,7 @@ final class Retry {
   private long startNanos = System.nanoTime();
   private final long retryTimeoutMillis;
   private int attemptTimeoutMillis;
+  private boolean isDeadlineDeferred;
   private long backoffMillis = INITIAL_BACKOFF_MILLIS;
 
   Retry(long retryTimeoutMillis, int initialAttemptTimeoutMillis) {
@@ -66,8 +67,10 @@ final class Retry {
     return attemptTimeoutMillis;
   }
 
-  void resetDeadline() {
-    startNanos = System.nanoTime();
+  /** Starts the retry timeout only at the first failure, for attempts that can outlast it. */
+  Retry deferDeadline() {
+    isDeadlineDeferred = true;
+    return this;
   }
 
   long getElapsedMillis() {
@@ -76,6 +79,10 @@ final class Retry {
 
   /** Sleeps until the next attempt, or throws {@code failure} if the deadline has passed. */
   void awaitNextAttempt(KelvinException failure) {
+    if (isDeadlineDeferred) {
+      isDeadlineDeferred = false;
+      startNanos = System.nanoTime();
+    }
     if (getElapsedMillis() >= retryTimeoutMillis) {
       throw new KelvinException(
           failure.getCode(),

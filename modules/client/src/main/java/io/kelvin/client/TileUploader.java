@@ -102,9 +102,8 @@ public final class TileUploader {
   private Map<String, Object> putWithRetries(
       Session firstSession, String parameters, byte[] metadata, byte[] tile) {
     Session session = firstSession;
-    Retry retry = coordinators.createRetry();
+    Retry retry = coordinators.createRetry().deferDeadline();
     Set<String> untrustedOrigins = new HashSet<>();
-    boolean hasFailed = false;
     while (true) {
       List<String> urls = suspectHosts.filterUrls(session.urls());
       String url = urls.get(ThreadLocalRandom.current().nextInt(urls.size()));
@@ -127,11 +126,6 @@ public final class TileUploader {
         throw failure;
       }
       suspectHosts.addFailure(url);
-      if (!hasFailed) {
-        // One attempt can outlast the whole retry timeout.
-        hasFailed = true;
-        retry.resetDeadline();
-      }
       retry.awaitNextAttempt(failure);
       session = getSession();
     }

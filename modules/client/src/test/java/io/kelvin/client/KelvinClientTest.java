@@ -22,6 +22,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class KelvinClientTest {
   @AutoClose private final FakeServer server = new FakeServer();
@@ -235,6 +236,17 @@ class KelvinClientTest {
                 new Coordinators(options, FakeServer.LONG_ATTEMPT_TIMEOUT_MILLIS, () -> false))
             .createUploader("d");
     assertEquals(6L, uploader.uploadTile("a", new byte[1], "ff", false).get("version"));
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void slowAdminRequestBypassesASilentCoordinator() throws IOException {
+    try (ServerSocket paused = FakeServer.createPausedSocket()) {
+      server.addReplies("/", Reply.ofJson("is_collection_enabled", true));
+      List<String> endpoints = List.of(FakeServer.getUrl(paused), server.getUrl());
+      var client = new KelvinClient(new ConnectionOptions(endpoints, "t"));
+      assertEquals(true, client.getAdmin().enableCollection(0).get("is_collection_enabled"));
+    }
   }
 
   @Test

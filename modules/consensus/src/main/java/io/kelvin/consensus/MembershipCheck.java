@@ -7,6 +7,7 @@ import io.kelvin.core.KelvinException;
 import io.kelvin.transport.HostPort;
 import io.kelvin.transport.Transport;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListSet;
@@ -25,13 +26,9 @@ final class MembershipCheck {
   /** Fails with REFUSED unless {@code proposed} can replace {@code current}, on any thread. */
   CompletableFuture<Void> checkChange(List<RaftMember> current, List<RaftMember> proposed) {
     List<RaftMember> known = Stream.concat(options.members().stream(), current.stream()).toList();
-    for (RaftMember member : proposed) {
-      for (RaftMember other : known) {
-        if (other.id().equals(member.id())
-            && !HostPort.parse(other.address()).equals(HostPort.parse(member.address()))) {
-          return CompletableFuture.failedFuture(createAddressError(other, member.address()));
-        }
-      }
+    Optional<KelvinException> addressError = findAddressError(options.selfId(), known, proposed);
+    if (addressError.isPresent()) {
+      return CompletableFuture.failedFuture(addressError.get());
     }
     // Ratis waits only for new members. A configuration applies from when it is appended, so one
     // without a working majority can be neither committed nor undone.
@@ -43,8 +40,8 @@ final class MembershipCheck {
                 .map(
                     member ->
                         currentIds.contains(member.id())
-                            ? probeMember(member, failedIds)
-                            : probeNewMember(member))
+                            ? probeMember(member, proposed, failedIds)
+                            : probeNewMember(member, proposed))
                 .toArray(CompletableFuture[]::new))
         .thenRun(
             () -> {
@@ -59,10 +56,14 @@ final class MembershipCheck {
             });
   }
 
-  private CompletableFuture<Void> probeMember(RaftMember member, Set<String> failedIds) {
+  private CompletableFuture<Void> probeMember(
+      RaftMember member, List<RaftMember> proposed, Set<String> failedIds) {
     return fetchStatus(member)
         .handle(
             (status, failure) -> {
+              if (failure == null) {
+                checkConfiguredAddresses(status, proposed);
+              }
               if (failure != null
                   || !status.getId().equals(member.id())
                   || !status.getIsCaughtUp()) {
@@ -73,7 +74,7 @@ final class MembershipCheck {
   }
 
   /** Fails if the process has another id or catalog. Ratis waits for one that does not reply. */
-  private CompletableFuture<Void> probeNewMember(RaftMember member) {
+  private CompletableFuture<Void> probeNewMember(RaftMember member, List<RaftMember> proposed) {
     return fetchStatus(member)
         .handle(
             (status, failure) -> {
@@ -90,6 +91,9 @@ final class MembershipCheck {
                     KelvinException.from(failure).getMessage()
                         + ". The configuration of a new coordinator must list a running member");
               }
+              if (failure == null) {
+                checkConfiguredAddresses(status, proposed);
+              }
               return null;
             });
   }
@@ -102,12 +106,33 @@ final class MembershipCheck {
         4L * options.electionTimeoutMillis());
   }
 
+  private static void checkConfiguredAddresses(MemberStatus status, List<RaftMember> proposed) {
+    List<RaftMember> configured =
+        status.getConfiguredMembersList().stream()
+            .map(member -> new RaftMember(member.getId(), member.getAddress()))
+            .toList();
+    Optional<KelvinException> error = findAddressError(status.getId(), configured, proposed);
+    if (error.isPresent()) {
+      throw error.get();
+    }
+  }
+
   /** The configured address of an id takes precedence over the one in the log. */
-  private static KelvinException createAddressError(RaftMember known, String address) {
-    return new KelvinException(
-        ErrorCode.REFUSED,
-        ("coordinator %s has the address %s, not %s. Give a new host a new id, or change the"
-                + " address in each coordinator's configuration and restart them")
-            .formatted(known.id(), known.address(), address));
+  private static Optional<KelvinException> findAddressError(
+      String observerId, List<RaftMember> known, List<RaftMember> proposed) {
+    for (RaftMember member : proposed) {
+      for (RaftMember other : known) {
+        if (other.id().equals(member.id())
+            && !HostPort.parse(other.address()).equals(HostPort.parse(member.address()))) {
+          return Optional.of(
+              new KelvinException(
+                  ErrorCode.REFUSED,
+                  ("for %s, coordinator %s has the address %s, not %s. Give a new host a new id, or"
+                          + " change the address in each coordinator's configuration and restart them")
+                      .formatted(observerId, other.id(), other.address(), member.address())));
+        }
+      }
+    }
+    return Optional.empty();
   }
 }

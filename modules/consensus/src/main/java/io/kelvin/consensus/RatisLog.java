@@ -318,14 +318,15 @@ public final class RatisLog<C extends MessageLite, R>
                   .setLastIndex(lastEntry.getIndex())
                   .setIsLeader(leaderTerm != 0 && leaderTerm == term)
                   .setIsCaughtUp(gate.updateProgress(term, lastEntry))
-                  .addAllMembers(toAddresses(configuration.getCurrentPeers()))
-                  .addAllPreviousMembers(toAddresses(configuration.getPreviousPeers()))
+                  .addAllMembers(toAddresses(toMembers(configuration.getCurrentPeers())))
+                  .addAllPreviousMembers(toAddresses(toMembers(configuration.getPreviousPeers())))
+                  .addAllConfiguredMembers(toAddresses(options.members()))
                   .build();
             });
   }
 
-  private List<MemberAddress> toAddresses(Collection<RaftPeer> peers) {
-    return toMembers(peers).stream()
+  private static List<MemberAddress> toAddresses(List<RaftMember> members) {
+    return members.stream()
         .map(
             member ->
                 MemberAddress.newBuilder().setId(member.id()).setAddress(member.address()).build())

@@ -7,10 +7,13 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroup;
@@ -35,6 +38,10 @@ final class RatisServer implements AutoCloseable {
   private final RaftServer.Division division;
   private final ClientId clientId = ClientId.randomId();
   private final AtomicLong lastCallId = new AtomicLong();
+
+  /** One thread keeps batches in the order of submission. */
+  private final ExecutorService appendExecutor =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("raft-append").daemon().factory());
 
   private interface Call {
     CompletableFuture<RaftClientReply> start() throws IOException;
@@ -128,7 +135,13 @@ final class RatisServer implements AutoCloseable {
             .setType(RaftClientRequest.writeRequestType())
             .setMessage(message)
             .build();
-    return checkReply(() -> server.submitClientRequestAsync(request), ErrorCode.NOT_LEADER);
+    // The server's own entry point would block the caller until Ratis's client thread has run, and
+    // a leader that was removed waits for that thread while it holds the lock that it needs.
+    var protocol = (RaftClientAsynchronousProtocol) division;
+    return CompletableFuture.completedFuture(request)
+        .thenComposeAsync(
+            _ -> checkReply(() -> protocol.submitClientRequestAsync(request), ErrorCode.NOT_LEADER),
+            appendExecutor);
   }
 
   CompletableFuture<Void> setMembers(List<RaftMember> members) {
@@ -182,5 +195,6 @@ final class RatisServer implements AutoCloseable {
   @Override
   public void close() throws IOException {
     server.close();
+    appendExecutor.shutdown();
   }
 }

@@ -38,7 +38,6 @@ final class RatisSettings {
     RaftServerConfigKeys.setStorageDir(properties, List.of(options.directory().toFile()));
     configureElections(properties, options.electionTimeoutMillis());
 
-    // One thread keeps batches in the order of submission.
     RaftServerConfigKeys.ThreadPool.setClientCached(properties, false);
     RaftServerConfigKeys.ThreadPool.setClientSize(properties, 1);
     // Nothing is retried under the same call id; commands are idempotent instead.

@@ -273,6 +273,52 @@ class RatisLogTest {
     }
   }
 
+  @Test
+  void refusesAnAddressThatAFollowersConfigurationOverrides() {
+    try (TestGroup group = new TestGroup(directory, "a", "b", "c")) {
+      // The probe of each member has four election timeouts.
+      group.setElectionTimeoutMillis(1000);
+      group.startAll();
+      group.stopMember("c");
+      group.setConfiguredIds("a", "b", "c", "d");
+      TestGroup.waitUntil("c is ready", group.startMember("c")::isReady);
+      group.rebindMember("d", TestGroup.SECRET);
+      group.startMember("d");
+      assertMembersRefused(group, group.getConfiguredMembers(), "for c, coordinator d has");
+    }
+  }
+
+  @Test
+  void leaderThatIsRemovedUnderLoadStops() {
+    try (TestGroup group = new TestGroup(directory, "a", "b", "c")) {
+      group.startAll();
+      Member leader = group.waitForLeader();
+      String removedId = leader.id;
+      List<RaftMember> others =
+          group.getConfiguredMembers().stream()
+              .filter(member -> !member.id().equals(removedId))
+              .toList();
+      TestGroup.waitUntil(
+          "the removal is committed",
+          () -> {
+            Member current = group.waitForLeader();
+            var change = current.evaluate(() -> current.log.setMembers(others));
+            while (!change.isDone()) {
+              var _ = current.submit("load").handle((_, _) -> null).join();
+            }
+            return !change.isCompletedExceptionally();
+          });
+      // Under a new leader, the removed member can remain a follower that receives nothing.
+      TestGroup.waitUntil(
+          "the removed member stops leading",
+          () -> {
+            leader.loop.execute(() -> leader.log.submit(StringValue.of("load")));
+            return leader.leaderTerm == 0;
+          });
+      leader.evaluate(() -> true);
+    }
+  }
+
   private static void assertMembersRefused(
       TestGroup group, List<RaftMember> members, String expectedMessage) {
     var change = group.callLeader(leader -> leader.log.setMembers(members));

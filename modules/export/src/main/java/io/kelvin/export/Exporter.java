@@ -105,7 +105,8 @@ public final class Exporter {
           "cannot write " + output + ": " + directory + " is not a writable directory",
           failure);
     }
-    boolean isDiskFull = String.valueOf(failure.getMessage()).contains("No space left");
+    boolean isDiskFull =
+        String.valueOf(failure.getMessage()).matches("(?s).*(No space left|quota exceeded).*");
     return new KelvinException(
         isDiskFull ? ErrorCode.DISK_FULL : ErrorCode.INTERNAL,
         "cannot write " + output + ": " + failure.getMessage(),
