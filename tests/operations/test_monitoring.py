@@ -1,6 +1,7 @@
 """Metrics, logs, the API description, and the web page in a real browser."""
 
 import json
+import re
 
 import jsonschema
 import numpy as np
@@ -24,6 +25,25 @@ def fetch_metrics(deployment: Deployment, endpoint: str) -> dict[tuple[str, ...]
 
 
 def test_metrics_health_and_logs_follow_a_query(deployment: Deployment) -> None:
+    """The leader's counters belong to one term, so only a check that an election has overlapped is repeated."""
+
+    def count_leader_changes() -> int:
+        return len(re.findall("this coordinator (leads in term|no longer leads)", deployment.read_logs()))
+
+    def check_within_one_term() -> bool:
+        change_count = count_leader_changes()
+        try:
+            check_metrics_health_and_logs(deployment)
+        except (AssertionError, KeyError):
+            if count_leader_changes() == change_count:
+                raise
+            return False
+        return True
+
+    wait_for(check_within_one_term, "no election overlaps the check")
+
+
+def check_metrics_health_and_logs(deployment: Deployment) -> None:
     leader = deployment.get_leader()
     before = fetch_metrics(deployment, leader.endpoint)
     query = deployment.create_client().submit(create_query())

@@ -68,7 +68,9 @@ final class ExpressionParser {
 
   private final ExpressionLexer lexer;
   private final boolean isVersion0;
-  private int nesting;
+
+  /** The outermost expression is level 0. */
+  private int nesting = -1;
 
   private ExpressionParser(ExpressionLexer lexer, LanguageVersion version) {
     this.lexer = lexer;

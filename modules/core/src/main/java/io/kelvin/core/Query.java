@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * A valid query, as {@link QueryParser} returns it.
  *
  * @param groupCount the number of groups of {@link Strategy#HYBRID}; 0 for the default
- * @param cache whether the query may use caches and stored results
+ * @param cache whether the query may use the tile indexes that earlier queries have cached
  * @param json the text of the query, without a byte order mark
  */
 public record Query(

@@ -199,4 +199,11 @@ class ExpressionTest {
   private static void assertTooLarge(String expectedText, String text) {
     assertFails(ErrorCode.INVALID_QUERY, expectedText, () -> Expression.parse(text));
   }
+
+  @Test
+  void acceptsExactlyTheDocumentedNesting() {
+    String deepest = "(".repeat(48) + "7" + ")".repeat(48);
+    assertEquals(7, Expression.parse(deepest).evaluate(_ -> 0));
+    assertThrows(KelvinException.class, () -> Expression.parse("(" + deepest + ")"));
+  }
 }

@@ -33,7 +33,8 @@ final class QueryFlags {
   private static final Flag GROUP_COUNT = new Flag("group-count", "N", "The groups of hybrid");
   private static final Flag SNAPSHOT_VERSION =
       new Flag("snapshot-version", "N", "Read an earlier snapshot");
-  private static final Flag NO_CACHE = new Flag("no-cache", "Ignore caches and stored results");
+  private static final Flag NO_CACHE =
+      new Flag("no-cache", "Ignore what earlier queries left in caches");
 
   static final List<Flag> ALL =
       List.of(

@@ -73,7 +73,7 @@ paths:
   /v1/queries/{id}/metadata:
     get:
       summary: Get every Zarr object but the result chunks, as one slice pack
-      description: The header Kelvin-Plan-Hash names the plan. 409 until the query has one.
+      description: The header Kelvin-Plan-Hash names the plan. 503 until the query has one; 409 if it ended without one.
       x-role: query
       parameters:
         - $ref: "#/components/parameters/QueryId"
