@@ -2,6 +2,7 @@ package io.kelvin.core;
 
 import static io.kelvin.core.TestQueries.assertFails;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.util.Map;
 import java.util.Set;
