@@ -149,7 +149,7 @@ final class QueryPlanning {
     }
   }
 
-  /** Ends the planner, and frees the memory once its thread no longer uses it. */
+  /** Ends the planner, and frees the memory once its thread has ended or is stalled. */
   void close() {
     isClosed = true;
     if (claim != null && runningJobCount == 0) {
@@ -254,7 +254,13 @@ final class QueryPlanning {
     runningJobCount++;
     CompletableFuture<T> result =
         CompletableFuture.supplyAsync(work, context.planningThreads())
-            .whenCompleteAsync((_, _) -> endJob(job), context.loop())
+            .whenCompleteAsync(
+                (_, _) -> {
+                  if (!job.isAbandoned) {
+                    endJob(job);
+                  }
+                },
+                context.loop())
             .copy();
     watchJob(job, result);
     return result;
@@ -272,7 +278,9 @@ final class QueryPlanning {
                     watchJob(job, result);
                     return;
                   }
+                  // Otherwise the claims of stalled jobs would keep later drivers waiting for ever.
                   job.isAbandoned = true;
+                  endJob(job);
                   result.completeExceptionally(
                       new KelvinException(
                           ErrorCode.TIMEOUT,
