@@ -1,4 +1,4 @@
-"""`Client.ingest` against a command that gives prepared output."""
+"""`Client.ingest` without a cluster, mostly against a command that gives prepared output."""
 
 import json
 import pickle
@@ -49,3 +49,10 @@ def test_skipped_files_are_a_warning(tmp_path: Path, monkeypatch: pytest.MonkeyP
 def test_warnings_are_issued_although_a_file_failed(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     with pytest.warns(UserWarning, match="b.nc: no units"):
         get_ingest_error(tmp_path, monkeypatch, "echo 'warning: b.nc: no units' >&2; exit 2")
+
+
+def test_empty_path_ingests_nothing(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    (tmp_path / "unrelated.nc").touch()
+    monkeypatch.chdir(tmp_path)
+    with pytest.raises(kelvin.KelvinError, match="a path is empty"):
+        kelvin.connect("http://127.0.0.1:1", token="token").ingest("dataset", [""])

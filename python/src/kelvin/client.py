@@ -84,7 +84,7 @@ class Client:
         """
         variable_list = variables if isinstance(variables, str) else ",".join(variables)
         values = {"lat": lat, "lon": lon, "time": time, "variables": variable_list}
-        flags = [f"--{name}={value}" for name, value in values.items() if value]
+        flags = [f"--{name}={value}" for name, value in values.items() if value is not None and str(value)]
         for name, fills in (fill_values or {}).items():
             flags += [f"--fill={name}={fill}" for fill in np.array(fills, object).ravel()]
         flags += [f"--scale={name}={factor}:{offset}" for name, (factor, offset) in (scales or {}).items()]

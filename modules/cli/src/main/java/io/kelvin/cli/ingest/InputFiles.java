@@ -97,6 +97,10 @@ public final class InputFiles {
       throws IOException {
     List<Path> listedFiles = new ArrayList<>();
     for (Path path : paths) {
+      // Java resolves the empty path to the working directory.
+      if (path.toString().isEmpty()) {
+        throw Arguments.createError("a path is empty");
+      }
       listedFiles.addAll(Files.isDirectory(path) ? listDirectory(path, terminal) : List.of(path));
     }
     List<Path> files = FileAliases.removeAliases(listedFiles, terminal);

@@ -1,12 +1,15 @@
 package io.kelvin.ingest.source;
 
+import io.kelvin.core.KelvinException;
 import io.kelvin.format.PackedColumn;
 import io.kelvin.format.Strides;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -51,6 +54,12 @@ public record FileTime(Instant instant, String origin) {
           List.of("date", "time"),
           List.of("time"));
 
+  /** These can be the time of the processing. */
+  private static final Set<String> GENERIC_NAMES = Set.of("datetime", "date", "time");
+
+  private static final Pattern DATE_PARTS =
+      Pattern.compile("(?<date>[-+/:\\d]+).*", Pattern.DOTALL);
+
   /** The acquisition time in the file names of Landsat, Sentinel-2, HLS, IMERG, MODIS and VIIRS. */
   private static final List<Pattern> PRODUCT_NAMES =
       List.of(
@@ -74,40 +83,82 @@ public record FileTime(Instant instant, String origin) {
     Map<String, String> texts = new TreeMap<>();
     for (String name : new TreeMap<>(attributes.values()).keySet()) {
       // GDAL prefixes the global attributes of a NetCDF file that it converts.
-      texts.put(name.toLowerCase(Locale.ROOT).replace("nc_global#", ""), attributes.getText(name));
+      texts.put(
+          name.toLowerCase(Locale.ROOT).replace("nc_global#", ""), formatValue(attributes, name));
     }
     HEADER_ENTRY
         .matcher(texts.getOrDefault("fileheader", ""))
         .results()
         .forEach(
             entry -> texts.putIfAbsent(entry.group(1).toLowerCase(Locale.ROOT), entry.group(2)));
+    List<String> unparsedNames = new ArrayList<>();
     for (List<String> names : ATTRIBUTE_NAMES) {
       if (texts.keySet().containsAll(names)) {
+        String first = texts.getOrDefault(names.getFirst(), "");
+        String last = texts.getOrDefault(names.getLast(), "");
         Optional<Instant> instant =
-            Instants.parse(String.join(" ", names.stream().map(texts::get).toList()));
+            names.size() == 1 ? Instants.parse(first) : combineClock(first, names.getLast(), last);
         if (instant.isPresent()) {
+          for (String name : unparsedNames) {
+            checkSubstitute(name, texts.getOrDefault(name, ""), names, last);
+          }
           return Optional.of(
               new FileTime(instant.get(), "attribute " + String.join(" and ", names)));
         }
-        if (names.size() == 2) {
-          checkClock(
-              names,
-              texts.getOrDefault(names.getFirst(), ""),
-              texts.getOrDefault(names.getLast(), ""));
+        if (names.size() == 1) {
+          unparsedNames.add(names.getFirst());
         }
       }
     }
     return Optional.empty();
   }
 
-  /** Throws if midnight of {@code date} would replace a time of day that cannot be parsed. */
-  private static void checkClock(List<String> names, String date, String clock) {
-    boolean isPlainDate = Instants.parse(date + "T00:00").isPresent();
-    if (isPlainDate && clock.matches("\\d.*") && Instants.parse(clock).isEmpty()) {
-      throw Failures.createInvalid(
-          "attribute %s is '%.80s', which is no time of day; give --time, as in --time 2026-01-01T00:00:00Z"
-              .formatted(names.getLast(), clock));
+  /**
+   * A number other than 0 could be seconds or digits of a clock, so it gets a text that is neither.
+   */
+  private static String formatValue(Attributes attributes, String name) {
+    NumericArray numbers = attributes.getNumbers(name);
+    return numbers != null && numbers.getLength() == 1 && numbers.getNumber(0).doubleValue() > 0
+        ? numbers.getNumber(0) + " (a number)"
+        : attributes.getText(name);
+  }
+
+  /** Throws if {@code dateText} alone would replace a time of day that cannot be added to it. */
+  private static Optional<Instant> combineClock(String dateText, String clockName, String clock) {
+    Optional<Instant> stated = Instants.parse(dateText);
+    Matcher parts = DATE_PARTS.matcher(dateText);
+    if (stated.isEmpty() || !parts.matches()) {
+      return Optional.empty();
     }
+    String date = parts.group("date");
+    Optional<Instant> combined = Instants.parse(date + " " + clock);
+    boolean isMidnight = stated.equals(Instants.parse(date));
+    if (combined.isPresent() && (isMidnight || combined.equals(stated))) {
+      return combined;
+    }
+    boolean isLostClock =
+        isMidnight ? clock.matches("\\d.*") : combined.isPresent() && !clock.isEmpty();
+    if (isLostClock && Instants.parse(clock).isEmpty()) {
+      throw createTimeError(clockName, clock, "is no time of day of '%.80s'".formatted(dateText));
+    }
+    return Optional.empty();
+  }
+
+  /** Throws if a generic attribute, or a date alone, would replace a start that was not parsed. */
+  private static void checkSubstitute(
+      String unparsedName, String text, List<String> substituteNames, String substituteText) {
+    boolean isGeneric = GENERIC_NAMES.contains(substituteNames.getFirst());
+    boolean isPlainDate = Instants.parse(substituteText + "T00:00").isPresent();
+    if ((isGeneric && text.matches(".*\\d{4}.*") && !GENERIC_NAMES.contains(unparsedName))
+        || (isPlainDate && text.matches(".*(\\d:\\d|\\d{10}).*"))) {
+      throw createTimeError(unparsedName, text, "is no ISO 8601 time");
+    }
+  }
+
+  private static KelvinException createTimeError(String name, String text, String reason) {
+    return Failures.createInvalid(
+        "attribute %s is '%.80s', which %s; give --time, as in --time 2026-01-01T00:00:00Z"
+            .formatted(name, text, reason));
   }
 
   public static Optional<FileTime> findInProductName(String fileName) {

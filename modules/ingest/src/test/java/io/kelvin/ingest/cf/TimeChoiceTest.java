@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.kelvin.format.PackedType;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -63,6 +64,38 @@ class TimeChoiceTest {
         addPoints(new MemoryFile().set(dateName, "2020-03-04").set(clockName, "10h11"), 1)::read,
         "10h11",
         "--time");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "2020-01-05 UTC, 10:30:00 UTC",
+    "2020-01-05Z, 10:30:00Z",
+    "2020-01-05T00:00:00, 10:30",
+    "2020-01-05T10:30:00Z, 10:30:00",
+    "2020-01-05T10:30:00Z, unknown"
+  })
+  void combinesClockWithDateThatHasAZoneOrAClock(String date, String clock) {
+    MemoryFile file =
+        addPoints(new MemoryFile().set("start_date", date).set("start_time", clock), 1);
+    assertEquals(List.of("2020-01-05T10:30:00Z"), formatTimes(file.read()));
+  }
+
+  @Test
+  void refusesToReplaceAnUnparsedStartWithMidnightOrAGenericDate() {
+    for (MemoryFile file :
+        List.of(
+            new MemoryFile()
+                .set("start_date", "2020-01-05")
+                .set("start_time", PackedType.INT32, 103000),
+            new MemoryFile().set("start_date", "2020-01-05T09:00").set("start_time", "10:30"),
+            new MemoryFile()
+                .set("time_coverage_start", "05-Jan-2020")
+                .set("datetime", "2024-01-01"),
+            new MemoryFile()
+                .set("time_coverage_start", "20200105103000Z")
+                .set("start_date", "2020-01-05"))) {
+      assertRefused(addPoints(file, 1)::read, "attribute", "--time");
+    }
   }
 
   @ParameterizedTest
