@@ -15,3 +15,5 @@
 - **Cost.** An old ended query can lose its text, or be forgotten early. The limits are those of the leader's heap, so all coordinators need
   the same. Slices that accepted queries add later count only against the next query.
 - **Tests.** `QueryRecordLimitTest`, `ResponseBudgetTest`.
+- **Rerun.** Coordinators of 256 MiB survive 400 cancelled queries with masks of 40,000 vertices. They refuse the 63rd retained one, and then
+  survive 1,200 connections that request `/metadata` and read nothing.

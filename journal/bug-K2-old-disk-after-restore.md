@@ -21,7 +21,8 @@
 - **Fix.** Two storage nodes record each version before its acknowledgement, and a leader that lacks one halts
   ([lineage](lineage.md#rollbacks-within-a-generation)). The lost catalog entries cannot be rebuilt, since a tile's file has neither its
   dataset nor its id.
-- **Cost.** A round trip and a durable write per acknowledgement. Snapshots have format version 3.
+- **Cost.** A round trip and a durable write per acknowledgement. `generate` of 1,000 tiles of 32 × 32 readings took 3.4 s twice on
+  61d18a1, and 4.8 and 3.7 s afterwards, on a loaded machine and with other fixes included. Snapshots have format version 3.
 - **Tests.** `LineageTest.copyOfARunningCatalogIsHaltedUntilItIsRestored`, `rollbackIsDetectedBeforeTheFirstHeartbeat` and
   `rollbackIsDetectedAfterTheLostVersionsWereAssignedAgain`; `CatalogWitnessTest`; the scenario `roll_back_all_coordinators`.
 - **Rerun.** In all three cases requests fail with the remedy and no file is deleted; after the restore, `enable-collection` asks for the count.
