@@ -77,7 +77,7 @@ public final class AccumulatorLayout {
     for (int index = 0; index < accumulators.length; index++) {
       accumulators[index] = specs.get(index).createAccumulator(cellCount, context);
     }
-    return new CompositePartial(this, cellCount, accumulators);
+    return new CompositePartial(this, cellCount, accumulators, context);
   }
 
   /**

@@ -21,9 +21,12 @@ final class CompositePartial implements BlockPartial {
   private final AccumulatorLayout layout;
   private final int cellCount;
   private final Accumulator[] accumulators;
+  private final PartialContext context;
   private boolean isClosed;
 
-  CompositePartial(AccumulatorLayout layout, int cellCount, Accumulator[] accumulators) {
+  CompositePartial(
+      AccumulatorLayout layout, int cellCount, Accumulator[] accumulators, PartialContext context) {
+    this.context = context;
     this.layout = layout;
     this.cellCount = cellCount;
     this.accumulators = accumulators;
@@ -35,12 +38,14 @@ final class CompositePartial implements BlockPartial {
     if (batch.count == 0) {
       return;
     }
+    context.recordStep();
     assert layout.checkInputRanges(batch);
     Workspace workspace = Workspace.getForCurrentThread();
     workspace.setBatch(batch, accumulators.length);
     for (Accumulator accumulator : accumulators) {
       accumulator.add(workspace);
     }
+    workspace.clearBatch();
   }
 
   @Override
@@ -55,6 +60,7 @@ final class CompositePartial implements BlockPartial {
       accumulators[index].mergeElements(source.accumulators[index]);
       VariableState state = source.accumulators[index].getVariableState();
       for (int piece = 0; piece < state.getPieceCount(); piece++) {
+        context.recordStep();
         accumulators[index].getVariableState().importPiece(state.exportPiece(piece, 0));
       }
     }
@@ -125,6 +131,7 @@ final class CompositePartial implements BlockPartial {
   @Override
   public void importPiece(ByteBuffer piece) {
     checkOpen();
+    context.recordStep();
     ByteBuffer source = Buffers.viewRemaining(piece);
     try {
       int tag = source.getInt();
@@ -180,6 +187,7 @@ final class CompositePartial implements BlockPartial {
 
   private void verifyChecksums() {
     for (Accumulator accumulator : accumulators) {
+      context.recordStep();
       accumulator.getVariableState().verifyChecksum();
     }
   }

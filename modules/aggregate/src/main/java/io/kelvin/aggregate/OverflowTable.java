@@ -130,6 +130,8 @@ final class OverflowTable implements VariableState {
   }
 
   ExactNumber getSum(int element) {
+    // Every finish in arbitrary precision starts here.
+    context.recordStep();
     LimbSum sum = new LimbSum();
     window.forEachLimb(element, element + 1, sum);
     int entry = findFirstEntry(element);
@@ -325,5 +327,6 @@ final class OverflowTable implements VariableState {
     window.clear();
     storage.close();
     storage = SpillableBuffer.EMPTY;
+    slots = storage.getBytes();
   }
 }

@@ -21,6 +21,12 @@ public interface PartialContext {
 
   void release(long bytes);
 
+  /**
+   * Called at short intervals during every long operation. It can throw to end the operation, after
+   * which the partial can only be closed.
+   */
+  default void recordStep() {}
+
   /** Returns an existing directory for temporary files, which a partial deletes when closed. */
   Path getSpillDirectory();
 }

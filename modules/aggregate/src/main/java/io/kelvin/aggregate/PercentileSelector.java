@@ -119,6 +119,7 @@ final class PercentileSelector {
         if (index > 0 && !isGatheredOnce) {
           measureCells();
         }
+        context.recordStep();
         Percentile percentile = percentiles.get(index);
         boolean isLinear = percentile.method() == PercentileMethod.LINEAR;
         computeRanks(percentile.percent(), isLinear);
@@ -167,6 +168,7 @@ final class PercentileSelector {
   private void forEachSegment(Consumer<KeySegment> action) {
     KeySegment segment = KeySegment.getForCurrentThread();
     for (int piece = 0; piece < store.getPieceCount(); piece++) {
+      context.recordStep();
       ByteBuffer segments = store.readPiece(piece);
       while (segments.hasRemaining()) {
         segment.decodeSegment(segments);

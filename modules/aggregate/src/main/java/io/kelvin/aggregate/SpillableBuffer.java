@@ -1,18 +1,9 @@
 package io.kelvin.aggregate;
 
-import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.Path;
 
 /**
  * Zeroed little-endian bytes: on the heap if the budget allows, and else in a mapped file.
@@ -26,8 +17,6 @@ final class SpillableBuffer {
 
   /** A buffer of up to this size is part of a partial's constant overhead, and needs no budget. */
   private static final int MAX_UNRESERVED_BYTES = 512;
-
-  private static final int WRITE_BYTES = 64 << 10;
 
   private final ByteBuffer bytes;
   private final Runnable release;
@@ -48,29 +37,10 @@ final class SpillableBuffer {
       return new SpillableBuffer(Buffers.allocate(byteCount), () -> context.release(byteCount));
     }
     try {
-      return mapFile(
-          Files.createTempFile(context.getSpillDirectory(), "sums-", ".spill"), byteCount);
+      SpillSlab.Slot slot = SpillSlab.allocateSlot(context.getSpillDirectory(), byteCount);
+      return new SpillableBuffer(slot.bytes(), slot::release);
     } catch (IOException failure) {
       throw createSpillError("exact sums and counts", context, failure);
-    }
-  }
-
-  /** The file loses its name at once; the mapping keeps its blocks until it is closed. */
-  @SuppressWarnings("MustBeClosedChecker") // The returned buffer owns the arena.
-  private static SpillableBuffer mapFile(Path file, int byteCount) throws IOException {
-    Arena arena = Arena.ofShared();
-    try (FileChannel channel = FileChannel.open(file, READ, WRITE, DELETE_ON_CLOSE)) {
-      // Allocating the blocks now turns a full disk into an exception, instead of a page fault.
-      ByteBuffer zeros = ByteBuffer.allocate(Math.min(byteCount, WRITE_BYTES));
-      for (int remaining = byteCount; remaining > 0; ) {
-        remaining -= channel.write(zeros.clear().limit(Math.min(remaining, zeros.capacity())));
-      }
-      ByteBuffer bytes =
-          channel.map(FileChannel.MapMode.READ_WRITE, 0, byteCount, arena).asByteBuffer();
-      return new SpillableBuffer(bytes.order(ByteOrder.LITTLE_ENDIAN), arena::close);
-    } catch (IOException failure) {
-      arena.close();
-      throw failure;
     }
   }
 

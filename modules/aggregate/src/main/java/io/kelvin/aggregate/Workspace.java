@@ -1,10 +1,12 @@
 package io.kelvin.aggregate;
 
 import io.kelvin.core.Batch;
+import java.lang.ref.WeakReference;
 
 /** One thread's current batch, and the scratch arrays that accumulators use to process it. */
 final class Workspace {
   static final int LENGTH = Batch.CAPACITY + Batch.PADDING;
+  private static final Batch EMPTY_BATCH = new Batch(new int[0], new double[0][]);
   private static final ThreadLocal<Workspace> INSTANCES = ThreadLocal.withInitial(Workspace::new);
 
   final int[] ints = new int[LENGTH];
@@ -12,13 +14,17 @@ final class Workspace {
   final short[] shorts = new short[LENGTH];
   final float[] floats = new float[LENGTH];
   final double[] doubles = new double[LENGTH];
-  private long[][] longColumns = new long[2][LENGTH];
+  private final long[][] narrowLongColumns = new long[2][LENGTH];
+  private long[][] longColumns = narrowLongColumns;
+
+  // The arrays for many inputs take megabytes, so between batches they are held only weakly.
+  private WeakReference<long[][]> wideLongColumns = new WeakReference<>(null);
+  private WeakReference<Batch> rowBatch = new WeakReference<>(null);
 
   private final CellRuns runs = new CellRuns();
   private boolean areRunsCurrent;
   private int accumulatorCount;
-  private Batch rowBatch = new Batch(0);
-  private Batch batch = rowBatch;
+  private Batch batch = EMPTY_BATCH;
 
   static Workspace getForCurrentThread() {
     return INSTANCES.get();
@@ -28,6 +34,11 @@ final class Workspace {
     this.accumulatorCount = accumulatorCount;
     this.batch = batch;
     areRunsCurrent = false;
+  }
+
+  void clearBatch() {
+    batch = EMPTY_BATCH;
+    longColumns = narrowLongColumns;
   }
 
   Batch getBatch() {
@@ -46,16 +57,23 @@ final class Workspace {
   /** Returns at least {@code columnCount} scratch columns. */
   long[][] getLongColumns(int columnCount) {
     if (longColumns.length < columnCount) {
-      longColumns = new long[columnCount][LENGTH];
+      long[][] columns = wideLongColumns.get();
+      if (columns == null || columns.length < columnCount) {
+        columns = new long[columnCount][LENGTH];
+        wideLongColumns = new WeakReference<>(columns);
+      }
+      longColumns = columns;
     }
     return longColumns;
   }
 
   /** Returns a batch with at least {@code inputCount} inputs, to decode rows into. */
   Batch getRowBatch(int inputCount) {
-    if (rowBatch.inputs.length < inputCount) {
-      rowBatch = new Batch(inputCount);
+    Batch rows = rowBatch.get();
+    if (rows == null || rows.inputs.length < inputCount) {
+      rows = new Batch(inputCount);
+      rowBatch = new WeakReference<>(rows);
     }
-    return rowBatch;
+    return rows;
   }
 }
