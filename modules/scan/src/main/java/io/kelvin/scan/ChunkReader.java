@@ -1,5 +1,6 @@
 package io.kelvin.scan;
 
+import io.kelvin.core.ScanMemory;
 import io.kelvin.format.ColumnDecoder;
 import io.kelvin.format.TileIndex;
 import java.nio.ByteBuffer;
@@ -11,9 +12,6 @@ import java.util.List;
  * One thread may use it at a time.
  */
 public final class ChunkReader {
-  /** The page buffers of one decoded column. */
-  private static final int COLUMN_BYTES = 64 << 10;
-
   private static final int MAX_IDLE_BYTES = 3 << 19;
 
   private final List<PageColumn> columns = new ArrayList<>();
@@ -58,6 +56,11 @@ public final class ChunkReader {
   }
 
   public void scanChunk() {
+    scanChunk(() -> {});
+  }
+
+  /** Calls {@code onStep}, which must not throw, after each page of each query. */
+  public void scanChunk(Runnable onStep) {
     for (int remainingCount = readingCount; remainingCount > 0; ) {
       int count = Math.min(remainingCount, ColumnDecoder.MAX_PAGE_LENGTH);
       for (int position = 0; position < tileColumns.length; position++) {
@@ -70,6 +73,7 @@ public final class ChunkReader {
       remainingCount -= count;
       for (int index = 0; index < scanners.size(); index++) {
         scanners.get(index).scanPage(count);
+        onStep.run();
       }
     }
     scanners.forEach(ChunkScanner::endChunk);
@@ -87,7 +91,7 @@ public final class ChunkReader {
   long estimateRetainedBytes() {
     long byteCount = 0;
     for (int length : maxChunkLengths) {
-      byteCount += COLUMN_BYTES + length + length / 4;
+      byteCount += ScanMemory.estimateDecoderBytes(length);
     }
     return byteCount;
   }

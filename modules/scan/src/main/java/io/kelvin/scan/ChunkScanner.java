@@ -5,6 +5,7 @@ import static io.kelvin.format.TileIndex.LON_COLUMN;
 import static io.kelvin.format.TileIndex.TIME_COLUMN;
 
 import java.util.Arrays;
+import java.util.Objects;
 
 /**
  * Turns the pages of a {@link ChunkReader} into one query's batches: filters, maps to cells, splits
@@ -119,8 +120,9 @@ public final class ChunkScanner {
     } else {
       mapper.mapInterior(latitudes, longitudes, chunkPlan.longitudeShift(), step, count);
     }
-    if (chunkPlan.needsMask() && plan.mask != null) {
-      plan.mask.deselectOutside(latitudes, longitudes, selection);
+    if (chunkPlan.needsMask()) {
+      Objects.requireNonNull(plan.findMaskIndex())
+          .deselectOutside(latitudes, longitudes, selection);
     }
   }
 }

@@ -1,8 +1,9 @@
 package io.kelvin.scan;
 
+import static io.kelvin.scan.Edge.MARGIN;
+
 import io.kelvin.core.Bounds;
 import io.kelvin.core.Mask;
-import io.kelvin.scan.EdgeIndex.Edge;
 import java.util.Arrays;
 import java.util.List;
 
@@ -21,9 +22,6 @@ final class MaskIndex {
 
   private static final int RASTER_SIDE = 512;
 
-  /** Exceeds the rounding error of the exact test and of the raster's arithmetic, in degrees. */
-  private static final double MARGIN = 1e-9;
-
   private static final double MAX_LATITUDE = Math.nextDown(90.0);
   private static final byte OUTSIDE_BIT = 1;
   private static final byte INSIDE_BIT = 2;
@@ -34,7 +32,8 @@ final class MaskIndex {
   private final EdgeIndex edgeIndex;
   private final byte[] raster = new byte[RASTER_SIDE * RASTER_SIDE];
 
-  MaskIndex(Mask mask) {
+  /** Can take seconds. It calls {@code onStep} every few milliseconds, which may throw. */
+  MaskIndex(Mask mask, Runnable onStep) {
     double west = 360;
     double south = 90;
     double east = -360;
@@ -47,12 +46,15 @@ final class MaskIndex {
     }
     rows = Axis.of(south, north, RASTER_SIDE);
     columns = Axis.of(west, east, RASTER_SIDE);
-    List<Edge> edges = EdgeIndex.listEdges(mask);
-    edgeIndex = new EdgeIndex(edges, south, north);
+    List<Edge> edges = Edge.listEdges(mask);
+    edgeIndex = new EdgeIndex(edges, west, south, east, north);
     for (Edge edge : edges) {
-      markEdge(edge);
+      onStep.run();
+      edge.visitNearCells(
+          rows, columns, (start, end) -> Arrays.fill(raster, start, end, NEAR_EDGE));
     }
     for (int row = 0; row < RASTER_SIDE; row++) {
+      onStep.run();
       classifyRow(row);
     }
   }
@@ -119,31 +121,6 @@ final class MaskIndex {
       }
     }
     return states;
-  }
-
-  private void markEdge(Edge edge) {
-    boolean isHorizontal = edge.southLatitude() == edge.northLatitude();
-    int lastRow = rows.getIndex(edge.northLatitude() + MARGIN);
-    for (int row = rows.getIndex(edge.southLatitude() - MARGIN); row <= lastRow; row++) {
-      double start =
-          isHorizontal
-              ? edge.southLongitude()
-              : getNearestCrossing(edge, rows.getValue(row) - MARGIN);
-      double end =
-          isHorizontal
-              ? edge.northLongitude()
-              : getNearestCrossing(edge, rows.getValue(row + 1) + MARGIN);
-      Arrays.fill(
-          raster,
-          row * RASTER_SIDE + columns.getIndex(Math.min(start, end) - MARGIN),
-          row * RASTER_SIDE + columns.getIndex(Math.max(start, end) + MARGIN) + 1,
-          NEAR_EDGE);
-    }
-  }
-
-  private static double getNearestCrossing(Edge edge, double latitude) {
-    return edge.getCrossingLongitude(
-        Math.clamp(latitude, edge.southLatitude(), edge.northLatitude()));
   }
 
   /** Classifies each run of cells between edges by one of its points. */

@@ -4,13 +4,15 @@ import io.kelvin.core.Aggregate;
 import io.kelvin.core.BlockLayout;
 import io.kelvin.core.CoarseCoordinates;
 import io.kelvin.core.Expression;
+import io.kelvin.core.Mask;
 import io.kelvin.core.Query;
+import io.kelvin.core.ScanMemory;
 import io.kelvin.format.TileIndex;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What a query needs from every chunk, compiled once. Immutable and thread-safe. */
+/** What a query needs from every chunk, compiled once. Thread-safe. */
 public final class ScanPlan {
   final BlockLayout layout;
   final ExpressionGraph graph = new ExpressionGraph();
@@ -18,7 +20,6 @@ public final class ScanPlan {
   final List<Node> inputNodes;
   final Program whereProgram;
   final Program inputProgram;
-  final @Nullable MaskIndex mask;
 
   /**
    * The inputs that aggregates test for missing values; a reading that lacks all of them has no
@@ -32,6 +33,9 @@ public final class ScanPlan {
   /** By LAT_COLUMN and LON_COLUMN, whether quanta suffice for the mapping to cells. */
   final boolean[] canUseCoarse = new boolean[2];
 
+  private final @Nullable Mask mask;
+  private volatile @Nullable MaskIndex maskIndex;
+
   public ScanPlan(Query query, BlockLayout layout) {
     this.layout = layout;
     List<Expression> inputs = query.getInputs();
@@ -39,7 +43,7 @@ public final class ScanPlan {
     inputNodes = inputs.stream().map(graph::add).toList();
     whereProgram = ProgramCompiler.compileCondition(graph, whereNode);
     inputProgram = ProgramCompiler.compileValues(graph, inputNodes);
-    mask = query.mask() == null ? null : new MaskIndex(query.mask());
+    mask = query.mask();
     primaryInputs = findPrimaryInputs(query.aggregates(), inputs);
     int[] registers = Arrays.stream(primaryInputs).map(i -> inputProgram.outputs()[i]).toArray();
     int columnCount = graph.getColumnNames().size();
@@ -47,6 +51,44 @@ public final class ScanPlan {
     primaryColumns = areColumns ? registers : new int[0];
     canUseCoarse[TileIndex.LAT_COLUMN] = CoarseCoordinates.canMapRows(layout.grid());
     canUseCoarse[TileIndex.LON_COLUMN] = CoarseCoordinates.canMapColumns(layout.grid());
+  }
+
+  /** Returns whether the query has a mask whose index has not been built. */
+  public boolean needsMaskIndex() {
+    return mask != null && maskIndex == null;
+  }
+
+  /**
+   * Builds the mask's index, which the first scan would do otherwise. It can take seconds.
+   *
+   * @param onStep called every few milliseconds; it can throw to abandon the index
+   */
+  public synchronized void buildMaskIndex(Runnable onStep) {
+    if (mask != null && maskIndex == null) {
+      maskIndex = new MaskIndex(mask, onStep);
+    }
+  }
+
+  /** Returns null if the query has no mask. */
+  @Nullable MaskIndex findMaskIndex() {
+    if (needsMaskIndex()) {
+      buildMaskIndex(() -> {});
+    }
+    return maskIndex;
+  }
+
+  /** Returns the number of the query's columns, with lat, lon and time. */
+  public int getColumnCount() {
+    return graph.getColumnNames().size();
+  }
+
+  /** Returns a bound on the heap of one {@link ChunkScanner}. */
+  public long estimateScannerBytes() {
+    int columnCount = getColumnCount();
+    int registerCount =
+        inputProgram.registerCount() + whereProgram.registerCount() - 2 * columnCount;
+    return ScanMemory.estimateScannerBytes(
+        columnCount, inputProgram.columns().length, registerCount);
   }
 
   /** Binds the plan to a tile's columns. */

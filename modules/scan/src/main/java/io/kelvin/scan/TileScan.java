@@ -9,6 +9,8 @@ import io.kelvin.core.Grid;
 import io.kelvin.format.TileIndex;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** A plan bound to one tile: decides which chunks and columns are read. Thread-safe. */
@@ -24,8 +26,8 @@ public final class TileScan {
   /** See {@link ChunkPlan#float32Columns}. */
   private final boolean[] float32Columns;
 
-  /** Filled on first use; a race computes an equal, immutable plan twice. */
-  private final @Nullable ChunkPlan[] chunkPlans;
+  /** By chunk, filled on first use: a task can have a few chunks of a tile of 90,000. */
+  private final Map<Integer, ChunkPlan> chunkPlans = new ConcurrentHashMap<>();
 
   TileScan(ScanPlan plan, TileIndex index) {
     this.plan = plan;
@@ -40,7 +42,6 @@ public final class TileScan {
       float32Columns[column] =
           tileColumns[column] > TIME_COLUMN && index.decodesToFloat32(tileColumns[column]);
     }
-    chunkPlans = new ChunkPlan[index.getChunkCount()];
   }
 
   /** Returns false only if no reading of the chunk can affect the result. */
@@ -57,12 +58,7 @@ public final class TileScan {
   }
 
   ChunkPlan getChunkPlan(int chunk) {
-    ChunkPlan chunkPlan = chunkPlans[chunk];
-    if (chunkPlan == null) {
-      chunkPlan = createChunkPlan(chunk);
-      chunkPlans[chunk] = chunkPlan;
-    }
-    return chunkPlan;
+    return chunkPlans.computeIfAbsent(chunk, this::createChunkPlan);
   }
 
   private ChunkPlan createChunkPlan(int chunk) {
@@ -89,8 +85,9 @@ public final class TileScan {
     if (!where.mayBeTrue() || lacksAllInputs) {
       return ChunkPlan.SKIPPED;
     }
+    MaskIndex mask = plan.findMaskIndex();
     MaskIndex.Coverage coverage =
-        plan.mask == null ? MaskIndex.Coverage.INSIDE : plan.mask.classifyBounds(bounds);
+        mask == null ? MaskIndex.Coverage.INSIDE : mask.classifyBounds(bounds);
     if (coverage == MaskIndex.Coverage.OUTSIDE) {
       return ChunkPlan.SKIPPED;
     }

@@ -57,7 +57,7 @@ final class ScalarScan {
         && Double.isNaN(inputs.getFirst().evaluate(variables, tile.float32Names));
   }
 
-  private static boolean containsReading(Mask mask, double latitude, double longitude) {
+  static boolean containsReading(Mask mask, double latitude, double longitude) {
     double y = Math.min(latitude, Math.nextDown(90.0));
     double x = longitude >= 180 ? longitude - 360 : longitude;
     return mask.polygons().stream()
