@@ -247,7 +247,11 @@ final class Roster {
       firstUnusedGrantMillis = scope.getMillis();
     }
     long bytes = Math.min(grant.getBytesPerNode(), plan.getReservationBytes());
-    openRequest.setReservationBytes(bytes).setDenseBytes(Math.min(bytes, plan.denseBytes()));
+    openRequest
+        .setReservationBytes(bytes)
+        .setSessionBytes(plan.sessionBytes())
+        .setScanExcessBytes(plan.scanExcessBytes())
+        .setDenseBytes(Math.min(bytes - plan.sessionBytes(), plan.denseBytes()));
     targetCount = Math.max(plan.nodeCount(), grant.getNodesCount());
     int groupCount =
         plan.strategy() == Strategy.PARTITIONED ? grant.getNodesCount() : plan.groupCount();

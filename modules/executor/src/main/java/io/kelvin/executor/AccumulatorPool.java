@@ -10,9 +10,16 @@ import java.nio.file.Path;
 final class AccumulatorPool implements MemoryLender {
   private final long capacityBytes;
   private final Path spillDirectory;
+  private final Runnable onStep;
   private long reservedBytes;
 
   AccumulatorPool(long capacityBytes, Path spillDirectory) {
+    this(capacityBytes, spillDirectory, () -> {});
+  }
+
+  /** Accumulators call {@code onStep}, on any thread, while they make progress. */
+  AccumulatorPool(long capacityBytes, Path spillDirectory, Runnable onStep) {
+    this.onStep = onStep;
     this.capacityBytes = capacityBytes;
     this.spillDirectory = spillDirectory;
   }
@@ -20,7 +27,12 @@ final class AccumulatorPool implements MemoryLender {
   /**
    * Reserves {@code totalBytes}, of which slices may fill {@code denseBytes}, or throws REFUSED.
    */
-  synchronized Account openAccount(long totalBytes, long denseBytes) {
+  Account openAccount(long totalBytes, long denseBytes) {
+    return openAccount(totalBytes, denseBytes, 0);
+  }
+
+  /** {@code sessionBytes} of {@code totalBytes} are for what the query holds beside partials. */
+  synchronized Account openAccount(long totalBytes, long denseBytes, long sessionBytes) {
     if (reservedBytes + totalBytes > capacityBytes) {
       throw new KelvinException(
           ErrorCode.REFUSED,
@@ -28,7 +40,7 @@ final class AccumulatorPool implements MemoryLender {
               .formatted(totalBytes, capacityBytes - reservedBytes));
     }
     reservedBytes += totalBytes;
-    return new Account(denseBytes, totalBytes - denseBytes);
+    return new Account(denseBytes, totalBytes - denseBytes - sessionBytes, sessionBytes);
   }
 
   @Override
@@ -51,13 +63,15 @@ final class AccumulatorPool implements MemoryLender {
   final class Account implements PartialContext {
     private final long denseBytes;
     private final long growthBytes;
+    private final long sessionBytes;
     private long committedBytes;
     private long usedDenseBytes;
     private long usedGrowthBytes;
     private long peakBytes;
-    private boolean isClosed;
+    private volatile boolean isClosed;
 
-    private Account(long denseBytes, long growthBytes) {
+    private Account(long denseBytes, long growthBytes, long sessionBytes) {
+      this.sessionBytes = sessionBytes;
       this.denseBytes = denseBytes;
       this.growthBytes = growthBytes;
     }
@@ -71,7 +85,9 @@ final class AccumulatorPool implements MemoryLender {
       synchronized (AccumulatorPool.this) {
         return isClosed
             ? Math.max(committedBytes, usedDenseBytes) + usedGrowthBytes
-            : Math.max(denseBytes, usedDenseBytes) + Math.max(growthBytes, usedGrowthBytes);
+            : Math.max(denseBytes, usedDenseBytes)
+                + Math.max(growthBytes, usedGrowthBytes)
+                + sessionBytes;
       }
     }
 
@@ -114,6 +130,28 @@ final class AccumulatorPool implements MemoryLender {
       return tryReserveWithin(bytes, growthBytes - growthBytes / 8, capacityBytes * 3 / 8);
     }
 
+    /** Like {@link #tryReserve}, for a buffer that cannot spill: it may fill the pool. */
+    boolean tryReserveAnyFree(long bytes) {
+      synchronized (AccumulatorPool.this) {
+        long unusedBytes = isClosed ? 0 : Math.max(0, growthBytes - usedGrowthBytes);
+        return tryReserveWithin(bytes, growthBytes, capacityBytes + unusedBytes);
+      }
+    }
+
+    /** Returns what {@link #tryReserveAnyFree} could give if no other query ran. */
+    long getMaxGrowthBytes() {
+      return capacityBytes - denseBytes - sessionBytes;
+    }
+
+    /** Throws FENCED once the account is closed, so that an ended query's jobs stop. */
+    @Override
+    public void recordStep() {
+      onStep.run();
+      if (isClosed) {
+        throw new KelvinException(ErrorCode.FENCED, "the query has ended on this node");
+      }
+    }
+
     @Override
     public void release(long bytes) {
       updateUsage(0, -bytes, false);
@@ -147,7 +185,9 @@ final class AccumulatorPool implements MemoryLender {
         reservedBytes -= getReservedBytes();
         usedDenseBytes += denseDelta;
         usedGrowthBytes += growthDelta;
-        isClosed |= closes;
+        if (closes) {
+          isClosed = true;
+        }
         peakBytes = Math.max(peakBytes, usedDenseBytes + usedGrowthBytes);
         reservedBytes += getReservedBytes();
       }

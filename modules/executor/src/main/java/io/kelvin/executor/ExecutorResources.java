@@ -11,6 +11,7 @@ record ExecutorResources(
     IndexCache indexCache,
     TaskScheduler<TaskRun> scheduler,
     SpeedMeter speedMeter,
+    BufferPool indexPool,
     BufferPool taskPool,
     BufferPool receivePool,
     BufferPool finishPool) {
@@ -23,18 +24,20 @@ record ExecutorResources(
   static ExecutorResources create(ExecutorContext context) {
     MemoryBudget budget = new MemoryBudget(context.node().getMemoryBudgetBytes());
     Peers peers = new Peers(context.transport(), context.loop());
+    BufferPool indexPool = new BufferPool(budget.getIndexPoolBytes());
     return new ExecutorResources(
         context,
         new Workers(context),
         peers,
         new ReplicaReader(context, peers),
-        new IndexCache(budget.getIndexCacheBytes()),
+        new IndexCache(budget.getIndexCacheBytes(), indexPool),
         new TaskScheduler<>(
             getTaskSlotCount(context),
             EXPRESS_SLOTS_PER_CORE * context.node().getCoreCount(),
             MemoryBudget.TASKS_PER_CORE * context.node().getCoreCount(),
             runs -> new ScanJob(runs).run()),
         new SpeedMeter(),
+        indexPool,
         new BufferPool(budget.getTaskPoolBytes()),
         new BufferPool(budget.getReceivePoolBytes()),
         new BufferPool(budget.getFinishPoolBytes()));

@@ -48,7 +48,8 @@ public final class QueryExecutor {
     accumulatorPool =
         new AccumulatorPool(
             new MemoryBudget(context.node().getMemoryBudgetBytes()).getAccumulatorBytes(),
-            context.spillDirectory());
+            context.spillDirectory(),
+            resources.workers()::recordStep);
     contributions = new Contributions(resources);
     registerMethods();
   }
@@ -145,17 +146,27 @@ public final class QueryExecutor {
       partials = earlier.session.partials;
     } else {
       endQuery(queryId);
-      partials =
-          new PartialTable(
-              QueryLayout.create(request),
-              accumulatorPool.openAccount(request.getReservationBytes(), request.getDenseBytes()),
-              request.getSliceDenseBytesList());
+      partials = createPartials(request);
     }
     DriverChannel channel =
         new DriverChannel(new QuerySession(resources, request, partials), contributions);
     channels.put(queryId, channel);
     scheduleLeaseCheck(queryId, request.getSessionId());
     return CompletableFuture.completedFuture(channel.openResponse);
+  }
+
+  /** Reserves the query's memory before it parses the query. */
+  private PartialTable createPartials(OpenQueryRequest request) {
+    AccumulatorPool.Account account =
+        accumulatorPool.openAccount(
+            request.getReservationBytes(), request.getDenseBytes(), request.getSessionBytes());
+    try {
+      return new PartialTable(
+          QueryLayout.create(request), account, request.getSliceDenseBytesList());
+    } catch (RuntimeException failure) {
+      account.close();
+      throw failure;
+    }
   }
 
   private void scheduleLeaseCheck(long queryId, long sessionId) {

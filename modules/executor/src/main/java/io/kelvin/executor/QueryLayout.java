@@ -12,6 +12,7 @@ import io.kelvin.protocol.proto.OpenQueryRequest;
 import io.kelvin.result.ResultSchema;
 import io.kelvin.scan.ChunkScanner;
 import io.kelvin.scan.ScanPlan;
+import java.lang.ref.WeakReference;
 import java.util.Arrays;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -20,7 +21,8 @@ import java.util.concurrent.ConcurrentLinkedQueue;
  * The definitions of a query that every one of its executors shares.
  *
  * @param sliceStarts the first block of each slice, then the block count
- * @param idleScanners kept between tasks, because a scanner has about 200 KB of buffers
+ * @param idleScanners kept between tasks, because a scanner has 200 KB of buffers or more. The
+ *     references are weak, so they need no budget
  */
 record QueryLayout(
     long queryId,
@@ -29,7 +31,7 @@ record QueryLayout(
     BlockLayout blocks,
     int[] sliceStarts,
     ScanPlan scanPlan,
-    Queue<ChunkScanner> idleScanners,
+    Queue<WeakReference<ChunkScanner>> idleScanners,
     AccumulatorLayout accumulator,
     ResultSchema schema) {
 
@@ -49,6 +51,20 @@ record QueryLayout(
         accumulator,
         new ResultSchema(
             query, blocks, accumulator.getResultArrays(), request.getSpec().getSnapshotVersion()));
+  }
+
+  ChunkScanner takeScanner() {
+    for (WeakReference<ChunkScanner> idle; (idle = idleScanners.poll()) != null; ) {
+      ChunkScanner scanner = idle.get();
+      if (scanner != null) {
+        return scanner;
+      }
+    }
+    return scanPlan.newScanner();
+  }
+
+  void returnScanner(ChunkScanner scanner) {
+    idleScanners.add(new WeakReference<>(scanner));
   }
 
   int getSlice(int block) {

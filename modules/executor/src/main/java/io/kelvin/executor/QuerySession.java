@@ -9,6 +9,7 @@ import io.kelvin.protocol.proto.PartialKey;
 import io.kelvin.protocol.proto.PartialRef;
 import io.kelvin.transport.Envelope;
 import io.kelvin.transport.Method;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -18,6 +19,8 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One driver's use of this node for one query. Confined to the event loop. */
 final class QuerySession {
@@ -42,7 +45,12 @@ final class QuerySession {
   private final Map<Long, PeerCall> peerCalls = new LinkedHashMap<>();
   private final Set<String> abandonedAddresses = new HashSet<>();
   private long callCount;
-  private boolean isClosed;
+
+  /** The actions that wait for the mask's index, in order of arrival. */
+  private final List<Consumer<@Nullable Throwable>> maskWaiters = new ArrayList<>();
+
+  /** Workers read this. */
+  private volatile boolean isClosed;
 
   QuerySession(ExecutorResources resources, OpenQueryRequest request, PartialTable partials) {
     this.resources = resources;
@@ -71,6 +79,41 @@ final class QuerySession {
     if (isClosed) {
       throw new KelvinException(ErrorCode.FENCED, "session " + getId() + " is closed");
     }
+  }
+
+  /**
+   * Calls {@code action} once the query's mask, if any, has its index, or with the failure to build
+   * it. A worker builds it, because that can take seconds.
+   */
+  void runWithMaskIndex(Consumer<@Nullable Throwable> action) {
+    if (maskWaiters.isEmpty() && !layout.scanPlan().needsMaskIndex()) {
+      action.accept(null);
+      return;
+    }
+    maskWaiters.add(action);
+    if (maskWaiters.size() == 1) {
+      resources
+          .workers()
+          .submitScan(flow, this::buildMaskIndex)
+          .whenComplete(
+              (_, failure) -> {
+                List<Consumer<@Nullable Throwable>> waiters = List.copyOf(maskWaiters);
+                maskWaiters.clear();
+                waiters.forEach(waiter -> waiter.accept(failure));
+              });
+    }
+  }
+
+  private boolean buildMaskIndex() {
+    checkOpen();
+    layout
+        .scanPlan()
+        .buildMaskIndex(
+            () -> {
+              checkOpen();
+              resources.workers().recordStep();
+            });
+    return true;
   }
 
   ReplicaReader.Reads createReads() {
@@ -114,6 +157,10 @@ final class QuerySession {
 
   /** Fails the calls to an evicted node, each of which would hold its buffers until a timeout. */
   void abandonPeer(String address) {
+    // This node has rejoined if it gets the command, and a MultipartScan calls it.
+    if (address.equals(resources.context().node().getAddress())) {
+      return;
+    }
     abandonedAddresses.add(address);
     for (PeerCall call : List.copyOf(peerCalls.values())) {
       if (call.address().equals(address)) {

@@ -3,6 +3,7 @@ package io.kelvin.executor;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -42,7 +43,7 @@ final class ScanJob {
     runs.forEach(run -> run.session.waitingRuns.remove(run));
     CompletableFuture.completedFuture(runs)
         .thenCompose(_ -> loadIndexes())
-        .thenCompose(_ -> readInputs())
+        .thenCompose(isScanned -> isScanned ? CompletableFuture.completedFuture(null) : divideJob())
         .whenComplete(
             (_, failure) -> {
               if (failure != null) {
@@ -54,24 +55,50 @@ final class ScanJob {
     return slot;
   }
 
-  private CompletableFuture<Void> loadIndexes() {
-    runs.forEach(run -> tiles.addTiles(run.command));
-    return tiles.loadIndexes(
-        reads, runs.stream().mapToLong(run -> run.session.minCacheSequence).max().orElseThrow());
+  /** Returns what one scan of {@code inputs}, which {@code ranges} hold, takes of the task pool. */
+  static long estimateBufferBytes(List<TileRange> ranges, List<TaskInput> inputs) {
+    return ranges.stream().mapToLong(range -> range.length).sum()
+        + inputs.stream().mapToLong(TaskInput::getContributionBytes).sum()
+        + TaskInput.estimateScratchBytes(inputs);
   }
 
-  /** Fails only if no task has been scanned. */
-  private CompletableFuture<Void> readInputs() {
+  /** Goes on to the scan. Returns false, with nothing scanned, if the job exceeds a pool. */
+  private CompletableFuture<Boolean> loadIndexes() {
+    runs.forEach(run -> tiles.addTiles(run.command));
+    long minCacheSequence =
+        runs.stream().mapToLong(run -> run.session.minCacheSequence).max().orElseThrow();
+    Set<TaskTiles.SharedIndex> sharedIndexes = tiles.listSharedIndexes(minCacheSequence);
+    long privateBytes =
+        tiles.estimatePrivateBytes() + runs.stream().mapToLong(ScanJob::estimateChunkBytes).sum();
+    long sharedBytes = sharedIndexes.stream().mapToLong(TaskTiles.SharedIndex::getByteCount).sum();
+    if (privateBytes + sharedBytes > resources.indexPool().getCapacityBytes()) {
+      return CompletableFuture.completedFuture(false);
+    }
+    return resources
+        .indexPool()
+        .runWithBytes(
+            flow,
+            privateBytes,
+            sharedIndexes,
+            () -> {
+              checkAnySessionOpen();
+              return tiles.loadIndexes(reads, minCacheSequence).thenCompose(_ -> readInputs());
+            });
+  }
+
+  private static long estimateChunkBytes(TaskRun run) {
+    return TaskInput.estimateBytesPerChunk(run.session.layout)
+        * run.command.getChunkCountsList().stream().mapToLong(Integer::longValue).sum();
+  }
+
+  /** Fails only if no task has been scanned. Returns false if the input exceeds the task pool. */
+  private CompletableFuture<Boolean> readInputs() {
     List<TaskInput> inputs =
         runs.stream().map(run -> new TaskInput(run.session.layout, run.command, tiles)).toList();
     List<TileRange> ranges = tiles.createRanges();
-    long bufferBytes =
-        ranges.stream().mapToLong(range -> range.length).sum()
-            + inputs.stream().mapToLong(TaskInput::getContributionBytes).sum();
-    // The planner bounds the contributions of one task, but not those of several together.
-    if (runs.size() > 1 && bufferBytes > resources.taskPool().getCapacityBytes()) {
-      enqueueSeparately();
-      return CompletableFuture.completedFuture(null);
+    long bufferBytes = estimateBufferBytes(ranges, inputs);
+    if (bufferBytes > resources.taskPool().getCapacityBytes()) {
+      return CompletableFuture.completedFuture(false);
     }
     return resources
         .taskPool()
@@ -79,11 +106,27 @@ final class ScanJob {
             flow,
             bufferBytes,
             () -> {
-              if (runs.stream().noneMatch(run -> run.session.isOpen())) {
-                runs.getFirst().session.checkOpen();
-              }
+              checkAnySessionOpen();
               return reads.readRanges(ranges).thenCompose(_ -> scanInputs(inputs));
-            });
+            })
+        .thenApply(_ -> true);
+  }
+
+  /** The planner sizes a task by the dataset's means, and does not know which tasks share a job. */
+  private CompletableFuture<Void> divideJob() {
+    tiles.clear();
+    if (runs.size() > 1) {
+      enqueueSeparately();
+      return CompletableFuture.completedFuture(null);
+    }
+    recordReads();
+    return new MultipartScan(runs.getFirst()).run();
+  }
+
+  private void checkAnySessionOpen() {
+    if (runs.stream().noneMatch(run -> run.session.isOpen())) {
+      runs.getFirst().session.checkOpen();
+    }
   }
 
   /**

@@ -31,8 +31,20 @@ final class SharedScan {
 
   private SharedScan() {}
 
-  /** Returns the time taken, in nanoseconds. */
+  /** Scans the tasks' chunks and creates their contributions. Returns the nanoseconds taken. */
   static long scanTasks(List<TaskScan> tasks, ExecutorResources resources) {
+    long startNanos = resources.getNanos();
+    try {
+      scanPart(tasks, resources);
+      tasks.forEach(TaskScan::finishChunks);
+    } finally {
+      tasks.forEach(TaskScan::closeRouter);
+    }
+    return resources.getNanos() - startNanos;
+  }
+
+  /** Scans the selected chunks of the tasks, and returns the nanoseconds taken. */
+  static long scanPart(List<TaskScan> tasks, ExecutorResources resources) {
     long startNanos = resources.getNanos();
     try {
       List<Visit> visits = listVisits(tasks);
@@ -41,12 +53,9 @@ final class SharedScan {
         while (end < visits.size() && visits.get(end).hasChunkOf(visits.get(start))) {
           end++;
         }
-        scanChunk(visits.subList(start, end));
-        resources.workers().recordStep();
+        scanChunk(visits.subList(start, end), resources.workers());
       }
-      tasks.forEach(TaskScan::finishChunks);
     } finally {
-      tasks.forEach(TaskScan::closeRouter);
       READERS.get().trimDecoders();
     }
     return resources.getNanos() - startNanos;
@@ -71,7 +80,15 @@ final class SharedScan {
     return Long.expand(x, 0x5555_5555_5555_5555L) | Long.expand(y, 0x2AAA_AAAA_AAAA_AAAAL);
   }
 
-  private static void scanChunk(List<Visit> visits) {
+  private static void scanChunk(List<Visit> visits, Workers workers) {
+    boolean isNeeded = false;
+    for (Visit visit : visits) {
+      visit.task().recordStep();
+      isNeeded |= !visit.task().hasFailed();
+    }
+    if (!isNeeded) {
+      return;
+    }
     TileInput tile = visits.getFirst().chunk().tile();
     int chunk = visits.getFirst().chunk().index();
     BitSet neededColumns = new BitSet();
@@ -93,6 +110,6 @@ final class SharedScan {
     for (Visit visit : visits) {
       visit.task().joinChunk(reader, visit.chunk().scan(), sharedCount);
     }
-    reader.scanChunk();
+    reader.scanChunk(workers::recordStep);
   }
 }

@@ -7,13 +7,13 @@ import io.kelvin.protocol.proto.RunTask;
 import io.kelvin.protocol.proto.SliceContribution;
 import io.kelvin.scan.BatchSink;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Passes the batches of one task to local partials, or collects them for remote holders. */
 final class TaskRouter implements BatchSink, AutoCloseable {
@@ -23,7 +23,8 @@ final class TaskRouter implements BatchSink, AutoCloseable {
   private final Map<Integer, SlicePartial> localPartials = new HashMap<>();
   private final Map<Integer, Consumer<Batch>> routes = new HashMap<>();
   private final TreeMap<Integer, OutgoingBlock> outgoingBlocks = new TreeMap<>();
-  private final Set<Integer> touchedSlices = new HashSet<>();
+  private final BitSet touchedSlices = new BitSet();
+  private final BitSet skippedSlices = new BitSet();
   private int lastBlock = -1;
   private Consumer<Batch> lastRoute = TaskRouter::dropBatch;
 
@@ -32,20 +33,22 @@ final class TaskRouter implements BatchSink, AutoCloseable {
     this.session = session;
     this.command = command;
     command.getBindingsList().forEach(binding -> bindings.put(binding.getSlice(), binding));
+    command.getSkippedSlicesList().forEach(skippedSlices::set);
     writable.forEach(partial -> localPartials.put(partial.slice, partial));
   }
 
   @Override
   public void accept(int block, Batch batch) {
     if (block != lastBlock) {
-      lastRoute = routes.computeIfAbsent(block, this::createRoute);
+      Consumer<Batch> route = routes.computeIfAbsent(block, this::createRoute);
+      lastRoute = route == null ? TaskRouter::dropBatch : route;
       lastBlock = block;
     }
     lastRoute.accept(batch);
   }
 
   boolean isTouched(int slice) {
-    return touchedSlices.contains(slice);
+    return touchedSlices.get(slice);
   }
 
   /** Returns one contribution per holder that has readings. */
@@ -85,21 +88,22 @@ final class TaskRouter implements BatchSink, AutoCloseable {
     return new Contributions.Outgoing(address, slices, fragments.createPayload());
   }
 
-  private Consumer<Batch> createRoute(int block) {
+  /** Returns null for a block whose readings are dropped, of which there can be millions. */
+  private @Nullable Consumer<Batch> createRoute(int block) {
     int slice = session.layout.getSlice(block);
-    touchedSlices.add(slice);
+    touchedSlices.set(slice);
     SlicePartial partial = localPartials.get(slice);
     if (partial != null) {
       return new LocalRoute(partial.getOrCreateBlock(block))::add;
     }
     PartialRef binding = bindings.get(slice);
-    if (binding == null && !command.getSkippedSlicesList().contains(slice)) {
+    if (binding == null && !skippedSlices.get(slice)) {
       throw new IllegalStateException(
           "task %d has readings in slice %d, which its bounds exclude"
               .formatted(command.getTask(), slice));
     }
     if (binding == null || binding.getAddress().isEmpty()) {
-      return TaskRouter::dropBatch;
+      return null;
     }
     OutgoingBlock outgoing =
         new OutgoingBlock(block, session.layout, session.partials.getAccount());

@@ -1,9 +1,12 @@
 package io.kelvin.executor;
 
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.proto.AttemptReport;
 import io.kelvin.protocol.proto.PartialRef;
 import io.kelvin.protocol.proto.RunTask;
 import io.kelvin.protocol.proto.WorkStats;
+import io.kelvin.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -17,11 +20,17 @@ final class TaskRun {
   /** The rough time of one unit of a query's cost per reading. */
   private static final double SECONDS_PER_COST_UNIT = 1e-10;
 
+  private static final long MEMORY_RETRY_MILLIS = 500;
+
+  /** Two queries could otherwise wait for each other's reservations for ever. */
+  private static final long MEMORY_TIMEOUT_MILLIS = 120_000;
+
   final QuerySession session;
-  final RunTask command;
+  RunTask command;
   final WorkStats.Builder stats;
 
   boolean hasPrefetchedIndexes;
+  private long memoryDeadlineMillis = Long.MAX_VALUE;
   private final ExecutorResources resources;
   private final Contributions contributions;
   private final AttemptReport.Builder report;
@@ -42,7 +51,14 @@ final class TaskRun {
 
   /** Completes when the report is filled in; never, if the session closes before the start. */
   CompletableFuture<?> run() {
-    enqueue(command.hasScanRange());
+    session.runWithMaskIndex(
+        failure -> {
+          if (failure == null) {
+            enqueue(command.hasScanRange());
+          } else {
+            fail(failure);
+          }
+        });
     return completion;
   }
 
@@ -71,6 +87,17 @@ final class TaskRun {
     }
   }
 
+  /** Makes the readings for this node's partials a contribution, as those for others are. */
+  void bindAllAsRemote() {
+    RunTask.Builder builder = command.toBuilder();
+    for (PartialRef.Builder binding : builder.getBindingsBuilderList()) {
+      if (binding.getAddress().isEmpty()) {
+        binding.setAddress(resources.context().node().getAddress());
+      }
+    }
+    command = builder.build();
+  }
+
   /** Returns the local partials that do not contain the task, once they can be updated. */
   CompletableFuture<List<SlicePartial>> beginWrite() {
     return CompletableFuture.completedFuture(session.partials)
@@ -97,9 +124,31 @@ final class TaskRun {
     if (failure.getCause() instanceof ReplicaReader.UnreadableTilesException unreadable) {
       Arrays.stream(unreadable.blobIds).forEach(report::addUnreadableBlobIds);
       completion.complete(null);
+    } else if (failure.getCause() instanceof MultipartScan.MemoryUnavailableException unavailable) {
+      waitForMemory(unavailable.missingBytes);
     } else {
       completion.completeExceptionally(failure);
     }
+  }
+
+  /** Queues the task again, without a slot or buffers meanwhile, unless waiting cannot help. */
+  private void waitForMemory(long missingBytes) {
+    EventLoop loop = resources.context().loop();
+    memoryDeadlineMillis = Math.min(memoryDeadlineMillis, loop.getMillis() + MEMORY_TIMEOUT_MILLIS);
+    long obtainableBytes = session.partials.getAccount().getMaxGrowthBytes();
+    if (missingBytes <= obtainableBytes && loop.getMillis() < memoryDeadlineMillis) {
+      loop.schedule(MEMORY_RETRY_MILLIS, () -> enqueue(false));
+      return;
+    }
+    String shortage =
+        missingBytes > obtainableBytes
+            ? "at most " + obtainableBytes + " are available"
+            : "they have been in use for " + MEMORY_TIMEOUT_MILLIS + " ms";
+    completion.completeExceptionally(
+        new KelvinException(
+            ErrorCode.REFUSED,
+            "a tile's index and one of its chunks need %d bytes beyond the buffers of %s, and %s; use fewer variables, smaller tiles, or a larger compute memory budget"
+                .formatted(missingBytes, resources.context().node().getNodeId(), shortage)));
   }
 
   private List<SlicePartial> findLocalPartials() {

@@ -1,6 +1,7 @@
 package io.kelvin.executor;
 
 import io.kelvin.core.Batch;
+import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.proto.PartialRef;
 import io.kelvin.scan.BatchSink;
 import io.kelvin.scan.ChunkReader;
@@ -43,12 +44,25 @@ final class TaskScan implements BatchSink {
     return completion;
   }
 
+  boolean hasFailed() {
+    return failure != null;
+  }
+
+  /** Reports progress, and fails the task if its query has ended on this node. */
+  void recordStep() {
+    try {
+      if (failure == null) {
+        run.session.partials.getAccount().recordStep();
+      }
+    } catch (KelvinException exception) {
+      failure = exception;
+    }
+  }
+
   /** Subscribes to the chunk that {@code reader} has open. */
   void joinChunk(ChunkReader reader, TileScan scan, int sharedCount) {
     if (scanner == null) {
-      scanner =
-          Objects.requireNonNullElseGet(
-              layout.idleScanners().poll(), layout.scanPlan()::newScanner);
+      scanner = layout.takeScanner();
     }
     if (failure == null) {
       reader.addQuery(scanner, scan, this);
@@ -70,7 +84,8 @@ final class TaskScan implements BatchSink {
   /** Creates the contributions, after the last chunk. */
   void finishChunks() {
     if (scanner != null) {
-      layout.idleScanners().add(scanner);
+      layout.returnScanner(scanner);
+      scanner = null;
     }
     try {
       if (failure == null) {

@@ -8,11 +8,28 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /** The tiles that one {@link ScanJob} reads. Confined to the event loop. */
 final class TaskTiles {
   static final int MIN_PREFETCH_TASK_COUNT = 2;
+
+  /** A tile's replicas, scan and buffer views. */
+  private static final int TILE_BYTES = 1024;
+
+  /** A job's selection has a bit for each entry of an index, which has 26 bytes. */
+  private static final int INDEX_BYTES_PER_SELECTION_BYTE = 200;
+
+  /** A query that hides earlier cache entries reads its own copy. */
+  record SharedIndex(long blobId, int indexLength, long minCacheSequence)
+      implements BufferPool.SharedBytes {
+    @Override
+    public long getByteCount() {
+      return IndexCache.getEntryBytes(indexLength);
+    }
+  }
 
   private final ExecutorResources resources;
   private final Map<Long, TileInput> tiles = new LinkedHashMap<>();
@@ -41,15 +58,25 @@ final class TaskTiles {
       for (int range = 0, position = 0;
           range < command.getBlobIdsCount() && freeBytes > 0;
           range++) {
-        if (cache.findIndex(command.getBlobIds(range), session.minCacheSequence) == null
+        if (!IndexCache.isShared(command.getIndexLengths(range))
+            && cache.findIndex(command.getBlobIds(range), session.minCacheSequence) == null
             && missingTiles.addTile(command, range, position)) {
           freeBytes -= IndexCache.getEntryBytes(command.getIndexLengths(range));
         }
         position += command.getReplicaCounts(range);
       }
     }
+    BufferPool pool = session.resources.indexPool();
+    long byteCount = missingTiles.estimatePrivateBytes();
+    if (!pool.hasRoom(byteCount)) {
+      return;
+    }
     ReplicaReader.Reads reads = session.createReads();
-    var _ = missingTiles.loadIndexes(reads, session.minCacheSequence);
+    var _ =
+        pool.runWithBytes(
+            session.flow,
+            byteCount,
+            () -> missingTiles.loadIndexes(reads, session.minCacheSequence));
     WorkStats.Builder stats = session.waitingRuns.getFirst().stats;
     stats.setBytesRead(stats.getBytesRead() + reads.getByteCount());
   }
@@ -63,7 +90,7 @@ final class TaskTiles {
   }
 
   /** Adds the tile of {@code range}, whose replicas start at {@code position}, if it is absent. */
-  private boolean addTile(RunTask command, int range, int position) {
+  boolean addTile(RunTask command, int range, int position) {
     long blobId = command.getBlobIds(range);
     if (tiles.containsKey(blobId)) {
       return false;
@@ -77,6 +104,39 @@ final class TaskTiles {
     return true;
   }
 
+  /** Returns the heap that a job needs for a tile, with its index. */
+  static long estimateTileBytes(int indexLength) {
+    return TILE_BYTES
+        + indexLength / INDEX_BYTES_PER_SELECTION_BYTE
+        + IndexCache.getEntryBytes(indexLength);
+  }
+
+  /** Returns the heap that the tiles need beside {@link #listSharedIndexes}. */
+  long estimatePrivateBytes() {
+    long byteCount = 0;
+    for (TileInput tile : tiles.values()) {
+      byteCount += estimateTileBytes(tile.indexLength);
+      byteCount -=
+          IndexCache.isShared(tile.indexLength) ? IndexCache.getEntryBytes(tile.indexLength) : 0;
+    }
+    return byteCount;
+  }
+
+  Set<SharedIndex> listSharedIndexes(long minCacheSequence) {
+    return tiles.values().stream()
+        .filter(tile -> IndexCache.isShared(tile.indexLength))
+        .map(tile -> new SharedIndex(tile.blobId, tile.indexLength, minCacheSequence))
+        .collect(Collectors.toSet());
+  }
+
+  void clear() {
+    tiles.clear();
+  }
+
+  void clearSelection() {
+    tiles.values().forEach(TileInput::clearSelection);
+  }
+
   TileInput getTile(long blobId) {
     return Objects.requireNonNull(tiles.get(blobId));
   }
@@ -85,20 +145,39 @@ final class TaskTiles {
   CompletableFuture<Void> loadIndexes(ReplicaReader.Reads reads, long minCacheSequence) {
     IndexCache cache = resources.indexCache();
     List<TileRange> ranges = new ArrayList<>();
+    List<CompletableFuture<?>> otherLoads = new ArrayList<>();
     for (TileInput tile : tiles.values()) {
-      TileIndex index = cache.findIndex(tile.blobId, minCacheSequence);
-      if (index == null) {
-        ranges.add(new TileRange.Index(tile, tile.indexLength));
-      } else {
+      TileIndex index =
+          tile.hasIndex() ? tile.getIndex() : cache.findIndex(tile.blobId, minCacheSequence);
+      CompletableFuture<?> otherLoad = cache.findLoad(tile.blobId);
+      if (index != null) {
         tile.setIndex(index);
+      } else if (otherLoad != null) {
+        otherLoads.add(otherLoad);
+      } else {
+        ranges.add(new TileRange.Index(tile, tile.indexLength));
       }
     }
-    return reads
-        .readRanges(ranges)
-        .whenComplete((_, _) -> reads.close())
-        .thenRun(
-            () ->
-                ranges.forEach(range -> cache.putIndex(range.tile.blobId, range.tile.getIndex())));
+    cache.evictEntries();
+    CompletableFuture<Void> load =
+        reads
+            .readRanges(ranges)
+            .whenComplete((_, _) -> reads.close())
+            .thenRun(
+                () ->
+                    ranges.forEach(
+                        range -> cache.putIndex(range.tile.blobId, range.tile.getIndex())));
+    for (TileRange range : ranges) {
+      if (IndexCache.isShared(range.tile.indexLength)) {
+        cache.recordLoad(range.tile.blobId, load);
+      }
+    }
+    // If another job's read fails, this one tries its own replicas.
+    return otherLoads.isEmpty()
+        ? load
+        : load.thenCompose(
+                _ -> CompletableFuture.allOf(otherLoads.toArray(CompletableFuture[]::new)))
+            .thenCompose(_ -> loadIndexes(reads, minCacheSequence));
   }
 
   /** Returns the ranges that hold the selected columns of all tiles. */

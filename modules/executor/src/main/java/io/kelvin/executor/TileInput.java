@@ -36,12 +36,22 @@ final class TileInput {
     return Objects.requireNonNull(index);
   }
 
+  boolean hasIndex() {
+    return index != null;
+  }
+
   void setIndex(TileIndex index) {
     this.index = index;
   }
 
   void selectColumn(int chunk, int column) {
     selectedEntries.set(getIndex().getEntryIndex(chunk, column));
+  }
+
+  /** Forgets the selected columns and their ranges. */
+  void clearSelection() {
+    selectedEntries.clear();
+    ranges.clear();
   }
 
   /** Returns ranges that hold the selected columns. Called once, after the last selection. */

@@ -16,8 +16,8 @@ import java.util.function.Supplier;
  * stays within a fraction of a second, because a queued job holds a task slot or a buffer that a
  * short query may need. The queues of those resources decide the users' shares.
  *
- * <p>A job cannot be interrupted, so one that would wait behind a far larger query runs on an
- * express thread, which the operating system prefers to a worker. See journal/scheduling.md.
+ * <p>A job cannot be preempted, so one that would wait behind a far larger query runs on an express
+ * thread, which the operating system prefers to a worker. See journal/scheduling.md.
  */
 final class Workers {
   private static final double DEFERRAL_MILLIS_PER_DOUBLING = 20;
@@ -61,7 +61,10 @@ final class Workers {
 
   /** Shows that a long job is advancing. Any thread can call it. */
   void recordStep() {
-    hasStepped.set(true);
+    // Reading first keeps the workers from contending for the cache line.
+    if (!hasStepped.get()) {
+      hasStepped.set(true);
+    }
   }
 
   /** Returns for how long jobs have been pending without any completing or advancing. */

@@ -32,7 +32,7 @@ final class FakeStorage {
   static final TileIndex INDEX = TileIndex.parse(ByteBuffer.wrap(TILE_BYTES));
 
   final String address;
-  final byte[] bytes = TILE_BYTES.clone();
+  byte[] bytes = TILE_BYTES.clone();
 
   /** Unless this is 0, each file has been overwritten with that of another blob. */
   long idShift;

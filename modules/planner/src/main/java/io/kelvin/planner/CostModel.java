@@ -2,6 +2,7 @@ package io.kelvin.planner;
 
 import io.kelvin.core.Strategy;
 import io.kelvin.planner.TrafficEstimator.Distribution;
+import io.kelvin.protocol.SessionMemory;
 import java.util.Arrays;
 
 /** Predicts the memory, traffic and time of the ways to run one query. */
@@ -20,6 +21,12 @@ final class CostModel {
   /** Sums and counters that overflow their cells take memory beyond the dense size. */
   private static final long MIN_GROWTH_BYTES = 256 << 10;
 
+  /** The objects of one aggregate in one block, beside its dense size. */
+  private static final long BLOCK_BYTES_PER_AGGREGATE = 1 << 10;
+
+  /** Blocks are small enough to exceed this share only if a node holds few of them. */
+  private static final double MAX_BLOCK_OVERHEAD_SHARE = 1.0 / 8;
+
   /** A plan, and the work that its prediction rests on. */
   record Candidate(Plan plan, Workload workload) {}
 
@@ -30,6 +37,12 @@ final class CostModel {
   private final long capacityBytes;
   private final long denseBytes;
   private final long largestSliceBytes;
+  private final long stateBytes;
+  private final long scanExcessBytes;
+
+  /** What the objects of blocks add to their dense size, as a share of it. */
+  private final double blockOverheadShare;
+
   private final double selectedReadingCount;
   private final double busiestStorageShare;
 
@@ -45,6 +58,17 @@ final class CostModel {
     capacityBytes = cluster.budget.getAccumulatorBytes();
     denseBytes = decomposition.getDenseBytes();
     largestSliceBytes = decomposition.getLargestSliceBytes();
+    stateBytes =
+        SessionMemory.estimateStateBytes(
+            model.query(), decomposition.slices().size(), (int) Math.ceil(cluster.coresPerNode));
+    scanExcessBytes =
+        SessionMemory.estimateScanExcessBytes(
+            model.query(), model.accumulator().getRowBytes(), cluster.budget);
+    blockOverheadShare =
+        Math.min(
+            MAX_BLOCK_OVERHEAD_SHARE,
+            (double) (BLOCK_BYTES_PER_AGGREGATE * model.query().aggregates().size())
+                / (double) Math.max(1, decomposition.blockBytes()));
     selectedReadingCount = decomposition.slices().stream().mapToDouble(Slice::readingCount).sum();
     busiestStorageShare = decomposition.sections().computeBusiestNodeShare();
   }
@@ -67,7 +91,10 @@ final class CostModel {
 
   /** Evaluates a plan that reserves what it should touch, and at most {@code maxNodeBytes}. */
   Candidate evaluateAuto(int nodeCount, int groupCount, long maxNodeBytes) {
-    long limit = Math.min(capacityBytes, Math.max(maxNodeBytes, largestSliceBytes));
+    long maxDenseBytes =
+        (long) ((double) (capacityBytes - stateBytes - scanExcessBytes) / (1 + blockOverheadShare));
+    long limit =
+        Math.min(capacityBytes, Math.max(Math.min(maxNodeBytes, maxDenseBytes), largestSliceBytes));
     // A holder of more than half a node's share of the readings would limit the query.
     double hotReadingCount = selectedReadingCount / (2.0 * nodeCount);
     Distribution distribution = new Distribution(nodeCount, groupCount, hotReadingCount, limit);
@@ -97,8 +124,13 @@ final class CostModel {
     double variableBytes =
         selectedReadingCount / nodeCount * model.accumulator().getVariableBytesPerReading();
     long overflowBytes = Math.min(capacityBytes / 64, MIN_GROWTH_BYTES + nodeBytes / 16);
+    // A query that fills a node runs alone there, and the heap beyond the budget has its state.
+    long freeBytes = capacityBytes - nodeBytes;
+    long reservedStateBytes =
+        Math.min(freeBytes, stateBytes + (long) (blockOverheadShare * (double) nodeBytes));
+    long sessionBytes = Math.min(freeBytes, reservedStateBytes + scanExcessBytes);
     long growthBytes =
-        Math.min((long) variableBytes + overflowBytes, (capacityBytes - nodeBytes) / 2);
+        Math.min((long) variableBytes + overflowBytes, (freeBytes - sessionBytes) / 2);
     Workload workload = measureWorkload(traffic, nodeCount);
     Plan.Prediction prediction =
         new Plan.Prediction(
@@ -117,7 +149,9 @@ final class CostModel {
             distribution.hotSliceReadingCount(),
             nodeBytes,
             growthBytes,
-            minBytes,
+            sessionBytes,
+            sessionBytes - reservedStateBytes,
+            minBytes + sessionBytes,
             prediction),
         workload);
   }

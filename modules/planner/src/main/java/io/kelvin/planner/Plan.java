@@ -10,7 +10,9 @@ import io.kelvin.core.Strategy;
  * @param hotSliceReadingCount any node may hold a slice with more readings than this
  * @param denseBytes the memory per node for slices
  * @param growthBytes the memory per node for state that grows with the readings
- * @param minBytes the least memory per node with which the query can run
+ * @param sessionBytes the memory per node for all else that the query holds
+ * @param scanExcessBytes the part of {@code sessionBytes} for a scan that exceeds the buffers
+ * @param minBytes the least memory per node with which the query can run, with {@code sessionBytes}
  */
 public record Plan(
     Strategy strategy,
@@ -19,6 +21,8 @@ public record Plan(
     double hotSliceReadingCount,
     long denseBytes,
     long growthBytes,
+    long sessionBytes,
+    long scanExcessBytes,
     long minBytes,
     Prediction prediction) {
 
@@ -49,7 +53,9 @@ public record Plan(
         limitedDenseBytes,
         // One node may get all of those slices.
         (long) (Math.min(1, share * nodeCount) * (double) growthBytes),
-        Math.min(minBytes, limitedDenseBytes),
+        sessionBytes,
+        scanExcessBytes,
+        Math.min(minBytes, limitedDenseBytes + sessionBytes),
         prediction);
   }
 
@@ -59,6 +65,6 @@ public record Plan(
   }
 
   public long getReservationBytes() {
-    return denseBytes + growthBytes;
+    return denseBytes + growthBytes + sessionBytes;
   }
 }

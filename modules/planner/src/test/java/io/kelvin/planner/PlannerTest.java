@@ -28,7 +28,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class PlannerTest {
@@ -68,6 +70,19 @@ class PlannerTest {
         planQuery(createGlobalSpec(1, ""), createSections(0, drawUniformBoxes()), CLUSTER);
     assertEquals(List.of(), planner.getDecomposition().tasks());
     assertEquals(1, planner.getPlan().nodeCount());
+  }
+
+  @Test
+  void reservesMemoryForAMasksIndexOnEachNode() {
+    String ring =
+        IntStream.rangeClosed(0, 40_000)
+            .mapToObj(index -> "[" + index % 40_000 / 1000.0 + "," + index % 2 + "]")
+            .collect(Collectors.joining(","));
+    QuerySpec spec =
+        createGlobalSpec(
+            10, ", \"mask\": {\"type\": \"Polygon\", \"coordinates\": [[" + ring + "]]}");
+    Plan plan = planQuery(spec, SECTIONS, CLUSTER).getPlan();
+    assertTrue(plan.minBytes() > 4 * MIB, "minBytes is " + plan.minBytes());
   }
 
   @Test

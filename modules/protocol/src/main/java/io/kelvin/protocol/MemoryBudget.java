@@ -13,6 +13,12 @@ public record MemoryBudget(long totalBytes) {
   /** The heap beyond the budget that a node has for small plans, and again for large ones. */
   public static final long PLAN_ALLOWANCE_BYTES = 4L << 20;
 
+  /** The heap beyond the budget for the one task that a node scans in parts at a time. */
+  public static final long MULTIPART_HEAP_BYTES = 3 << 20;
+
+  /** On a small node, the heap beyond the budget provides the rest of this. */
+  private static final long MIN_INDEX_POOL_BYTES = 3 << 19;
+
   private static final long AMPLE_BUFFER_BYTES = 128L << 20;
   private static final int MIN_FETCH_COUNT = 4;
   private static final int MAX_FETCH_COUNT = 32;
@@ -54,6 +60,16 @@ public record MemoryBudget(long totalBytes) {
   /** Returns the pool for the tile bytes and outgoing contributions of running tasks. */
   public long getTaskPoolBytes() {
     return getBufferBytes() / 2;
+  }
+
+  /** Returns the part of the task pool that a task takes if it is scanned in parts. */
+  public long getMultipartPoolBytes() {
+    return getTaskPoolBytes() * 3 / 4;
+  }
+
+  /** Returns the pool for the indexes and chunk plans of running tasks, and the index cache. */
+  public long getIndexPoolBytes() {
+    return Math.max(MIN_INDEX_POOL_BYTES, getBufferBytes() / 4);
   }
 
   /** Returns the pool for incoming contributions, and for partials on their way to an owner. */

@@ -14,7 +14,7 @@ final class DirectedQueries {
   static final TestQuery LARGE = createQuery(512, "auto", "bins", "sst_mean");
 
   /** It reserves so much memory on every node that the state of no query can grow beside it. */
-  static final TestQuery HALF_OF_MEMORY = createQuery(144, "replicated", "sst_median");
+  static final TestQuery HALF_OF_MEMORY = createQuery(120, "replicated", "sst_median");
 
   /** Its cells have many values each, so its state grows with most tasks. */
   static final TestQuery GROWING = createQuery(16, "replicated", "sst_median");

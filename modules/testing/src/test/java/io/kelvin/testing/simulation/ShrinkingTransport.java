@@ -65,7 +65,11 @@ record ShrinkingTransport(Transport delegate, RandomGenerator random, Configurat
       case FetchPartialRequest fetch when random.nextBoolean() ->
           fetch.toBuilder().setMaxBytes(1).build();
       case OpenQueryRequest open when configuration.isDirected() ->
-          open.toBuilder().setReservationBytes(open.getDenseBytes()).build();
+          open.toBuilder()
+              .setReservationBytes(open.getDenseBytes())
+              .clearSessionBytes()
+              .clearScanExcessBytes()
+              .build();
       default -> request;
     };
   }
