@@ -1,7 +1,13 @@
-# K104: masked burst (open)
+# K104: a burst of masked queries exhausts the heap
 
-- **Found by** an independent tester (a model).
-- **How it shows.** A burst of 80 to 200 queries with detailed masks exhausts every compute node's heap.
-- **Cause.** Each node's copy of a query's text, rings and `MaskIndex` is in no budget.
-- **Fix.** None has been tried.
-- **Test.** `test_shared_script[K104]` in tests/known_bugs, which is expected to fail.
+- **Found by** an independent tester (a model); cases `limits/08` and `review/02`.
+- **How it showed.** A burst of 80 to 200 queries with detailed masks ended every compute node with `OutOfMemoryError`.
+- **Cause.** A reservation counted only accumulators. Each node's copy of a query's text, rings and `MaskIndex` was in no budget, nor were its idle
+  scanners, its tables per slice and the objects of its blocks.
+- **Fix.** The reservation has a term for these (`SessionMemory`, `CostModel`), so the leader queues what does not fit. A node reserves before it
+  parses the query. Idle scanners are held weakly. If a forced strategy fills a node, the term is cut to what is left; that query then runs alone
+  there.
+- **Cost.** A query reserves at least 64 KiB more on each node, and up to about 9 MiB more with the largest mask. `OpenQueryRequest` has two new
+  fields.
+- **Test.** `PlannerTest.reservesMemoryForAMasksIndexOnEachNode`.
+- **Rerun.** `limits/08` and `review/02` pass.

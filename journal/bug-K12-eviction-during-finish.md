@@ -1,7 +1,9 @@
-# K12: eviction during finish (open)
+# K12: a node is evicted during a long finish
 
 - **Found by** an earlier independent check (a model).
-- **How it shows.** A node that finishes many percentiles of one very full cell is evicted as stalled, which delays the query.
-- **Cause.** Finishing a slice reports no progress.
-- **Fix.** None has been tried.
-- **Test.** `tests/known_bugs/scripts/k12_*.py`, which is expected to fail.
+- **How it showed.** A node that finished 64 percentiles of one cell of 42 million readings was evicted as stalled, which delayed the query.
+- **Cause.** Merging and finishing a slice, and applying a contribution, reported no progress.
+- **Fix.** Accumulators call `PartialContext.recordStep` for each batch, piece, percentile and exact sum, which the node counts as progress.
+- **Cost.** None measured. Each percentile of a full cell still repeats the passes over its values.
+- **Test.** `FinishProgressTest`.
+- **Rerun.** The query succeeds, and no node is evicted.

@@ -1,7 +1,10 @@
-# K163: sums exhaust memory mappings (open)
+# K163: spilled sums exhaust memory mappings
 
 - **Found by** an independent tester (a model).
-- **How it shows.** Dozens of sums or variances of values of very different magnitudes spill so many tables that the node exceeds `vm.max_map_count` and exits.
-- **Cause.** Each spilled `OverflowTable` has its own memory mapping.
-- **Fix.** None has been tried.
-- **Test.** `tests/known_bugs/scripts/k163_*.py`, which is expected to fail. CI skips it for its length.
+- **How it showed.** 64 variances of values of very different magnitudes spilled so many tables that the node exceeded `vm.max_map_count` and exited.
+- **Cause.** Each spilled `OverflowTable` had its own file and mapping.
+- **Fix.** Tables of one size are slots of a shared file (`SpillSlab`). The files double in size up to 64 MiB, and each is unmapped with its last
+  slot.
+- **Cost.** Free slots take disk space until their file is empty.
+- **Test.** `SpillSlabTest`.
+- **Rerun.** The tester's query succeeds, with at most 359 mappings in the process.

@@ -21,13 +21,8 @@ SHARED_DIRECTORY = REPOSITORY.parent / "shared/bugs"
 SCRIPT_DIRECTORY = Path(__file__).resolve().parent / "scripts"
 TIMEOUT_SECONDS = 240
 CLEANUP_TIMEOUT_SECONDS = 60
-LONG_SCRIPT_PREFIXES = ("k163_",)
 
-SHARED_SCRIPTS = {
-    "K104": "limits/08-*.py",
-    "K105": "answers/01-*.py",
-    "K106": "answers/02-*.py",
-}
+SHARED_SCRIPTS: dict[str, str] = {}
 """By bug, the pattern of a script's path and its further arguments. The longest scripts are first."""
 
 
@@ -77,6 +72,4 @@ def test_shared_script(bug_id: str, tmp_path: Path) -> None:
 
 @pytest.mark.parametrize("script", sorted(SCRIPT_DIRECTORY.glob("k[0-9]*.py")), ids=lambda script: script.stem)
 def test_script(script: Path, tmp_path: Path) -> None:
-    if script.name.startswith(LONG_SCRIPT_PREFIXES):
-        pytest.skip(f"{script.name} can take over {TIMEOUT_SECONDS} s; run it by itself")
     run_script(script, [], tmp_path)
