@@ -80,10 +80,10 @@ final class BlobIds {
 
   /** Prepares a backup for its restore. Ids from its watermark on may have committed after it. */
   void endGeneration() {
+    ownIds.truncateAt(isUnrecordedRestore() ? 0 : watermark);
     isGenerationEnded = true;
     isCollectionDisabled = true;
     lastConfirmedNodeNumber = 0;
-    ownIds.truncateAt(watermark);
   }
 
   boolean isGenerationEnded() {
@@ -134,10 +134,13 @@ final class BlobIds {
 
   /** Returns whether another catalog may have acknowledged this blob on the given node. */
   boolean needsConfirmation(long blobId, int nodeNumber) {
-    // A restore by an earlier release did not record where the backup's ids end.
-    boolean isUnrecordedRestore = isCollectionDisabled && generationIds.size() == 1;
     return (nodeNumber > lastConfirmedNodeNumber || blobId >= confirmedEndId)
-        && (isUnrecordedRestore || !ownIds.contains(blobId));
+        && (isUnrecordedRestore() || !ownIds.contains(blobId));
+  }
+
+  /** A restore by an earlier release did not record where the backup's ids end. */
+  private boolean isUnrecordedRestore() {
+    return isCollectionDisabled && generationIds.size() == 1;
   }
 
   /** Returns whether the node can delete a blob with this id if no retained tile has it. */

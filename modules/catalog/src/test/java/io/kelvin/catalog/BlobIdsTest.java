@@ -1,0 +1,29 @@
+package io.kelvin.catalog;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.kelvin.protocol.proto.ReserveBlobRange;
+import io.kelvin.protocol.proto.StoredCatalog;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class BlobIdsTest {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoreKeepsTheConfirmationThatAnEarlierReleasesRestoreNeeds(boolean wasRestored) {
+    BlobIds ids = new BlobIds();
+    ids.load(
+        StoredCatalog.newBuilder()
+            .setFirstBlobId(100)
+            .setNextBlobId(300)
+            .setCollectionWatermark(200)
+            .setIsCollectionDisabled(wasRestored)
+            .build());
+    ids.endGeneration();
+    ids.reserveRange(ReserveBlobRange.getDefaultInstance(), 0);
+    assertEquals(wasRestored, ids.needsConfirmation(150, 1));
+    ids.enableCollection(1);
+    assertTrue(ids.isInCollectionRange(150, 1));
+  }
+}
