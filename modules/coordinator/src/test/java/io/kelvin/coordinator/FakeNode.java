@@ -61,6 +61,7 @@ final class FakeNode {
   /** The headers of the files that are not those of the catalog's tiles, by blob id. */
   final Map<Long, StatBlobResponse> wrongHeaders = new TreeMap<>();
 
+  final Set<Long> quarantinedTiles = new TreeSet<>();
   final List<BlobId> results = new ArrayList<>();
   final Map<Long, Long> reservations = new TreeMap<>();
 
@@ -75,6 +76,8 @@ final class FakeNode {
   long heartbeatDelayMillis;
   boolean areDriversStalled;
   boolean hasDiskFault;
+  boolean isDiskSlow;
+  boolean isCopyFailing;
   boolean isWarmingUp;
   boolean isListingFailing;
   int copyCount;
@@ -168,6 +171,7 @@ final class FakeNode {
             .setFreeDiskBytes(freeDiskBytes)
             .setEvictableDiskBytes(evictableDiskBytes)
             .setHasDiskFault(hasDiskFault)
+            .setIsDiskSlow(isDiskSlow)
             .setIsWarmingUp(isWarmingUp)
             .setHasBeenLive(hasBeenLive);
     reservations.forEach(
@@ -232,6 +236,9 @@ final class FakeNode {
     if (isListingFailing) {
       throw new KelvinException(ErrorCode.UNAVAILABLE, "Input/output error");
     }
+    if (request.getCursor().isEmpty()) {
+      page.addAllDamagedIds(quarantinedTiles);
+    }
     long lastId =
         request.getCursor().isEmpty() ? 0 : Long.parseLong(request.getCursor().toStringUtf8());
     tiles.tailSet(lastId, false).stream().limit(PAGE_LENGTH).forEach(page::addIds);
@@ -257,6 +264,9 @@ final class FakeNode {
 
   private BlobCopy copyBlob(CopyBlobRequest request) {
     raiseFence(request.getFence());
+    if (isCopyFailing) {
+      throw new KelvinException(ErrorCode.UNAVAILABLE, "Input/output error");
+    }
     BlobId blob = request.getBlob();
     if (!hasBlob(blob)) {
       if (request.getSourceAddressesList().stream()
@@ -297,6 +307,7 @@ final class FakeNode {
   private void deleteTile(long blobId) {
     tiles.remove(blobId);
     corruptTiles.remove(blobId);
+    quarantinedTiles.remove(blobId);
     wrongHeaders.remove(blobId);
   }
 

@@ -9,6 +9,8 @@ import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.BlobMethods;
 import io.kelvin.protocol.LeaderMethods;
+import io.kelvin.protocol.QueryIds;
+import io.kelvin.protocol.proto.FinishQueryRequest;
 import io.kelvin.protocol.proto.TileRecord;
 import java.util.List;
 import java.util.Optional;
@@ -188,6 +190,78 @@ class RepairProgressTest {
     replicas.get(1).kill();
     cluster.loop.runFor(20_000);
     assertEquals(1, cluster.countUnderReplicatedTiles());
+  }
+
+  @Test
+  void quarantinedTileIsReplacedOnAFullDisk() {
+    TestCluster cluster = createCluster(2, 2);
+    cluster.storageNodes.forEach(node -> node.freeDiskBytes = 0);
+    FakeNode node = cluster.storageNodes.getFirst();
+    long blobId = node.tiles.removeFirst();
+    node.quarantinedTiles.add(blobId);
+    node.start();
+    cluster.loop.runUntil(() -> node.hasIntactTile(blobId), 15_000);
+  }
+
+  @Test
+  void failingCopiesAreAnObstacleToADrain() {
+    TestCluster cluster = createCluster(3, 2);
+    cluster.storageNodes.getLast().isCopyFailing = true;
+    Node member = cluster.getMember(cluster.storageNodes.getFirst());
+    cluster.await(cluster.getLeader().membership().setDraining(member, true));
+    cluster.loop.runFor(15_000);
+    assertLastingObstacle(cluster, member, "Input/output error");
+    cluster.storageNodes.getLast().isCopyFailing = false;
+    cluster.loop.runUntil(() -> cluster.getLeader().isDrained(member), 15_000);
+    assertEquals(Optional.empty(), cluster.getLeader().replication().findDrainObstacle(member));
+  }
+
+  @Test
+  void lostResultIsAnObstacleToADrainOnceItsRecomputationHasFailed() {
+    TestCluster cluster = new TestCluster(2, 2);
+    cluster.ingestTiles(3);
+    FakeNode owner = cluster.computeNodes.getLast();
+    TestQuery query = TestQuery.submit(cluster, "ada");
+    cluster.await(query.finish(1, query.writeSlice(0, owner)));
+    owner.results.clear();
+    Node member = cluster.getMember(owner);
+    cluster.await(cluster.getLeader().membership().setDraining(member, true));
+    cluster.loop.runUntil(() -> query.getStatus().isRecomputing(), 10_000);
+    cluster.loop.runFor(2_000);
+    assertEquals(Optional.empty(), cluster.getLeader().replication().findDrainObstacle(member));
+    long queryId = query.getRecord().getSpec().getQueryId();
+    cluster.await(
+        cluster.callLeader(
+            LeaderMethods.FINISH_QUERY,
+            FinishQueryRequest.newBuilder()
+                .setQueryId(queryId)
+                .setEpoch(query.getRecord().getEpoch())
+                .setErrorCode(ErrorCode.DATA_UNAVAILABLE.getWireName())
+                .setErrorMessage("a tile has no replica")
+                .build()));
+    assertLastingObstacle(cluster, member, QueryIds.format(queryId));
+  }
+
+  @Test
+  void slowDiskGetsUploadsOnlyIfNoOtherNodeCanTakeThem() {
+    TestCluster cluster = new TestCluster(3, 0, 2, 1);
+    FakeNode node = cluster.storageNodes.getFirst();
+    node.isDiskSlow = true;
+    cluster.loop.runFor(3_000);
+    cluster.ingestTiles(20);
+    assertEquals(0, node.tiles.size());
+    cluster.storageNodes.getLast().freeDiskBytes = 0;
+    cluster.loop.runFor(1_000);
+    cluster.ingestTiles(25);
+    assertTrue(node.tiles.size() >= 5);
+  }
+
+  private static void assertLastingObstacle(TestCluster cluster, Node member, String text) {
+    for (int step = 0; step < 450; step++) {
+      cluster.loop.runFor(70);
+      String obstacle = cluster.getLeader().replication().findDrainObstacle(member).orElseThrow();
+      assertTrue(obstacle.contains(text), obstacle);
+    }
   }
 
   private static void assertLastNodeIsNotDrainable(TestCluster cluster) {

@@ -66,12 +66,16 @@ final class BlobFile {
     return new FilePayload.Range(channel, HEADER_LENGTH + contentOffset, length);
   }
 
-  /** Returns the CRC32C of the first {@code length} content bytes, read through {@code buffer}. */
-  int computeChecksum(long length, ByteBuffer buffer) throws IOException {
+  /**
+   * Returns the CRC32C of the first {@code length} content bytes, read through {@code buffer}.
+   * Calls {@code onProgress} after each read.
+   */
+  int computeChecksum(long length, ByteBuffer buffer, Runnable onProgress) throws IOException {
     CRC32C checksum = new CRC32C();
     for (long offset = 0; offset < length; offset += buffer.capacity()) {
       getRange(offset, (int) Math.min(buffer.capacity(), length - offset)).readInto(buffer.clear());
       checksum.update(buffer.flip());
+      onProgress.run();
     }
     return (int) checksum.getValue();
   }

@@ -55,6 +55,7 @@ public final class BlobService {
   private final Inventory inventory;
   private final AtomicLong servedBytes = new AtomicLong();
   private volatile boolean hasDiskFault;
+  private volatile boolean isDiskSlow;
 
   /** Registers the methods with the context's transport. */
   public BlobService(BlobContext context) {
@@ -155,10 +156,15 @@ public final class BlobService {
     return HeartbeatRequest.newBuilder()
         .setInfo(info)
         .setHasDiskFault(hasDiskFault)
+        .setIsDiskSlow(isDiskSlow)
         .setFreeDiskBytes(hasDiskFault ? 0 : context.store().getFreeBytes())
         .setTileReserveBytes(context.store().getTileReserveBytes())
         .setEvictableDiskBytes(context.store().getEvictableBytes())
         .setStoredBytes(context.store().getStoredBytes());
+  }
+
+  void setDiskSlow(boolean isDiskSlow) {
+    this.isDiskSlow = isDiskSlow;
   }
 
   void setDiskFault(boolean hasDiskFault) {

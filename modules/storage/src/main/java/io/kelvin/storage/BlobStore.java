@@ -50,6 +50,12 @@ public interface BlobStore {
   /** Reserves {@code length} bytes, or throws DISK_FULL. */
   Draft createDraft(long length);
 
+  /**
+   * Like {@link #createDraft}, but counts the space of the damaged files of {@code key} as free,
+   * because publishing the draft deletes them.
+   */
+  Draft createTileDraft(BlobKey key, long length);
+
   /** Like {@link #createDraft}, but for a slice pack, which may not take the tile reserve. */
   Draft createPackDraft(long length);
 
@@ -100,7 +106,10 @@ public interface BlobStore {
   /** Throws unless the disk can be read. */
   void probeReads();
 
-  /** Throws unless the disk can be written, and its tiles can be listed. */
+  /**
+   * Throws unless the disk can be written, and its tiles can be listed. Blocks while a read of a
+   * tile does.
+   */
   void probeWritesAndListings();
 
   /** Returns the id last passed to {@link #saveScrubCursor}, also by an earlier process, or 0. */

@@ -11,8 +11,10 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Probes a storage node's disk. While reads fail or hang, it suspends the heartbeats, so that the
- * leader counts the node as dead. While only writes or listings do, the heartbeats report a disk
- * fault: the node serves its tiles, which can be last copies, but the leader copies them elsewhere.
+ * leader counts the node as dead. While only writes, listings or reads of tiles do, the heartbeats
+ * report a disk fault: the node serves its tiles, which can be last copies, but the leader copies
+ * them elsewhere. A write probe that outlasts its interval only makes the leader prefer other nodes
+ * for new replicas.
  */
 public final class DiskMonitor {
   /** One thread per probe, so that a hung one does not delay the other. */
@@ -23,6 +25,7 @@ public final class DiskMonitor {
   private static final int MAX_FAILURE_COUNT = 3;
   private static final long PROBE_TIMEOUT_MILLIS = 60_000;
 
+  private final BlobService blobs;
   private final BlobContext context;
   private final Executor executor;
   private final Probe readProbe;
@@ -30,6 +33,7 @@ public final class DiskMonitor {
 
   /** Creates a monitor whose {@code executor} has {@link #THREAD_COUNT} threads of its own. */
   public DiskMonitor(BlobService blobs, Executor executor, HeartbeatSender heartbeats) {
+    this.blobs = blobs;
     this.executor = executor;
     context = blobs.getContext();
     readProbe =
@@ -40,7 +44,7 @@ public final class DiskMonitor {
             heartbeats::setSuspended);
     writeProbe =
         new Probe(
-            "write and listing probe",
+            "probe of writes, listings and tile reads",
             "this node's tiles do not count as replicas",
             context.store()::probeWritesAndListings,
             blobs::setDiskFault);
@@ -54,6 +58,7 @@ public final class DiskMonitor {
     context.loop().schedule(INTERVAL_MILLIS, this::checkProbes);
     readProbe.checkOutcome();
     writeProbe.checkOutcome();
+    blobs.setDiskSlow(writeProbe.attemptAgeMillis > 0);
   }
 
   /** An operation that is repeated at each interval, unless it is still running. */

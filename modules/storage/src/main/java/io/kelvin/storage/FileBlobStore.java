@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,6 +58,13 @@ public final class FileBlobStore implements BlobStore, AutoCloseable {
   private final List<Shard> resultShards;
   private final Quarantine quarantine;
   private final MaintenanceFiles maintenanceFiles;
+  private final RunningReads verifications = new RunningReads();
+
+  /** The probe repeats the start of this range, because it cannot observe a {@code sendfile}. */
+  private volatile @Nullable Range lastTileRange;
+
+  /** Whether the probe could create no file for lack of space, as when no inode is left. */
+  private volatile boolean isFileCreationFailing;
 
   /** Opens the store, removes earlier drafts, and restores quarantined tiles that are intact. */
   public FileBlobStore(Path directory, Limits limits, PayloadPool pool) {
@@ -97,12 +105,21 @@ public final class FileBlobStore implements BlobStore, AutoCloseable {
 
   @Override
   public Draft createDraft(long length) {
-    return createDraft(length, 0);
+    return createDraft(length, 0, 0);
   }
 
-  private Draft createDraft(long length, long reserveBytes) {
+  @Override
+  public Draft createTileDraft(BlobKey key, long length) {
+    long replacedBytes =
+        Stream.of(quarantine.getPath(key.id()), getShard(key).getPath(key))
+            .mapToLong(path -> path.toFile().length())
+            .sum();
+    return createDraft(length, 0, replacedBytes);
+  }
+
+  private Draft createDraft(long length, long reserveBytes, long replacedBytes) {
     synchronized (draftBytes) {
-      long freeBytes = Math.max(0, getFreeBytes() - reserveBytes);
+      long freeBytes = Math.max(0, getFreeBytes() - reserveBytes) + replacedBytes;
       if (length > freeBytes) {
         throw new KelvinException(
             ErrorCode.DISK_FULL,
@@ -112,7 +129,7 @@ public final class FileBlobStore implements BlobStore, AutoCloseable {
       draftBytes.addAndGet(length);
     }
     try {
-      return new FileDraft(draftDirectory.resolve("draft-" + draftCount.incrementAndGet()), length);
+      return new FileDraft(createDraftPath(), length);
     } catch (IOException failure) {
       draftBytes.addAndGet(-length);
       throw convert("create a blob", failure);
@@ -121,7 +138,7 @@ public final class FileBlobStore implements BlobStore, AutoCloseable {
 
   @Override
   public Draft createPackDraft(long length) {
-    return createDraft(length, getTileReserveBytes());
+    return createDraft(length, getTileReserveBytes(), 0);
   }
 
   @Override
@@ -150,6 +167,9 @@ public final class FileBlobStore implements BlobStore, AutoCloseable {
     Runnable releaseFiles = () -> files.forEach(BlobFile::release);
     long nowNanos = System.nanoTime();
     OpenFileCache.Entry entry = null;
+    if (!ranges.isEmpty() && ranges.getFirst().key().isTile()) {
+      lastTileRange = ranges.getFirst();
+    }
     try {
       for (int index = 0; index < ranges.size(); index++) {
         Range range = ranges.get(index);
@@ -282,10 +302,13 @@ public final class FileBlobStore implements BlobStore, AutoCloseable {
       for (Shard shard : tileShards) {
         shard.probeListing();
       }
+      probeFileCreation();
       maintenanceFiles.probeWrites();
     } catch (IOException failure) {
-      throw convert("list tiles or write the probe file", failure);
+      throw convert("list tiles, create a draft or write the probe file", failure);
     }
+    probeLastTileRange();
+    verifications.awaitProgress();
   }
 
   @Override
@@ -320,20 +343,52 @@ public final class FileBlobStore implements BlobStore, AutoCloseable {
     }
   }
 
+  private Path createDraftPath() {
+    return draftDirectory.resolve("draft-" + draftCount.incrementAndGet());
+  }
+
+  private void probeFileCreation() throws IOException {
+    try {
+      Files.delete(Files.createFile(createDraftPath()));
+      isFileCreationFailing = false;
+    } catch (IOException failure) {
+      isFileCreationFailing = isDiskFull(failure);
+      throw failure;
+    }
+  }
+
+  private void probeLastTileRange() {
+    Range range = lastTileRange;
+    if (range == null) {
+      return;
+    }
+    try (FileChannel channel = FileChannel.open(getShard(range.key()).getPath(range.key()))) {
+      channel.read(ByteBuffer.allocate(1), BlobFile.HEADER_LENGTH + range.offset());
+    } catch (IOException | IllegalArgumentException _) {
+      // Only a hang matters here. An error concerns one tile, whose verification reports it.
+    }
+  }
+
   /** Returns a negative number if a limit is exceeded. */
   private long getRemainingBytes() {
+    if (isFileCreationFailing) {
+      // Neither free nor evictable bytes are of use.
+      return -Math.max(0, resultBytes.get());
+    }
     long diskBytes = directory.toFile().getUsableSpace() - limits.minFreeDiskBytes();
     long quotaBytes = limits.maxStoredBytes() - getStoredBytes();
     return Math.min(diskBytes, quotaBytes) - draftBytes.get();
   }
 
   private Condition verifyFile(Path path, BlobKey key) {
-    try (FileChannel channel = FileChannel.open(path);
+    try (RunningReads.Read read = verifications.startRead();
+        FileChannel channel = FileChannel.open(path);
         Payload buffer = pool.allocate(VERIFY_BUFFER_LENGTH)) {
       BlobFile file = new BlobFile(channel);
       Info info = file.readHeader(key);
       return info != null
-              && file.computeChecksum(info.length(), buffer.getBuffer()) == info.checksum()
+              && file.computeChecksum(info.length(), buffer.getBuffer(), read::recordProgress)
+                  == info.checksum()
           ? Condition.INTACT
           : Condition.CORRUPT;
     } catch (NoSuchFileException _) {
@@ -434,9 +489,14 @@ public final class FileBlobStore implements BlobStore, AutoCloseable {
     return shards;
   }
 
+  private static boolean isDiskFull(IOException failure) {
+    String reason = failure.toString();
+    return reason.contains("No space left") || reason.contains("quota exceeded");
+  }
+
   private KelvinException convert(String action, IOException failure) {
     String reason = failure.toString();
-    boolean isFull = reason.contains("No space left") || reason.contains("quota exceeded");
+    boolean isFull = isDiskFull(failure);
     return new KelvinException(
         isFull ? ErrorCode.DISK_FULL : ErrorCode.UNAVAILABLE,
         "cannot " + action + " in " + directory + ": " + (isFull ? "the disk is full" : reason),

@@ -31,7 +31,7 @@ final class IncomingBlob implements AutoCloseable {
   IncomingBlob(BlobStore store, BlobKey key, long length) {
     this.key = key;
     this.length = length;
-    draft = key.isTile() ? store.createDraft(length) : store.createPackDraft(length);
+    draft = key.isTile() ? store.createTileDraft(key, length) : store.createPackDraft(length);
   }
 
   /** Adds a piece; {@code checksum} is that of the blob, and is read only with its last bytes. */

@@ -11,14 +11,21 @@ import io.kelvin.storage.BlobStore.Condition;
 import io.kelvin.transport.Payload;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FileBlobStoreTest {
   private static final byte[] BYTES = TestNode.createBytes(20, 1);
@@ -126,6 +133,65 @@ class FileBlobStoreTest {
       listed.addAll(second.keys());
       assertEquals(expected.size(), listed.size());
       assertEquals(Set.copyOf(expected), Set.copyOf(listed));
+    }
+  }
+
+  @Test
+  void copyOfADamagedTileUsesItsSpaceOnAFullDisk() {
+    try (TestNode node = new TestNode(directory, BlobFile.HEADER_LENGTH + BYTES.length, null)) {
+      BlobKey key = add(node.store, 1);
+      node.store.quarantine(key);
+      add(node.store, 2);
+      BlobKey otherKey = new BlobKey(BLOB_KIND_TILE, 3, 0);
+      assertThrows(
+          KelvinException.class, () -> new IncomingBlob(node.store, otherKey, BYTES.length));
+      try (IncomingBlob copy = new IncomingBlob(node.store, key, BYTES.length)) {
+        copy.add(0, ByteBuffer.wrap(BYTES), TestNode.computeChecksum(BYTES));
+        copy.publish(true);
+      }
+      assertEquals(Condition.INTACT, node.store.verify(key));
+      assertEquals(List.of(), node.store.listQuarantinedTiles());
+    }
+  }
+
+  @Test
+  void writeProbeFailsIfNoDraftCanBeCreated() throws IOException {
+    try (TestNode node = new TestNode(directory)) {
+      node.store.probeWritesAndListings();
+      Files.delete(directory.resolve("drafts"));
+      assertThrows(KelvinException.class, node.store::probeWritesAndListings);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void probeBlocksWhileATileReadHangs(boolean isVerification) throws Exception {
+    try (TestNode node = new TestNode(directory)) {
+      BlobKey key = add(node.store, 1);
+      Path file = node.listFiles("tiles").getFirst();
+      Files.delete(file);
+      // Opening a FIFO for reading blocks until it has a writer.
+      assertEquals(0, new ProcessBuilder("mkfifo", file.toString()).start().waitFor());
+      Thread reader =
+          Thread.ofPlatform()
+              .daemon()
+              .start(
+                  isVerification
+                      ? () -> node.store.verify(key)
+                      : () -> node.store.read(List.of(new BlobStore.Range(key, 0, 1)), _ -> {}));
+      while (Arrays.stream(reader.getStackTrace())
+          .noneMatch(frame -> frame.getClassName().equals(FileChannel.class.getName()))) {
+        assertTrue(reader.isAlive());
+        Thread.yield();
+      }
+      CompletableFuture<Void> probe =
+          CompletableFuture.runAsync(node.store::probeWritesAndListings);
+      assertThrows(TimeoutException.class, () -> probe.get(1, TimeUnit.SECONDS));
+      try (FileChannel _ =
+          FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+        probe.get(60, TimeUnit.SECONDS);
+        reader.join();
+      }
     }
   }
 

@@ -132,6 +132,11 @@ public final class MemoryBlobStore implements BlobStore {
 
   /** Has no reserve, because a simulated disk is full only by {@link #setFull}. */
   @Override
+  public Draft createTileDraft(BlobKey key, long length) {
+    return createDraft(length);
+  }
+
+  @Override
   public Draft createPackDraft(long length) {
     return createDraft(length);
   }

@@ -53,7 +53,8 @@ public record LeaderServices(
     Replication replication = new Replication(term, membership);
     QueryService queries =
         new QueryService(term, membership, admission, replication.getResultCollector());
-    replication.startResultRepair(queries.getRecovery()::tryRecomputeSlice);
+    replication.startResultRepair(
+        queries.getRecovery()::tryRecomputeSlice, queries.getRecovery()::isRecomputing);
     Calibrator calibrator = new Calibrator();
     term.schedulePeriodic(CALIBRATION_INTERVAL_MILLIS, calibrator::fitRates);
     return new LeaderServices(

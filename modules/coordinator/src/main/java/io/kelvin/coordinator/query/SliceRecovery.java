@@ -164,6 +164,12 @@ public final class SliceRecovery {
     return recomputeSlices(record, record.getShape().getPlanHash(), lost::equals) != null;
   }
 
+  /** Returns whether a driver is recomputing slices of the published result of {@code queryId}. */
+  public boolean isRecomputing(long queryId) {
+    ActiveQuery query = table.findActiveQuery(queryId);
+    return query != null && query.isRecomputation;
+  }
+
   /** Records the end of a recomputation, and returns the query's record afterwards. */
   CompletableFuture<QueryRecord> commitEnd(FinishQueryRequest request) {
     long queryId = request.getQueryId();

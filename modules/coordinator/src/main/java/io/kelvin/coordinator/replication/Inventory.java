@@ -53,6 +53,7 @@ final class Inventory {
   private final Map<Node, Long> lastFailureMillis = new HashMap<>();
   private final Set<String> requestedNodeIds = new HashSet<>();
   private final Map<Node, List<Long>> damagedIdsByNode = new LinkedHashMap<>();
+  private final Map<Node, Set<Long>> lastDamagedIdsByNode = new HashMap<>();
 
   Inventory(
       LeaderTerm term,
@@ -101,6 +102,11 @@ final class Inventory {
     Map<Node, List<Long>> taken = new LinkedHashMap<>(damagedIdsByNode);
     damagedIdsByNode.clear();
     return taken;
+  }
+
+  /** Returns the blob ids of the damaged files in the node's latest complete inventory. */
+  Set<Long> getDamagedIds(Node node) {
+    return lastDamagedIdsByNode.getOrDefault(node, Set.of());
   }
 
   private void onNodeChanged(Node node) {
@@ -158,6 +164,7 @@ final class Inventory {
           }
           lastEndMillis.put(node, term.getMillis());
           if (failure == null) {
+            lastDamagedIdsByNode.put(node, Set.copyOf(reconciliation.damagedIds));
             if (!reconciliation.damagedIds.isEmpty()) {
               damagedIdsByNode.put(node, reconciliation.damagedIds);
             }

@@ -16,8 +16,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Placement {
 
-  private static final int LATE_PENALTY = 4;
-  private static final int SAME_HOST_PENALTY = 2;
+  private static final int LATE_PENALTY = 8;
+  private static final int SAME_HOST_PENALTY = 4;
+  private static final int SLOW_DISK_PENALTY = 2;
   private static final int USED_PENALTY = 1;
 
   private final LeaderTerm term;
@@ -81,12 +82,15 @@ public final class Placement {
     for (Node node : candidates) {
       boolean isLate = membership.isLate(node);
       boolean isUsed = usedInRound.get(node.getNumber());
-      hasUnusedNode |= !isUsed && !isLate;
+      boolean isDiskSlow = node.getHeartbeat().getIsDiskSlow();
+      hasUnusedNode |= !isUsed && !isLate && !isDiskSlow;
       if (replicas.contains(node)) {
         continue;
       }
       int hardPenalty =
-          (isLate ? LATE_PENALTY : 0) + (sharesHost(node, replicas) ? SAME_HOST_PENALTY : 0);
+          (isLate ? LATE_PENALTY : 0)
+              + (sharesHost(node, replicas) ? SAME_HOST_PENALTY : 0)
+              + (isDiskSlow ? SLOW_DISK_PENALTY : 0);
       leastHardPenalty = Math.min(leastHardPenalty, hardPenalty);
       int penalty = hardPenalty + (isUsed ? USED_PENALTY : 0);
       if (penalty > bestPenalty || !isIdle.test(node)) {

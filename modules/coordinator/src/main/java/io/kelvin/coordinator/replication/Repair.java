@@ -37,6 +37,7 @@ final class Repair {
   private final Placement placement;
   private final ReplicaSets replicaSets;
   private final TileCopier copier;
+  private final Inventory inventory;
   private final List<TileRecord> window = new ArrayList<>();
   private Catalog.@Nullable TileCursor cursor;
   private long passMembersVersion;
@@ -58,12 +59,14 @@ final class Repair {
       Membership membership,
       Placement placement,
       ReplicaSets replicaSets,
-      TileCopier copier) {
+      TileCopier copier,
+      Inventory inventory) {
     this.term = term;
     this.membership = membership;
     this.placement = placement;
     this.replicaSets = replicaSets;
     this.copier = copier;
+    this.inventory = inventory;
   }
 
   /** Returns whether the last check found a tile that can be repaired. */
@@ -99,6 +102,9 @@ final class Repair {
     BitSet staying = replicaSets.getNodeNumbers(this::isStaying);
     BitSet targets = new BitSet();
     placement.getEvictionCandidates(0).forEach(node -> targets.set(node.getNumber()));
+    placement.getSchedulableNodes().stream()
+        .filter(node -> !inventory.getDamagedIds(node).isEmpty())
+        .forEach(node -> targets.set(node.getNumber()));
     int targetCount = targets.cardinality();
     int replicaCount = term.getOptions().replicaCount();
     Predicate<int[]> isRepairable =
@@ -190,6 +196,14 @@ final class Repair {
       // A lost replica, unlike a drain, is worth the copies of results, which can be recomputed.
       withSpace =
           placement.getEvictionCandidates(tile.getLength()).stream()
+              .filter(node -> !staying.contains(node))
+              .toList();
+    }
+    if (withSpace.isEmpty()) {
+      // A copy that replaces a damaged file needs no more space than that file has.
+      withSpace =
+          placement.getSchedulableNodes().stream()
+              .filter(node -> inventory.getDamagedIds(node).contains(tile.getBlobId()))
               .filter(node -> !staying.contains(node))
               .toList();
     }

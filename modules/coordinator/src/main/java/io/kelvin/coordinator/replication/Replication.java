@@ -19,6 +19,7 @@ import java.util.BitSet;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +33,7 @@ public final class Replication {
   private final Membership membership;
   private final ReplicaSets replicaSets;
   private final TileIngest ingest;
+  private final TileCopier copier;
   private final Repair repair;
   private final Inventory inventory;
   private final Trimmer trimmer;
@@ -47,9 +49,9 @@ public final class Replication {
     BlobIdAllocator blobIds = new BlobIdAllocator(term);
     Placement placement = new Placement(term, membership);
     replicaSets = new ReplicaSets(term, membership);
-    TileCopier copier = new TileCopier(term, membership, replicaSets, blobs);
-    repair = new Repair(term, membership, placement, replicaSets, copier);
-    inventory = new Inventory(term, membership, replicaSets, blobs, repair::checkReplicas);
+    copier = new TileCopier(term, membership, replicaSets, blobs);
+    inventory = new Inventory(term, membership, replicaSets, blobs, this::checkRepair);
+    repair = new Repair(term, membership, placement, replicaSets, copier, inventory);
     trimmer = new Trimmer(term, membership, replicaSets, copier, inventory, blobs);
     ReplicaConfirmer confirmer =
         new ReplicaConfirmer(replicaSets, placement, blobs, copier, trimmer);
@@ -64,8 +66,9 @@ public final class Replication {
   }
 
   /** {@code tryRecompute} takes a query id and a lost slice, and returns false to postpone it. */
-  public void startResultRepair(BiPredicate<Long, SliceResult> tryRecompute) {
-    resultRepair.start(tryRecompute);
+  public void startResultRepair(
+      BiPredicate<Long, SliceResult> tryRecompute, LongPredicate isRecomputing) {
+    resultRepair.start(tryRecompute, isRecomputing);
   }
 
   public void requestResultRepair() {
@@ -151,10 +154,14 @@ public final class Replication {
           "no other live storage node can take %d of its tiles; add a node or disk space"
               .formatted(waitingCount));
     }
+    Optional<String> copyFailure = copier.findDrainFailure(node);
+    if (waitingCount > 0 && copyFailure.isPresent()) {
+      return copyFailure;
+    }
     return resultRepair.hasUnplaceableSlice(node)
         ? Optional.of(
             "no other live storage node can take its results; release some, or add a node or disk space")
-        : Optional.empty();
+        : resultRepair.findDrainFailure(node);
   }
 
   /** Fails if too few nodes would remain after draining {@code node}. */
@@ -221,6 +228,10 @@ public final class Replication {
             replicas ->
                 Arrays.binarySearch(replicas, node.getNumber()) >= 0
                     && ReplicaSets.countReplicas(replicas, counted) < count);
+  }
+
+  private void checkRepair() {
+    repair.checkReplicas();
   }
 
   private void checkReplicas() {

@@ -8,6 +8,7 @@ import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.BlobMessages;
+import io.kelvin.protocol.QueryIds;
 import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.BlobId;
 import io.kelvin.protocol.proto.CheckpointQuery;
@@ -17,10 +18,15 @@ import io.kelvin.protocol.proto.SliceResult;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps two copies of each slice pack of the retained results, through failures and drains. A new
@@ -43,6 +49,11 @@ final class ResultRepair {
   private final BlobClient blobs;
   private final Deque<Long> pendingQueryIds = new ArrayDeque<>();
   private BiPredicate<Long, SliceResult> tryRecompute = (_, _) -> false;
+  private LongPredicate isRecomputing = _ -> false;
+
+  /** By query id: the slices whose latest repair failed, with the reasons. */
+  private final Map<Long, Map<Integer, String>> failures = new HashMap<>();
+
   private int workerCount;
   private long passMembersVersion;
   private long nextPassMillis;
@@ -57,7 +68,8 @@ final class ResultRepair {
     this.blobs = blobs;
   }
 
-  void start(BiPredicate<Long, SliceResult> recomputer) {
+  void start(BiPredicate<Long, SliceResult> recomputer, LongPredicate recomputationTest) {
+    isRecomputing = recomputationTest;
     tryRecompute = recomputer;
     term.schedulePeriodic(CHECK_INTERVAL_MILLIS, this::checkResults);
   }
@@ -95,6 +107,29 @@ final class ResultRepair {
             });
   }
 
+  /**
+   * Names a result that stays on the draining {@code node} because its repair fails, and that no
+   * recomputation is about to replace.
+   */
+  Optional<String> findDrainFailure(Node node) {
+    for (QueryRecord query : term.getCatalog().getQueries()) {
+      long queryId = query.getSpec().getQueryId();
+      Map<Integer, String> reasons = failures.get(queryId);
+      if (reasons == null || !ResultCollector.isRetained(query) || isRecomputing.test(queryId)) {
+        continue;
+      }
+      for (SliceResult slice : query.getSlicesList()) {
+        String reason = reasons.get(slice.getSlice());
+        if (reason != null && membership.findNodes(slice.getCopiesList()).contains(node)) {
+          return Optional.of(
+              "the result of query %s cannot be copied or recomputed, so release it: %s"
+                  .formatted(QueryIds.format(queryId), reason));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
   /** Counts the retained results of which some slice is not known to be on two live nodes. */
   long countUnderReplicatedResults() {
     Predicate<BlobCopy> isServed =
@@ -126,6 +161,10 @@ final class ResultRepair {
     boolean isPassDue =
         passMembersVersion != membership.getVersion() || nowMillis >= nextPassMillis;
     if (isPassDue) {
+      failures
+          .keySet()
+          .removeIf(
+              id -> term.getCatalog().findQuery(id).filter(ResultCollector::isRetained).isEmpty());
       // The end of a grace period and a query that ends on a draining node change no version.
       boolean isSettled =
           membership.getNodes().stream()
@@ -211,6 +250,7 @@ final class ResultRepair {
       List<CompletableFuture<?>> transfers) {
     List<Node> sources = getNodes(slice.getCopiesList(), Node::isLive);
     if (sources.isEmpty()) {
+      recordOutcome(query, slice, "no live node has a copy");
       recomputeIfLost(query, slice);
       return;
     }
@@ -231,6 +271,10 @@ final class ResultRepair {
             .copyBlob(blob, slice.getLength(), sources, target)
             .whenComplete(
                 (_, failure) -> {
+                  recordOutcome(
+                      query,
+                      slice,
+                      failure == null ? null : KelvinException.from(failure).getMessage());
                   if (failure != null
                       && KelvinException.from(failure).getCode() == ErrorCode.DATA_UNAVAILABLE) {
                     recomputeIfLost(query, slice);
@@ -249,7 +293,20 @@ final class ResultRepair {
         getNodes(slice.getCopiesList(), node -> !node.isLive()).stream()
             .allMatch(membership::isLastinglyUnavailable);
     if (!isLost || !tryRecompute.test(query.getSpec().getQueryId(), slice)) {
+      if (isLost) {
+        // The recomputation has only been postponed.
+        recordOutcome(query, slice, null);
+      }
       nextPassMillis = Math.min(nextPassMillis, term.getMillis() + CHECK_INTERVAL_MILLIS);
+    }
+  }
+
+  private void recordOutcome(QueryRecord query, SliceResult slice, @Nullable String failure) {
+    long queryId = query.getSpec().getQueryId();
+    if (failure != null) {
+      failures.computeIfAbsent(queryId, _ -> new HashMap<>()).put(slice.getSlice(), failure);
+    } else if (failures.containsKey(queryId)) {
+      failures.get(queryId).remove(slice.getSlice());
     }
   }
 

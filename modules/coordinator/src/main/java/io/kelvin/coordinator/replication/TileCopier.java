@@ -16,12 +16,16 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Copies tiles between storage nodes, and counts the transfers of each node. */
 final class TileCopier {
+  /** A failed copy stalls a drain only if none has succeeded for this long. */
+  private static final long STALL_MILLIS = 10_000;
+
   private record Transfer(Node source, Node target, CompletableFuture<BlobCopy> response) {}
 
   private final LeaderTerm term;
@@ -31,6 +35,11 @@ final class TileCopier {
   private final Map<Node, Integer> sendCounts = new HashMap<>();
   private final Map<Node, Integer> receiveCounts = new HashMap<>();
   private final Set<Long> lockedBlobIds = new HashSet<>();
+
+  /** By draining node: the error of the latest copy of one of its tiles, unless that succeeded. */
+  private final Map<Node, String> drainFailures = new HashMap<>();
+
+  private final Map<Node, Long> drainProgressMillis = new HashMap<>();
 
   TileCopier(LeaderTerm term, Membership membership, ReplicaSets replicaSets, BlobClient blobs) {
     this.term = term;
@@ -68,6 +77,13 @@ final class TileCopier {
     return receiveCounts.getOrDefault(node, 0);
   }
 
+  /** Returns why the copies of the tiles of the draining {@code node} fail, if all do. */
+  Optional<String> findDrainFailure(Node node) {
+    long progressMillis = drainProgressMillis.getOrDefault(node, Long.MIN_VALUE);
+    return Optional.ofNullable(drainFailures.get(node))
+        .filter(_ -> progressMillis <= term.getMillis() - STALL_MILLIS);
+  }
+
   /** Returns the least busy live replica that sends fewer than {@code maxSendCount} tiles. */
   @Nullable Node findSource(TileRecord tile, int maxSendCount) {
     return replicaSets.getReplicas(tile, Node::isLive).stream()
@@ -99,6 +115,7 @@ final class TileCopier {
             .whenComplete(
                 (copy, failure) -> {
                   transfers.remove(blobId);
+                  recordDrainOutcome(tile, target, failure);
                   sendCounts.merge(source, -1, Integer::sum);
                   receiveCounts.merge(target, -1, Integer::sum);
                   term.yieldLoop().thenRun(onTransferEnd);
@@ -132,6 +149,20 @@ final class TileCopier {
                         .map(copy -> replicaSets.addReplicas(copy.resultNow(), List.of(blobId)))
                         .toArray(CompletableFuture<?>[]::new)))
         .whenComplete((_, failure) -> unlockTile(blobId));
+  }
+
+  private void recordDrainOutcome(TileRecord tile, Node target, @Nullable Throwable failure) {
+    for (Node node : replicaSets.getReplicas(tile, Node::isDraining)) {
+      if (failure == null) {
+        drainFailures.remove(node);
+        drainProgressMillis.put(node, term.getMillis());
+      } else {
+        drainFailures.put(
+            node,
+            "copying its tiles to node %s fails: %s"
+                .formatted(target.getId(), KelvinException.from(failure).getMessage()));
+      }
+    }
   }
 
   private int getSendCount(Node node) {
