@@ -28,6 +28,11 @@
     </dependency>
     <dependency>
       <groupId>io.kelvin</groupId>
+      <artifactId>kelvin-format</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.kelvin</groupId>
       <artifactId>kelvin-planner</artifactId>
       <version>${project.version}</version>
     </dependency>

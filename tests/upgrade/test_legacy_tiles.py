@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 import xarray as xr
+from faults.history import wait_until
 
 import kelvin
 from upgrade.local_cluster import LocalCluster
@@ -36,6 +37,8 @@ def test_legacy_tile_is_compared_by_reading_it(
     with release_cluster.run_nodes():
         release_cluster.run_command("ingest", "legacy", write_granule(tmp_path / "v1.nc"))
         release_cluster.run_command("ingest", "levels", write_level(tmp_path / "low.nc", 10))
+        spellings = [write_granule(tmp_path / f"{units}.nc", units=units) for units in ("K", "kelvin")]
+        release_cluster.run_command("ingest", "spellings", *spellings)
     with cluster.run_nodes() as client:
         client.ingest("legacy", write_granule(tmp_path / "neighbour.nc", 2.5, "kelvin"))
         with pytest.raises(kelvin.IngestError, match=r'units "degC".*units "K"'):
@@ -48,3 +51,5 @@ def test_legacy_tile_is_compared_by_reading_it(
         client.ingest("levels", write_level(tmp_path / "high.nc", 100), replace=True)
         client.ingest("levels", write_level(tmp_path / "revised.nc", 10), replace=True)
         assert [tile["tile_id"] for tile in client.list_tiles("levels")] == ["high.nc", "revised.nc"]
+        # The release had dropped these units. They return once the leader has read the tiles' indexes.
+        assert wait_until(lambda: client.describe_dataset("spellings")["variables"][-1]["units"] == "K", 60)

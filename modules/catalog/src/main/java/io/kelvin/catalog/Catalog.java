@@ -87,6 +87,12 @@ public interface Catalog {
    */
   List<TileRecord> findUnhashedTiles(CommitTile command);
 
+  /** Returns the names of the datasets with a tile that {@link #isUnclassified}. */
+  List<String> findUnclassifiedDatasets();
+
+  /** Returns whether the blob is a live tile of an earlier release that awaits ClassifyTiles. */
+  boolean isUnclassified(long blobId);
+
   /** Returns the retained tile with the given blob id. */
   Optional<TileRecord> findTile(long blobId);
 

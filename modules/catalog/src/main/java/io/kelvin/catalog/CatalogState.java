@@ -80,6 +80,7 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
       }
       case COMMIT_TILE -> result.setTile(tiles.commitTile(command.getCommitTile(), retentionTime));
       case DELETE_TILE -> result.setTile(tiles.deleteTile(command.getDeleteTile(), retentionTime));
+      case CLASSIFY_TILES -> tiles.classifyTiles(command.getClassifyTiles());
       case ADD_REPLICAS -> result.addAllChangedBlobIds(tiles.addReplicas(command.getAddReplicas()));
       case REMOVE_REPLICAS ->
           result.addAllChangedBlobIds(tiles.removeReplicas(command.getRemoveReplicas()));
@@ -252,6 +253,21 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
     return tables.tileCommands.findUnhashedTiles(command).stream()
         .map(tables.tiles::toRecord)
         .toList();
+  }
+
+  @Override
+  public List<String> findUnclassifiedDatasets() {
+    return tables.tiles.getDatasets().values().stream()
+        .map(Dataset::summary)
+        .filter(DatasetSummary::hasUnclassifiedTiles)
+        .map(DatasetSummary::getName)
+        .toList();
+  }
+
+  @Override
+  public boolean isUnclassified(long blobId) {
+    Tile tile = tables.tiles.findByBlobId(blobId);
+    return tile != null && tile.getSummary().isUnclassified(tile);
   }
 
   @Override

@@ -66,6 +66,7 @@ final class DatasetSummary {
   private final List<TileSchema> schemas = new ArrayList<>();
 
   private final Map<TileSchema, Integer> schemaIds = new HashMap<>();
+  private final LegacyClassTable legacyClasses = new LegacyClassTable();
   private final LiveSources sources = new LiveSources();
 
   DatasetSummary(String name) {
@@ -89,6 +90,7 @@ final class DatasetSummary {
         .forEach(
             period ->
                 exceedsUint32.setValue(period.getFirstVersion(), period.getExceedsUint32(), 0));
+    stored.getLegacyClassesList().forEach(legacyClasses::load);
     for (StoredSchema storedSchema : stored.getSchemasList()) {
       TileSchema schema = TileSchema.load(storedSchema);
       sources.addTiles(internSchema(schema), schema, storedSchema.getLiveTileCount());
@@ -165,9 +167,8 @@ final class DatasetSummary {
   /** Adds a live tile, and returns {@link TileDetails#classIds}. */
   List<Integer> addTile(
       CommitTile tile, @Nullable Bounds bounds, long version, long oldestVersion) {
-    if (tile.hasPositionHash() && exceedsUint32.isEmpty()) {
-      // The versions that only legacy tiles made keep the type that they have had.
-      exceedsUint32.setValue(0, cumulativeReadingCount > MAX_UINT32, 0);
+    if (tile.hasPositionHash()) {
+      startCountHistory();
     }
     int schemaId = internSchema(tile);
     sources.addTiles(schemaId, schemas.get(schemaId), 1);
@@ -205,8 +206,45 @@ final class DatasetSummary {
     return classIds;
   }
 
+  /** The versions that only legacy tiles made keep the type that they have had. */
+  private void startCountHistory() {
+    if (exceedsUint32.isEmpty()) {
+      exceedsUint32.setValue(0, cumulativeReadingCount > MAX_UINT32, 0);
+    }
+  }
+
+  boolean hasUnclassifiedTiles() {
+    return variables.values().stream()
+        .anyMatch(variable -> variable.history.hasUnclassifiedTiles());
+  }
+
+  boolean isUnclassified(Tile tile) {
+    return tile.isLive()
+        && tile.getDetails().positionHash().isEmpty()
+        && !legacyClasses.containsTile(tile.getVersion());
+  }
+
+  /** Classifies a legacy tile for the versions from {@code nextVersion} on; see ClassifyTiles. */
+  void classifyTile(Tile tile, List<VariableInfo> infos, long nextVersion, long oldestVersion) {
+    if (!isUnclassified(tile)
+        || !getVariableNames(tile.getDetails())
+            .equals(infos.stream().map(VariableInfo::getName).toList())) {
+      return;
+    }
+    startCountHistory();
+    recordReadingCount(nextVersion, oldestVersion);
+    List<Integer> classIds = new ArrayList<>();
+    for (VariableInfo info : infos) {
+      VariableHistory history = Objects.requireNonNull(variables.get(info.getName())).history;
+      classIds.add(history.classifyLegacyTile(StatsMessages.fromMessage(info)));
+      history.recordPeriod(nextVersion, oldestVersion);
+    }
+    legacyClasses.addTile(tile.getVersion(), classIds);
+  }
+
   /** Removes a live tile. A replacement with the same version must have been added before. */
-  void removeTile(TileDetails tile, long endVersion, long oldestVersion) {
+  void removeTile(TileDetails tile, long version, long endVersion, long oldestVersion) {
+    List<Integer> legacyClassIds = legacyClasses.removeTile(version);
     sources.addTiles(tile.schemaId(), getSchema(tile), -1);
     addToTotals(-1, -tile.readingCount(), -tile.length());
     recordReadingCount(endVersion, oldestVersion);
@@ -216,7 +254,8 @@ final class DatasetSummary {
       if (tile.positionHash().isPresent()) {
         variable.history.removeTile(tile.classIds().get(index));
       } else {
-        variable.history.removeLegacyTile();
+        variable.history.removeLegacyTile(
+            legacyClassIds == null ? null : legacyClassIds.get(index));
       }
       variable.history.recordPeriod(endVersion, oldestVersion);
       if (--variable.liveTileCount == 0) {
@@ -339,6 +378,7 @@ final class DatasetSummary {
     StoredDataset.Builder stored =
         StoredDataset.newBuilder()
             .setTotals(totals.build())
+            .addAllLegacyClasses(legacyClasses.save())
             .setCumulativeReadingCount(cumulativeReadingCount);
     for (Variable variable : variables.values()) {
       variable.history.save(

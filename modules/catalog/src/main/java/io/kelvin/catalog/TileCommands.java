@@ -7,6 +7,7 @@ import io.kelvin.core.KelvinException;
 import io.kelvin.core.PositionSample;
 import io.kelvin.protocol.proto.AddReplicas;
 import io.kelvin.protocol.proto.BlobCopy;
+import io.kelvin.protocol.proto.ClassifyTiles;
 import io.kelvin.protocol.proto.CommandResult;
 import io.kelvin.protocol.proto.CommitTile;
 import io.kelvin.protocol.proto.DeleteTile;
@@ -282,6 +283,20 @@ final class TileCommands {
         history.getOldestVersion(),
         Hashes.hashRequestId(delete.getRequestId()));
     return tiles.toRecord(latest);
+  }
+
+  void classifyTiles(ClassifyTiles command) {
+    for (ClassifyTiles.Entry entry : command.getTilesList()) {
+      Tile tile = tiles.findByBlobId(entry.getBlobId());
+      if (tile != null) {
+        tile.getSummary()
+            .classifyTile(
+                tile,
+                entry.getVariablesList(),
+                history.getVersion() + 1,
+                history.getOldestVersion());
+      }
+    }
   }
 
   List<Long> addReplicas(AddReplicas command) {

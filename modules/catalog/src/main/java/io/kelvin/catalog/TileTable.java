@@ -173,7 +173,10 @@ final class TileTable {
     positionIndex.removeTile(tile);
     sampleIndex.removeTile(tile);
     tile.getSegment().setEndVersion(tile.row(), endVersion, requestHash);
-    tile.owner().dataset().summary().removeTile(tile.getDetails(), endVersion, oldestVersion);
+    tile.owner()
+        .dataset()
+        .summary()
+        .removeTile(tile.getDetails(), tile.getVersion(), endVersion, oldestVersion);
     endedTiles.add(new EndedTile(endVersion, tile.getBlobId()));
   }
 

@@ -11,8 +11,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The statistics of one variable over the tiles that each retained version sees.
  *
- * <p>A <em>legacy</em> tile was committed by a release that recorded no value class. Only the
- * merged statistics of all legacy tiles are known, and they apply while one of them is live.
+ * <p>A <em>legacy</em> tile was committed by a release that recorded no value class. The merged
+ * statistics of all legacy tiles apply until each live one has been classified. Such tiles may
+ * differ in their units, so their classes are counted separately.
  */
 final class VariableHistory {
   /** The statistics of some versions. They have no units if the tiles' epochs or units differ. */
@@ -20,6 +21,7 @@ final class VariableHistory {
 
   private final String name;
   private final LiveValueClasses classes = new LiveValueClasses();
+  private final LiveValueClasses legacyClasses = new LiveValueClasses();
   private final Timeline<Period> periods = new Timeline<>();
   private @Nullable VariableStats legacyStats;
   private long legacyTileCount;
@@ -31,6 +33,7 @@ final class VariableHistory {
   VariableHistory(StoredVariable stored) {
     this(stored.getInfo().getName());
     stored.getValueClassesList().forEach(classes::load);
+    stored.getLegacyValueClassesList().forEach(legacyClasses::load);
     for (StoredVariablePeriod period : stored.getPeriodsList()) {
       periods.setValue(
           period.getFirstVersion(),
@@ -72,21 +75,46 @@ final class VariableHistory {
     legacyTileCount++;
   }
 
-  void removeLegacyTile() {
-    legacyTileCount--;
+  /** Returns the id of the value class of a legacy tile that has been added. */
+  int classifyLegacyTile(VariableStats stats) {
+    return legacyClasses.addTile(stats);
   }
 
-  /** Records the statistics of the live tiles, unless all tiles so far were legacy tiles. */
+  boolean hasUnclassifiedTiles() {
+    return legacyTileCount > legacyClasses.getTileCount();
+  }
+
+  /** {@code classId} is null if the tile has not been classified. */
+  void removeLegacyTile(@Nullable Integer classId) {
+    legacyTileCount--;
+    if (classId != null) {
+      legacyClasses.removeTile(classId);
+    }
+  }
+
+  /** Returns null if no legacy tile is live. The units are empty if those of the tiles differ. */
+  private @Nullable VariableStats getLiveLegacyStats() {
+    if (legacyTileCount == 0 || hasUnclassifiedTiles()) {
+      return legacyTileCount == 0 ? null : legacyStats;
+    }
+    VariableStats stats = legacyClasses.mergeStats(name);
+    return legacyClasses.hasMixedUnits() || legacyClasses.getEpochs().size() > 1
+        ? stats.withUnits("")
+        : stats;
+  }
+
+  /** Records the statistics of the live tiles, unless all tiles so far are unclassified. */
   void recordPeriod(long version, long oldestVersion) {
-    if (!periods.isEmpty() || classes.getTileCount() > 0) {
+    if (!periods.isEmpty() || classes.getTileCount() + legacyClasses.getTileCount() > 0) {
       periods.setValue(version, computePeriod(), oldestVersion);
     }
   }
 
   /** Returns whether the tiles that stay live have {@code units}, as far as that is known. */
   boolean acceptsUnits(String units, List<Integer> endedClassIds, long endedLegacyTileCount) {
+    VariableStats legacy = getLiveLegacyStats();
     String legacyUnits =
-        legacyStats == null || legacyTileCount == endedLegacyTileCount ? "" : legacyStats.units();
+        legacy == null || legacyTileCount == endedLegacyTileCount ? "" : legacy.units();
     return classes.hasOnlyUnits(units, endedClassIds)
         && (legacyUnits.isEmpty()
             || legacyUnits.equals(units)
@@ -95,8 +123,9 @@ final class VariableHistory {
 
   /** Returns a spelling of the units that {@link #acceptsUnits} requires. */
   String getRequiredUnits() {
-    return legacyStats != null && legacyTileCount > 0 && !legacyStats.units().isEmpty()
-        ? legacyStats.units()
+    VariableStats legacy = getLiveLegacyStats();
+    return legacy != null && !legacy.units().isEmpty()
+        ? legacy.units()
         : classes.mergeStats(name).units();
   }
 
@@ -105,10 +134,11 @@ final class VariableHistory {
     String units = stats.units();
     boolean hasMixedEpochs = classes.getEpochs().size() > 1;
     boolean hasMixedUnits = classes.hasMixedUnits();
-    if (legacyStats != null && legacyTileCount > 0) {
-      stats = stats.merge(legacyStats);
+    VariableStats legacy = getLiveLegacyStats();
+    if (legacy != null) {
+      stats = stats.merge(legacy);
       // Empty units can also mean that the legacy tiles differ.
-      units = legacyStats.units();
+      units = legacy.units();
       hasMixedEpochs |=
           !units.isEmpty()
               && classes.getTileCount() > 0
@@ -122,7 +152,7 @@ final class VariableHistory {
   }
 
   void save(StoredVariable.Builder stored) {
-    stored.addAllValueClasses(classes.save());
+    stored.addAllValueClasses(classes.save()).addAllLegacyValueClasses(legacyClasses.save());
     periods
         .getValuesByFirstVersion()
         .forEach(

@@ -3,6 +3,7 @@ package io.kelvin.catalog;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.CommitTile;
 import io.kelvin.protocol.proto.QuerySpec;
 import io.kelvin.protocol.proto.VariableInfo;
@@ -12,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
-import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Test;
 
 /** The statistics that decide a result's types and units come from its snapshot alone. */
@@ -78,15 +78,36 @@ class SnapshotStatsTest {
   }
 
   @Test
-  @Disabled("Expected to fail: the catalog has only the merged statistics of legacy tiles")
-  void deletedLegacyTileLeavesTheTypesAndUnits() {
+  void deletedLegacyTileLeavesTheTypesAndUnits() throws IOException {
     VariableInfo narrow =
         TestCatalog.createVariable("sst", 300).toBuilder().setIsFloat32(true).build();
-    catalog.commitTile(createCommit("first", narrow));
-    catalog.commitTile(
-        createCommit("second", narrow.toBuilder().setUnits("kelvin").setIsFloat32(false).build()));
+    VariableInfo wide = narrow.toBuilder().setUnits("degC").setIsFloat32(false).build();
+    List<CommitTile.Builder> commits =
+        List.of(createCommit("first", narrow), createCommit("second", wide));
+    commits.forEach(catalog::commitTile);
+    ResultTypes released = getTypes(catalog, 2);
+    for (CommitTile.Builder commit : commits) {
+      assertEquals(List.of(TestCatalog.DATASET), catalog.state.findUnclassifiedDatasets());
+      Command.Builder command = Command.newBuilder();
+      command
+          .getClassifyTilesBuilder()
+          .addTilesBuilder()
+          .setBlobId(commit.getBlobId())
+          .addAllVariables(commit.getVariablesList());
+      catalog.state.apply(command.build());
+      catalog.state.apply(command.build());
+      catalog.reloadState();
+    }
+    assertEquals(List.of(), catalog.state.findUnclassifiedDatasets());
+    catalog.commitTile(createCommit("other", narrow).setDataset("other").setPositionHash(1));
     catalog.deleteTile("second", "");
-    assertEquals(new ResultTypes(narrow, true), getTypes(catalog, 3));
+    catalog.reloadState();
+    assertEquals(released, getTypes(catalog, 2));
+    assertEquals("", getTypes(catalog, 3).variable().getUnits());
+    TestCatalog expected = new TestCatalog(2);
+    expected.commitTile(
+        expected.createCommit("first", "00").setVariables(1, narrow).setPositionHash(1));
+    assertEquals(getTypes(expected, 1), getTypes(catalog, 4));
   }
 
   private CommitTile.Builder createCommit(String tileId, VariableInfo variable) {

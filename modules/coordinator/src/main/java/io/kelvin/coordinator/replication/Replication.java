@@ -63,6 +63,7 @@ public final class Replication {
     Collector collector = new Collector(term, replicaSets, blobIds, blobs, resultCollector);
     term.schedulePeriodic(Collector.INTERVAL_MILLIS, collector::collectGarbage);
     term.schedulePeriodic(CHECK_INTERVAL_MILLIS, this::checkReplicas);
+    new LegacyTileClassifier(term, replicaSets).schedulePass();
   }
 
   /** {@code tryRecompute} takes a query id and a lost slice, and returns false to postpone it. */

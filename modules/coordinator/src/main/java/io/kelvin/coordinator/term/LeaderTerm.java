@@ -8,8 +8,10 @@ import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.CommandResult;
 import io.kelvin.protocol.proto.Fence;
+import io.kelvin.transport.Envelope;
 import io.kelvin.transport.EventLoop;
 import io.kelvin.transport.Method;
+import io.kelvin.transport.Payload;
 import io.kelvin.transport.Transport;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
@@ -158,6 +160,18 @@ public final class LeaderTerm {
         .transport()
         .call(address, method, request, timeoutMillis)
         .whenCompleteAsync((response, failure) -> checkNotEnded(), getLoop());
+  }
+
+  /**
+   * Returns the response's payload on the event loop, even after the term, for the caller to close.
+   */
+  public <Q extends MessageLite> CompletableFuture<Payload> readPayload(
+      String address, Method<Q, ?> method, Q request, long timeoutMillis) {
+    return environment
+        .transport()
+        .exchange(address, method, Envelope.of(request), timeoutMillis)
+        .thenApply(Envelope::payload)
+        .whenCompleteAsync((_, _) -> {}, getLoop());
   }
 
   /** Completes after the work that is already queued on the event loop. */
