@@ -1,15 +1,18 @@
-# K154: One name denoted different groups in different tiles (partly fixed)
+# K154: One name denoted different groups in different tiles
 
-- **Found by.** An independent tester (a model).
-- **Symptom.** `sst` held the day's values of one tile and the night's of another.
-- **Cause.** Names are resolved within a file, and neither tile nor catalog records a path.
-- **Fix.** The command compares a file's names with the dataset's and with its earlier files', and refuses a mismatch. Prefixing all
-  clashing names was rejected: it renames correct tiles, and a file with one group still differs. Still open, since it needs paths in the
-  catalog: files that each have only one group, and concurrent commands.
-- **Cost.** One request per command whose files have groups. Which of two such files in one command is refused depends on their order.
-- **Tests.** `GroupedNamesTest`, whose disabled test shows what remains.
-- **Case.** Its script passes.
-- **Regression.** A tester (a model) showed that one day-only granule then blocked its series for good; `--assume-same-groups` settles it.
+- **Found by** an independent tester (a model).
+- **How it showed.** `sst` held the day's values of one tile and the night's of another.
+- **Cause.** Names are resolved within a file, and neither tile nor catalog recorded a path.
+- **Fix.** An upload states each variable's source, and `LiveSources` rejects a commit that gives a source a second name, or a name a second group.
+  The command takes the dataset's names, and after a conflict with a concurrent upload reads them and the file again. A source is relative to the
+  coordinates' group, so the beams of a lidar stay one variable.
+- **Failed attempts.** Prefixing all clashing names renames correct tiles. A check in the client alone missed files that each have one group, and
+  let one day-only granule block its series.
+- **Cost.** One request per command whose files have groups, and one per conflict. The group that commits first keeps the plain name.
+  `--assume-same-groups` stays: a renamed group looks like another one, and a lone `sst` of an earlier release can be of either group, so a file with
+  both is still a conflict there. Python has the option too.
+- **Tests.** `GroupedNamesTest`, `MixedTilesTest.sourceKeepsItsNameWhileATileHasIt`, `test_name_denotes_one_group_in_all_tiles`.
+- **Rerun.** Beside a tile of 61d18a1 with both groups, a night-only file became `night_sst` and a day-only one `sst`.
 
 ## Retest
 

@@ -19,10 +19,15 @@
   so other epochs are accepted, and a query of such a variable is refused.
 - **Cost.** 471 bytes of heap per tile, against a documented 450 (`CatalogBenchmark 5000000 backup /dev/null`). The compute node decodes
   the coordinates a second time. A file that supersedes another is uploaded twice. Tiles and content hashes are unchanged.
-- **Not fixed.** A granule with revised positions or times is no duplicate. Duplicates and mixed units that an earlier release accepted stay.
-  Another vertical level of a quantity is a duplicate, which `--replace` ends (`anotherLevelIsNoDuplicate`, expected to fail): a tile does
-  not mark coordinates, so a changed `height` looks like a corrected constant. No fix was attempted, for lack of time.
-- **Tests.** `MixedTilesTest`, `UnitsTest`, `python/tests/test_mixed_tiles.py`, and `tests/upgrade/test_legacy_tiles.py`.
+- **Revised positions or times.** An upload states the positions of two readings, and `SampleIndex` finds live tiles of the same shape with nearly those
+  positions and its time range. That is a conflict which `--replace` does not settle, since it is a guess. The tolerances follow the file's spacing and
+  duration, so neighbouring granules, repeated passes, other beams and other stated platforms are accepted.
+- **No rule can do the rest.** Take one image at 00:00:00, and a file with the same grid and attributes at 00:00:01. As the next frame it must be counted,
+  and as a corrected time it must not; the bytes are the same. So is a track 90 m away either the next beam or a corrected geolocation.
+  `test_revised_time_of_a_single_image_is_a_conflict` is expected to fail.
+- **Not fixed.** Tiles of earlier releases have no sample, so only their exact copies are recognized; reading them for one was not tried.
+  Duplicates and mixed units that an earlier release accepted stay.
+- **Tests.** `MixedTilesTest`, `UnitsTest`, `python/tests/test_mixed_tiles.py`, `test_tile_metadata.py`, and `tests/upgrade/test_legacy_tiles.py`.
 - **Rerun.** It has no script. The Python tests fail on d6359ce. Two copies of a Landsat band as `_B4.TIF` and `_B5.TIF` now conflict, and
   so do 13 of the real sample files under a new id against the tiles that d6359ce made of them; the other two have no reading or no time.
 

@@ -10,9 +10,11 @@
   tile: 16 bytes per variable and tile.
 - **Cost.** 1 or 2 bytes per variable and tile. A range is rounded out to a power of two, and a positive one starts at 0, so a few
   expressions that were float32 are float64, with the same values.
-- **Not fixed.** Tiles of earlier releases have no class, and share their merged statistics while one of them is live. Later tiles no
-  longer change those snapshots, but units that such a release has lost return only once its tiles are deleted and ingested again.
-  `deletedLegacyTileLeavesTheTypesAndUnits` shows that, and is expected to fail. Reading those tiles' indexes to classify them was not tried.
+- **Tiles of earlier releases** had no class, and shared their merged statistics. `LegacyTileClassifier` now reads each one's index once, and commits
+  `ClassifyTiles`. The classes apply from the next version on, so an existing snapshot keeps its types. On a cluster that d6359ce had written, a result
+  that was float64 without units stayed so at its snapshot, and was float32 in `K` at the next one (`deletedLegacyTileLeavesTheTypesAndUnits`).
+- **Relabelling.** A commit that ends a tile may give a variable that `--units` names other units. Queries of that variable are invalid at the versions
+  whose tiles disagree (`test_dataset_is_relabelled_in_place`).
 - **Tests.** `SnapshotStatsTest` compares every retained version of a random history with a catalog of only that version's tiles.
   `test_deleted_tile_leaves_the_types_and_units_of_results` runs on a real cluster.
 - **Rerun.** `answers/04` and `history/09` exit 2, since their second tile is now a duplicate (K23). With `--keep-both` added to their

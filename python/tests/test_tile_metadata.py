@@ -73,10 +73,25 @@ def test_coordinate_that_is_no_variable_is_never_superseded(
     dataset = f"layers_{first[0]}"
     client.ingest(dataset, write_file(create_grid(ua=1).expand_dims(layer=first), tmp_path / "a.nc"))
     other = write_file(create_grid(ua=2).expand_dims(layer=second), tmp_path / "b.nc")
-    with pytest.raises(kelvin.IngestError, match=r'"layer" differs.*--keep-both'):
+    with pytest.raises(kelvin.IngestError, match=r'"layer" differs|would be named ua_0'):
         client.ingest(dataset, other, replace=True)
     revised = write_file(create_grid(ua=3).expand_dims(layer=first), tmp_path / "c.nc")
     assert client.ingest(dataset, revised, replace=True)[0].superseded_tile_ids == ["a.nc"]
+
+
+def test_component_denotes_one_level_in_all_tiles(client: kelvin.Client, tmp_path: Path) -> None:
+    def write_levels(day: int, levels: list[int]) -> Path:
+        factors = xr.DataArray(levels, coords={"level": levels})
+        return write_file(create_grid(day, t=1) * factors, tmp_path / f"{day}.nc")
+
+    client.ingest("components", write_levels(1, [500, 850]))
+    with pytest.warns(UserWarning, match=r"t\[850\] is named t_1"):
+        first = client.ingest("components", write_levels(2, [850, 500, 1000]))
+        assert client.ingest("components", tmp_path / "2.nc") == first
+    with pytest.raises(kelvin.IngestError, match=r"t\[250\] would be named t_0, which is t\[500\]"):
+        client.ingest("components", write_levels(3, [250, 850]))
+    sums = [query_sum(client, "components", f"t_{index}").item() for index in range(3)]
+    assert sums == [12 * 500, 12 * 850, 6 * 1000]
 
 
 def test_files_may_share_a_land_mask(client: kelvin.Client, tmp_path: Path) -> None:
@@ -87,6 +102,7 @@ def test_files_may_share_a_land_mask(client: kelvin.Client, tmp_path: Path) -> N
     assert query_sum(client, "masked", "tas * land_mask").item() == 4
 
 
+@pytest.mark.filterwarnings("ignore:.*is named")
 def test_name_denotes_one_group_in_all_tiles(client: kelvin.Client, tmp_path: Path) -> None:
     layouts = [{"day": 1}, {"night": 100}, {"day": 1, "night": 100}] * 2
     for index, values in enumerate(layouts):
@@ -128,3 +144,12 @@ def test_dataset_is_relabelled_in_place(client: kelvin.Client, tmp_path: Path) -
     client.ingest("relabelled", paths, units={"sst": "degC"}, replace=True)
     result = query_sum(client, "relabelled", "sst")
     assert (result.item(), result.attrs["units"]) == (360, "degC")
+
+
+@pytest.mark.xfail(reason="K23: a revised instant cannot be told from the next image", strict=True)
+def test_revised_time_of_a_single_image_is_a_conflict(client: kelvin.Client, tmp_path: Path) -> None:
+    image = create_grid(sst=1)
+    client.ingest("instants", write_file(image, tmp_path / "a.nc"))
+    revised = write_file(image.assign_coords(time=image.time + np.timedelta64(1, "s")), tmp_path / "b.nc")
+    with pytest.raises(kelvin.IngestError):
+        client.ingest("instants", revised)

@@ -2,6 +2,7 @@ package io.kelvin.catalog;
 
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
+import io.kelvin.core.Sources;
 import io.kelvin.protocol.proto.VariableSource;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -11,8 +12,8 @@ import java.util.TreeMap;
 
 /**
  * The sources that the live tiles of a dataset state for their variables. A source has one name,
- * and a name has one source in a group. Beside that it may have one without a group, since
- * flattening a file drops the groups.
+ * and the sources of a name agree in their group and label. They may omit either, as a flattened
+ * file or one without a coordinate variable does.
  */
 final class LiveSources {
   private final Map<Integer, Long> tileCountsBySchemaId = new HashMap<>();
@@ -64,7 +65,7 @@ final class LiveSources {
       List<VariableSource> rivals = new ArrayList<>();
       rivals.add(toMessage(namesBySource.getOrDefault(source, name), source));
       for (String other : getCounts(name).keySet()) {
-        if (source.contains("/") && other.contains("/")) {
+        if (Sources.haveOtherGroups(source, other) || Sources.haveOtherLabels(source, other)) {
           rivals.add(toMessage(name, other));
         }
       }

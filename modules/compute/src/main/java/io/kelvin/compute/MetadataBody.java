@@ -33,7 +33,7 @@ final class MetadataBody implements PayloadSource {
   CompletableFuture<UploadMetadata> readMetadata() {
     return metadataLength == 0
         ? CompletableFuture.completedFuture(UploadMetadata.getDefaultInstance())
-        : fillBuffer(ByteBuffer.allocate(metadataLength));
+        : fillBuffer(new byte[metadataLength], 0);
   }
 
   @Override
@@ -48,10 +48,11 @@ final class MetadataBody implements PayloadSource {
     body.close();
   }
 
-  private CompletableFuture<UploadMetadata> fillBuffer(ByteBuffer json) {
+  private CompletableFuture<UploadMetadata> fillBuffer(byte[] json, int offset) {
     return body.read()
         .thenComposeAsync(
             piece -> {
+              int count = Math.min(json.length - offset, piece.getLength());
               try (piece) {
                 ByteBuffer bytes = piece.getBuffer();
                 if (!bytes.hasRemaining()) {
@@ -59,17 +60,14 @@ final class MetadataBody implements PayloadSource {
                       ErrorCode.INVALID_INPUT,
                       "the body ends before its metadata_length of " + metadataLength + " bytes");
                 }
-                int count = Math.min(json.remaining(), bytes.remaining());
-                json.put(bytes.slice(0, count));
-                if (bytes.position(count).hasRemaining()) {
+                if (bytes.get(json, offset, count).hasRemaining()) {
                   remainder =
                       Payload.wrap(ByteBuffer.allocate(bytes.remaining()).put(bytes).flip());
                 }
               }
-              return json.hasRemaining()
-                  ? fillBuffer(json)
-                  : CompletableFuture.completedFuture(
-                      parseMetadata(Json.parseObject(json.array())));
+              return offset + count < json.length
+                  ? fillBuffer(json, offset + count)
+                  : CompletableFuture.completedFuture(parseMetadata(Json.parseObject(json)));
             },
             executor);
   }

@@ -4,6 +4,7 @@ import io.kelvin.client.KelvinClient;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
+import io.kelvin.core.Sources;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -121,9 +122,11 @@ public final class GroupedNames {
           String newName = hasStoredPrefix ? prefixedName : name;
           while (usedNames.contains(newName)
               || (!newName.equals(name) && unknownSources.containsKey(newName))
-              || (hasGroup(source) && hasGroupedSource(stored, newName))) {
+              || hasOtherGroup(stored, newName, source)) {
             newName = newName.equals(name) && hasGroup(source) ? prefixedName : newName + "_";
           }
+          checkLabel(name, source, stored);
+          checkLabel(newName, source, stored);
           usedNames.add(newName);
           newNames.put(name, newName);
         });
@@ -147,6 +150,24 @@ public final class GroupedNames {
           "%s would be named %s, but other tiles have only %s, of a group that they do not record"
               .formatted(source, name, plainName));
     }
+  }
+
+  /** Throws if {@code name} denotes another level of the variable in the dataset. */
+  private static void checkLabel(String name, String source, Map<String, List<String>> stored) {
+    for (String other : stored.getOrDefault(name, List.of())) {
+      if (Sources.haveOtherLabels(source, other) && !Sources.haveOtherGroups(source, other)) {
+        throw new KelvinException(
+            ErrorCode.CONFLICT,
+            "variable %s would be named %s, which is %s in other tiles; use another dataset, or give --assume-same-groups if equal names denote the same level or band"
+                .formatted(source, name, other));
+      }
+    }
+  }
+
+  private static boolean hasOtherGroup(
+      Map<String, List<String>> stored, String name, String source) {
+    return stored.getOrDefault(name, List.of()).stream()
+        .anyMatch(other -> Sources.haveOtherGroups(source, other));
   }
 
   private static boolean hasGroupedSource(Map<String, List<String>> stored, String name) {

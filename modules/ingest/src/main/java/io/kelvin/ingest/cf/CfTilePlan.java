@@ -37,6 +37,7 @@ public final class CfTilePlan implements TilePlan {
   private final List<Selection> selections;
   private final Map<SourceVariable, ColumnReader> readers = new LinkedHashMap<>();
   private final FileDescription description;
+  private final ComponentLabels componentLabels;
   private final Supplier<Map<String, Long>> coordinateHasher;
 
   public CfTilePlan(Container container, String fileName, IngestOptions options) {
@@ -114,6 +115,7 @@ public final class CfTilePlan implements TilePlan {
     }
     addDimensionWarnings(warnings);
     description = createDescription(container.format(), skipped, warnings);
+    componentLabels = new ComponentLabels(container, catalog, decoder);
     coordinateHasher =
         () -> {
           Attributes attributes = container.groupAttributes().getFirst().get();
@@ -159,7 +161,7 @@ public final class CfTilePlan implements TilePlan {
     SourceVariable lat = space.geolocation().lat();
     VariableRoles roles = new VariableRoles(selections);
     return new TileMetadata(
-        roles.findSources(lat),
+        roles.findSources(lat, componentLabels),
         roles.findAuxiliaryNames(timeRule.inputs()),
         coordinateHasher.get(),
         Set.of(),

@@ -1,5 +1,6 @@
 package io.kelvin.ingest.cf;
 
+import io.kelvin.core.Sources;
 import io.kelvin.ingest.cf.VariableSelector.Selection;
 import io.kelvin.ingest.source.Attributes;
 import io.kelvin.ingest.source.Dimension;
@@ -20,8 +21,10 @@ record VariableRoles(List<Selection> selections) {
           ".*mask.*|lsm|land(_?(sea|flag|frac.*|area_fraction))?|sft[lo]f|orog|surface_altitude"
               + "|areacell.*|cell_area");
 
-  /** Returns each variable's path below the group that it shares with {@code lat}. */
-  Map<String, String> findSources(SourceVariable lat) {
+  /**
+   * Returns each variable's path below the group that it shares with {@code lat}, and its label.
+   */
+  Map<String, String> findSources(SourceVariable lat, ComponentLabels labels) {
     Map<String, String> sources = new HashMap<>();
     Set<String> usedSources = new HashSet<>();
     for (Selection selection : selections) {
@@ -29,7 +32,11 @@ record VariableRoles(List<Selection> selections) {
       int sharedCount = variable.countSharedGroups(lat);
       String path = variable.path().split("/", sharedCount + 2)[sharedCount + 1];
       for (int component = 0; component < selection.names().size(); component++) {
-        String suffix = selection.binding().getComponentSuffix(component);
+        String suffix =
+            labels
+                .findLabel(selection.binding(), component)
+                .map(label -> Sources.addLabel("", label))
+                .orElse(selection.binding().getComponentSuffix(component));
         String source =
             usedSources.contains(path + suffix) ? variable.path() + suffix : path + suffix;
         while (!usedSources.add(source)) {
