@@ -17,7 +17,7 @@
 - **Units.** The parser is our own, since dimensional analysis alone equates `kg/kg` with `mol/mol`, and reads `C` as coulomb. No units
   and `K` differ, since an unlabelled file can be in Celsius; `--units` settles that. GOES GLM counts offsets from the start of each file,
   so other epochs are accepted, and a query of such a variable is refused.
-- **Cost.** 471 bytes of heap per tile, against a documented 450 (`CatalogBenchmark 5000000 backup /dev/null`). The compute node decodes
+- **Cost.** 514 bytes of heap per tile, 43 of them for the sample, its index and a platform hash, against 450 before (`CatalogBenchmark 5000000 backup /dev/null`). The compute node decodes
   the coordinates a second time. A file that supersedes another is uploaded twice. Tiles and content hashes are unchanged.
 - **Revised positions or times.** An upload states the positions of two readings, and `SampleIndex` finds live tiles of the same shape with nearly those
   positions and its time range. That is a conflict which `--replace` does not settle, since it is a guess. The tolerances follow the file's spacing and

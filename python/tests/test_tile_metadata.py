@@ -79,6 +79,7 @@ def test_coordinate_that_is_no_variable_is_never_superseded(
     assert client.ingest(dataset, revised, replace=True)[0].superseded_tile_ids == ["a.nc"]
 
 
+@pytest.mark.filterwarnings("ignore:.*is named")
 def test_component_denotes_one_level_in_all_tiles(client: kelvin.Client, tmp_path: Path) -> None:
     def write_levels(day: int, levels: list[int]) -> Path:
         factors = xr.DataArray(levels, coords={"level": levels})
@@ -87,7 +88,7 @@ def test_component_denotes_one_level_in_all_tiles(client: kelvin.Client, tmp_pat
     client.ingest("components", write_levels(1, [500, 850]))
     with pytest.warns(UserWarning, match=r"t\[850\] is named t_1"):
         first = client.ingest("components", write_levels(2, [850, 500, 1000]))
-        assert client.ingest("components", tmp_path / "2.nc") == first
+    assert client.ingest("components", tmp_path / "2.nc") == first
     with pytest.raises(kelvin.IngestError, match=r"t\[250\] would be named t_0, which is t\[500\]"):
         client.ingest("components", write_levels(3, [250, 850]))
     sums = [query_sum(client, "components", f"t_{index}").item() for index in range(3)]
