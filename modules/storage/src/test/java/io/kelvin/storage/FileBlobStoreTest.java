@@ -182,7 +182,7 @@ class FileBlobStoreTest {
       while (Arrays.stream(reader.getStackTrace())
           .noneMatch(frame -> frame.getClassName().equals(FileChannel.class.getName()))) {
         assertTrue(reader.isAlive());
-        Thread.yield();
+        Thread.sleep(1);
       }
       CompletableFuture<Void> probe =
           CompletableFuture.runAsync(node.store::probeWritesAndListings);
