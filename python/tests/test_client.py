@@ -151,7 +151,6 @@ def test_numpy_times_are_rounded_like_text(client: kelvin.Client) -> None:
 
 
 @pytest.mark.filterwarnings("ignore::kelvin.EmptyResultWarning")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a tile does not record a float64 scale_factor of 1")
 def test_float32_variable_with_a_float64_scale_of_one_compares_in_float64(
     client: kelvin.Client, tmp_path: Path
 ) -> None:

@@ -3,6 +3,7 @@ package io.kelvin.client;
 import static io.kelvin.client.Coordinators.encode;
 
 import io.kelvin.core.Json;
+import io.kelvin.core.KelvinException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -84,7 +85,15 @@ public final class AdminClient {
   /** A short request first finds a coordinator that responds, which the slow one cannot tell. */
   private <T> T sendSlowRequest(
       String method, String path, byte @Nullable [] body, Coordinators.ReplyReader<T> reader) {
-    coordinators.getJson("/v1/cluster");
+    try {
+      coordinators.send(
+          "GET", "/v1/cluster", null, 0, coordinators.createRetry(), HttpReply::readAllBytes);
+    } catch (KelvinException failure) {
+      // A definite error is a response too, and a halted catalog still serves its backup.
+      if (Retry.isTransient(failure) || Thread.currentThread().isInterrupted()) {
+        throw failure;
+      }
+    }
     return coordinators.send(
         method,
         path,

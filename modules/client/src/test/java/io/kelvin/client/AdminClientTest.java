@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.kelvin.client.FakeServer.Reply;
+import io.kelvin.core.ErrorCode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +15,19 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class AdminClientTest {
+  @Test
+  void backsUpAHaltedCatalog(@TempDir Path directory) throws IOException {
+    byte[] backup = {1, 2, 3};
+    try (FakeServer server = new FakeServer()) {
+      server.addReplies("/", Reply.ofError(ErrorCode.CORRUPT_DATA));
+      server.addReplies("/v1/cluster/backup", Reply.ofBytes(backup, ""));
+      FakeServer.createClientWithLongTimeout(server.getUrl())
+          .getAdmin()
+          .downloadBackup(directory.resolve("backup"));
+    }
+    assertArrayEquals(backup, Files.readAllBytes(directory.resolve("backup")));
+  }
+
   @Test
   void syncsTheDirectoryOfABackup(@TempDir Path directory) throws IOException {
     byte[] backup = {1, 2, 3};

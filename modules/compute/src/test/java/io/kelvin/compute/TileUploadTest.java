@@ -129,11 +129,12 @@ class TileUploadTest {
   void ticketExpiresByTheLeadersClock() throws Exception {
     addNode(Long.MAX_VALUE);
     addNode(Long.MAX_VALUE);
-    cluster.leaderEpochMillis -= 2 * DataUrls.LIFETIME_MILLIS;
+    long nowMillis = cluster.leaderEpochMillis;
+    cluster.leaderEpochMillis = nowMillis - 2 * DataUrls.LIFETIME_MILLIS;
     String url = createUrl();
     upload(TILE, 200);
     assertEquals(TOKEN_ID, commits.getLast().getUpload().getTokenId());
-    cluster.leaderEpochMillis += 2 * DataUrls.LIFETIME_MILLIS;
+    cluster.leaderEpochMillis = nowMillis;
     int status;
     do {
       status = cluster.send("PUT", url, TILE).statusCode();
