@@ -43,7 +43,7 @@ def test_query_with_a_wrong_estimate_does_not_end_node_after_node(
         client = deployment.create_client()
 
         with pytest.raises(RefusedError, match="ran out of memory"):
-            client.submit(create_median_query(0.0125)).wait()
+            client.submit(create_median_query(1 / 75)).wait()
 
         assert int(client.query(create_query("sparse", width=36)).readings.sum()) == 288 * 16 * 16
     finally:
