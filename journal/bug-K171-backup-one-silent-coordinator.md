@@ -4,8 +4,7 @@
 - **How it showed.** With the first endpoint paused, `cluster backup` and `enable-collection` failed after 122 s, and never tried another.
 - **Cause.** Their first attempt may take 120 s, which used up the retry timeout of 60 s.
 - **Fix.** A short request first finds a coordinator that responds, and the retry timeout starts at the first failure.
-- **Failed attempt.** The short request at first had to succeed, which made the backup of a [halted catalog](../docs/catalog.md#rollbacks) fail
-  (`AdminClientTest.backsUpAHaltedCatalog`).
+- **Failed attempt.** The short request at first had to succeed, which caused [K189](bug-K189-backup-of-halted-catalog.md).
 - **Cost.** One more request.
 - **Test.** `KelvinClientTest.slowAdminRequestBypassesASilentCoordinator`.
 - **Rerun.** The tester's script passes; `enable-collection` took 3 s.

@@ -16,9 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param coordinators in the order of their ids
  * @param adminTokenFile needed by coordinators only
  * @param tls if present, HTTP uses TLS
- * @param isTlsBetweenNodes keeps data private on the network. Off by default because it makes
- *     transfers about four times as costly; turn it on where the network is not trusted. See
- *     journal/transport.md.
+ * @param isTlsBetweenNodes keeps data private on the network. On by default if a trust file is set.
  * @param isInsecureHttpAllowed lets HTTP without TLS listen on a non-loopback address. Off by
  *     default because it exposes tokens; turn it on only on a trusted network.
  */

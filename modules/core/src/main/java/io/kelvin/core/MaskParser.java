@@ -5,17 +5,27 @@ import static io.kelvin.core.QueryFields.createError;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Parses the GeoJSON {@code mask} of a query. Members that it does not need are ignored. */
 final class MaskParser {
+  /** WGS 84, and the geographic systems that PROJ moves by at most 2 m to reach it. */
+  private static final Pattern WGS_84_NAME =
+      Pattern.compile(
+          "(?i).*(CRS:?8[34]h?|EPSG[:/].*\\b"
+              + "(4326|4979|4269|6318|4617|4258|4171|4283|7844|4167|4674|4490|4612|6668))");
+
+  private final boolean checksCrs;
   private final List<Mask.Polygon> polygons = new ArrayList<>();
   private int vertexCount;
 
-  private MaskParser() {}
+  private MaskParser(boolean checksCrs) {
+    this.checksCrs = checksCrs;
+  }
 
-  static Mask parse(Object geoJson) {
-    MaskParser parser = new MaskParser();
+  static Mask parse(Object geoJson, boolean checksCrs) {
+    MaskParser parser = new MaskParser(checksCrs);
     parser.addObject(geoJson, "mask");
     if (parser.polygons.isEmpty()) {
       throw createError("mask has no polygon: %s", Json.describe(geoJson));
@@ -26,6 +36,9 @@ final class MaskParser {
   private void addObject(@Nullable Object value, String field) {
     Map<String, Object> object = Json.asObject(value, field);
     String type = Json.asString(object.get("type"), field + ".type");
+    if (checksCrs) {
+      checkCrs(object.get("crs"), field + ".crs");
+    }
     switch (type) {
       case "Polygon" -> addPolygon(object.get("coordinates"), field + ".coordinates");
       case "MultiPolygon" -> {
@@ -46,6 +59,26 @@ final class MaskParser {
               "%s.type must be Polygon, MultiPolygon, Feature, FeatureCollection or"
                   + " GeometryCollection, got %s",
               field, Json.describe(type));
+    }
+  }
+
+  private static void checkCrs(@Nullable Object crs, String field) {
+    Object name = crs;
+    if (crs instanceof Map<?, ?> object
+        && object.get("properties") instanceof Map<?, ?> properties) {
+      name =
+          properties.containsKey("name")
+              ? properties.get("name")
+              : object.get("type") + ":" + properties.get("code");
+    }
+    if (name != null
+        && !(name instanceof String text
+            && text.length() <= 100
+            && WGS_84_NAME.matcher(text).matches())) {
+      throw createError(
+          "%s is %s, but a mask must be in WGS 84. Convert it with `ogr2ogr -t_srs EPSG:4326`, or"
+              + " remove crs if the difference does not matter",
+          field, Json.describe(name));
     }
   }
 

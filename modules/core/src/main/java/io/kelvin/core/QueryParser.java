@@ -40,20 +40,25 @@ public final class QueryParser {
   public static Query parse(byte[] bytes) {
     checkSize(bytes.length);
     try {
-      return parse(Json.decodeText(bytes));
+      return parse(Json.decodeText(bytes), LanguageVersion.CURRENT, false);
     } catch (KelvinException failure) {
       throw convertError(failure);
     }
   }
 
   public static Query parse(String text) {
-    return parse(text, LanguageVersion.CURRENT);
+    return parse(text, LanguageVersion.CURRENT, false);
   }
 
+  /** Parses a query that this release or an earlier one has accepted. */
   public static Query parse(String text, LanguageVersion languageVersion) {
+    return parse(text, languageVersion, true);
+  }
+
+  private static Query parse(String text, LanguageVersion languageVersion, boolean isAccepted) {
     checkSize(text.getBytes(StandardCharsets.UTF_8).length);
     try {
-      return readQuery(Json.stripByteOrderMark(text), languageVersion);
+      return readQuery(Json.stripByteOrderMark(text), languageVersion, isAccepted);
     } catch (KelvinException failure) {
       throw convertError(failure);
     }
@@ -64,7 +69,7 @@ public final class QueryParser {
     return GridParser.parse(Json.parseObject(json));
   }
 
-  private static Query readQuery(String json, LanguageVersion languageVersion) {
+  private static Query readQuery(String json, LanguageVersion languageVersion, boolean isAccepted) {
     Map<String, Object> object = Json.asObject(Json.parse(json), "the query");
     QueryFields.checkKeys(object, "the query", KEYS);
     String dataset = Json.getString(object, "dataset");
@@ -91,7 +96,7 @@ public final class QueryParser {
                 : OptionalLong.of(
                     QueryFields.readInteger(version, "snapshot_version", 0, Long.MAX_VALUE)),
             Json.getBoolean(object, "cache", true),
-            mask == null ? null : MaskParser.parse(mask),
+            mask == null ? null : MaskParser.parse(mask, !isAccepted),
             json);
     checkExpressionTotals(query);
     return query;
