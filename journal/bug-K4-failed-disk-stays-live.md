@@ -12,6 +12,8 @@
 - **Cost.** One fsync of one byte every 2 s per storage node, the files `kelvin-probe` and `kelvin-scrub`, and a new node state in the API.
 - **Tests.** `DiskFailureTest`, `UnverifiedReplicaTest.nodeWithADiskFaultServesItsLastCopyForRepair`, the simulation's fault `FAILED_DISK`, and the
   scenario `fail_storage_disk`, which fails on d6359ce.
+- **Hung tile reads.** A node stayed `live` if only its tile reads hung. The write probe now repeats the start of the latest tile read and waits for
+  running verifications to advance, so the node is `disk_fault` after 60 s (`FileBlobStoreTest.probeBlocksWhileATileReadHangs`).
 - **Case.** earlier/K4- passes.
 
 ## Retest
