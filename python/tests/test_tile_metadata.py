@@ -95,6 +95,16 @@ def test_component_denotes_one_level_in_all_tiles(client: kelvin.Client, tmp_pat
     assert sums == [12 * 500, 12 * 850, 6 * 1000]
 
 
+def test_auxiliary_coordinate_identifies_a_level(client: kelvin.Client, tmp_path: Path) -> None:
+    for day, levels in [(1, [500, 850]), (2, [850, 500])]:
+        factors = xr.DataArray(levels, dims="level", coords={"pressure": ("level", levels)})
+        write_file(create_grid(day, t=1) * factors, tmp_path / f"{day}.nc")
+    client.ingest("auxiliary_levels", tmp_path / "1.nc")
+    with pytest.warns(UserWarning, match=r"t\[850\] is named t_1"):
+        client.ingest("auxiliary_levels", tmp_path / "2.nc")
+    assert [query_sum(client, "auxiliary_levels", f"t_{index}").item() for index in range(2)] == [12 * 500, 12 * 850]
+
+
 def test_files_may_share_a_land_mask(client: kelvin.Client, tmp_path: Path) -> None:
     mask = (("lat", "lon"), np.eye(2, 3))
     for name in ("tas", "pr"):

@@ -31,7 +31,9 @@ final class ComponentLabels {
   private final VariableCatalog catalog;
   private final Function<SourceVariable, double[]> decoder;
 
-  /** By the path of a coordinate variable; empty if its values do not identify its indices. */
+  /**
+   * By a group's or variable's path and a dimension; empty if no coordinate identifies the indices.
+   */
   private final Map<String, List<String>> labelsByPath = new HashMap<>();
 
   ComponentLabels(
@@ -50,6 +52,9 @@ final class ComponentLabels {
       int index = (int) (remaining % dimension.length());
       remaining /= dimension.length();
       List<String> labels = findLabels(binding.variable().getGroupPath(), dimension);
+      if (labels.isEmpty()) {
+        labels = findAuxiliaryLabels(binding.variable(), dimension);
+      }
       hasCoordinate |= !labels.isEmpty();
       parts.addFirst(labels.isEmpty() ? "#" + index : labels.get(index));
     }
@@ -66,6 +71,24 @@ final class ComponentLabels {
             groupPath.substring(0, groupPath.lastIndexOf('/', groupPath.length() - 2) + 1),
             dimension)
         : labels;
+  }
+
+  /**
+   * Uses the first coordinate, by path, that {@code variable} lists and that has distinct values.
+   */
+  private List<String> findAuxiliaryLabels(SourceVariable variable, Dimension dimension) {
+    return labelsByPath.computeIfAbsent(
+        variable.path() + dimension,
+        _ ->
+            catalog.getAll().stream()
+                .filter(coordinate -> coordinate.dimensions().equals(List.of(dimension)))
+                .filter(coordinate -> VariableCatalog.listsCoordinate(variable, coordinate))
+                .map(SourceVariable::path)
+                .sorted()
+                .map(path -> readLabels(path, dimension))
+                .filter(labels -> !labels.isEmpty())
+                .findFirst()
+                .orElse(List.of()));
   }
 
   private List<String> readLabels(String path, Dimension dimension) {

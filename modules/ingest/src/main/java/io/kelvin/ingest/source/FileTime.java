@@ -136,6 +136,9 @@ public record FileTime(Instant instant, String origin) {
     if (combined.isPresent() && (isMidnight || combined.equals(stated))) {
       return combined;
     }
+    if (dateText.contains("T" + clock) || dateText.contains(" " + clock)) {
+      return Optional.empty(); // dateText has that time of day, with a zone or a fraction.
+    }
     boolean isLostClock =
         isMidnight ? clock.matches("\\d.*") : combined.isPresent() && !clock.isEmpty();
     if (isLostClock && Instants.parse(clock).isEmpty()) {

@@ -72,6 +72,7 @@ class TimeChoiceTest {
     "2020-01-05Z, 10:30:00Z",
     "2020-01-05T00:00:00, 10:30",
     "2020-01-05T10:30:00Z, 10:30:00",
+    "2020-01-05T12:30:00+02:00, 12:30:00",
     "2020-01-05T10:30:00Z, unknown"
   })
   void combinesClockWithDateThatHasAZoneOrAClock(String date, String clock) {
