@@ -9,6 +9,8 @@
 - **Failed attempts.** The first fix changed only the state's name in the status. A tester (a model) found that `remove-node` then refused a node
   that was shown as `dead`, and that its tiles still counted as replicas.
 - **Cost.** A shutdown takes up to 1 s longer if no leader answers. After SIGKILL, or if the report is lost, the status is still late by 2.3 s.
+- **No fix is possible** for that delay: a killed process reports nothing, and only a timeout tells its silence from a slow link. The procedure in the manual
+  waits for the new `pid`.
 - **Tests.** `RepairProgressTest.drainIsRefusedIfTheRemainingNodeHasReportedItsStop` and `stoppedNodeIsNoReplicaAndCanBeRemovedAtOnce`, and `NodeStopTest`.
 - **Case.** operator/02 passes.
 
