@@ -14,3 +14,5 @@
 ## Retest
 
 An independent tester (a model): Read the change, and ran 120 s of random kills, pauses, partitions and disk faults under ten clients on 4232225; the history had no violation. The race itself was not targeted.
+
+An independent tester (a model): On 61d18a1, the fix held.

@@ -16,3 +16,5 @@
 An independent tester (a model): On 4d34641 and 057e3dc, explaining a query that is refused only for its forced strategy still killed all three compute nodes (3 of 3 runs). The fix's queue was a regression, in which small explanations behind a slow one took 15 s or got 504; after 41ba3c1 removed it, they took at most 0.2 s, but nothing bounds concurrent explanations again.
 
 The queue is undone, and the tester's script for it passes on 057e3dc.
+
+An independent tester (a model): On c6c5247, the original case passed. Over K101 to K106, 380 random masks and 39 sums, means and variances were exact, and bursts of up to 150 queries ended no node.

@@ -13,3 +13,7 @@
   The bytes per slice are from a class histogram of that query; the other sizes are counted from the classes.
 - **Test.** `PlanSizeTest`, and `test_plan_larger_than_the_heap_is_refused` in tests/operations.
 - **Rerun.** `limits/03` and `answers/05` pass: both queries are refused with their sizes, and no node exits.
+
+## Retest
+
+An independent tester (a model): On c6c5247, the original case passed. Over K101 to K106, 380 random masks and 39 sums, means and variances were exact, and bursts of up to 150 queries ended no node.

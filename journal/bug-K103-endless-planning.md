@@ -10,3 +10,7 @@
 - **Cost.** Predictions for that many passes are rougher.
 - **Test.** `DriverServiceTest`, `PlanSizeTest.plannerEndsWhenItIsCancelled` and `onlyASampleOfManyPassesIsPlaced`.
 - **Rerun.** `limits/04` and `answers/03` pass, with 0.1 and 0.4 s for the small query. Their large queries are now refused for the size of their plans (K102).
+
+## Retest
+
+An independent tester (a model): On c6c5247, the original case passed. Over K101 to K106, 380 random masks and 39 sums, means and variances were exact, and bursts of up to 150 queries ended no node.

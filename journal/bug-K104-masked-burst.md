@@ -11,3 +11,7 @@
   fields.
 - **Test.** `PlannerTest.reservesMemoryForAMasksIndexOnEachNode`.
 - **Rerun.** `limits/08` and `review/02` pass.
+
+## Retest
+
+An independent tester (a model): On c6c5247, the original case passed. Over K101 to K106, 380 random masks and 39 sums, means and variances were exact, and bursts of up to 150 queries ended no node.

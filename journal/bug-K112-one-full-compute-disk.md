@@ -13,3 +13,5 @@
 ## Retest
 
 An independent tester (a model): Only read the change, and removed one node's spill directory during a percentile query on 4d34641; that node was evicted and the result was identical. A full disk under a long query was not tried.
+
+An independent tester (a model): On 61d18a1, the fix held for a query that ran alone.

@@ -7,3 +7,7 @@
 - **Cost.** An address must be spelled as `kelvin cluster status` shows it.
 - **Tests.** `RatisLogTest.refusesANewAddressForAMember`.
 - **Rerun.** `operator/09` passes.
+
+## Retest
+
+An independent tester (a model): On 61d18a1, the retest led to [K166](bug-K166-reused-coordinator-id.md).

@@ -7,3 +7,7 @@
 - **Cost.** Nodes of 0.1.0 and d6359ce cannot connect; an upgrade is a full stop.
 - **Tests.** `NettyTransportTest.closesAConnectionFromAnEarlierRelease`.
 - **Rerun.** `operator/10` passes.
+
+## Retest
+
+An independent tester (a model): On 61d18a1, the fix held.

@@ -7,3 +7,7 @@
 - **Cost.** None.
 - **Tests.** `GeoTiffTest.keepsOneValuePerPixelForEachMaskedBand`.
 - **Case.** `masked_multiband_heap` passes.
+
+## Retest
+
+An independent tester (a model): On 61d18a1, the fix held.

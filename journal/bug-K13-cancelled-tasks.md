@@ -13,3 +13,7 @@
   and can be cancelled.
 - **Test.** `TaskMemoryTest.scanOfAnEndedQueryDecodesNothing`; `MaskIndexTest` compares the index with the plain ray test.
 - **Rerun.** With 2,880 strips, the next query took 0.5 s instead of 0.3.
+
+## Retest
+
+An independent tester (a model): On c6c5247, the fix held.

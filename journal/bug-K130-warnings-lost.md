@@ -8,3 +8,7 @@
 - **Cost.** None.
 - **Tests.** `InputFilesTest.printsEveryKindOfWarningAndCountsTheRest`.
 - **Case.** `warning_after_many_scenes` and `python_warnings_after_failure` pass.
+
+## Retest
+
+An independent tester (a model): On 61d18a1, the fix held.

@@ -7,3 +7,7 @@
 - **Cost.** A resource of 79 kB.
 - **Tests.** `MapEdgeTest.knowsCodeThatProj4jLacks`, `ProjectedFilesTest`.
 - **Case.** `esri_flavor_geotiff` and `recent_epsg_code` pass.
+
+## Retest
+
+An independent tester (a model): On 61d18a1, the fix held.

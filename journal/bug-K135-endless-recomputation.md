@@ -11,3 +11,5 @@
 ## Retest
 
 An independent tester (a model): Only read the change, and found no defect. The simulation's directed scenarios passed under 60 other seeds on 4d34641.
+
+An independent tester (a model): On 61d18a1, the fix held.

@@ -8,3 +8,7 @@
 - **Cost.** A masked query's first task on a node waits for a worker.
 - **Test.** `TaskMemoryTest.workerBuildsTheMaskIndexBeforeAnyRead`, `MaskIndexTest`.
 - **Rerun.** The tester's masked query succeeds in 3 s, and no node is declared dead.
+
+## Retest
+
+An independent tester (a model): On c6c5247, the fix held.

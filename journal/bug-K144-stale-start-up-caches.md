@@ -12,3 +12,5 @@
 ## Retest
 
 An independent tester (a model): Only read the change, and found no defect.
+
+An independent tester (a model): On 61d18a1, the fix held.

@@ -11,3 +11,5 @@
 ## Retest
 
 An independent tester (a model): Only read the change; found nothing.
+
+An independent tester (a model): On 61d18a1, the fix held.

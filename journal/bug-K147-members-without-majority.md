@@ -17,3 +17,5 @@ that did not exist. `MembershipCheck` now asks new members too, and refuses anot
 requests that name another receiver. `RatisLogTest.refusesANewMemberThatHasAnotherId` shows it, and `03-set-coordinators-wrong-id.py` passes.
 
 ade2707 refuses the mistyped id; no tester has tried that fix.
+
+An independent tester (a model): On 61d18a1, the fix held.

@@ -7,3 +7,7 @@
 - **Cost.** None.
 - **Tests.** `CoordinateChoiceTest.usesPairOfVariablesOwnGroupAlthoughAnotherHasPlainerNames`.
 - **Case.** Its script passes.
+
+## Retest
+
+An independent tester (a model): On 61d18a1, the retest led to [K177](bug-K177-sibling-group-pair-ignored.md).

@@ -7,3 +7,7 @@
 - **Cost.** None.
 - **Tests.** `TimeChoiceTest.doesNotRepeatSingleReadingAlongOtherTime`, `readsSeriesOfSingleStation`.
 - **Case.** Its script passes.
+
+## Retest
+
+An independent tester (a model): On 61d18a1, the retest led to [K178](bug-K178-single-reading-still-multiplied.md).

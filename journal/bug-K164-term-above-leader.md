@@ -7,3 +7,7 @@
 - **Cost.** One election.
 - **Tests.** `RatisLogTest.memberWhoseTermIsAboveTheLeadersCatchesUp`, with and without a snapshot.
 - **Rerun.** `04-higher-term-never-rejoins.py` passes.
+
+## Retest
+
+An independent tester (a model): On 61d18a1, the fix held.

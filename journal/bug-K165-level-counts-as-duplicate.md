@@ -13,3 +13,7 @@
   2 of the 14 real sample files that were tried. Two files that differ in nothing but their values cannot be told from a reprocessing.
 - **Tests.** `MixedTilesTest`, `python/tests/test_tile_metadata.py`, `tests/upgrade/test_legacy_tiles.py`.
 - **Rerun.** On a cluster that 61d18a1 had written, 100 m was added beside 10 m, and a revised 10 m file superseded only its own level.
+
+## Retest
+
+An independent tester (a model): On c430205, the fix held in one simple case.

@@ -9,3 +9,7 @@
 - **Cost.** None expected: an append has the same one change of thread.
 - **Test.** `RatisLogTest.leaderThatIsRemovedUnderLoadStops`.
 - **Rerun.** The tester's script passes.
+
+## Retest
+
+An independent tester (a model): On c430205, 9 replacements of a coordinator and 9 drains under load succeeded, and all 811 counts were right.

@@ -8,3 +8,7 @@
 - **Cost.** One more request.
 - **Test.** `KelvinClientTest.slowAdminRequestBypassesASilentCoordinator`.
 - **Rerun.** The tester's script passes; `enable-collection` took 3 s.
+
+## Retest
+
+An independent tester (a model): On c430205, the fix held; the retest led to [K189](bug-K189-backup-of-halted-catalog.md).

@@ -9,3 +9,7 @@
 - **Cost.** Such a drift beyond four digits needs `--assume-same-groups`. Tiles of earlier releases record no levels, so the first later tile decides;
   a rerun over a file in another order is then a conflict, which `--replace` corrects. The bands of a GeoTIFF are not compared.
 - **Test.** `test_component_denotes_one_level_in_all_tiles`.
+
+## Retest
+
+An independent tester (a model): On c430205, the retest led to [K190](bug-K190-auxiliary-level-coordinate.md).

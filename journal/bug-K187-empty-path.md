@@ -7,3 +7,7 @@
 - **Cost.** None.
 - **Test.** `test_empty_path_ingests_nothing`.
 - **Rerun.** The tester's script passes.
+
+## Retest
+
+An independent tester (a model): On c430205, the fix held in one simple case.

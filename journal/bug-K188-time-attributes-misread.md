@@ -10,3 +10,7 @@
 - **Cost.** Such files need `--time`.
 - **Tests.** `TimeChoiceTest.combinesClockWithDateThatHasAZoneOrAClock` and `refusesToReplaceAnUnparsedStartWithMidnightOrAGenericDate`.
 - **Rerun.** The tester's script passes.
+
+## Retest
+
+An independent tester (a model): On c430205, the retest led to [K191](bug-K191-agreeing-start-attributes.md).

@@ -34,3 +34,5 @@ An independent tester (a model): On b5248c9 a disk from before a restore still w
 A later tester (a model) restored one backup twice, and a disk of the first restore won, since both have one origin. A
 restored member that has followed nobody now elects no candidate that has a generation
 (`LogIdentityTest.diskOfAnEarlierRestoreOfTheSameBackupIsNotElected`). The tester's script passes.
+
+An independent tester (a model): On c430205, the fix held over two restores in a row.

@@ -16,3 +16,5 @@
 An independent tester (a model): Compared about 35 packing variants with d6359ce on 6ef95f9 and 4d34641, and found regressions that remain on 41ba3c1. Stale GeoTIFF scale items, a generic `scale` attribute and a wide valid range change integers silently; with some ranges, a correctly read file loses its first acknowledgement.
 
 ec38eea fixes those regressions, and the tester's two scripts pass; no tester has tried that fix.
+
+An independent tester (a model): On 61d18a1, the retest led to [K176](bug-K176-unscaled-integers-scaled-twice.md).

@@ -34,3 +34,5 @@
 ## Retest
 
 An independent tester (a model): On 6ef95f9, `--replace` ended a tile that shared only a scalar coordinate, and all other members of an ensemble; both pass on 984accf, where it still ends a tile of another vertical level. On 4d34641, 30 pairs of units gave no false match, but the units of a dataset with two tiles could not be corrected without deleting tiles.
+
+An independent tester (a model): On c430205, the fix held in one simple case.

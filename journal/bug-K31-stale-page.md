@@ -8,3 +8,7 @@
 - **Tests.** `test_dead_node_is_shown_while_the_preview_loads` and `test_stale_figures_are_dated_and_dimmed`. They assert no duration,
   which load would break (K52): the preview never arrives, and the warning must be the one that precedes the timeout.
 - **Rerun.** It has no script; both tests fail on d6359ce.
+
+## Retest
+
+An independent tester (a model): On 61d18a1, the fix held.

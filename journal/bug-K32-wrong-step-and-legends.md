@@ -10,3 +10,7 @@
 - **Cost.** None.
 - **Tests.** `test_time_steps_and_legends` and `test_cancelled_query_has_a_reason_and_no_progress`.
 - **Rerun.** It has no script; both tests fail on d6359ce.
+
+## Retest
+
+An independent tester (a model): On 61d18a1, the fix held.

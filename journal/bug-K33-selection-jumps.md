@@ -9,3 +9,7 @@
 - **Cost.** The page no longer follows the newest query.
 - **Test.** `test_later_queries_change_neither_the_selection_nor_a_click`.
 - **Rerun.** It has no script; the test fails on d6359ce.
+
+## Retest
+
+An independent tester (a model): On 61d18a1, the fix held.

@@ -7,3 +7,7 @@
 - **Fix.** The message says so, and points to the log, which names the missing members. The page shows the API's message.
   `fetch` throws for a header that is not Latin-1, so the sign-in form now refuses a token that is not ASCII, and says why.
 - **Tests.** `HttpApiTest.requestSpansAnElectionAndFailsWithoutALeader` and `test_web_page`.
+
+## Retest
+
+An independent tester (a model): On 61d18a1, the fix held.

@@ -15,3 +15,7 @@
 - **Tests.** `IngestTest.uploadThatOutlivesItsTokenIsNotCommitted`, `ResultDownloadTest.refusesARevokedTokenAtOnce`,
   `NodeConfigTest.trustFileTurnsOnTlsBetweenNodes`; on real processes, `test_data_urls_end_with_their_token` and
   `test_nodes_of_the_documented_installation_speak_tls`. All of tests/operations now runs with TLS between nodes.
+
+## Retest
+
+An independent tester (a model): On c430205, the checks of download URLs held.

@@ -20,3 +20,5 @@
 ## Retest
 
 An independent tester (a model): The case with a torn last entry passes on 4232225. Repeated SIGKILLs of coordinators under load, on three commits, never kept one from starting; a flipped bit inside a segment stops it with a message.
+
+An independent tester (a model): On c430205, 9 replacements of a coordinator and 9 drains under load succeeded, and all 811 counts were right.

@@ -8,3 +8,7 @@
 - **Cost.** None.
 - **Tests.** `MapEdgeTest`, `ProjectedFilesTest`.
 - **Case.** `spherical_transverse_mercator` passes.
+
+## Retest
+
+An independent tester (a model): On 61d18a1, the fix held.

@@ -7,3 +7,7 @@
 - **Cost.** None.
 - **Tests.** `GeoKeysTest`, `ProjectedFilesTest`.
 - **Case.** `web_mercator_netcdf` passes.
+
+## Retest
+
+An independent tester (a model): On 61d18a1, the fix held.

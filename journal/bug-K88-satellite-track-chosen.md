@@ -7,3 +7,7 @@
 - **Cost.** None.
 - **Tests.** `CoordinateChoiceTest.prefersProjectedGridToSatelliteTrack`.
 - **Case.** `subsatellite_point_per_step` passes.
+
+## Retest
+
+An independent tester (a model): On 61d18a1, the retest led to [K179](bug-K179-pixel-series-at-satellite-position.md).

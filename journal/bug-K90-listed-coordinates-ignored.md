@@ -8,3 +8,7 @@
 - **Cost.** Those variables need `--variables`.
 - **Tests.** `CoordinateChoiceTest.usesPairThatCoordinatesAttributeNames`.
 - **Case.** `second_coordinate_pair` passes.
+
+## Retest
+
+An independent tester (a model): On 61d18a1, the fix held.

@@ -8,3 +8,7 @@
 - **Cost.** The refusal.
 - **Tests.** `MapEdgeTest`, `GeoKeysTest`.
 - **Case.** outputs/05 passes.
+
+## Retest
+
+An independent tester (a model): On 61d18a1, the fix held.

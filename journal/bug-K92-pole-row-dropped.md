@@ -7,3 +7,7 @@
 - **Cost.** None.
 - **Tests.** `MapEdgeTest.keepsRowThatIsCentredOnPole`.
 - **Case.** `geotiff_row_at_pole` passes.
+
+## Retest
+
+An independent tester (a model): On 61d18a1, the retest led to [K180](bug-K180-netcdf-pole-row-dropped.md).
