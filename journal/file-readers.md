@@ -61,4 +61,4 @@ A 32 x 32 granule takes 0.25 ms warm, and 1.4 ms on average over a process's fir
 An earlier run of 595 NetCDF files had 56 differences, in three kinds that were then excluded from the generator. The Python decoder
 keeps half milliseconds from a fractional epoch, and uses float64 for big-endian float32 because the dtypes compare unequal; we
 follow the stated rules. And for a partly written variable with an unlimited dimension that is not its first, netCDF-C returned
-arbitrary values, such as 1.4e-310, where we return missing.
+arbitrary values, such as 1.4e-310, where we return missing. `python/tests/test_decoding_rules.py` tests all three against the rules.

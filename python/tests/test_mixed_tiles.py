@@ -79,6 +79,9 @@ def test_duplicate_is_found_in_another_order_and_longitude_convention(client: ke
     flipped.transpose().to_netcdf(tmp_path / "b.nc")
     granule.assign_coords(lon=granule.lon.copy(data=granule.lon - 20.001)).to_netcdf(tmp_path / "c.nc")
     client.ingest("layouts", tmp_path / "a.nc")
+    with pytest.raises(kelvin.IngestError) as failure:
+        client.ingest("layouts", tmp_path / "c.nc", replace=True)
+    assert failure.value.code == "conflict"
     client.ingest("layouts", tmp_path / "c.nc", keep_both=True)
     (acknowledgement,) = client.ingest("layouts", tmp_path / "b.nc", replace=True)
     assert acknowledgement.superseded_tile_ids == ["a.nc"]

@@ -2,7 +2,6 @@ package io.kelvin.planner;
 
 import static io.kelvin.planner.Fixtures.MIB;
 import static io.kelvin.planner.Fixtures.SPEED;
-import static io.kelvin.planner.Fixtures.STORAGE_NODE_COUNT;
 import static io.kelvin.planner.Fixtures.createBox;
 import static io.kelvin.planner.Fixtures.createCluster;
 import static io.kelvin.planner.Fixtures.createComputeNode;
@@ -61,7 +60,21 @@ class PlannerTest {
     QuerySpec spec = createGlobalSpec(1, "");
     assertEquals(
         1, planQuery(spec, createSections(2, drawUniformBoxes()), CLUSTER).getPlan().nodeCount());
-    assertTrue(planQuery(spec, SECTIONS, CLUSTER).getPlan().nodeCount() > STORAGE_NODE_COUNT);
+    Planner planner = planQuery(spec, SECTIONS, CLUSTER);
+    int nodeCount = planner.getPlan().nodeCount();
+    assertTrue(nodeCount >= 25, "nodeCount=" + nodeCount);
+    for (Object entry :
+        Json.getList(Json.parseObject(Json.write(planner.explain())), "candidates")) {
+      Map<String, Object> candidate = Json.asObject(entry, "candidate");
+      if (candidate.get("node_count") instanceof Number count && count.intValue() > nodeCount) {
+        assertTrue(
+            candidate.get("predicted_seconds") instanceof Number seconds
+                && seconds.doubleValue() > planner.getPlan().prediction().seconds(),
+            candidate::toString);
+      }
+    }
+    QuerySpec costlySpec = createGlobalSpec(1, ", \"where\": \"sin(sst) < 2\"");
+    assertTrue(planQuery(costlySpec, SECTIONS, CLUSTER).getPlan().nodeCount() >= 50);
   }
 
   @Test
