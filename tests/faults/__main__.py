@@ -16,7 +16,7 @@ from random import Random
 from faults import load, model
 from faults.checker import Checker
 from faults.history import History, get_time, read_history, wait_until
-from faults.injector import Injector
+from faults.injector import SHORT_DURATIONS_SECONDS, Injector
 from faults.network import enter_namespaces
 from faults.scenarios import SCENARIO_OPTIONS, SCENARIOS
 from faults.session import Session, Target
@@ -48,6 +48,9 @@ def create_parser() -> argparse.ArgumentParser:
         command.add_argument("--dataset", choices=model.EXTRA_CONTENTS, default="default", help="the tiles to query")
     random_parser.add_argument("--replicas", type=int, choices=(2, 3), default=2, help="the replicas of a tile")
     random_parser.add_argument("--tls", action="store_true", help="use TLS for HTTP and between the nodes")
+    random_parser.add_argument(
+        "--fault-seconds", type=float, nargs="+", default=SHORT_DURATIONS_SECONDS, help="the fault durations to draw"
+    )
     scenario_parser.add_argument("names", nargs="*", help=f"by default all of {', '.join(SCENARIOS)}")
     scenario_parser.add_argument("--jobs", type=int, default=1, help="scenarios at a time")
     load_parser.add_argument("--endpoint", required=True, help="the coordinators' URLs, separated by commas")
@@ -77,10 +80,12 @@ def check_histories(paths: list[Path], outages: list[str]) -> bool:
     return not totals["violations"]
 
 
-def run_random_faults(directory: Path, seconds: float, seed: int, dataset_name: str, options: Options) -> None:
+def run_random_faults(
+    directory: Path, seconds: float, seed: int, dataset_name: str, options: Options, durations_seconds: list[float]
+) -> None:
     testbed = Testbed(directory, options)
     load.ingest_extra_tiles(testbed.target, dataset_name)
-    injector = Injector(testbed.cluster, testbed.history, seed)
+    injector = Injector(testbed.cluster, testbed.history, seed, durations_seconds)
     with load.run_load(testbed.target, seed, dataset_name=dataset_name), injector.inject_faults():
         wait_until(lambda: testbed.history.failure_count, seconds)
     testbed.record_final_state(injector.find_corrupt_files)
@@ -133,7 +138,9 @@ def run_command(arguments: argparse.Namespace) -> bool:
         options = Options(
             storage_count=arguments.replicas + 2, replica_count=arguments.replicas, uses_tls=arguments.tls
         )
-        run_random_faults(directory, arguments.seconds, arguments.seed, arguments.dataset, options)
+        run_random_faults(
+            directory, arguments.seconds, arguments.seed, arguments.dataset, options, arguments.fault_seconds
+        )
     else:
         testbed = Testbed(directory, SCENARIO_OPTIONS.get(arguments.names[0], Options()))
         SCENARIOS[arguments.names[0]](testbed)

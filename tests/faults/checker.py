@@ -1,7 +1,9 @@
 """Tests a history against the promises of docs/guarantees.md. It needs nothing but the history."""
 
 import bisect
+import functools
 import itertools
+import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
@@ -138,8 +140,8 @@ class Checker:
             yield Violation("availability", "an operation failed under tolerated faults", event)
 
     def _check_writes(self) -> Iterator[Violation]:
-        """Replay each tile's writes, which are sequential. A write that failed must have had no effect."""
-        for write in self._events["write"]:
+        """Replay each tile's writes. A write that failed must have had no effect."""
+        for write in _order_writes(self._events["write"]):
             commits = self._commits[write["tile_id"]]
             live = commits[-1] if commits and commits[-1].content is not None else None
             content, version, code = write.get("content"), write.get("version"), write.get("error", {}).get("code")
@@ -153,6 +155,11 @@ class Checker:
                 versions = [commit.version for commit in commits if commit.content == content]
                 if code is None and version not in versions:
                     yield Violation("idempotency", f"a delayed retry got none of the versions {versions}", write)
+            elif (
+                commits and commits[-1].content != content and commits[-1].version > write.get("base_version", math.inf)
+            ):
+                if code != "conflict":
+                    yield Violation("idempotency", f"expected a conflict with version {commits[-1].version}", write)
             elif content is None and live is None:
                 if code != "not_found" and not (commits and version == commits[-1].version):
                     yield Violation("idempotency", "expected not_found for the delete of an absent tile", write)
@@ -294,6 +301,32 @@ class Checker:
                 yield Violation("P3", "the query's snapshot_version has changed", request)
             if reply["state"] in _TERMINAL_STATES:
                 terminal_replies.setdefault(query_id, request)
+
+
+def _order_writes(writes: Sequence[Event]) -> Iterator[Event]:
+    """Order each tile's writes by start, and those that overlap in time by _get_order_key."""
+    groups_by_tile: dict[str, list[list[Event]]] = defaultdict(list)
+    for write in writes:
+        groups = groups_by_tile[write["tile_id"]]
+        if not groups or all(other["end"] <= write["start"] for other in groups[-1]):
+            groups.append([])
+        groups[-1].append(write)
+    for groups in groups_by_tile.values():
+        latest: Event = {"version": 0}
+        for group in groups:
+            yield from sorted(group, key=functools.partial(_get_order_key, live_content=latest.get("content")))
+            latest = max([latest, *group], key=lambda write: write.get("version", 0))
+
+
+def _get_order_key(write: Event, live_content: int | None) -> float:
+    """A rejected write precedes the concurrent commits if live_content explains it, and otherwise follows them."""
+    if "version" in write:
+        return float(write["version"])
+    if write["action"] == "delete":
+        is_explained = live_content is None and write["error"]["code"] == "not_found"
+    else:
+        is_explained = live_content not in (None, write["content"]) and not write["replace"]
+    return 0 if is_explained else math.inf
 
 
 def _has_lost_node(result: Event) -> bool:

@@ -27,6 +27,8 @@ class Node:
     data_directory: Path
     cores: Sequence[int] = field(default_factory=lambda: sorted(os.sched_getaffinity(0)))
     process: subprocess.Popen[bytes] | None = None
+    environment: dict[str, str] = field(default_factory=dict)
+    """Additional variables for the next process."""
 
     def has_exited(self) -> bool:
         """Return whether the process has ended although the harness did not kill it."""
@@ -132,7 +134,12 @@ class Cluster:
             command += [f"tls.trust_file={self.ca_file}", "tls.between_nodes=true"]
         with (self.directory / "logs" / f"{node.id}.log").open("ab") as log:
             node.process = subprocess.Popen(
-                [*command, *overrides], stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True
+                [*command, *overrides],
+                env=os.environ | node.environment,
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                start_new_session=True,
             )
 
     def start_stopped_nodes(self) -> None:

@@ -6,7 +6,7 @@ import os
 import signal
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from random import Random
@@ -20,7 +20,8 @@ from kelvin.errors import KelvinError
 _DAMAGE_KINDS = ("wipe", "older_disk", "flip_bits")
 _OTHER_KINDS = ("kill", "pause", "isolate", "one_way", "pairwise", "full_disk")
 _DATA_NODE_KINDS = ("drain", "lost_packs")
-_DURATION_SECONDS = (0.2, 1, 2, 3, 4, 6)  # on both sides of each failure detector's timeout
+
+SHORT_DURATIONS_SECONDS = (0.2, 1, 2, 3, 4, 6)  # on both sides of each failure detector's timeout
 
 
 @dataclass(frozen=True)
@@ -53,10 +54,11 @@ def flip_bit(path: Path, random: Random) -> BitFlip | None:
 class Injector:
     """Runs one sequence of faults per role. Each waits until its node has recovered from the last."""
 
-    def __init__(self, cluster: Cluster, history: History, seed: int) -> None:
+    def __init__(self, cluster: Cluster, history: History, seed: int, durations_seconds: Sequence[float]) -> None:
         self._cluster = cluster
         self._history = history
         self._seed = seed
+        self._durations_seconds = durations_seconds
         self._damage_lock = threading.Lock()
         self._corrupt_node: Node | None = None
         self._bit_flips: list[BitFlip] = []
@@ -112,7 +114,7 @@ class Injector:
         blocks: list[Block] = []
         try:
             with self._apply_fault(node, kind, random) as blocks:
-                time.sleep(random.choice(_DURATION_SECONDS))
+                time.sleep(random.choice(self._durations_seconds))
             self._await_recovery(node, kind)
         finally:
             self._history.record_event(

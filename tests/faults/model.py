@@ -7,6 +7,7 @@ reading falls in, so a grid of all readings shows how many times it contains eac
 
 import functools
 import hashlib
+import itertools
 import math
 from collections import Counter
 from collections.abc import Iterable, Mapping
@@ -17,6 +18,8 @@ import numpy as np
 import numpy.typing as npt
 
 Array = npt.NDArray[Any]
+Ring = tuple[tuple[int, int], ...]
+Polygon = tuple[Ring, ...]
 
 BASE_CONTENT_COUNT = 24
 """Contents below this index are large and stay live, so that queries run for seconds."""
@@ -61,9 +64,10 @@ class Shape:
     days: range | None = None
     """The selected values of get_day."""
     min_value: int = 0
+    mask: tuple[Polygon, ...] = ()
 
     def selects_all_readings(self) -> bool:
-        return (self.box, self.days, self.min_value) == (_GLOBE, None, 0)
+        return (self.box, self.days, self.min_value, self.mask) == (_GLOBE, None, 0, ())
 
     def get_grid_size(self) -> tuple[int, int]:
         """Return the width and the height."""
@@ -72,6 +76,15 @@ class Shape:
 
 
 _ALL_STRATEGIES = ("auto", "replicated", "partitioned", "hybrid")
+
+# A polygon with a hole, one that overlaps it, one across the antimeridian, and a polar cap. Each slope is a power of
+# two, so float64 arithmetic is exact for the readings on an edge.
+_MASK: tuple[Polygon, ...] = (
+    (((-120, -60), (40, -60), (40, 50), (-120, 50), (-120, -60)), ((-90, -30), (-26, -30), (-58, 34), (-90, -30))),
+    (((-40, 0), (24, -64), (88, 0), (24, 64), (-40, 0)),),
+    (((100, -70), (228, -70), (164, 58), (100, -70)),),
+    (((-180, 70), (180, 70), (180, 90), (-180, 90), (-180, 70)),),
+)
 
 # With four compute nodes of 16 MiB, a few "medium" queries fill the memory and "passes" exceeds it.
 SHAPES = {
@@ -86,6 +99,8 @@ SHAPES = {
     "east": Shape(1, ("count", "sum"), _ALL_STRATEGIES, 1, (-60, -70, 180, 60)),
     "pacific": Shape(2, ("count", "histogram"), _ALL_STRATEGIES, 1, (41, -61, -19, 75), min_value=100),
     "tropics": Shape(1, ("count", "min"), _ALL_STRATEGIES, 1, (0, -45, 360, 35), range(7)),
+    "masked": Shape(1, ("count", "sum"), _ALL_STRATEGIES, 0, mask=_MASK),
+    "masked_pacific": Shape(2, ("count", "median"), _ALL_STRATEGIES, 0, (41, -61, -19, 75), mask=_MASK),
 }
 
 OVERLAPPING_SHAPES = ("coarse", "coarse", "coarse", "median", "filtered", "filtered", "pacific", "pacific")
@@ -107,6 +122,8 @@ def create_query(dataset: str, shape_name: str, strategy: str) -> dict[str, Any]
     }
     if shape.days:
         query["time"] = [f"2026-01-{day + 1:02}" for day in (shape.days.start, shape.days.stop)]
+    if shape.mask:
+        query["mask"] = {"type": "MultiPolygon", "coordinates": shape.mask}
     return query
 
 
@@ -147,6 +164,19 @@ def hash_arrays(arrays: Mapping[str, Array]) -> dict[str, str]:
     }
 
 
+def evaluate_mask(mask: Iterable[Polygon], lat: Array, lon: Array) -> Array:
+    """Return whether each position is inside mask, by the rules of docs/queries.md and without a division."""
+    is_selected = np.zeros(lat.shape, bool)
+    for polygon, shift in itertools.product(mask, (-360, 0, 360)):
+        is_inside = np.zeros(lat.shape, bool)
+        for edge in itertools.chain.from_iterable(map(itertools.pairwise, polygon)):
+            (x0, y0), (x1, y1) = sorted(edge, key=lambda vertex: vertex[1])
+            is_in_range = (y0 <= lat) & ((lat < y1) | (y1 == 90))
+            is_inside ^= is_in_range & ((lon + shift - x0) * (y1 - y0) < (lat - y0) * (x1 - x0))
+        is_selected |= is_inside
+    return is_selected
+
+
 def _map_readings(shape: Shape, contents: Iterable[int]) -> tuple[Array, Array]:
     """Return the cell index and value of each selected reading."""
     width, height = shape.get_grid_size()
@@ -160,6 +190,8 @@ def _map_readings(shape: Shape, contents: Iterable[int]) -> tuple[Array, Array]:
         columns = ((readings.lon - west) % 360 / shape.resolution).astype(int)
         is_selected = (readings.lat >= south) & ((readings.lat < north) | (north == 90))
         is_selected &= (columns < width) & (readings.value >= shape.min_value)
+        if shape.mask:
+            is_selected &= evaluate_mask(shape.mask, readings.lat, readings.lon)
         cells += [(rows * width + columns)[is_selected]] * tile_count
         values += [readings.value[is_selected]] * tile_count
     return np.concatenate(cells), np.concatenate(values)

@@ -166,6 +166,13 @@ class Session:
     def delete_tile(self, tile_id: str) -> Event:
         return self._send_write({"action": "delete", "tile_id": tile_id})
 
+    def write_at_version(self, tile_id: str, content: int | None, replace: bool, base_version: int) -> Event:
+        """Put content, or delete the tile if it is None, as a client that last read base_version."""
+        fields: Event = (
+            {"action": "delete"} if content is None else {"action": "put", "content": content, "replace": replace}
+        )
+        return self._send_write({"tile_id": tile_id, "base_version": base_version, **fields})
+
     def retry_write(self, write: Event) -> Event:
         """Send an earlier write again, as a delayed retry would arrive."""
         return self._send_write({"is_retry": True} | {name: write[name] for name in write.keys() - _WRITE_REPLY_FIELDS})

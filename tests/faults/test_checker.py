@@ -204,3 +204,26 @@ def test_result_without_markers_is_checked_by_its_digests() -> None:
     assert find_rules(events) == set()
     events["result"]["digests"] = model.compute_digests("tropics", (FIRST, FIRST, OTHER))
     assert find_rules(events) == {"P1"}
+
+
+@pytest.mark.parametrize(
+    ("reply", "expected_rules"),
+    [
+        ({"error": {"code": "conflict", "message": "newer"}}, set()),
+        ({"version": 3}, {"P3"}),
+        ({"version": 9}, {"idempotency"}),
+    ],
+)
+def test_only_one_of_two_concurrent_writes_may_commit(reply: Event, expected_rules: set[str]) -> None:
+    events = create_events()
+    interval = {"start": events["replace"]["start"] - 1, "end": events["replace"]["end"]}
+    events["concurrent_put"] = create_put("a", OTHER, base_version=2, **interval, **reply)
+    assert find_rules(events) == expected_rules
+
+
+def test_model_follows_the_documented_mask_rules() -> None:
+    inside = [(-120, 0), (-100, -60), (0, 0), (-35, 0), (-170, -60), (170, -60), (0, 90), (-42, 2)]
+    outside = [(40, -55), (-100, 50), (-58, 0), (-74, 2), (88, 0), (-130, -65), (0, 69)]
+    lon, lat = np.array(inside + outside).T
+    is_selected = model.evaluate_mask(model.SHAPES["masked"].mask, lat, lon)
+    assert is_selected.tolist() == [True] * len(inside) + [False] * len(outside)
