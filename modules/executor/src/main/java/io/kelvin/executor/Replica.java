@@ -30,6 +30,9 @@ final class Replica {
 
   final String address;
 
+  /** Whether the copy of an overdue request is pending. Several would overload a slow link. */
+  boolean hasPendingResend;
+
   private long pendingBytes;
   private long windowBytes = INITIAL_WINDOW_BYTES;
   private long minLatencyMillis = Long.MAX_VALUE;

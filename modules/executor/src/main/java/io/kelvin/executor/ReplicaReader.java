@@ -29,6 +29,11 @@ final class ReplicaReader {
   private static final int MAX_REQUEST_RANGES = 1024;
   private static final long VERIFY_TIMEOUT_MILLIS = 10_000;
 
+  /** A request that is overdue for this many probe timeouts may have been lost. */
+  private static final int PROBE_TIMEOUTS_PER_RESEND = 3;
+
+  private static final long RESEND_RETRY_MILLIS = 100;
+
   /** Bounds the time by which a short query overtakes one of twice its size. */
   private static final double DEFERRAL_MILLIS_PER_DOUBLING = 1_000;
 
@@ -170,6 +175,12 @@ final class ReplicaReader {
     private final List<TileRange> ranges = new ArrayList<>();
     private int byteCount;
 
+    /** The part of {@link #byteCount} that occupies the replica's window. */
+    private int reservedBytes;
+
+    private boolean isResend;
+    private boolean hasEnded;
+
     /** Per range, what to do with the response. Filled on the transport's thread. */
     private final List<Runnable> outcomes = new ArrayList<>();
 
@@ -186,6 +197,7 @@ final class ReplicaReader {
     void addRange(TileRange range) {
       ranges.add(range);
       byteCount += range.length;
+      reservedBytes += range.length;
       replica.reserveBytes(range.length, sendMillis);
     }
 
@@ -229,7 +241,9 @@ final class ReplicaReader {
     }
 
     private void acceptResponse(@Nullable Envelope<ReadBlobsResponse> response) {
-      replica.releaseBytes(byteCount);
+      hasEnded = true;
+      replica.hasPendingResend &= !isResend;
+      replica.releaseBytes(reservedBytes);
       reads.pendingRequestCount--;
       reads.byteCount -= byteCount;
       hedgeTimer.removeRequest(this);
@@ -275,6 +289,33 @@ final class ReplicaReader {
       }
       enqueueReads(reads);
       sendWaitingRanges();
+      if (!isResend) {
+        context
+            .loop()
+            .schedule(PROBE_TIMEOUTS_PER_RESEND * reads.probeTimeoutMillis, this::resendRanges);
+      }
+    }
+
+    /** Hedges the ranges that no other replica can serve at this one. Both requests stay valid. */
+    private void resendRanges() {
+      List<TileRange> unreadRanges =
+          ranges.stream()
+              .filter(range -> !range.isRead && range.tile.usableReplicas.equals(List.of(replica)))
+              .toList();
+      if (hasEnded || unreadRanges.isEmpty()) {
+        return;
+      }
+      if (replica.hasPendingResend) {
+        context.loop().schedule(RESEND_RETRY_MILLIS, this::resendRanges);
+        return;
+      }
+      replica.hasPendingResend = true;
+      replica.releaseBytes(reservedBytes);
+      reservedBytes = 0;
+      Request copy = new Request(reads, replica);
+      copy.isResend = true;
+      unreadRanges.forEach(copy::addRange);
+      copy.send();
     }
 
     private void retryRange(TileRange range) {

@@ -107,6 +107,19 @@ class ReplicaReaderTest {
   }
 
   @Test
+  void resendsLostRequestsToTheLastReplica() {
+    List<TileInput> tiles = createTiles(20);
+    tiles.forEach(tile -> tile.usableReplicas.removeLast());
+    network.requestDelayMillis = _ -> -1;
+    CompletableFuture<?> read = readTiles(1, tiles);
+    clock.runFor(10);
+    network.requestDelayMillis = _ -> 1;
+    clock.runUntil(read::isDone, 5 * PROBE_TIMEOUT_MILLIS);
+    read.resultNow();
+    assertColumnsAreIntact(tiles);
+  }
+
+  @Test
   void hedgesOverdueRangesAtTheOtherReplica() {
     slow.freeMillis = clock.getMillis() + 2_500;
     List<TileInput> tiles = createTiles(4);
