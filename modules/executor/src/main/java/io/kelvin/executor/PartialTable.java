@@ -52,8 +52,9 @@ final class PartialTable {
   OpenQueryResponse beginSession(long sessionId) {
     minNewPartialId = sessionId;
     // An empty partial has no memory yet, and the last driver may have counted on a lost release.
+    // A failed partial cannot be merged, so the new driver redoes its tasks.
     partials.values().stream()
-        .filter(partial -> partial.committedBytes == 0)
+        .filter(partial -> partial.committedBytes == 0 || partial.failure != null)
         .toList()
         .forEach(partial -> removePartial(partial.slice, partial.id));
     runWaiters();

@@ -112,6 +112,13 @@ class PartialTableTest {
   }
 
   @Test
+  void failedPartialIsNotAdopted() {
+    beginWrite(TASK, partial);
+    table.endWrite(TASK, List.of(partial), new KelvinException(ErrorCode.DISK_FULL, "no space"));
+    assertEquals(List.of(), table.beginSession(200).getPartialsList());
+  }
+
+  @Test
   void closedTableKeepsTheMemoryOfARunningUpdate() {
     beginWrite(TASK, partial);
     table.close();
