@@ -56,6 +56,7 @@ public final class ComputeNode {
                 executor.getMemoryLender(),
                 random));
     AtomicBoolean isWarmingUp = new AtomicBoolean(config.warmupTimeout().isPositive());
+    StorageProbe storageProbe = new StorageProbe(runtime.getTransport(), loop);
     HeartbeatSender heartbeats =
         new HeartbeatSender(
             runtime.getLeader(),
@@ -68,8 +69,12 @@ public final class ComputeNode {
                     .setPlanUsage(drivers.getPlanUsage())
                     .setSpeed(executor.getSpeed())
                     .setIsWarmingUp(isWarmingUp.get())
+                    .setIsStorageUnreachable(storageProbe.isStorageUnreachable())
                     .build(),
-            response -> response.getEndedQueryIdsList().forEach(executor::endQuery));
+            response -> {
+              response.getEndedQueryIdsList().forEach(executor::endQuery);
+              storageProbe.probeIfDue(response.getStorageProbeAddressesList());
+            });
     router.add("GET", "/health", _ -> CompletableFuture.completedFuture(checkHealth(heartbeats)));
     runtime.startHeartbeats(heartbeats);
     warmUpKernels(config.warmupTimeout());

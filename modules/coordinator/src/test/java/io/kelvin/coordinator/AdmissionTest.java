@@ -249,6 +249,29 @@ class AdmissionTest {
     assertEquals(Set.of(2L), grants.keySet());
   }
 
+  @Test
+  void queryWaitsForBusyNodesInsteadOfTakingOneThatItExcludes() {
+    reserve(createRequest(1, 3, CAPACITY, 1), "a");
+    reserve(createRequest(2, 1, CAPACITY, 1), "a");
+    assertEquals(List.of("n3"), getNodeIds(2));
+    grants.remove(2L);
+
+    reserve(createRequest(2, 1, CAPACITY, 1).addExcludedNodeIds("n3"), "a");
+    loop.runFor(200_000);
+    assertEquals(Set.of(1L), grants.keySet());
+    admission.releaseQuery(1);
+    assertEquals(List.of("n0"), getNodeIds(2));
+  }
+
+  @Test
+  void excludedNodeIsGrantedIfNoOtherCouldHoldTheQuery() {
+    nodes.set(3, nodes.get(3).toBuilder().setMemoryBudgetBytes(4 * FakeNode.MEMORY_BYTES).build());
+    reserve(createRequest(1, 1, 2 * CAPACITY, 1).addExcludedNodeIds("n3"), "a");
+    assertEquals(List.of("n3"), getNodeIds(1));
+    reserve(createRequest(2, 1, 1, 1).addAllExcludedNodeIds(List.of("n0", "n1", "n2", "n3")), "a");
+    assertEquals(List.of("n0"), getNodeIds(2));
+  }
+
   private static ReserveMemoryRequest.Builder createRequest(
       long queryId, int nodeCount, long bytes, double coreSeconds) {
     return ReserveMemoryRequest.newBuilder()

@@ -79,6 +79,7 @@ final class FakeNode {
   boolean isDiskSlow;
   boolean isCopyFailing;
   boolean isWarmingUp;
+  boolean isStorageUnreachable;
   boolean isListingFailing;
   int copyCount;
   int evictionCount;
@@ -173,6 +174,7 @@ final class FakeNode {
             .setHasDiskFault(hasDiskFault)
             .setIsDiskSlow(isDiskSlow)
             .setIsWarmingUp(isWarmingUp)
+            .setIsStorageUnreachable(isStorageUnreachable)
             .setHasBeenLive(hasBeenLive);
     reservations.forEach(
         (queryId, bytes) ->

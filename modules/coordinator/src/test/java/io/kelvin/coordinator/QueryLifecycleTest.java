@@ -191,6 +191,36 @@ class QueryLifecycleTest {
   }
 
   @Test
+  void queryWaitsForAComputeNodeThatIsRestartedDuringItsWarmUp() {
+    cluster.computeNodes.forEach(FakeNode::kill);
+    compute.isWarmingUp = true;
+    for (int startCount = 0; startCount < 3; startCount++) {
+      compute.start();
+      cluster.loop.runFor(20_000);
+    }
+    assertEquals("", query.getRecord().getErrorCode());
+    compute.isWarmingUp = false;
+    cluster.loop.runUntil(() -> compute.drivers.containsKey(query.id), 2_000);
+  }
+
+  @Test
+  void nodeThatReachesNoStorageNodeGetsNoDriverAndNoGrant() {
+    compute.isStorageUnreachable = true;
+    cluster.loop.runFor(1_000);
+    assertEquals(2, cluster.await(query.reserveMemory()).getNodesCount());
+    for (int queryCount = 0; queryCount < 6; queryCount++) {
+      assertNotEquals(compute, TestQuery.submit(cluster, "ada").getDriverNode());
+    }
+  }
+
+  @Test
+  void nodesAreGrantedIfMostReachNoStorageNode() {
+    cluster.computeNodes.stream().skip(1).forEach(node -> node.isStorageUnreachable = true);
+    cluster.loop.runFor(1_000);
+    assertEquals(3, cluster.await(query.reserveMemory()).getNodesCount());
+  }
+
+  @Test
   void queryFailsIfTheOnlyComputeNodeDiesInEachWarmUp() {
     cluster.computeNodes.forEach(FakeNode::kill);
     compute.isWarmingUp = true;

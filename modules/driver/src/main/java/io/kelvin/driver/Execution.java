@@ -92,6 +92,10 @@ final class Execution implements Roster.Listener {
     }
   }
 
+  void recordUnreadablePack(String nodeId) {
+    completion.recordUnreadablePack(nodeId);
+  }
+
   double getProgress() {
     return ledger.getProgress();
   }
@@ -132,7 +136,8 @@ final class Execution implements Roster.Listener {
   public void onReports(Participant runner, List<AttemptReport> reports, SyncResponse response) {
     stats.updateTotals(runner.node.getNodeId(), response);
     if (storageFaults.recordState(runner, response.getReadState(), scope.getMillis())) {
-      scope.execute(() -> roster.evict(runner, "it is cut off from the storage nodes"));
+      scope.execute(
+          () -> limits.evictReader(roster, runner, "it is cut off from the storage nodes"));
     }
     List<LinkFaults.Failure> linkFailures = new ArrayList<>();
     for (AttemptReport report : reports) {

@@ -21,13 +21,20 @@ final class FailureLimits {
   private static final int MAX_DISK_FAULT_COUNT = 5;
   private static final int MAX_NAMED_NODE_COUNT = 20;
 
-  private record Streak(long startMillis, int count) {}
+  /** Bounds the time to an error if tiles on live nodes are unreadable for every reader. */
+  private static final int MAX_DISCOUNTED_EVICTION_COUNT = 5;
+
+  /**
+   * @param readerId the node whose reads alone can explain every failure, or null
+   */
+  private record Streak(long startMillis, int count, @Nullable String readerId) {}
 
   private final QueryScope scope;
   private final Members members;
   private final int maxEvictionsWithoutProgress;
   private final Map<String, Streak> streaks = new HashMap<>();
   private final Set<String> restartedSubjects = new HashSet<>();
+  private final Map<String, Integer> readerEvictionCounts = new HashMap<>();
   private final TreeSet<String> nodesLostWithoutProgress = new TreeSet<>();
   private int evictionsWithoutProgress;
 
@@ -70,12 +77,40 @@ final class FailureLimits {
    * after the timeout; its end would not do, since one attempt can take that long.
    */
   int recordFailure(String subject, Attempt attempt, Supplier<KelvinException> error) {
-    Streak streak = streaks.getOrDefault(subject, new Streak(scope.getMillis(), 0));
+    return recordFailure(subject, attempt, null, error);
+  }
+
+  /** {@code readerId} is the node whose reads can explain this failure, or null. */
+  int recordFailure(
+      String subject, Attempt attempt, @Nullable String readerId, Supplier<KelvinException> error) {
+    Streak streak = streaks.getOrDefault(subject, new Streak(scope.getMillis(), 0, readerId));
     if (attempt.startMillis() - streak.startMillis() > FAILURE_TIMEOUT_MILLIS) {
       throw error.get();
     }
-    streaks.put(subject, new Streak(streak.startMillis(), streak.count() + 1));
+    String commonReaderId = Objects.equals(readerId, streak.readerId()) ? readerId : null;
+    streaks.put(subject, new Streak(streak.startMillis(), streak.count() + 1, commonReaderId));
     return streak.count() + 1;
+  }
+
+  /** Returns whether the attempt would end the query, although only {@code readerId} has failed. */
+  boolean isExpiredForOneReader(String subject, Attempt attempt, String readerId) {
+    Streak streak = streaks.get(subject);
+    return streak != null
+        && attempt.startMillis() - streak.startMillis() > FAILURE_TIMEOUT_MILLIS
+        && readerId.equals(streak.readerId());
+  }
+
+  /** Evicts a node that cannot read tiles, and forgets the failures that no other node has had. */
+  void evictReader(Roster roster, Participant reader, String reason) {
+    if (!roster.getParticipants().contains(reader)) {
+      return;
+    }
+    String nodeId = reader.node.getNodeId();
+    if (readerEvictionCounts.merge(nodeId, 1, Integer::sum) <= MAX_DISCOUNTED_EVICTION_COUNT) {
+      streaks.values().removeIf(streak -> nodeId.equals(streak.readerId()));
+    }
+    roster.recordReadFault(reader.node);
+    roster.evict(reader, reason);
   }
 
   /** Throws if node after node has been evicted while no work has completed. */

@@ -199,6 +199,7 @@ final class QueryDriver implements Execution.Listener {
     stats.endPlanning(planned);
     needsFullReport = true;
     execution = new Execution(running, members, planned, stats, this);
+    request.getUnreadablePackNodeIdsList().forEach(execution::recordUnreadablePack);
     execution.start(earlierResults, request.getSilentNodeId(), request.getIsRecomputation());
     isReportDue = true;
     sendReport();

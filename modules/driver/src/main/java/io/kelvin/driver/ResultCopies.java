@@ -5,10 +5,12 @@ import io.kelvin.protocol.BlobMethods;
 import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.CopyBlobRequest;
 import io.kelvin.protocol.proto.Member;
+import io.kelvin.protocol.proto.NodeInfo;
 import io.kelvin.protocol.proto.NodeRole;
 import io.kelvin.protocol.proto.SliceResult;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -46,6 +48,7 @@ final class ResultCopies {
   private final Set<SliceState> unsafeSlices = new LinkedHashSet<>();
 
   private final Set<SliceState> copyingSlices = new HashSet<>();
+  private final Set<String> unreadablePackNodeIds = new HashSet<>();
 
   ResultCopies(
       QueryScope scope,
@@ -64,11 +67,17 @@ final class ResultCopies {
 
   /** Returns the owner, which serves downloads from its disk, and then other nodes to try. */
   List<String> chooseTargets(Participant owner) {
-    List<String> addresses = new ArrayList<>(List.of(owner.node.getAddress()));
-    listTargets(Set.of(owner.node.getNodeId()))
-        .limit(SPARE_TARGET_COUNT)
-        .forEach(member -> addresses.add(member.getInfo().getAddress()));
-    return addresses;
+    return Stream.concat(
+            Stream.of(owner.node), listTargets(Set.of(owner.node.getNodeId())).map(Member::getInfo))
+        .sorted(Comparator.comparing(node -> unreadablePackNodeIds.contains(node.getNodeId())))
+        .limit(1 + SPARE_TARGET_COUNT)
+        .map(NodeInfo::getAddress)
+        .toList();
+  }
+
+  /** Makes the node the last target, since its disk may take writes and fail reads. */
+  void recordUnreadablePack(String nodeId) {
+    unreadablePackNodeIds.add(nodeId);
   }
 
   boolean isSafe() {

@@ -51,8 +51,11 @@ final class Roster {
   private static final int MAX_DOUBLINGS = 5;
   private static final int MIN_RECOMPUTED_SLICE_COUNT = 2;
 
-  /** After this many evictions for one disk or link, a node rejoins only if it is needed. */
+  /** After this many evictions for one cause, a node rejoins only if it is needed. */
   private static final int LASTING_FAULT_COUNT = 2;
+
+  /** If further nodes cannot read a tile either, its replicas are at fault. */
+  private static final int MAX_REPLACED_READER_COUNT = 2;
 
   /** The events of a roster. */
   interface Listener {
@@ -71,6 +74,10 @@ final class Roster {
     int evictionCount;
     int failedOpenCount;
     int diskFaultCount;
+
+    /** The evictions for failed reads since the node's last successful task. */
+    int readFaultCount;
+
     long excludedUntilMillis;
     boolean isSuspected;
   }
@@ -90,6 +97,7 @@ final class Roster {
   private Plan plan;
   private int targetCount;
   private int openingCount;
+  private int replacedReaderCount;
 
   /** When the first of the grants came that have led to no session, or null. */
   private @Nullable Long firstUnusedGrantMillis;
@@ -167,6 +175,7 @@ final class Roster {
     } else if (usedNodeIds.size() < targetCount) {
       members.getAvailable(NodeRole.NODE_ROLE_COMPUTE).stream()
           .filter(member -> isEligible(member.getInfo()))
+          .filter(member -> needsSecondNode || !member.getIsDegraded())
           .sorted(Comparator.comparingLong(Member::getReservedBytes))
           .limit(targetCount - usedNodeIds.size())
           .toList()
@@ -183,6 +192,7 @@ final class Roster {
   void evict(Participant participant, String reason) {
     if (participants.remove(participant)) {
       participant.channel.close();
+      needsSecondNode &= !participants.isEmpty();
       excludeNode(participant.node, true);
       ExecutorCommand command =
           ExecutorCommand.newBuilder().setAbandonedAddress(participant.node.getAddress()).build();
@@ -194,6 +204,28 @@ final class Roster {
   /** Returns how often the node has failed to write or read a spill file, this time included. */
   int recordDiskFault(NodeInfo node) {
     return ++getHistory(node).diskFaultCount;
+  }
+
+  /** Records that the node is evicted because it cannot read tiles. */
+  void recordReadFault(NodeInfo node) {
+    getHistory(node).readFaultCount++;
+  }
+
+  void recordSuccessfulTask(NodeInfo node) {
+    History history = histories.get(node.getNodeId());
+    if (history != null) {
+      history.readFaultCount = 0;
+    }
+  }
+
+  /** Keeps out a node that is about to be evicted for its reads, if another can take its part. */
+  boolean tryKeepOutReader(NodeInfo node) {
+    if (replacedReaderCount >= MAX_REPLACED_READER_COUNT || !hasUsableNode(node.getNodeId())) {
+      return false;
+    }
+    replacedReaderCount++;
+    getHistory(node).readFaultCount = LASTING_FAULT_COUNT;
+    return true;
   }
 
   /** Records that one of two nodes is evicted because of the link between them. */
@@ -224,10 +256,21 @@ final class Roster {
             .setMinBytesPerNode(plan.minBytes())
             .setFloorBytesPerNode(plan.getFloorBytes(largestSliceBytes))
             .setPredictedCoreSeconds(plan.prediction().coreSeconds())
+            .addAllExcludedNodeIds(
+                histories.keySet().stream()
+                    .filter(nodeId -> isExcludedAsSuspect(nodeId) || isKeptOut(nodeId))
+                    .sorted()
+                    .toList())
             .build();
     scope.await(
         scope.context.leader().call(LeaderMethods.RESERVE_MEMORY, request, LEADER_TIMEOUT_MILLIS),
-        this::acceptGrant,
+        grant -> {
+          if (grant.getNodesCount() == 0 && request.getExcludedNodeIdsCount() > 0) {
+            // The other nodes are busy, and have not failed to open a session.
+            firstUnusedGrantMillis = null;
+          }
+          acceptGrant(grant);
+        },
         failure -> {
           if (failure.getCode() == ErrorCode.REFUSED
               || failure.getCode() == ErrorCode.INSUFFICIENT_NODES) {
@@ -281,7 +324,7 @@ final class Roster {
 
   /** Each return of such a node would only get more work lost. */
   private boolean isKeptOut(String nodeId) {
-    return (hasLastingDiskFault(nodeId) && hasUsableNode())
+    return (hasLastingFault(nodeId) && hasUsableNode(nodeId))
         || linkFaultCounts.entrySet().stream()
             .anyMatch(
                 link ->
@@ -290,15 +333,25 @@ final class Roster {
                         && !Collections.disjoint(link.getKey(), usedNodeIds));
   }
 
-  private boolean hasLastingDiskFault(String nodeId) {
+  private boolean hasLastingFault(String nodeId) {
     History history = histories.get(nodeId);
-    return history != null && history.diskFaultCount >= LASTING_FAULT_COUNT;
+    return history != null
+        && Math.max(history.diskFaultCount, history.readFaultCount) >= LASTING_FAULT_COUNT;
   }
 
-  private boolean hasUsableNode() {
+  private boolean isExcludedAsSuspect(String nodeId) {
+    History history = histories.get(nodeId);
+    return history != null
+        && history.isSuspected
+        && scope.getMillis() < history.excludedUntilMillis;
+  }
+
+  /** Returns whether a node other than {@code faultyNodeId} can run the query. */
+  private boolean hasUsableNode(String faultyNodeId) {
     return members.getAvailable(NodeRole.NODE_ROLE_COMPUTE).stream()
         .map(member -> member.getInfo().getNodeId())
-        .anyMatch(nodeId -> !hasLastingDiskFault(nodeId) && !isSuspected(nodeId));
+        .filter(nodeId -> !nodeId.equals(faultyNodeId))
+        .anyMatch(nodeId -> !hasLastingFault(nodeId) && !isExcludedAsSuspect(nodeId));
   }
 
   private int findSmallestGroup() {

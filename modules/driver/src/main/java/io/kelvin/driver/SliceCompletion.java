@@ -90,9 +90,14 @@ final class SliceCompletion {
     SliceState slice = ledger.getSlices().get(lost.getSlice());
     if (lost.equals(slice.result)) {
       scope.logInfo("recomputing slice " + slice.index + ": a relay cannot read it");
+      lost.getCopiesList().forEach(copy -> recordUnreadablePack(copy.getNodeId()));
       recomputeSlice(slice);
       copies.checkSlice(slice);
     }
+  }
+
+  void recordUnreadablePack(String nodeId) {
+    copies.recordUnreadablePack(nodeId);
   }
 
   /** Forgets the attempts and the copies of an evicted node. */

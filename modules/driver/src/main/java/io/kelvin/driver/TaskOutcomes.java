@@ -38,6 +38,7 @@ record TaskOutcomes(
     if (report.getUnreadableBlobIdsCount() == 0 && report.getFailedAddressesCount() == 0) {
       limits.recordProgress("task " + task);
       runner.unreadableTasks.clear();
+      roster.recordSuccessfulTask(runner.node);
       evictFailedReaders(task);
       dispatcher.retryTask(task, null);
     } else if (ledger.findSlicesNeeding(task).isEmpty()) {
@@ -68,7 +69,7 @@ record TaskOutcomes(
   private void evictFailedReaders(int task) {
     for (Participant reader : roster.getParticipants()) {
       if (reader.unreadableTasks.contains(task)) {
-        scope.execute(() -> roster.evict(reader, "it cannot read the tiles of task " + task));
+        scope.execute(() -> evictReader(reader, task));
       }
     }
   }
@@ -82,17 +83,39 @@ record TaskOutcomes(
         blobIds,
         () -> {
           // A read from outdated replicas does not count, or it could end the query.
-          if (locations.isAnyUnchangedSince(blobIds, attempt.startMillis())
-              && limits.recordFailure(
-                      "task " + task,
-                      attempt,
-                      () -> locations.createUnavailableError(task, blobIds))
-                  > 1) {
-            roster.requireSecondNode();
+          if (locations.isAnyUnchangedSince(blobIds, attempt.startMillis())) {
+            recordReadFailure(attempt, runner, blobIds);
           }
           dispatcher.releaseTask(task);
           retryLater(task, runner);
         });
+  }
+
+  /**
+   * While the tiles have live replicas, one node's failures do not end the query. If no second node
+   * has had memory to try them, the runner is evicted, and the query waits in the leader's queue.
+   */
+  private void recordReadFailure(Attempt.OfTask attempt, Participant runner, List<Long> blobIds) {
+    int task = attempt.task();
+    String subject = "task " + task;
+    String readerId = locations.haveLiveReplicas(blobIds) ? runner.node.getNodeId() : null;
+    if (readerId != null && !roster.getParticipants().contains(runner)) {
+      return;
+    }
+    if (readerId != null
+        && limits.isExpiredForOneReader(subject, attempt, readerId)
+        && roster.tryKeepOutReader(runner.node)) {
+      limits.forgetFailures(subject);
+      evictReader(runner, task);
+    } else if (limits.recordFailure(
+            subject, attempt, readerId, () -> locations.createUnavailableError(task, blobIds))
+        > 1) {
+      roster.requireSecondNode();
+    }
+  }
+
+  private void evictReader(Participant reader, int task) {
+    limits.evictReader(roster, reader, "it cannot read the tiles of task " + task);
   }
 
   private void retryLater(int task, @Nullable Participant failedRunner) {

@@ -100,6 +100,16 @@ final class TileLocations {
         .anyMatch(blobId -> changeMillisByBlob.getOrDefault(blobId, Long.MIN_VALUE) <= millis);
   }
 
+  /** Returns whether each tile has a live replica, or has not been located yet. */
+  boolean haveLiveReplicas(List<Long> blobIds) {
+    return blobIds.stream()
+        .map(relocatedTiles::get)
+        .filter(Objects::nonNull)
+        .allMatch(
+            tile ->
+                findMembers(tile.getReplicaNodeNumbersList()).stream().anyMatch(Member::getIsLive));
+  }
+
   private void recordLocation(TileLocation tile) {
     if (!tile.equals(relocatedTiles.put(tile.getBlobId(), tile))) {
       changeMillisByBlob.put(tile.getBlobId(), scope.getMillis());

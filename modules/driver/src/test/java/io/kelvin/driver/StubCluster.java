@@ -4,6 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.MessageLite;
 import io.kelvin.core.Bounds;
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
 import io.kelvin.fakes.FakeLoop;
 import io.kelvin.fakes.FakeNetwork;
 import io.kelvin.protocol.DriverMethods;
@@ -16,12 +18,14 @@ import io.kelvin.protocol.proto.Empty;
 import io.kelvin.protocol.proto.ExecutorCommand;
 import io.kelvin.protocol.proto.FinishQueryRequest;
 import io.kelvin.protocol.proto.GetMembersResponse;
+import io.kelvin.protocol.proto.LocateTilesResponse;
 import io.kelvin.protocol.proto.Member;
 import io.kelvin.protocol.proto.NodeInfo;
 import io.kelvin.protocol.proto.NodeRole;
 import io.kelvin.protocol.proto.OpenQueryResponse;
 import io.kelvin.protocol.proto.QuerySpec;
 import io.kelvin.protocol.proto.ReportProgressResponse;
+import io.kelvin.protocol.proto.ReserveMemoryRequest;
 import io.kelvin.protocol.proto.ReserveMemoryResponse;
 import io.kelvin.protocol.proto.SliceResult;
 import io.kelvin.protocol.proto.StartDriverRequest;
@@ -34,9 +38,11 @@ import io.kelvin.transport.Transport;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -47,11 +53,16 @@ final class StubCluster implements Leader {
 
   /** Completes one attempt at a time. */
   private final class StubExecutor {
+    final String nodeId;
     final List<AttemptReport> reports = new ArrayList<>();
     CompletableFuture<SyncResponse> poll = new CompletableFuture<>();
     long commandCount;
     int acknowledgedCount;
     long busyUntilMillis;
+
+    StubExecutor(String nodeId) {
+      this.nodeId = nodeId;
+    }
 
     CompletableFuture<SyncResponse> sync(SyncRequest request) {
       syncCount++;
@@ -69,13 +80,17 @@ final class StubCluster implements Leader {
     void runCommand(ExecutorCommand command) {
       commandCount++;
       AttemptReport.Builder report = AttemptReport.newBuilder();
-      if (command.hasRunTask()) {
+      if (command.hasRunTask() && failureByNode.containsKey(nodeId)) {
+        report.mergeFrom(failureByNode.get(nodeId));
+        report.setAttemptId(command.getRunTask().getAttemptId());
+      } else if (command.hasRunTask()) {
         report.setAttemptId(command.getRunTask().getAttemptId());
         command
             .getRunTask()
             .getBindingsList()
             .forEach(binding -> report.addAppliedSlices(binding.getSlice()));
       } else if (command.hasFinishSlice()) {
+        firstPackTargets.add(command.getFinishSlice().getTargetAddresses(0));
         report
             .setAttemptId(command.getFinishSlice().getAttemptId())
             .setResult(SliceResult.newBuilder().setSlice(command.getFinishSlice().getSlice()));
@@ -111,6 +126,14 @@ final class StubCluster implements Leader {
   final Queue<Runnable> heldJobs = new ArrayDeque<>();
   final Map<Long, FinishQueryRequest> endsByQuery = new HashMap<>();
 
+  /** By node id, the report of each task that the node runs. */
+  final Map<String, AttemptReport> failureByNode = new HashMap<>();
+
+  /** The nodes without free memory, which the leader does not grant and which refuse sessions. */
+  final Set<String> busyNodeIds = new HashSet<>();
+
+  final Set<String> firstPackTargets = new HashSet<>();
+
   int syncCount;
 
   private final SplittableRandom random = new SplittableRandom(1);
@@ -130,15 +153,20 @@ final class StubCluster implements Leader {
       transport.register(
           ExecutorMethods.OPEN_QUERY,
           loop,
-          request ->
-              completedFuture(
-                  OpenQueryResponse.newBuilder().setDenseBytes(request.getDenseBytes()).build()));
+          request -> {
+            if (busyNodeIds.contains(node.getNodeId())) {
+              throw new KelvinException(ErrorCode.REFUSED, "0 bytes are available");
+            }
+            executors.remove(request.getSpec().getQueryId());
+            return completedFuture(
+                OpenQueryResponse.newBuilder().setDenseBytes(request.getDenseBytes()).build());
+          });
       transport.register(
           ExecutorMethods.SYNC,
           loop,
           request ->
               executors
-                  .computeIfAbsent(request.getQueryId(), _ -> new StubExecutor())
+                  .computeIfAbsent(request.getQueryId(), _ -> new StubExecutor(node.getNodeId()))
                   .sync(request));
       if (node.equals(nodes.getFirst())) {
         var _ =
@@ -187,7 +215,22 @@ final class StubCluster implements Leader {
   @SuppressWarnings("unchecked") // Each method gets its own type of response.
   public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
       Method<Q, R> method, Q request, long timeoutMillis) {
-    return CompletableFuture.supplyAsync(() -> (R) createResponse(method, request), loop);
+    CompletableFuture<R> response = new CompletableFuture<>();
+    boolean isQueued =
+        request instanceof ReserveMemoryRequest memory && listGranted(memory).isEmpty();
+    loop.schedule(
+        isQueued ? 1_000 : 0, () -> response.complete((R) createResponse(method, request)));
+    return response;
+  }
+
+  private List<NodeInfo> listGranted(ReserveMemoryRequest request) {
+    return nodes.stream()
+        .filter(node -> !busyNodeIds.contains(node.getNodeId()))
+        .filter(
+            node ->
+                request.getExcludedNodeIdsCount() == nodes.size()
+                    || !request.getExcludedNodeIdsList().contains(node.getNodeId()))
+        .toList();
   }
 
   private MessageLite createResponse(Method<?, ?> method, MessageLite request) {
@@ -197,9 +240,11 @@ final class StubCluster implements Leader {
       return response.build();
     } else if (method.equals(LeaderMethods.LIST_TILES)) {
       return page;
-    } else if (method.equals(LeaderMethods.RESERVE_MEMORY)) {
+    } else if (method.equals(LeaderMethods.LOCATE_TILES)) {
+      return LocateTilesResponse.getDefaultInstance();
+    } else if (request instanceof ReserveMemoryRequest memory) {
       return ReserveMemoryResponse.newBuilder()
-          .addAllNodes(nodes)
+          .addAllNodes(listGranted(memory))
           .setBytesPerNode(192 << 20)
           .build();
     } else if (request instanceof FinishQueryRequest finish) {

@@ -45,6 +45,11 @@ public final class Admission {
     /** Returns the live compute nodes that take new queries. */
     List<NodeInfo> getSchedulableComputeNodes();
 
+    /** Returns the ids of the nodes that are to get only the queries that no others can hold. */
+    default List<String> getDegradedNodeIds() {
+      return List.of();
+    }
+
     /** Returns whether nearly every compute node has sent a heartbeat or is counted dead. */
     boolean isComputeViewComplete();
   }
@@ -201,6 +206,9 @@ public final class Admission {
     ReserveMemoryResponse.Builder grant =
         ReserveMemoryResponse.newBuilder().setBytesPerNode(Long.MAX_VALUE);
     for (NodeInfo node : liveNodes) {
+      if (waiter.request.getExcludedNodeIdsList().contains(node.getNodeId())) {
+        continue;
+      }
       long bytes = reservations.getHeldBytes(node.getNodeId(), queryId);
       // Beside plans, the earlier grant may have been as small as this.
       long leastCapacityBytes =
@@ -220,9 +228,10 @@ public final class Admission {
     }
   }
 
-  private void grantFreeMemory(MemoryPool pool, List<Runnable> replies) {
+  private void grantFreeMemory(MemoryPool wholePool, List<Runnable> replies) {
     long nowMillis = loop.getMillis();
-    int coreCount = pool.getCoreCount();
+    int coreCount = wholePool.getCoreCount();
+    List<String> degradedNodeIds = computeNodes.getDegradedNodeIds();
     long backfillHorizonMillis = Long.MAX_VALUE;
     double maxOvertakingCoreSeconds = Double.POSITIVE_INFINITY;
     int position = 0;
@@ -232,6 +241,10 @@ public final class Admission {
         waiter.status = new QueueStatus(++position, "earlier queries are waiting for memory");
         continue;
       }
+      MemoryPool pool =
+          wholePool
+              .excludeNodes(request.getExcludedNodeIdsList(), request)
+              .excludeNodes(degradedNodeIds, request);
       if (MemoryPool.getMinBytes(request) > pool.getMaxBytes(request)) {
         refuseRequest(waiter, pool, replies);
         continue;

@@ -5,6 +5,7 @@ import io.kelvin.protocol.proto.NodeInfo;
 import io.kelvin.protocol.proto.PlanUsage;
 import io.kelvin.protocol.proto.ReserveMemoryRequest;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -64,18 +65,42 @@ final class MemoryPool {
     }
   }
 
-  private final List<Node> nodes = new ArrayList<>();
+  private final List<Node> nodes;
   private final long[] ascendingCapacities;
   private final LongSummaryStatistics idleCapacities;
 
   MemoryPool(List<NodeInfo> infos, ReservationTable reservations) {
+    this(createNodes(infos, reservations));
+  }
+
+  private MemoryPool(List<Node> nodes) {
+    this.nodes = nodes;
+    ascendingCapacities = nodes.stream().mapToLong(node -> node.capacityBytes).sorted().toArray();
+    idleCapacities = nodes.stream().mapToLong(node -> node.idleCapacityBytes).summaryStatistics();
+  }
+
+  private static List<Node> createNodes(List<NodeInfo> infos, ReservationTable reservations) {
+    List<Node> nodes = new ArrayList<>();
     Map<String, Integer> hostNodeCounts = new HashMap<>();
     for (NodeInfo info : infos) {
       int indexOnHost = hostNodeCounts.merge(info.getHost(), 1, Integer::sum) - 1;
       nodes.add(new Node(info, indexOnHost, reservations));
     }
-    ascendingCapacities = nodes.stream().mapToLong(node -> node.capacityBytes).sorted().toArray();
-    idleCapacities = nodes.stream().mapToLong(node -> node.idleCapacityBytes).summaryStatistics();
+    return nodes;
+  }
+
+  /**
+   * Returns a view without {@code nodeIds}, whose grants this pool shares. Returns this pool if the
+   * other nodes could not hold {@code request} even when idle.
+   */
+  MemoryPool excludeNodes(Collection<String> nodeIds, ReserveMemoryRequest request) {
+    if (nodeIds.isEmpty()) {
+      return this;
+    }
+    MemoryPool view =
+        new MemoryPool(
+            nodes.stream().filter(node -> !nodeIds.contains(node.info.getNodeId())).toList());
+    return view.nodes.isEmpty() || getMinBytes(request) > view.getMaxBytes(request) ? this : view;
   }
 
   int getCoreCount() {

@@ -128,8 +128,12 @@ final class NodeUrls {
   private static List<Node> getRelays(LeaderServices leader) {
     Membership membership = leader.membership();
     List<Node> possible = membership.getNodes(node -> !node.isStorage() && node.isLiveOrPresumed());
+    List<String> degradedNodeIds = membership.getDegradedNodeIds();
     List<Node> healthy =
-        possible.stream().filter(node -> node.isSchedulable() && !membership.isLate(node)).toList();
+        possible.stream()
+            .filter(node -> node.isSchedulable() && !membership.isLate(node))
+            .filter(node -> !degradedNodeIds.contains(node.getId()))
+            .toList();
     List<Node> relays = new ArrayList<>(healthy.isEmpty() ? possible : healthy);
     Collections.shuffle(relays, leader.term().getRandom());
     return relays;

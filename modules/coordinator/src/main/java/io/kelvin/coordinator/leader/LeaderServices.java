@@ -138,12 +138,14 @@ public record LeaderServices(
         .setQueriesPerNode(admission.getQueriesPerNode())
         .addAllFittedRates(calibrator.getRates());
     if (request.getKnownVersion() != membership.getVersion()) {
+      List<String> degradedNodeIds = membership.getDegradedNodeIds();
       for (Node node : membership.getNodes()) {
         response.addMembers(
             Member.newBuilder()
                 .setInfo(node.getInfo())
                 .setIsLive(node.isLiveOrPresumed())
                 .setIsDraining(node.isDraining())
+                .setIsDegraded(degradedNodeIds.contains(node.getId()))
                 .setNodeNumber(node.getNumber())
                 .setSpeed(node.getHeartbeat().getSpeed())
                 .setReservedBytes(admission.getReservedBytes(node.getId()))
@@ -157,6 +159,7 @@ public record LeaderServices(
       HeartbeatRequest request, Node node, List<Long> endedQueryIds) {
     return HeartbeatResponse.newBuilder()
         .addAllEndedQueryIds(endedQueryIds)
+        .addAllStorageProbeAddresses(membership.listStorageProbeAddresses(node))
         .setCatalogPosition(term.getCatalog().getPosition())
         .setIsLive(node.isLive() && node.getIncarnation() == request.getInfo().getIncarnation())
         .setIntervalMillis((int) membership.getDetector().getIntervalMillis())

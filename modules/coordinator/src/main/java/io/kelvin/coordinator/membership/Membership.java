@@ -32,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,6 +50,11 @@ public final class Membership implements Admission.ComputeNodes {
   private static final long INVENTORY_GRACE_MILLIS = 600_000;
 
   private static final int MAX_NAMED_NODE_COUNT = 20;
+
+  /** After this many deaths in consecutive warm-ups, a compute node is in a crash loop. */
+  private static final int MAX_INTERRUPTED_START_COUNT = 5;
+
+  private static final int MAX_STORAGE_PROBE_COUNT = 4;
 
   /** A new leader does not keep queries waiting for this few silent nodes per live one. */
   private static final double MAX_UNHEARD_RATIO = 0.1;
@@ -144,17 +150,14 @@ public final class Membership implements Admission.ComputeNodes {
     };
   }
 
-  /**
-   * Returns whether a compute node is about to take work. One that died in a warm-up may do so
-   * again.
-   */
+  /** Returns whether a compute node that is not in a crash loop is about to take work. */
   public boolean hasWarmingComputeNode() {
     return nodesById.values().stream()
         .anyMatch(
             node ->
                 !node.isStorage()
                     && node.state == Node.State.STARTING
-                    && !node.hasFailedInventory
+                    && node.interruptedStartCount < MAX_INTERRUPTED_START_COUNT
                     && !node.isDraining());
   }
 
@@ -203,6 +206,31 @@ public final class Membership implements Admission.ComputeNodes {
   @Override
   public List<NodeInfo> getSchedulableComputeNodes() {
     return getComputeNodeInfos(Node::isSchedulable);
+  }
+
+  /**
+   * Returns the compute nodes that reach no storage node. If those are the majority, the storage
+   * nodes are at fault, and the list is empty.
+   */
+  @Override
+  public List<String> getDegradedNodeIds() {
+    List<Node> computeNodes = getNodes(node -> !node.isStorage() && node.isSchedulable());
+    List<String> nodeIds =
+        computeNodes.stream()
+            .filter(node -> node.heartbeat.getIsStorageUnreachable())
+            .map(Node::getId)
+            .toList();
+    return 2 * nodeIds.size() <= computeNodes.size() ? nodeIds : List.of();
+  }
+
+  /** Returns the storage nodes that {@code prober} is to ping; none unless it is a compute node. */
+  public List<String> listStorageProbeAddresses(Node prober) {
+    List<Node> storageNodes =
+        prober.isStorage() ? List.of() : getNodes(node -> node.isStorage() && node.isLive());
+    return IntStream.range(0, Math.min(MAX_STORAGE_PROBE_COUNT, storageNodes.size()))
+        .mapToObj(index -> storageNodes.get((prober.getNumber() + index) % storageNodes.size()))
+        .map(Node::getAddress)
+        .toList();
   }
 
   public List<NodeInfo> getComputeNodeInfos(Predicate<Node> filter) {
@@ -339,6 +367,13 @@ public final class Membership implements Admission.ComputeNodes {
   }
 
   private void recordHeartbeat(Node node, HeartbeatRequest heartbeat, boolean isFirst) {
+    if (heartbeat.getIsStorageUnreachable() != node.heartbeat.getIsStorageUnreachable()) {
+      LOG.warn(
+          "node {} reaches {}",
+          node.getId(),
+          heartbeat.getIsStorageUnreachable() ? "no storage node" : "the storage nodes again");
+      version++;
+    }
     node.heartbeat = heartbeat;
     node.heartbeatMillis = term.getMillis();
     detector.recordHeartbeat(node.getId());
@@ -395,6 +430,11 @@ public final class Membership implements Admission.ComputeNodes {
     }
     node.hasFailedInventory =
         state != Node.State.LIVE && (node.hasFailedInventory || node.state == Node.State.STARTING);
+    if (state == Node.State.LIVE) {
+      node.interruptedStartCount = 0;
+    } else if (state == Node.State.DEAD && node.state == Node.State.STARTING) {
+      node.interruptedStartCount++;
+    }
     node.state = state;
     notifyListeners(node);
     if (state == Node.State.LIVE) {

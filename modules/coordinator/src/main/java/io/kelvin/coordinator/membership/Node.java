@@ -32,6 +32,9 @@ public final class Node {
   /** Whether an inventory has failed, or a process has died during one, since the node was live. */
   boolean hasFailedInventory;
 
+  /** The number of processes that have died while starting, since the node was live. */
+  int interruptedStartCount;
+
   /** The number of commands that start a drain of the node, and have yet to be applied. */
   int pendingDrainCount;
 

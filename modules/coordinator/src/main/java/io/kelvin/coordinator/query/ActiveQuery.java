@@ -35,6 +35,9 @@ final class ActiveQuery {
   /** Earlier recomputations have not helped, so clients are not told to wait for it. */
   boolean isRecoveryFailing;
 
+  /** The live nodes on which packs of this query were unreadable. */
+  List<String> unreadablePackNodeIds = List.of();
+
   int epoch;
   BlobCopy driver;
   boolean hasFullReport;

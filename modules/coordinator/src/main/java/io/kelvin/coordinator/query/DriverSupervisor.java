@@ -88,9 +88,11 @@ final class DriverSupervisor {
     long nowMillis = term.getMillis();
     pendingChoices.removeIf(choice -> nowMillis - choice.millis() > PENDING_CHOICE_TIMEOUT_MILLIS);
     pendingChoices.forEach(choice -> driverCounts.merge(choice.nodeId(), 1, Integer::sum));
+    List<String> degradedNodeIds = membership.getDegradedNodeIds();
     Comparator<Node> order =
         Comparator.comparing((Node node) -> !node.isLive() || isSuspect(node))
             .thenComparingInt(node -> avoidedNodeIds.lastIndexOf(node.getId()))
+            .thenComparing(node -> degradedNodeIds.contains(node.getId()))
             .thenComparingDouble(
                 node ->
                     (driverCounts.getOrDefault(node.getId(), 0)
@@ -144,6 +146,7 @@ final class DriverSupervisor {
             .setSilentNodeId(silentNodeId);
     query.recordPresence(node.getId(), term.getMillis());
     request.setIsRecomputation(query.isRecomputation);
+    request.addAllUnreadablePackNodeIds(query.unreadablePackNodeIds);
     if (query.slices.getSliceCount() > MAX_SENT_SLICE_COUNT) {
       request.setShape(query.slices.getShape()).setMustListSlices(true);
     } else if (query.slices.hasShape()) {

@@ -27,6 +27,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
@@ -71,6 +72,7 @@ public final class SliceRecovery {
   /** The recent recomputations of one query. */
   private static final class History {
     final Map<Integer, Integer> lossCounts = new HashMap<>();
+    final Set<String> unreadablePackNodeIds = new TreeSet<>();
     @Nullable Failure failure;
 
     /** The record before the latest recomputation that had another plan. */
@@ -244,11 +246,16 @@ public final class SliceRecovery {
         history.lastRecomputationMillis = term.getMillis();
         if (haveHoldersFailed(slice)) {
           history.lossCounts.remove(slice.getSlice());
+        } else {
+          slice
+              .getCopiesList()
+              .forEach(copy -> history.unreadablePackNodeIds.add(copy.getNodeId()));
         }
         query.isRecoveryFailing |=
             history.lossCounts.merge(slice.getSlice(), 1, Integer::sum) > MAX_EXPECTED_LOSS_COUNT;
       }
     }
+    query.unreadablePackNodeIds = List.copyOf(history.unreadablePackNodeIds);
     if (!indices.isEmpty()) {
       LOG.warn(
           "query {}: recomputing the {} slices {}, of which no copy is readable",
@@ -371,6 +378,7 @@ public final class SliceRecovery {
     if (history != null
         && term.getMillis() - history.lastRecomputationMillis > LOSS_REPORT_MILLIS) {
       history.lossCounts.clear();
+      history.unreadablePackNodeIds.clear();
       ActiveQuery query = table.findActiveQuery(queryId);
       if (query != null) {
         query.isRecoveryFailing = false;

@@ -4,6 +4,7 @@ import io.kelvin.cluster.DataDirectory;
 import io.kelvin.cluster.HeartbeatSender;
 import io.kelvin.cluster.NodeLineage;
 import io.kelvin.compute.ResultDownloader;
+import io.kelvin.compute.StorageProbe;
 import io.kelvin.compute.TileUploader;
 import io.kelvin.driver.DriverContext;
 import io.kelvin.driver.DriverService;
@@ -34,6 +35,7 @@ final class SimulatedComputeNode extends SimulatedDataNode {
   boolean areWorkersStalled;
 
   private final Path spillDirectory;
+  private StorageProbe storageProbe;
 
   SimulatedComputeNode(SimulatedCluster cluster, String id, Path spillDirectory) {
     super(cluster, id, NodeRole.NODE_ROLE_COMPUTE);
@@ -113,12 +115,16 @@ final class SimulatedComputeNode extends SimulatedDataNode {
                 random));
     uploader = new TileUploader(blobs.getContext(), RELAY_BYTES);
     downloader = new ResultDownloader(blobs, id, RELAY_BYTES);
+    storageProbe = new StorageProbe(transport, process);
     new HeartbeatSender(
             leader,
             new NodeLineage(),
             process,
             this::createHeartbeat,
-            response -> response.getEndedQueryIdsList().forEach(executor::endQuery))
+            response -> {
+              response.getEndedQueryIdsList().forEach(executor::endQuery);
+              storageProbe.probeIfDue(response.getStorageProbeAddressesList());
+            })
         .start();
   }
 
@@ -129,6 +135,7 @@ final class SimulatedComputeNode extends SimulatedDataNode {
         .addAllReservations(executor.getReservations())
         .setPlanUsage(drivers.getPlanUsage())
         .setSpeed(executor.getSpeed())
+        .setIsStorageUnreachable(storageProbe.isStorageUnreachable())
         .build();
   }
 

@@ -13,6 +13,8 @@ final class StorageScenarios {
       List.of(
           new DirectedScenario(
               StorageScenarios::separateReaderFromStorage, RecoveryPath.EVICTED_FOR_READS),
+          new DirectedScenario(
+              StorageScenarios::separateReaderDuringLongQuery, RecoveryPath.EVICTED_FOR_READS),
           new DirectedScenario(StorageScenarios::corruptTilesDuringRead, RecoveryPath.READ_CORRUPT),
           new DirectedScenario(
               StorageScenarios::crashStorageNodes, RecoveryPath.FAILED_DATA_UNAVAILABLE),
@@ -28,6 +30,16 @@ final class StorageScenarios {
     context.submitQuery(DirectedQueries.PARTITIONED);
     String readerId = context.waitForRequest(BlobMethods.READ_BLOBS).from();
     context.cluster.storageNodes.forEach(node -> context.rejectCalls(readerId, node.id));
+  }
+
+  /** The other nodes reach a task that the reader has failed only after every timeout. */
+  private static void separateReaderDuringLongQuery(ScenarioContext context) {
+    QueryClient query = context.submitQuery(DirectedQueries.PARTITIONED);
+    String readerId = context.waitForRequest(BlobMethods.READ_BLOBS).from();
+    context.cluster.storageNodes.forEach(node -> context.rejectCalls(readerId, node.id));
+    context.slowComputeNodes();
+    context.getComputeNode(readerId).slowdown = 1;
+    context.waitUntil("the end of the query", query::hasEnded);
   }
 
   private static void corruptTilesDuringRead(ScenarioContext context) {

@@ -1,0 +1,79 @@
+package io.kelvin.driver;
+
+import static io.kelvin.driver.StubCluster.createSpec;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+
+import io.kelvin.protocol.DriverMethods;
+import io.kelvin.protocol.proto.AttemptReport;
+import io.kelvin.protocol.proto.StartDriverRequest;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** Queries on two compute nodes, of which one is reachable and cannot work. */
+class FaultyNodeTest {
+  private static final AttemptReport READ_FAILURE =
+      AttemptReport.newBuilder().addUnreadableBlobIds(1).build();
+
+  private final StubCluster cluster = new StubCluster(2, 10);
+
+  @Test
+  void queryWaitsForTheBusyNodeIfTheOtherCannotRead() {
+    assertQueryWaitsForBusyNode(READ_FAILURE);
+  }
+
+  @Test
+  void queryWaitsForTheBusyNodeIfTheOtherCannotSpill() {
+    assertQueryWaitsForBusyNode(AttemptReport.newBuilder().setErrorCode("disk_full").build());
+  }
+
+  @Test
+  void queryFailsIfNoNodeCanRead() {
+    cluster.failureByNode.put("node-0", READ_FAILURE);
+    cluster.failureByNode.put("node-1", READ_FAILURE);
+    cluster.startDriver(createSpec(1, "ada", 1, ""));
+    assertEquals("data_unavailable", waitForErrorCode(40_000));
+  }
+
+  @Test
+  void queryFailsIfTheOnlyNodeWithMemoryAndItsReplacementCannotRead() {
+    cluster.failureByNode.put("node-0", READ_FAILURE);
+    cluster.failureByNode.put("node-1", READ_FAILURE);
+    cluster.busyNodeIds.add("node-0");
+    cluster.startDriver(createSpec(1, "ada", 1, ""));
+    cluster.loop.runFor(60_000);
+    cluster.busyNodeIds.clear();
+    cluster.busyNodeIds.add("node-1");
+    assertEquals("data_unavailable", waitForErrorCode(40_000));
+  }
+
+  @Test
+  void recomputedPacksAvoidTheNodeOnWhichTheyWereUnreadable() {
+    cluster.busyNodeIds.add("node-0");
+    var _ =
+        cluster.callDriverNode(
+            DriverMethods.START_DRIVER,
+            StartDriverRequest.newBuilder()
+                .setSpec(createSpec(1, "ada", 1, ""))
+                .setEpoch(2)
+                .addUnreadablePackNodeIds("node-1")
+                .build());
+    assertEquals("", waitForErrorCode(40_000));
+    assertEquals(Set.of("node-0"), cluster.firstPackTargets);
+  }
+
+  private void assertQueryWaitsForBusyNode(AttemptReport failure) {
+    cluster.busyNodeIds.add("node-0");
+    cluster.failureByNode.put("node-1", failure);
+    cluster.startDriver(createSpec(1, "ada", 1, ""));
+    cluster.loop.runFor(600_000);
+    assertNull(cluster.endsByQuery.get(1L));
+    cluster.busyNodeIds.clear();
+    assertEquals("", waitForErrorCode(40_000));
+  }
+
+  private String waitForErrorCode(long timeoutMillis) {
+    cluster.loop.runUntil(() -> cluster.endsByQuery.containsKey(1L), timeoutMillis);
+    return cluster.endsByQuery.get(1L).getErrorCode();
+  }
+}
