@@ -25,6 +25,7 @@ enum RecoveryPath {
   EVICTED_FOR_RESTART("evicting", "not open on this node"),
   EVICTED_FOR_LINK("evicting", "cannot reach"),
   EVICTED_FOR_READS("evicting", "cannot read"),
+  EVICTED_FOR_STORAGE_LINKS("evicting", "cut off from the storage"),
   EVICTED_FOR_FULL_DISK("evicting", "cannot be written"),
   EVICTED_FOR_SPILL_READ("evicting", "spill file"),
   PLANNING_ABANDONED("giving up planning", ""),

@@ -14,7 +14,8 @@ final class StorageScenarios {
           new DirectedScenario(
               StorageScenarios::separateReaderFromStorage, RecoveryPath.EVICTED_FOR_READS),
           new DirectedScenario(
-              StorageScenarios::separateReaderDuringLongQuery, RecoveryPath.EVICTED_FOR_READS),
+              StorageScenarios::separateReaderDuringLongQuery,
+              RecoveryPath.EVICTED_FOR_STORAGE_LINKS),
           new DirectedScenario(StorageScenarios::corruptTilesDuringRead, RecoveryPath.READ_CORRUPT),
           new DirectedScenario(
               StorageScenarios::crashStorageNodes, RecoveryPath.FAILED_DATA_UNAVAILABLE),
