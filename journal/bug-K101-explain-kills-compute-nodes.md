@@ -18,3 +18,5 @@ An independent tester (a model): On 4d34641 and 057e3dc, explaining a query that
 The queue is undone, and the tester's script for it passes on 057e3dc.
 
 An independent tester (a model): On c6c5247, the original case passed. Over K101 to K106, 380 random masks and 39 sums, means and variances were exact, and bursts of up to 150 queries ended no node.
+
+An independent tester (a model): Reviewed 2310de8, which coarsens the grid of the wrong-estimate test so that its plan is admitted, and found the test as strict as before.

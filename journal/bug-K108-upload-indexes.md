@@ -10,3 +10,7 @@
 - **Cost.** Uploads with indexes of several MiB run one at a time on a node.
 - **Tests.** `TileUploadTest.largeIndexHoldsTheBudgetUntilItsSilentClientIsDropped` and `refusesAnIndexThatCanNeverFit`.
 - **Rerun.** The case passes. Its script sends the bodies in lockstep, and so meets the backpressure that it allows for.
+
+## Retest
+
+An independent tester (a model): On 25a9bd1, the fix held for 192 uploads with large indexes and 8 wide ingests on a node of 64 MiB.

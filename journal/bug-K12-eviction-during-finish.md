@@ -7,3 +7,7 @@
 - **Cost.** None measured. Each percentile of a full cell still repeats the passes over its values.
 - **Test.** `FinishProgressTest`.
 - **Rerun.** The query succeeds, and no node is evicted.
+
+## Retest
+
+An independent tester (a model): On 25a9bd1, the fix held for 64 percentiles of 33 million readings, twice, without an eviction.

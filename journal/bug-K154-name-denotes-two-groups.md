@@ -17,3 +17,5 @@
 ## Retest
 
 An independent tester (a model): On 4d34641 and 41ba3c1, one stored granule with only `/day/sst` makes every later granule with both groups a conflict. d6359ce stored that series correctly.
+
+An independent tester (a model): On 25a9bd1, the fix held for 4 trials of 18 files with 3 concurrent commands.

@@ -8,3 +8,7 @@
 - **Cost.** Free slots take disk space until their file is empty.
 - **Test.** `SpillSlabTest`.
 - **Rerun.** The tester's query succeeds, with at most 359 mappings in the process.
+
+## Retest
+
+An independent tester (a model): On 25a9bd1, the fix held for 6 queries, with 3,600 exact values and at most 280 mappings.

@@ -18,3 +18,7 @@
 - **Unchanged.** `kelvin query` decrypts without those instructions; the manual states no figure for that.
 - **Tests.** `KelvinClientTest.uploadIsRetriedAfterAnAttemptThatOutlastsTheRetryTimeout`; `test_storage_nodes_may_optimize_the_cipher` reads a real
   node's compiler settings. A first version waited for the compiled method, which the few tiles of the test cluster never reach.
+
+## Retest
+
+An independent tester (a model): On 25a9bd1, the fix held for uploads over TLS: 5 to 7 ns a byte once warm, and at most 101 MiB.

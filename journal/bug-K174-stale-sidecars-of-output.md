@@ -8,3 +8,7 @@
 - **Cost.** Whatever a user added to those files is lost, as it is when GDAL overwrites a raster.
 - **Tests.** `StagedOutputTest.deletesSidecarsOfPreviousOutputOnlyWhenItIsReplaced`.
 - **Rerun.** The tester's script exits 0.
+
+## Retest
+
+An independent tester (a model): On 25a9bd1, the original case held; a variant is [K204](bug-K204-stale-erdas-overviews.md).

@@ -8,3 +8,7 @@
 - **Cost.** Such files need that flag, which changes their hash.
 - **Tests.** `MaskAndSidecarTest.appliesFillItemAndRefusesScalingItemOfIntegersWithoutGdalScaling`.
 - **Rerun.** The tester's script exits 0.
+
+## Retest
+
+An independent tester (a model): On 25a9bd1, the fix held for 10 GDAL conversions.

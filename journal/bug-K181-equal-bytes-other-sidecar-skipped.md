@@ -8,3 +8,7 @@
 - **Cost.** Copies whose `.aux.xml` differ only in statistics are a `conflict` too.
 - **Tests.** `InputFilesTest.keepsLinksAndCopiesWhoseSidecarsDiffer`.
 - **Rerun.** The tester's script exits 0.
+
+## Retest
+
+An independent tester (a model): On 25a9bd1, the original case held; a variant is [K193](bug-K193-sidecars-of-other-extensions.md).

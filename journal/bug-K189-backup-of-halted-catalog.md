@@ -6,3 +6,7 @@
 - **Fix.** Any definite reply to that request shows that the coordinator responds.
 - **Cost.** None.
 - **Test.** `AdminClientTest.backsUpAHaltedCatalog`.
+
+## Retest
+
+An independent tester (a model): On 25a9bd1, the fix held for 9 backups of halted catalogs, of which 3 were restored.

@@ -6,3 +6,7 @@
 - **Fix.** Without one, a numeric coordinate along that dimension that the variable lists in `coordinates` does.
 - **Cost.** As in K186, a coordinate that drifts between files needs `--assume-same-groups`.
 - **Test.** `test_auxiliary_coordinate_identifies_a_level`.
+
+## Retest
+
+An independent tester (a model): On 25a9bd1, the original case held; a variant is [K196](bug-K196-level-labels-incomplete.md).

@@ -6,3 +6,7 @@
 - **Fix.** A timestamp whose time of day begins with the clock's text is used as it stands.
 - **Cost.** None.
 - **Test.** `TimeChoiceTest.combinesClockWithDateThatHasAZoneOrAClock`.
+
+## Retest
+
+An independent tester (a model): On 25a9bd1, the fix held for 16 pairs of attributes.

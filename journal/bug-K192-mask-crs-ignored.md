@@ -6,3 +6,7 @@
 - **Fix.** A new query is invalid unless each `crs` names WGS 84 or one of 13 equivalents. Accepted queries are parsed as before, so their results can be recomputed.
 - **Cost.** A mask in a rarer equivalent needs its `crs` removed.
 - **Test.** `MaskCrsTest`.
+
+## Retest
+
+An independent tester (a model): On 25a9bd1, the fix held for 10 coordinate systems.

@@ -13,3 +13,5 @@
 ## Retest
 
 An independent tester (a model): On 4232225, 400 random queries compared thresholds over float32, float64 and packed tiles of one dataset with NumPy, with no difference. A result of the last release kept its bits and data types after the upgrade and after a recomputation.
+
+An independent tester (a model): On 25a9bd1, the fix held for 27 thresholds over 5 packings, against NumPy.

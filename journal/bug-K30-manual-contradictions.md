@@ -18,3 +18,7 @@
   | No file stays after two minutes; results are exact whichever nodes fail | The text names the retention periods of that check, and the error beyond the tolerance |
 - **Cost.** None.
 - **Test.** `ExpressionTest.acceptsExactlyTheDocumentedNesting`.
+
+## Retest
+
+An independent tester (a model): On 25a9bd1, the fix held for 27 steps of the README and the manual; one named an aggregate that the tester's query lacked. docs/operations.md was not among them.

@@ -12,3 +12,7 @@
 - **Cost.** A forced strategy that needs nearly a whole node can get less. The leader learns of a loan one heartbeat late, and the node then refuses the session until the grant is renewed.
 - **Test.** `PlanMemoryTest`, `DriverServiceTest.explanationsWaitForMemoryAndReturnIt`, and three tests of plans in `AdmissionTest`.
 - **Rerun.** See K49. Resident memory was not measured again.
+
+## Retest
+
+An independent tester (a model): On 25a9bd1, the fix held for 16 queries, 32 explanations and one kill.

@@ -9,3 +9,7 @@
 - **Cost.** A node frees such a partial up to one poll later, within its query's reservation.
 - **Test.** `DriverServiceTest.denseReplicasCostNoMessagePerSliceAndNode`.
 - **Rerun.** Not on 200 real nodes, so another cause there is not ruled out.
+
+## Retest
+
+An independent tester (a model): On 25a9bd1, the fix held for 4 queries and one kill on 24 nodes; 200 nodes were not tried.

@@ -22,3 +22,5 @@
 ## Retest
 
 An independent tester (a model): On 984accf, GeoTIFFs in EPSG 27700, 28992 and 31467 kept the acknowledgements of d6359ce. Their accuracy was not measured.
+
+An independent tester (a model): On 25a9bd1, the fix held for 12 EPSG codes, within 1.4 m of PROJ.

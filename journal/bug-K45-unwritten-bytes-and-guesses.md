@@ -22,3 +22,5 @@
 ## Retest
 
 An independent tester (a model): On 984accf, a byte variable with the default fill value and square HDF5 arrays kept their acknowledgements, and an array with ambiguous unnamed dimensions was refused.
+
+An independent tester (a model): On 25a9bd1, the fix held for 3 types with unwritten chunks, and the `DateTime` tag.

@@ -6,3 +6,7 @@
   pages of tiles, and allocations of the executor (K104 to K107).
 - **Fix.** Those of the bugs named.
 - **Test.** That test.
+
+## Retest
+
+An independent tester (a model): On 25a9bd1, the fix held for 16 queries, 32 explanations and one kill.

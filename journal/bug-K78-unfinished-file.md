@@ -20,3 +20,5 @@
 ## Retest
 
 An independent tester (a model): On 4d34641, NetCDF-3 and NetCDF-4 files were refused while a writer had them open, and accepted beside a reader. On 984accf, sparse and edited GeoTIFFs kept their acknowledgements, except for entirely empty ones, as documented.
+
+An independent tester (a model): On 25a9bd1, the fix held for 3 formats, each with an open and a killed writer.

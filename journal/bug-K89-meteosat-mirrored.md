@@ -10,3 +10,7 @@
 - **Tests.** `CoordinateChoiceTest.readsMeteosatAzimuthAsPositiveToTheWest`, `refusesAscendingMeteosatAzimuthUntilScaleGivesItsDirection`,
   `refusesUnpackedMeteosatAzimuthOfOneColumn`.
 - **Rerun.** `mtg_westward_scan_angle` passes.
+
+## Retest
+
+An independent tester (a model): On 25a9bd1, the fix held for 4 axis directions and flags.

@@ -23,3 +23,5 @@
 ## Retest
 
 An independent tester (a model): On 4d34641, an old snapshot kept float32 and its units after a replacement with float64 values in other units, and eight aggregates kept their accumulator sizes. Nothing was found.
+
+An independent tester (a model): On 25a9bd1, the fix held for ingests and deletions, and 6 datasets upgraded from d6359ce.

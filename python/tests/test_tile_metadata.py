@@ -95,6 +95,7 @@ def test_component_denotes_one_level_in_all_tiles(client: kelvin.Client, tmp_pat
     assert sums == [12 * 500, 12 * 850, 6 * 1000]
 
 
+@pytest.mark.filterwarnings("ignore:.*is named")
 def test_auxiliary_coordinate_identifies_a_level(client: kelvin.Client, tmp_path: Path) -> None:
     for day, levels in [(1, [500, 850]), (2, [850, 500])]:
         factors = xr.DataArray(levels, dims="level", coords={"pressure": ("level", levels)})
@@ -103,6 +104,23 @@ def test_auxiliary_coordinate_identifies_a_level(client: kelvin.Client, tmp_path
     with pytest.warns(UserWarning, match=r"t\[850\] is named t_1"):
         client.ingest("auxiliary_levels", tmp_path / "2.nc")
     assert [query_sum(client, "auxiliary_levels", f"t_{index}").item() for index in range(2)] == [12 * 500, 12 * 850]
+
+
+@pytest.mark.filterwarnings("ignore:.*is named")
+@pytest.mark.parametrize("kind", ["numbered", "text", "repeated", "units"])
+def test_level_keeps_its_name_however_files_state_it(client: kelvin.Client, tmp_path: Path, kind: str) -> None:
+    for day, levels in [(1, [500, 850, 1000]), (2, [850, 1000, 500])]:
+        scale, units = (1, "millibars") if day == 1 else (100, "Pa")
+        coordinates_by_kind: dict[str, dict[str, Any]] = {
+            "numbered": {"level": [1, 2, 3], "pressure": ("level", levels)},
+            "text": {"label": ("level", [f"L{level}" for level in levels])},
+            "repeated": {"level": np.minimum(levels, 850), "top": ("level", np.maximum(levels, 850))},
+            "units": {"level": ("level", np.multiply(levels, scale), {"units": units})},
+        }
+        factors = xr.DataArray(levels, dims="level", coords=coordinates_by_kind[kind])
+        client.ingest(f"levels_{kind}", write_file(create_grid(day, t=1) * factors, tmp_path / f"{day}.nc"))
+    sums = [query_sum(client, f"levels_{kind}", f"t_{index}").item() for index in range(3)]
+    assert sums == [12 * 500, 12 * 850, 12 * 1000]
 
 
 def test_files_may_share_a_land_mask(client: kelvin.Client, tmp_path: Path) -> None:

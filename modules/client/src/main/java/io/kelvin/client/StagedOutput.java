@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 
@@ -20,10 +19,6 @@ import java.util.function.Predicate;
  * holds after a power loss too.
  */
 public final class StagedOutput implements Closeable {
-  /** The files in which GDAL keeps the statistics, overviews and mask of a raster. */
-  private static final List<String> SIDECAR_SUFFIXES =
-      List.of(".aux.xml", ".ovr", ".ovr.aux.xml", ".msk", ".msk.ovr");
-
   private final Path output;
   private final Path target;
   private final Predicate<Path> isReplaceable;
@@ -84,15 +79,8 @@ public final class StagedOutput implements Closeable {
     if (isClosed) {
       throw new IOException("output " + target + " was abandoned");
     }
-    // GDAL would show the previous result from its sidecars, which it names after the opened path.
-    for (String suffix : SIDECAR_SUFFIXES) {
-      for (Path path : List.of(output, target)) {
-        Path sidecar = path.resolveSibling(path.getFileName() + suffix);
-        if (Files.isRegularFile(sidecar)) {
-          Files.deleteIfExists(sidecar);
-        }
-      }
-    }
+    OutputSidecars.deleteSidecars(output);
+    OutputSidecars.deleteSidecars(target);
     Path parent = target.resolveSibling("");
     if (!Files.isDirectory(target)) {
       Files.move(source, target, ATOMIC_MOVE);

@@ -20,6 +20,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class StagedOutputTest {
@@ -50,6 +51,22 @@ class StagedOutputTest {
       output.publish(Files.writeString(output.getStagingDirectory().resolve("result"), "new"));
     }
     assertEquals(Set.of("out.tif", "out.tif.txt"), listNames(directory));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "out.aux, EHFA_HEADER_TAG, out.tif, false",
+    "out.tif.aux, EHFA_HEADER_TAG, out.tif, false",
+    "out.aux, EHFA_HEADER_TAG, out.img, true",
+    "out.aux, other format, out.tif, true"
+  })
+  void deletesOnlyTheErdasOverviewsOfTheOutput(
+      String name, String signature, String rasterName, boolean isKept) throws IOException {
+    Path sidecar = Files.writeString(directory.resolve(name), signature + "\0" + rasterName + "\0");
+    try (var output = new StagedOutput(directory.resolve("out.tif"), _ -> true)) {
+      output.publish(Files.writeString(output.getStagingDirectory().resolve("result"), "new"));
+    }
+    assertEquals(isKept, Files.exists(sidecar));
   }
 
   @Test

@@ -106,7 +106,7 @@ public final class TileSource implements AutoCloseable {
         StandardCharsets.ISO_8859_1
             .decode(file.readMetadata(0, Math.min(file.getSize(), 16)))
             .toString();
-    if (Stream.of("II*\0", "MM\0*", "II+\0", "MM\0+").anyMatch(magic::startsWith)) {
+    if (GeoTiffPlan.hasTiffSignature(file)) {
       return new GeoTiffPlan(file, path, options);
     }
     Container container =

@@ -19,6 +19,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class InputFilesTest {
   @TempDir private Path directory;
@@ -60,16 +62,18 @@ class InputFilesTest {
     assertEquals(List.of("latest.nc"), listTileIds(link));
   }
 
-  @Test
-  void keepsLinksAndCopiesWhoseSidecarsDiffer() throws IOException {
-    Path first = createFile("a/mask.tif");
-    createFile("a/mask.tif.aux.xml");
-    Files.createSymbolicLink(directory.resolve("a/latest.tif"), first);
-    Files.createLink(directory.resolve("a/other.tif"), first);
+  @ParameterizedTest
+  @ValueSource(strings = {".tif", ".gtiff", ""})
+  void keepsLinksAndCopiesWhoseSidecarsDiffer(String extension) throws IOException {
+    String name = "mask" + extension;
+    Path first = Files.writeString(createFile("a/" + name), "II*\0");
+    createFile("a/" + name + ".aux.xml");
+    Path link = Files.createSymbolicLink(directory.resolve("a/latest" + extension), first);
+    Path other = Files.createLink(directory.resolve("a/other" + extension), first);
     createFile("a/other.tfw");
-    assertEquals(List.of("mask.tif", "other.tif"), listTileIds(directory));
+    assertEquals(List.of(name, "other" + extension), listTileIds(first, link, other));
 
-    Path copy = Files.copy(first, createFile("b/mask.tif.aux.xml").resolveSibling("mask.tif"));
+    Path copy = Files.copy(first, createFile("b/" + name + ".aux.xml").resolveSibling(name));
     TileInput input = listInputs(first, copy).getLast();
     KelvinException failure =
         assertThrows(KelvinException.class, () -> input.readData(_ -> {}, _ -> {}));

@@ -1,6 +1,7 @@
 package io.kelvin.ingest.cf;
 
 import io.kelvin.core.KelvinException;
+import io.kelvin.core.Units;
 import io.kelvin.ingest.source.Container;
 import io.kelvin.ingest.source.Container.Unreadable;
 import io.kelvin.ingest.source.Dimension;
@@ -15,8 +16,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Labels the components of variables by the coordinate variables of their further dimensions. */
 final class ComponentLabels {
@@ -25,16 +28,20 @@ final class ComponentLabels {
    */
   private static final List<Integer> DIGIT_COUNTS = List.of(4, 6);
 
+  /** A label states a coordinate in the one of these units that has its dimension. */
+  private static final List<String> LABEL_UNITS = List.of("Pa", "m", "s", "Hz");
+
   private static final long MAX_TEXT_BYTES = 1 << 18;
 
   private final Container container;
   private final VariableCatalog catalog;
   private final Function<SourceVariable, double[]> decoder;
 
-  /**
-   * By a group's or variable's path and a dimension; empty if no coordinate identifies the indices.
-   */
+  /** By a coordinate's path and a dimension; empty if there is no such coordinate. */
   private final Map<String, List<String>> labelsByPath = new HashMap<>();
+
+  /** By a variable's path and a dimension; empty if no coordinate identifies the indices. */
+  private final Map<String, List<String>> chosenLabelsByPath = new HashMap<>();
 
   ComponentLabels(
       Container container, VariableCatalog catalog, Function<SourceVariable, double[]> decoder) {
@@ -51,21 +58,64 @@ final class ComponentLabels {
     for (Dimension dimension : binding.getExtraDimensions().reversed()) {
       int index = (int) (remaining % dimension.length());
       remaining /= dimension.length();
-      List<String> labels = findLabels(binding.variable().getGroupPath(), dimension);
-      if (labels.isEmpty()) {
-        labels = findAuxiliaryLabels(binding.variable(), dimension);
-      }
+      List<String> labels =
+          chosenLabelsByPath.computeIfAbsent(
+              binding.variable().path() + dimension,
+              _ -> chooseLabels(binding.variable(), dimension));
       hasCoordinate |= !labels.isEmpty();
       parts.addFirst(labels.isEmpty() ? "#" + index : labels.get(index));
     }
     return hasCoordinate ? Optional.of(String.join(",", parts)) : Optional.empty();
   }
 
+  /**
+   * Prefers the first coordinate with distinct values, then all coordinates together, and last one
+   * that only numbers the indices, which is the same in files with different levels.
+   */
+  private List<String> chooseLabels(SourceVariable variable, Dimension dimension) {
+    List<List<String>> candidates =
+        Stream.concat(
+                Stream.of(findLabels(variable.getGroupPath(), dimension)),
+                listAuxiliaryPaths(variable).map(path -> getLabels(path, dimension)))
+            .filter(labels -> labels.size() == 1 || Set.copyOf(labels).size() > 1)
+            .distinct()
+            .toList();
+    List<List<String>> coordinates =
+        VariableCatalog.prefer(candidates, labels -> !isNumbering(labels));
+    return coordinates.stream()
+        .filter(ComponentLabels::areDistinct)
+        .findFirst()
+        .orElseGet(() -> coordinates.isEmpty() ? List.of() : combineLabels(coordinates));
+  }
+
+  /** Joins the values at each index, and numbers the repetitions that remain. */
+  private static List<String> combineLabels(List<List<String>> coordinates) {
+    Map<String, Integer> counts = new HashMap<>();
+    List<String> combined = new ArrayList<>();
+    for (int index = 0; index < coordinates.getFirst().size(); index++) {
+      StringJoiner label = new StringJoiner(";");
+      for (List<String> labels : coordinates) {
+        label.add(labels.get(index));
+      }
+      int count = counts.merge(label.toString(), 1, Integer::sum);
+      combined.add(count == 1 ? label.toString() : label + "#" + count);
+    }
+    return combined;
+  }
+
+  private static boolean isNumbering(List<String> labels) {
+    int first = labels.getFirst().equals("1") ? 1 : 0;
+    return IntStream.range(0, labels.size())
+        .allMatch(index -> labels.get(index).equals(String.valueOf(first + index)));
+  }
+
+  private static boolean areDistinct(List<String> labels) {
+    return Set.copyOf(labels).size() == labels.size();
+  }
+
   /** Searches {@code groupPath} and then its ancestors. */
   private List<String> findLabels(String groupPath, Dimension dimension) {
-    List<String> labels =
-        labelsByPath.computeIfAbsent(
-            groupPath + dimension, _ -> readLabels(groupPath + dimension.name(), dimension));
+    List<String> labels = getLabels(groupPath + dimension.name(), dimension);
     return labels.isEmpty() && groupPath.length() > 1
         ? findLabels(
             groupPath.substring(0, groupPath.lastIndexOf('/', groupPath.length() - 2) + 1),
@@ -73,22 +123,17 @@ final class ComponentLabels {
         : labels;
   }
 
-  /**
-   * Uses the first coordinate, by path, that {@code variable} lists and that has distinct values.
-   */
-  private List<String> findAuxiliaryLabels(SourceVariable variable, Dimension dimension) {
-    return labelsByPath.computeIfAbsent(
-        variable.path() + dimension,
-        _ ->
-            catalog.getAll().stream()
-                .filter(coordinate -> coordinate.dimensions().equals(List.of(dimension)))
-                .filter(coordinate -> VariableCatalog.listsCoordinate(variable, coordinate))
-                .map(SourceVariable::path)
-                .sorted()
-                .map(path -> readLabels(path, dimension))
-                .filter(labels -> !labels.isEmpty())
-                .findFirst()
-                .orElse(List.of()));
+  /** Returns the sorted paths of the numeric and text coordinates that {@code variable} lists. */
+  private Stream<String> listAuxiliaryPaths(SourceVariable variable) {
+    return Stream.concat(
+            catalog.getAll().stream().map(SourceVariable::path),
+            container.unreadable().stream().map(Unreadable::path))
+        .filter(path -> VariableCatalog.listsCoordinatePath(variable, path))
+        .sorted();
+  }
+
+  private List<String> getLabels(String path, Dimension dimension) {
+    return labelsByPath.computeIfAbsent(path + dimension, _ -> readLabels(path, dimension));
   }
 
   private List<String> readLabels(String path, Dimension dimension) {
@@ -97,9 +142,9 @@ final class ComponentLabels {
       for (SourceVariable variable : catalog.getAll()) {
         if (variable.path().equals(path) && variable.dimensions().equals(List.of(dimension))) {
           double[] values = decoder.apply(variable);
+          Units units = Units.parse(variable.attributes().getText("units"));
           for (int digitCount : DIGIT_COUNTS) {
-            candidates.add(
-                Arrays.stream(values).mapToObj(value -> formatValue(value, digitCount)).toList());
+            candidates.add(formatValues(values, digitCount, units));
           }
         }
       }
@@ -116,13 +161,30 @@ final class ComponentLabels {
     } catch (KelvinException _) {
       // A file stays readable even if a coordinate that its tile does not hold is not.
     }
-    return candidates.stream()
-        .filter(labels -> Set.copyOf(labels).size() == labels.size())
+    return VariableCatalog.prefer(candidates, ComponentLabels::areDistinct).stream()
         .findFirst()
         .orElse(List.of());
   }
 
-  private static String formatValue(double value, int digitCount) {
+  private static List<String> formatValues(double[] values, int digitCount, Units units) {
+    for (String symbol : LABEL_UNITS) {
+      Units labelUnits = Units.parse(symbol);
+      if (labelUnits.exponents().equals(units.exponents())
+          && units.epoch().isEmpty()
+          && Double.isFinite(units.factor())) {
+        BigDecimal factor =
+            BigDecimal.valueOf(units.factor() / labelUnits.factor()).round(MathContext.DECIMAL32);
+        return Arrays.stream(values)
+            .mapToObj(value -> formatValue(value, digitCount, factor) + " " + symbol)
+            .toList();
+      }
+    }
+    return Arrays.stream(values)
+        .mapToObj(value -> formatValue(value, digitCount, BigDecimal.ONE))
+        .toList();
+  }
+
+  private static String formatValue(double value, int digitCount, BigDecimal factor) {
     if (!Double.isFinite(value)) {
       return "";
     }
@@ -130,6 +192,6 @@ final class ComponentLabels {
         value == Math.rint(value)
             ? BigDecimal.valueOf(value)
             : BigDecimal.valueOf((float) value).round(new MathContext(digitCount));
-    return number.stripTrailingZeros().toPlainString();
+    return number.multiply(factor).stripTrailingZeros().toPlainString();
   }
 }

@@ -137,14 +137,19 @@ final class VariableCatalog {
 
   /** Returns whether the CF coordinates attribute of {@code variable} lists {@code coordinate}. */
   static boolean listsCoordinate(SourceVariable variable, SourceVariable coordinate) {
+    return listsCoordinatePath(variable, coordinate.path());
+  }
+
+  static boolean listsCoordinatePath(SourceVariable variable, String path) {
     String text = variable.attributes().getText("coordinates");
-    return text.contains(coordinate.getName())
+    String name = getLastSegment(path);
+    return text.contains(name)
         && Arrays.stream(text.split("[\\s,]+"))
             .anyMatch(
                 entry ->
                     entry.startsWith("/")
-                        ? entry.equals(coordinate.path())
-                        : getLastSegment(entry).equals(coordinate.getName()));
+                        ? entry.equals(path)
+                        : getLastSegment(entry).equals(name));
   }
 
   boolean isListedAsCoordinate(SourceVariable coordinate) {

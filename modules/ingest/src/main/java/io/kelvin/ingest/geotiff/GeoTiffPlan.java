@@ -24,6 +24,8 @@ import io.kelvin.ingest.source.Overrides;
 import io.kelvin.ingest.source.PlatformAttributes;
 import io.kelvin.ingest.source.TilePlan;
 import io.kelvin.ingest.source.UnwrittenElements;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -334,5 +336,12 @@ public final class GeoTiffPlan implements TilePlan {
 
   private static PackedColumn createCoordinate(String name, double[] degrees, Strides strides) {
     return new PackedColumn(name, "", PackedType.FLOAT64, degrees, strides, Packing.IDENTITY);
+  }
+
+  /** Returns whether {@code file} begins as a TIFF or BigTIFF does, whatever its name. */
+  public static boolean hasTiffSignature(InputFile file) {
+    ByteBuffer signature = file.readMetadata(0, Math.min(file.getSize(), 4));
+    return List.of("II*\0", "MM\0*", "II+\0", "MM\0+")
+        .contains(StandardCharsets.ISO_8859_1.decode(signature).toString());
   }
 }

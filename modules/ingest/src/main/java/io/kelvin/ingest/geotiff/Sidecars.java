@@ -49,9 +49,17 @@ public record Sidecars(Path imagePath) {
 
   /** GDAL also writes an .aux.xml beside a NetCDF or HDF5 file, which ingest does not read. */
   private List<Optional<Path>> listByKind() {
-    return getImageName().matches("(?i).*\\.tiff?")
+    return isTiff()
         ? List.of(findAuxiliaryXml(), findMask(), findWorldFile())
         : Collections.nCopies(3, Optional.empty());
+  }
+
+  private boolean isTiff() {
+    try {
+      return Files.isRegularFile(imagePath) && readFile(imagePath, GeoTiffPlan::hasTiffSignature);
+    } catch (UncheckedIOException | KelvinException _) {
+      return false; // Reading the image reports the failure.
+    }
   }
 
   Optional<Path> findAuxiliaryXml() {
