@@ -69,6 +69,21 @@ class QueryRecordLimitTest {
     submitQuery(MASKED_QUERY, "ada", "again");
   }
 
+  @Test
+  void coordinatesAreRefusedBeyondTheirShareOfTheHeap() {
+    String template =
+        """
+        {"dataset": "%s", "bbox": [0, 0, 8, 8], "grid": {"width": %d, "height": 1},
+         "aggregates": {"count": {"op": "count"}}}""";
+    long maxWidth = TestCluster.HEAP_BYTES / 32 / Long.BYTES - 1;
+    submitQuery(parseQuery(template.formatted(SMALL_QUERY.dataset(), maxWidth)), "ada", "at");
+    Query above = parseQuery(template.formatted(SMALL_QUERY.dataset(), maxWidth + 1));
+    KelvinException error =
+        assertThrows(KelvinException.class, () -> submitQuery(above, "ada", "above"));
+    assertEquals(ErrorCode.REFUSED, error.getCode());
+    assertTrue(error.getMessage().contains("1/32 of the leader's heap"), error.getMessage());
+  }
+
   private long countRecordBytes() {
     return cluster.catalog.getQueries().stream().mapToLong(QueryRecord::getSerializedSize).sum();
   }

@@ -118,6 +118,7 @@ public final class QueryService {
         term.getCatalog().createSpec(command.build()),
         getUsableNodes(),
         term.getOptions().maxResultBytes());
+    CoordinateLimit.checkSize(query, term.getOptions().heapBytes());
     checkQueueLength(user);
     RecordBudget.applyLimits(term, command);
     Node node = chooseComputeNode();
