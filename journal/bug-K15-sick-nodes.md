@@ -1,11 +1,34 @@
-# K15: sick nodes (open)
+# K15: sick nodes (partly open)
 
 - **Found by** an earlier independent check (a model).
-- **How it shows.** A compute node with a slow link or cut off from storage, and a storage node whose fsync hangs, keep getting work, which waits for up to 40 s.
-- **Cause.** Placement considers only heartbeats.
-- **Fix of the cut-off node.** Each compute node pings storage nodes (`StorageProbe`), and its heartbeat says whether none has answered. While at
-  most half of the compute nodes say so, those get a driver, a grant or a relay only if no other node can take it.
-- **Cost.** A ping per compute node and second. Heartbeats, their responses and `Member` have a new field each.
-- **Tests.** `StorageProbeTest`, `QueryLifecycleTest.nodeThatReachesNoStorageNodeGetsNoDriverAndNoGrant` and `nodesAreGrantedIfMostReachNoStorageNode`.
-  The script that showed the cut-off node on real processes passed once, and was replaced by them.
-- **Open.** The slow link and the hung fsync.
+- **How it showed.** A compute node with a slow link or cut off from storage, and a storage node whose fsync hung, kept getting work, which waited
+  for up to 40 s.
+- **Cause.** Placement considered only heartbeats.
+- **Fix.** If there are several compute nodes, each pings storage nodes (`StorageProbe`) and times a padded echo (`BandwidthProbe`). Its heartbeat
+  says whether none has answered, or four consecutive echoes were slow. While at most half of the compute nodes say so, those get a driver, a grant
+  or a relay only if no other node can take it. `DiskMonitor` already reports a hung fsync after 2 to 4 s, and placement then prefers other nodes.
+- **Failed attempt.** The echo first used the connection of the pings, every 5 s. With one compute node at 1 Mbit/s, 2 of 3 queries then failed.
+  On the bulk connection and at growing intervals, 2 of 6 did; without echoes none of 9. A sole compute node therefore sends none.
+- **Cost.** Per compute node, a ping every second and 64 KiB each way every 5 s. A repaired link is used again after up to 60 s. A node whose link
+  is saturated by its own work can count as slow; that was not measured at scale. Storage nodes have the new method `echo`, and heartbeats,
+  their responses and `Member` have new fields.
+- **Tests.** `StorageProbeTest`, `BandwidthProbeTest`, and in `QueryLifecycleTest` `nodeThatReachesNoStorageNodeGetsNoDriverAndNoGrant`,
+  `nodeWithASlowLinkGetsNoDriverAndNoGrant`, `nodesAreGrantedIfMostReachNoStorageNode` and `soleComputeNodeProbesNoStorageNode`.
+
+## Measurements
+
+Real processes: three storage nodes and three compute nodes, on a 32-core machine at a load of 100 to 200, so the times are rough.
+
+| Fault | Before the fix | With it |
+|---|---|---|
+| A compute node is cut off from storage | Not measured again | An ingest and a query were not delayed, in two runs |
+| A compute node has 1 Mbit/s | Ingests of 8 tiles took 23 to 89 s instead of 8, and gridded queries up to over 90 s, as long as the fault lasted | After its detection, 4 to 11 s and at most 2.1 s. Detection took 9 s on an idle node, and about 30 s on a busy one |
+| A storage node's fsync hangs | Seven ingests of 8 tiles took 6 to 10 s, against 6 to 8 s without the fault | Not changed |
+
+## Open
+
+- Work that a node has before its fault is detected stays there. Such queries took up to 93 s instead of about 1, and an upload's timeout is 20 s.
+  `tests/known_bugs/scripts/k15_slow_link_delays_first_query.py` shows a delay of over 5 s in some runs, and is marked as expected to fail.
+- By the code, a second replica goes to a hung disk on another host rather than to the first one's host, until the node is `disk_fault` after 60 s.
+- With one compute node at 1 Mbit/s, 2 of 6 queries of 5.5 MB failed with `data_unavailable` before these fixes. Nothing here addresses that. The
+  likely cause is that `Peers` sees progress only in complete responses, so a slow link looks like a stalled storage node.

@@ -57,6 +57,7 @@ public final class ComputeNode {
                 random));
     AtomicBoolean isWarmingUp = new AtomicBoolean(config.warmupTimeout().isPositive());
     StorageProbe storageProbe = new StorageProbe(runtime.getTransport(), loop);
+    BandwidthProbe bandwidthProbe = new BandwidthProbe(runtime.getTransport(), loop);
     HeartbeatSender heartbeats =
         new HeartbeatSender(
             runtime.getLeader(),
@@ -70,10 +71,12 @@ public final class ComputeNode {
                     .setSpeed(executor.getSpeed())
                     .setIsWarmingUp(isWarmingUp.get())
                     .setIsStorageUnreachable(storageProbe.isStorageUnreachable())
+                    .setIsStorageLinkSlow(bandwidthProbe.isLinkSlow())
                     .build(),
             response -> {
               response.getEndedQueryIdsList().forEach(executor::endQuery);
               storageProbe.probeIfDue(response.getStorageProbeAddressesList());
+              bandwidthProbe.probeIfDue(response.getStorageProbeAddressesList());
             });
     router.add("GET", "/health", _ -> CompletableFuture.completedFuture(checkHealth(heartbeats)));
     runtime.startHeartbeats(heartbeats);

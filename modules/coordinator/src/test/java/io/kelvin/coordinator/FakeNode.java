@@ -80,6 +80,8 @@ final class FakeNode {
   boolean isCopyFailing;
   boolean isWarmingUp;
   boolean isStorageUnreachable;
+  boolean isStorageLinkSlow;
+  int probeAddressCount;
   boolean isListingFailing;
   int copyCount;
   int evictionCount;
@@ -175,6 +177,7 @@ final class FakeNode {
             .setIsDiskSlow(isDiskSlow)
             .setIsWarmingUp(isWarmingUp)
             .setIsStorageUnreachable(isStorageUnreachable)
+            .setIsStorageLinkSlow(isStorageLinkSlow)
             .setHasBeenLive(hasBeenLive);
     reservations.forEach(
         (queryId, bytes) ->
@@ -186,6 +189,7 @@ final class FakeNode {
               if (failure == null && process.equals(info)) {
                 lineage = response.hasLineage() ? response.getLineage() : lineage;
                 hasBeenLive |= response.getIsLive();
+                probeAddressCount = response.getStorageProbeAddressesCount();
                 response.getEndedQueryIdsList().forEach(reservations::remove);
               }
               long intervalMillis = failure == null ? response.getIntervalMillis() : 100;

@@ -206,6 +206,23 @@ class QueryLifecycleTest {
   @Test
   void nodeThatReachesNoStorageNodeGetsNoDriverAndNoGrant() {
     compute.isStorageUnreachable = true;
+    assertNodeGetsNoDriverAndNoGrant();
+  }
+
+  @Test
+  void nodeWithASlowLinkGetsNoDriverAndNoGrant() {
+    compute.isStorageLinkSlow = true;
+    assertNodeGetsNoDriverAndNoGrant();
+  }
+
+  @Test
+  void soleComputeNodeProbesNoStorageNode() {
+    cluster.loop.runUntil(() -> compute.probeAddressCount > 0, 2_000);
+    cluster.computeNodes.stream().filter(node -> node != compute).forEach(FakeNode::kill);
+    cluster.loop.runUntil(() -> compute.probeAddressCount == 0, 10_000);
+  }
+
+  private void assertNodeGetsNoDriverAndNoGrant() {
     cluster.loop.runFor(1_000);
     assertEquals(2, cluster.await(query.reserveMemory()).getNodesCount());
     for (int queryCount = 0; queryCount < 6; queryCount++) {

@@ -6,6 +6,7 @@ import io.kelvin.protocol.proto.CatalogPosition;
 import io.kelvin.protocol.proto.ConfirmBlobResponse;
 import io.kelvin.protocol.proto.CopyBlobRequest;
 import io.kelvin.protocol.proto.DeleteBlobsRequest;
+import io.kelvin.protocol.proto.EchoMessage;
 import io.kelvin.protocol.proto.Empty;
 import io.kelvin.protocol.proto.ListBlobsRequest;
 import io.kelvin.protocol.proto.ListBlobsResponse;
@@ -43,6 +44,10 @@ public final class BlobMethods {
   /** Shows that a node is reachable, while calls with payloads wait in its queues. */
   public static final Method<Empty, Empty> PING =
       new Method<>(104, "ping", Empty.parser(), Empty.parser());
+
+  /** Returns the request. It is bulk, or on a slow link it would make {@link #PING} time out. */
+  public static final Method<EchoMessage, EchoMessage> ECHO =
+      new Method<>(107, "echo", EchoMessage.parser(), EchoMessage.parser()).asBulk();
 
   /**
    * Has a storage node fsync a position of the catalog, and returns the latest one that it has. An

@@ -68,6 +68,7 @@ public final class BlobService {
     context.transport().register(BlobMethods.READ_BLOBS, this::read);
     context.transport().register(BlobMethods.PUT_BLOB, this::put);
     register(BlobMethods.PING, _ -> CompletableFuture.completedFuture(empty));
+    register(BlobMethods.ECHO, CompletableFuture::completedFuture);
     register(BlobMethods.COPY_BLOB, this::copy);
     register(BlobMethods.CONFIRM_BLOB, this::confirmBlob);
     register(

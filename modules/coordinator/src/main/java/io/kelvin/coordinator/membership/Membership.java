@@ -209,24 +209,29 @@ public final class Membership implements Admission.ComputeNodes {
   }
 
   /**
-   * Returns the compute nodes that reach no storage node. If those are the majority, the storage
-   * nodes are at fault, and the list is empty.
+   * Returns the compute nodes that reach no storage node, or only slowly. If those are the
+   * majority, the storage nodes are at fault, and the list is empty.
    */
   @Override
   public List<String> getDegradedNodeIds() {
     List<Node> computeNodes = getNodes(node -> !node.isStorage() && node.isSchedulable());
     List<String> nodeIds =
         computeNodes.stream()
-            .filter(node -> node.heartbeat.getIsStorageUnreachable())
+            .filter(
+                node ->
+                    node.heartbeat.getIsStorageUnreachable()
+                        || node.heartbeat.getIsStorageLinkSlow())
             .map(Node::getId)
             .toList();
     return 2 * nodeIds.size() <= computeNodes.size() ? nodeIds : List.of();
   }
 
-  /** Returns the storage nodes that {@code prober} is to ping; none unless it is a compute node. */
+  /** Returns the storage nodes to probe. A sole compute node gets the work anyway, so has none. */
   public List<String> listStorageProbeAddresses(Node prober) {
-    List<Node> storageNodes =
-        prober.isStorage() ? List.of() : getNodes(node -> node.isStorage() && node.isLive());
+    if (prober.isStorage() || getSchedulableComputeNodes().size() < 2) {
+      return List.of();
+    }
+    List<Node> storageNodes = getNodes(node -> node.isStorage() && node.isLive());
     return IntStream.range(0, Math.min(MAX_STORAGE_PROBE_COUNT, storageNodes.size()))
         .mapToObj(index -> storageNodes.get((prober.getNumber() + index) % storageNodes.size()))
         .map(Node::getAddress)
@@ -372,6 +377,13 @@ public final class Membership implements Admission.ComputeNodes {
           "node {} reaches {}",
           node.getId(),
           heartbeat.getIsStorageUnreachable() ? "no storage node" : "the storage nodes again");
+      version++;
+    }
+    if (heartbeat.getIsStorageLinkSlow() != node.heartbeat.getIsStorageLinkSlow()) {
+      LOG.warn(
+          "the link of node {} to the storage nodes is {}",
+          node.getId(),
+          heartbeat.getIsStorageLinkSlow() ? "slow" : "no longer slow");
       version++;
     }
     node.heartbeat = heartbeat;

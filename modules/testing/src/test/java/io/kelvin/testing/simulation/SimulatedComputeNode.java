@@ -3,6 +3,7 @@ package io.kelvin.testing.simulation;
 import io.kelvin.cluster.DataDirectory;
 import io.kelvin.cluster.HeartbeatSender;
 import io.kelvin.cluster.NodeLineage;
+import io.kelvin.compute.BandwidthProbe;
 import io.kelvin.compute.ResultDownloader;
 import io.kelvin.compute.StorageProbe;
 import io.kelvin.compute.TileUploader;
@@ -36,6 +37,7 @@ final class SimulatedComputeNode extends SimulatedDataNode {
 
   private final Path spillDirectory;
   private StorageProbe storageProbe;
+  private BandwidthProbe bandwidthProbe;
 
   SimulatedComputeNode(SimulatedCluster cluster, String id, Path spillDirectory) {
     super(cluster, id, NodeRole.NODE_ROLE_COMPUTE);
@@ -116,6 +118,7 @@ final class SimulatedComputeNode extends SimulatedDataNode {
     uploader = new TileUploader(blobs.getContext(), RELAY_BYTES);
     downloader = new ResultDownloader(blobs, id, RELAY_BYTES);
     storageProbe = new StorageProbe(transport, process);
+    bandwidthProbe = new BandwidthProbe(transport, process);
     new HeartbeatSender(
             leader,
             new NodeLineage(),
@@ -124,6 +127,7 @@ final class SimulatedComputeNode extends SimulatedDataNode {
             response -> {
               response.getEndedQueryIdsList().forEach(executor::endQuery);
               storageProbe.probeIfDue(response.getStorageProbeAddressesList());
+              bandwidthProbe.probeIfDue(response.getStorageProbeAddressesList());
             })
         .start();
   }
@@ -136,6 +140,7 @@ final class SimulatedComputeNode extends SimulatedDataNode {
         .setPlanUsage(drivers.getPlanUsage())
         .setSpeed(executor.getSpeed())
         .setIsStorageUnreachable(storageProbe.isStorageUnreachable())
+        .setIsStorageLinkSlow(bandwidthProbe.isLinkSlow())
         .build();
   }
 

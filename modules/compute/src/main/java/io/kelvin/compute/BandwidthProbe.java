@@ -1,0 +1,89 @@
+package io.kelvin.compute;
+
+import com.google.protobuf.ByteString;
+import io.kelvin.protocol.BlobMethods;
+import io.kelvin.protocol.proto.EchoMessage;
+import io.kelvin.protocol.proto.Empty;
+import io.kelvin.transport.EventLoop;
+import io.kelvin.transport.Transport;
+import java.util.List;
+
+/**
+ * Detects that this compute node's link to storage carries less than about 2 Mbit/s. It compares a
+ * padded echo with a ping, so that latency and a busy CPU, which delay both, do not count. Confined
+ * to the event loop.
+ */
+public final class BandwidthProbe {
+  private static final EchoMessage ECHO_REQUEST =
+      EchoMessage.newBuilder().setPadding(ByteString.copyFrom(new byte[64 << 10])).build();
+  private static final long INTERVAL_MILLIS = 5_000;
+  private static final long MAX_INTERVAL_MILLIS = 60_000;
+  private static final long TIMEOUT_MILLIS = 10_000;
+  private static final long MAX_TRANSFER_MILLIS = 500;
+  private static final int ROUND_TRIPS_PER_ECHO = 2;
+
+  /** Covers every address that the leader sends, so that one slow storage node does not count. */
+  private static final int MIN_SLOW_ECHO_COUNT = 4;
+
+  private final Transport transport;
+  private final EventLoop loop;
+  private long nextProbeMillis = Long.MIN_VALUE;
+  private long intervalMillis = INTERVAL_MILLIS;
+  private int addressIndex;
+  private int slowEchoCount;
+  private boolean isPending;
+
+  public BandwidthProbe(Transport transport, EventLoop loop) {
+    this.transport = transport;
+    this.loop = loop;
+  }
+
+  /** Returns whether the latest {@link #MIN_SLOW_ECHO_COUNT} echoes have all been slow. */
+  public boolean isLinkSlow() {
+    return slowEchoCount >= MIN_SLOW_ECHO_COUNT;
+  }
+
+  /** Probes the next of {@code addresses} if that is due. A failed ping changes nothing. */
+  public void probeIfDue(List<String> addresses) {
+    if (isPending || addresses.isEmpty() || loop.getMillis() < nextProbeMillis) {
+      return;
+    }
+    isPending = true;
+    long startMillis = loop.getMillis();
+    nextProbeMillis = startMillis + intervalMillis;
+    addressIndex = (addressIndex + 1) % addresses.size();
+    String address = addresses.get(addressIndex);
+    transport
+        .call(address, BlobMethods.PING, Empty.getDefaultInstance(), TIMEOUT_MILLIS)
+        .whenCompleteAsync(
+            (_, failure) -> {
+              if (failure == null) {
+                sendEcho(address, loop.getMillis() - startMillis);
+              } else {
+                isPending = false;
+              }
+            },
+            loop);
+  }
+
+  private void sendEcho(String address, long pingMillis) {
+    long deadlineMillis =
+        loop.getMillis() + ROUND_TRIPS_PER_ECHO * pingMillis + MAX_TRANSFER_MILLIS;
+    transport
+        .call(address, BlobMethods.ECHO, ECHO_REQUEST, TIMEOUT_MILLIS)
+        .whenCompleteAsync(
+            (_, _) -> {
+              isPending = false;
+              if (loop.getMillis() <= deadlineMillis) {
+                slowEchoCount = 0;
+                intervalMillis = INTERVAL_MILLIS;
+              } else if (isLinkSlow()) {
+                // Each echo takes bandwidth from the work that only this node can do.
+                intervalMillis = Math.min(2 * intervalMillis, MAX_INTERVAL_MILLIS);
+              } else if (++slowEchoCount < MIN_SLOW_ECHO_COUNT) {
+                nextProbeMillis = Long.MIN_VALUE;
+              }
+            },
+            loop);
+  }
+}
