@@ -300,6 +300,9 @@ final class FakeNode {
   }
 
   private ConfirmBlobResponse confirmBlob(BlobId blob) {
+    if (results.contains(blob)) {
+      return ConfirmBlobResponse.newBuilder().setCopy(toCopy()).build();
+    }
     if (corruptTiles.contains(blob.getId())) {
       deleteTile(blob.getId());
     }

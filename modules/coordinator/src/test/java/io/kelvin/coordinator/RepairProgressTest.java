@@ -14,7 +14,10 @@ import io.kelvin.protocol.proto.FinishQueryRequest;
 import io.kelvin.protocol.proto.TileRecord;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node or tile that is stuck holds back neither repair nor a drain. */
 class RepairProgressTest {
@@ -254,6 +257,65 @@ class RepairProgressTest {
     cluster.loop.runFor(1_000);
     cluster.ingestTiles(25);
     assertTrue(node.tiles.size() >= 5);
+  }
+
+  @Test
+  void uploadEvictsAResultThatAComputeNodeHasVerified() {
+    TestCluster cluster = new TestCluster(2, 2);
+    FakeNode node = cluster.storageNodes.getFirst();
+    FakeNode holder = cluster.computeNodes.getLast();
+    TestQuery query = fillDiskWithResult(cluster, node, holder);
+    cluster.awaitFailure(ErrorCode.UNAVAILABLE, cluster.placeTile(cluster.createUpload("a", "00")));
+    cluster.loop.runFor(1_000);
+    assertEquals(List.of(), node.results);
+    assertEquals(1, holder.results.size());
+    assertEquals(List.of(holder.toCopy()), query.getRecord().getSlices(0).getCopiesList());
+    node.freeDiskBytes = 5_010;
+    cluster.loop.runFor(20_000);
+    assertEquals(List.of(), node.results);
+    cluster.await(cluster.uploadNewTile());
+    // The second copy returns, because no upload has taken its space.
+    cluster.loop.runFor(60_000);
+    assertEquals(1, node.results.size());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"storage holder", "dead holder", "lost pack", "lost tile"})
+  void uploadKeepsAResultThatCouldBeLost(String fault) {
+    TestCluster cluster = new TestCluster(2, 2);
+    FakeNode node = cluster.storageNodes.getFirst();
+    FakeNode holder =
+        (fault.equals("storage holder") ? cluster.storageNodes : cluster.computeNodes).getLast();
+    TestQuery query = fillDiskWithResult(cluster, node, holder);
+    switch (fault) {
+      case "dead holder" -> holder.kill();
+      case "lost pack" -> holder.results.clear();
+      case "lost tile" -> {
+        for (FakeNode replica : cluster.storageNodes) {
+          replica.tiles.pollFirst();
+          replica.start();
+        }
+        cluster.loop.runFor(10_000);
+      }
+      default -> {}
+    }
+    CompletableFuture<?> _ = cluster.placeTile(cluster.createUpload("a", "00"));
+    cluster.loop.runFor(10_000);
+    cluster.awaitFailure(ErrorCode.DISK_FULL, cluster.placeTile(cluster.createUpload("a", "00")));
+    assertEquals(1, node.results.size());
+    assertEquals(2, query.getRecord().getSlices(0).getCopiesCount());
+  }
+
+  private static TestQuery fillDiskWithResult(TestCluster cluster, FakeNode node, FakeNode holder) {
+    cluster.ingestTiles(3);
+    TestQuery query = TestQuery.submit(cluster, "ada");
+    cluster.await(
+        query.finish(1, query.writeSlice(0, holder, node).toBuilder().setLength(5_000).build()));
+    node.freeDiskBytes = 10;
+    node.evictableDiskBytes = 5_000;
+    cluster.storageNodes.getLast().freeDiskBytes = 2_000;
+    cluster.loop.runFor(1_000);
+    return query;
   }
 
   private static void assertLastingObstacle(TestCluster cluster, Node member, String text) {

@@ -81,7 +81,7 @@ final class BlobReceiver {
       }
       if (incoming == null) {
         length = request.getTotalLength();
-        incoming = new IncomingBlob(context.store(), key, length);
+        incoming = createIncomingBlob();
       }
       checkSame(length == request.getTotalLength());
       incoming.add(request.getOffset(), piece.getBuffer(), request.getChecksum());
@@ -92,6 +92,24 @@ final class BlobReceiver {
       isStored = true;
       discardDraft();
       return true;
+    }
+
+    /** The leader decides whether slice packs are evicted for a tile, so its sender must retry. */
+    private IncomingBlob createIncomingBlob() {
+      BlobStore store = context.store();
+      try {
+        return new IncomingBlob(store, key, length);
+      } catch (KelvinException failure) {
+        boolean fitsAfterEviction =
+            key.isTile()
+                && failure.getCode() == ErrorCode.DISK_FULL
+                && store.getEvictableBytes() > 0
+                && length <= store.getFreeBytes() + store.getEvictableBytes();
+        throw fitsAfterEviction
+            ? new KelvinException(
+                ErrorCode.UNAVAILABLE, failure.getMessage() + "; results hold the rest", failure)
+            : failure;
+      }
     }
 
     /** Only the piece that has the checksum can show that the stored blob is the sender's. */

@@ -101,6 +101,14 @@ class BlobServiceTest {
   }
 
   @Test
+  void tileThatFitsOnlyWithoutThePacksIsRefusedAsUnavailable() {
+    write(first, new BlobKey(BLOB_KIND_RESULT, 7, 0), new byte[8_000_000]).join();
+    assertEquals(ErrorCode.UNAVAILABLE, getCode(write(first, TILE, new byte[6_000_000])));
+    BlobKey other = new BlobKey(BLOB_KIND_TILE, 6, 0);
+    assertEquals(ErrorCode.DISK_FULL, getCode(write(first, other, new byte[13_000_000])));
+  }
+
+  @Test
   void storedBlobOfTheSameLengthAcknowledgesOnlyItsOwnContents() {
     byte[] bytes = TestNode.createBytes(6_000_000, 2);
     write(first, TILE, bytes).join();

@@ -109,6 +109,21 @@ final class BlobClient {
         .thenApply(copy -> copy.filter(found -> found.getInfo().getLength() == tile.getLength()));
   }
 
+  /** Has {@code node} read its whole copy of a slice pack, and fails unless that is intact. */
+  CompletableFuture<ConfirmBlobResponse> confirmPack(Node node, BlobId pack, long length) {
+    return term.call(
+        node.getAddress(),
+        BlobMethods.CONFIRM_BLOB,
+        pack,
+        BlobMethods.getConfirmTimeoutMillis(length));
+  }
+
+  /** Deletes all the slice packs of one result from {@code node}. */
+  CompletableFuture<Empty> evictPacks(NodeInfo node, long planHash) {
+    return sendDeletion(
+        node, BlobKind.BLOB_KIND_RESULT, List.of(planHash), "tiles need the space", _ -> true, 0);
+  }
+
   /** Returns the length and checksum in the header of the file on {@code node}. */
   CompletableFuture<StatBlobResponse> statCopy(TileRecord tile, Node node) {
     return term.call(

@@ -39,6 +39,7 @@ public final class Replication {
   private final Trimmer trimmer;
   private final Rebalancer rebalancer;
   private final ResultRepair resultRepair;
+  private final ResultEviction resultEviction;
   private final ResultCollector resultCollector;
   private final CollectionSwitch collectionSwitch;
 
@@ -55,9 +56,12 @@ public final class Replication {
     trimmer = new Trimmer(term, membership, replicaSets, copier, inventory, blobs);
     ReplicaConfirmer confirmer =
         new ReplicaConfirmer(replicaSets, placement, blobs, copier, trimmer);
-    ingest = new TileIngest(term, membership, placement, replicaSets, blobIds, copier, confirmer);
+    resultEviction = new ResultEviction(term, membership, replicaSets, blobs);
+    ingest =
+        new TileIngest(
+            term, membership, placement, replicaSets, blobIds, copier, confirmer, resultEviction);
     rebalancer = new Rebalancer(term, membership, placement, replicaSets, copier);
-    resultRepair = new ResultRepair(term, membership, placement, blobs);
+    resultRepair = new ResultRepair(term, membership, placement, blobs, resultEviction);
     resultCollector = new ResultCollector(term, membership, blobs);
     collectionSwitch = new CollectionSwitch(term, membership, blobIds, blobs);
     Collector collector = new Collector(term, replicaSets, blobIds, blobs, resultCollector);
@@ -69,6 +73,7 @@ public final class Replication {
   /** {@code tryRecompute} takes a query id and a lost slice, and returns false to postpone it. */
   public void startResultRepair(
       BiPredicate<Long, SliceResult> tryRecompute, LongPredicate isRecomputing) {
+    resultEviction.setRecomputationTest(isRecomputing);
     resultRepair.start(tryRecompute, isRecomputing);
   }
 

@@ -47,6 +47,7 @@ final class ResultRepair {
   private final Membership membership;
   private final Placement placement;
   private final BlobClient blobs;
+  private final ResultEviction eviction;
   private final Deque<Long> pendingQueryIds = new ArrayDeque<>();
   private BiPredicate<Long, SliceResult> tryRecompute = (_, _) -> false;
   private LongPredicate isRecomputing = _ -> false;
@@ -61,11 +62,17 @@ final class ResultRepair {
   /** The results that were published up to this Unix time have been queued once. */
   private long queuedEndTimeMillis;
 
-  ResultRepair(LeaderTerm term, Membership membership, Placement placement, BlobClient blobs) {
+  ResultRepair(
+      LeaderTerm term,
+      Membership membership,
+      Placement placement,
+      BlobClient blobs,
+      ResultEviction eviction) {
     this.term = term;
     this.membership = membership;
     this.placement = placement;
     this.blobs = blobs;
+    this.eviction = eviction;
   }
 
   void start(BiPredicate<Long, SliceResult> recomputer, LongPredicate recomputationTest) {
@@ -258,7 +265,9 @@ final class ResultRepair {
     Node target =
         restarted.isEmpty()
             ? placement.chooseTarget(
-                placement.getPackCandidates(slice.getLength()),
+                placement.getPackCandidates(slice.getLength()).stream()
+                    .filter(node -> !eviction.hasRecentEviction(node))
+                    .toList(),
                 getNodes(getCopies(slice, this::isIntact), node -> true),
                 node -> true)
             : restarted.get(term.getRandom().nextInt(restarted.size()));

@@ -36,6 +36,7 @@ public final class TileIngest {
   private final BlobIdAllocator blobIds;
   private final TileCopier copier;
   private final ReplicaConfirmer confirmer;
+  private final ResultEviction eviction;
   private final Map<TileUpload, TileAcknowledgement> slowAcknowledgements = new HashMap<>();
 
   /** A slow request is resent, and its duplicates must not add to the log. */
@@ -49,7 +50,9 @@ public final class TileIngest {
       ReplicaSets replicaSets,
       BlobIdAllocator blobIds,
       TileCopier copier,
-      ReplicaConfirmer confirmer) {
+      ReplicaConfirmer confirmer,
+      ResultEviction eviction) {
+    this.eviction = eviction;
     this.confirmer = confirmer;
     this.copier = copier;
     this.term = term;
@@ -299,14 +302,18 @@ public final class TileIngest {
   private KelvinException createCapacityError(
       long length, int candidateCount, List<String> excludedNodeIds) {
     List<Node> withSpace = placement.getCandidates(length);
-    List<String> fullNodeIds =
-        placement.getSchedulableNodes().stream()
-            .filter(node -> !withSpace.contains(node))
-            .map(Node::getId)
-            .toList();
+    List<Node> fullNodes =
+        placement.getSchedulableNodes().stream().filter(node -> !withSpace.contains(node)).toList();
+    List<String> fullNodeIds = fullNodes.stream().map(Node::getId).toList();
     int returningCount =
         membership.getNodes(node -> node.isStorage() && membership.isInRepairGrace(node)).size();
     if (!fullNodeIds.isEmpty() && withSpace.size() + returningCount < MIN_REPLICA_COUNT) {
+      if (eviction.tryEvictResults(fullNodes, MIN_REPLICA_COUNT - withSpace.size(), length)) {
+        return new KelvinException(
+            ErrorCode.UNAVAILABLE,
+            "the disks of %s are full, and copies of results are being deleted to free space"
+                .formatted(fullNodeIds));
+      }
       return new KelvinException(
           ErrorCode.DISK_FULL,
           "a tile needs %d storage nodes with more than %d free bytes; the disks of %s are full"
