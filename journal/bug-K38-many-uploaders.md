@@ -1,10 +1,30 @@
-# K38: many uploaders (open)
+# K38: many uploaders (fixed for slow disks)
 
 - **Found by** the project's own measurements, with 200 ingest commands.
-- **How it shows.** Few commands suffice on slow disks. With two storage nodes whose writes were limited to 20 MiB/s, 16 compute nodes, and `node.memory`
-  of 128 MiB, eight commands `generate --tiles 64 --size 900` left 11 of 512 tiles of 8 MB on a storage node after 210 s. With 4 MiB/s, three compute
-  nodes and three commands, it was 1 of 96. Each was run once, without a control run.
-- **Cause.** Only the compute nodes' memory bounds the running uploads, at 32 per node; one storage node had up to 483 drafts. That their pieces exceed
-  the timeout of 20 s, after which each upload starts over, is inferred from the code.
-- **Fix.** None has been released; see [upload admission](unreleased/upload-admission.md).
-- **Test.** None.
+- **How it showed.** Few commands sufficed on slow disks: see the table.
+- **Cause.** Only the compute nodes' memory bounded the running uploads, at 32 per node; one storage node had 551 drafts. Their pieces waited for longer than
+  their timeout of 20 s, after which each upload started over. Clients gave up on an attempt after about 100 s, and sent the tile again.
+  With 1,344 uploads on one compute node, that node also exited with an `OutOfMemoryError`: when clients hang up, Netty reads all that they sent, and
+  the input was released only after every ready connection had been read. A waiting upload on a reused connection could also hold a buffer of 256 KiB.
+- **Fix.**
+  - A storage node admits tiles of over 64 KiB in order of blob id, up to 32 MiB in flight (`WriteAdmission`). The others wait on their compute
+    nodes for as long as it writes anything. An admission expires after 5 s in which the disk is not busy, so slow and dead senders do not block others.
+  - A client waits for up to 20 times as long while its compute node is healthy and uploads end. A full queue on the compute node does not
+    count against its retry timeout while they do.
+  - A closed HTTP connection releases its input at once, and reads are of at most 8 KiB until a handler reads the body.
+- **Failed attempts.** A limit at the leader was not released; see [upload admission](unreleased/upload-admission.md). A limit on the received bytes
+  cannot work, because a storage node accepts only 8 MiB, and the rest waits in the connections. With 48 MiB in flight, the second case below left 167 files for 96 tiles.
+- **Cost.** The new call `admit_blob` adds a round trip per replica, and replication starts only once the compute node has 4 MiB of the tile. A storage
+  node receives at most 8 large tiles at once; the effect on fast disks was not measured. An upload that hangs on a healthy compute node is retried
+  later if other uploads end meanwhile.
+- **Tests.** `WriteAdmissionTest`, `KelvinClientTest.uploadInAQueueWithoutProgressFailsAfterTheRetryTimeout`, and the last two of `ConnectionLimitsTest`.
+  The client's longer wait has no test of its own.
+- **Open.** The leader's load is not bounded, and a saturated network link looks like a slow sender. Neither has a test, and the run with 200 commands has not been repeated.
+
+Each case ran once, on two storage nodes and compute nodes of 128 MiB. The host had 32 cores and a load average of 100 to 220.
+
+| Disk limit | Compute nodes | Commands and tiles | Before | After |
+|---|---|---|---|---|
+| Writes, 20 MiB/s | 16 | 8 of 64 tiles of 8 MB | All failed within 297 s, with 61 files on a node | All succeeded in 251 s (with 48 MiB in flight) |
+| Syncs, 4 MiB/s | 3 | 3 of 32 tiles of 8 MB | Not run | All succeeded in 296 s, and left 117 files on a node |
+| Writes, 12 MiB/s | 1 | 14 of 96 tiles of 1 MB | With admission alone, at 8 MiB/s, the compute node exited | All succeeded in 172 s |

@@ -5,6 +5,7 @@ import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
 import io.kelvin.core.TileMetadata;
+import io.kelvin.core.UploadBacklog;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.util.HashSet;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Uploads encoded tiles of one dataset through the compute nodes. Thread-safe. */
@@ -27,12 +29,19 @@ public final class TileUploader {
   /** How often an attempt's timeout is extended while its compute node answers health checks. */
   private static final int MAX_EXTENSION_COUNT = 15;
 
+  /** How many such series of extensions an attempt gets while other uploads make progress. */
+  private static final int MAX_SERIES_COUNT = 20;
+
   /** The upload URLs, and the catalog version at which they were issued. */
   private record Session(long baseVersion, List<String> urls, long creationNanos) {}
 
   private final Coordinators coordinators;
   private final String datasetPath;
   private final SuspectHosts suspectHosts = new SuspectHosts();
+
+  /** Counts acknowledgements and reports of an advancing queue; a rerun adds no catalog version. */
+  private final AtomicLong progressCount = new AtomicLong();
+
   private @Nullable Session cachedSession;
   private volatile @Nullable KelvinException sessionFailure;
 
@@ -104,6 +113,7 @@ public final class TileUploader {
     Session session = firstSession;
     Retry retry = coordinators.createRetry().deferDeadline();
     Set<String> untrustedOrigins = new HashSet<>();
+    long lastProgress = getProgress(session);
     while (true) {
       List<String> urls = suspectHosts.filterUrls(session.urls());
       String url = urls.get(ThreadLocalRandom.current().nextInt(urls.size()));
@@ -111,7 +121,10 @@ public final class TileUploader {
           TIMEOUT_FACTOR * retry.getAttemptTimeoutMillis() + tile.length / MIN_BYTES_PER_MILLI;
       KelvinException failure;
       try {
-        return putTile(url + parameters, metadata, tile, timeoutMillis);
+        Map<String, Object> acknowledgement =
+            putTile(url + parameters, metadata, tile, timeoutMillis, getProgress(session));
+        progressCount.incrementAndGet();
+        return acknowledgement;
       } catch (IOException networkFailure) {
         failure = Retry.toException(url, networkFailure);
       } catch (KelvinException errorReply) {
@@ -126,9 +139,22 @@ public final class TileUploader {
         throw failure;
       }
       suspectHosts.addFailure(url);
+      if (UploadBacklog.isAdvancing(failure)) {
+        progressCount.incrementAndGet();
+      }
+      if (UploadBacklog.isQueued(failure) && getProgress(session) != lastProgress) {
+        // The cluster is busy, not unavailable, so the retry timeout starts again.
+        lastProgress = getProgress(session);
+        retry.deferDeadline();
+      }
       retry.awaitNextAttempt(failure);
       session = getSession();
     }
+  }
+
+  /** Returns a number that grows whenever an upload of this or another client is seen to end. */
+  private long getProgress(Session session) {
+    return session.baseVersion() + progressCount.get();
   }
 
   /** A refused URL is replaced by a new one, which a coordinator denies to a revoked token. */
@@ -138,15 +164,18 @@ public final class TileUploader {
         || failure.getCode() == ErrorCode.UNAUTHENTICATED;
   }
 
-  private Map<String, Object> putTile(String url, byte[] metadata, byte[] tile, int timeoutMillis)
+  private Map<String, Object> putTile(
+      String url, byte[] metadata, byte[] tile, int timeoutMillis, long startProgress)
       throws IOException {
     HttpCall call =
         coordinators
             .createCall("PUT", url, timeoutMillis)
             .addHeader("Content-Type", "application/octet-stream");
     call.setReadTimeout(
-        Math.clamp((MAX_EXTENSION_COUNT + 1L) * timeoutMillis, 1, Integer.MAX_VALUE));
-    Thread watchdog = Thread.startVirtualThread(() -> watchUpload(call, url, timeoutMillis));
+        Math.clamp(
+            MAX_SERIES_COUNT * (MAX_EXTENSION_COUNT + 1L) * timeoutMillis, 1, Integer.MAX_VALUE));
+    Thread watchdog =
+        Thread.startVirtualThread(() -> watchUpload(call, url, timeoutMillis, startProgress));
     try (HttpReply reply = call.send(metadata, tile)) {
       return reply.readJson();
     } catch (IOException failure) {
@@ -163,18 +192,43 @@ public final class TileUploader {
    * Disconnects an overdue upload, unless its node is healthy: then the storage nodes are busy, and
    * a retry would only add to their load. Socket writes have no timeout of their own.
    */
-  private void watchUpload(HttpCall call, String url, int timeoutMillis) {
+  private void watchUpload(HttpCall call, String url, int timeoutMillis, long startProgress) {
     try {
-      int extensionCount = 0;
-      do {
-        Thread.sleep(timeoutMillis);
-      } while (extensionCount++ < MAX_EXTENSION_COUNT
-          && isHealthy(url, timeoutMillis / TIMEOUT_FACTOR));
+      long lastProgress = startProgress;
+      for (int seriesCount = 1;
+          waitWhileHealthy(url, timeoutMillis) && seriesCount < MAX_SERIES_COUNT;
+          seriesCount++) {
+        long progress = fetchProgress(lastProgress);
+        if (progress == lastProgress) {
+          break;
+        }
+        lastProgress = progress;
+      }
       if (!Thread.interrupted()) {
         call.abort();
       }
     } catch (InterruptedException | IOException _) {
       // The upload has ended, or its socket is already unusable.
+    }
+  }
+
+  /** Waits for one series of extensions. Returns false at the first failed health check. */
+  private boolean waitWhileHealthy(String url, int timeoutMillis) throws InterruptedException {
+    for (int extensionCount = 0; extensionCount <= MAX_EXTENSION_COUNT; extensionCount++) {
+      Thread.sleep(timeoutMillis);
+      if (!isHealthy(url, timeoutMillis / TIMEOUT_FACTOR)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Bypasses the cached session, whose other users must not share this thread's interruption. */
+  private long fetchProgress(long fallback) {
+    try {
+      return getProgress(fetchSession());
+    } catch (KelvinException _) {
+      return fallback;
     }
   }
 

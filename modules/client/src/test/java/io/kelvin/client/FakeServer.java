@@ -35,9 +35,12 @@ final class FakeServer implements AutoCloseable {
     }
 
     static Reply ofError(ErrorCode code) {
+      return ofError(code, "scripted");
+    }
+
+    static Reply ofError(ErrorCode code, String message) {
       byte[] body =
-          Json.writeBytes(
-              Map.of("error", Map.of("code", code.getWireName(), "message", "scripted")));
+          Json.writeBytes(Map.of("error", Map.of("code", code.getWireName(), "message", message)));
       return new Reply(code.getHttpStatus(), body, body.length, "");
     }
   }

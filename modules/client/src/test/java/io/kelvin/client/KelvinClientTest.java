@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.kelvin.client.FakeServer.Reply;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
+import io.kelvin.core.UploadBacklog;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -222,6 +223,28 @@ class KelvinClientTest {
     TileUploader uploader =
         FakeServer.createClientWithLongTimeout(server.getUrl()).createUploader("d");
     assertEquals(6L, uploader.uploadTile("a", new byte[1], "ff", false).get("version"));
+  }
+
+  @Test
+  void uploadInAnAdvancingQueueOutlastsTheRetryTimeout() {
+    Reply queued = Reply.ofError(ErrorCode.UNAVAILABLE, UploadBacklog.CONFIRMATION_MESSAGE);
+    TileUploader uploader = createUploaderWithQueue(queued);
+    assertEquals(6L, uploader.uploadTile("a", new byte[1], "ff", false).get("version"));
+  }
+
+  @Test
+  void uploadInAQueueWithoutProgressFailsAfterTheRetryTimeout() {
+    Reply queued = Reply.ofError(ErrorCode.UNAVAILABLE, "too many uploads are waiting");
+    TileUploader uploader = createUploaderWithQueue(queued);
+    assertThrows(KelvinException.class, () -> uploader.uploadTile("a", new byte[1], "ff", false));
+  }
+
+  private TileUploader createUploaderWithQueue(Reply queued) {
+    server.addReplies(
+        "/v1/", Reply.ofJson("base_version", 5, "urls", List.of(server.getUrl() + "/up?ticket=t")));
+    server.addReplies("/up", queued, queued, queued, Reply.ofJson("version", 6));
+    server.replyDelayMillis = 150;
+    return createClient(200, server.getUrl()).createUploader("d");
   }
 
   @Test

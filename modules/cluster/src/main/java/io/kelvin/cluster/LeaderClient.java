@@ -159,7 +159,9 @@ public final class LeaderClient implements Leader {
       Target target = targets.get(index);
       target.nextSendMillis = Long.MIN_VALUE;
       target.resendDelayMillis = FIRST_RESEND_MILLIS;
-      if (error.getCode() != ErrorCode.NOT_LEADER) {
+      // Every open call times out at the deadline, which must not hide the leader's own reason.
+      if (error.getCode() != ErrorCode.NOT_LEADER
+          && (error.getCode() != ErrorCode.TIMEOUT || target.failure == null)) {
         target.failure = error.getMessage();
       }
       if (index == leaderIndex && !isSearching) {

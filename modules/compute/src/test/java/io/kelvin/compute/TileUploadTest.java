@@ -86,6 +86,7 @@ class TileUploadTest {
   void replacesTargetsThatAreFullOrStalled() throws Exception {
     addNode(1000);
     NettyTransport stalled = cluster.createTransport();
+    stalled.register(BlobMethods.ADMIT_BLOB, _ -> new CompletableFuture<>());
     stalled.register(BlobMethods.PUT_BLOB, _ -> new CompletableFuture<>());
     candidates.add(
         NodeInfo.newBuilder().setNodeId("stalled").setAddress(stalled.getAddress()).build());

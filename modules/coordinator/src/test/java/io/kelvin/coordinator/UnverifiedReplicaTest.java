@@ -4,8 +4,11 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.kelvin.cluster.LeaderClient;
 import io.kelvin.coordinator.membership.Node;
 import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
+import io.kelvin.core.UploadBacklog;
 import io.kelvin.protocol.BlobMethods;
 import io.kelvin.protocol.LeaderMethods;
 import io.kelvin.protocol.proto.CommitUploadRequest;
@@ -196,6 +199,44 @@ class UnverifiedReplicaTest {
     cluster.loop.runFor(20_000);
     assertTrue(attempts.getLast().isCompletedExceptionally());
     assertTrue(cluster.await(cluster.placeTile(uploads.getLast())).hasAcknowledgement());
+  }
+
+  @Test
+  void relayThatTimesOutLearnsThatTheConfirmationsAdvance() {
+    cluster.ingestTiles(60);
+    slowDownConfirmations(cluster.storageNodes.getLast(), 2_000);
+    LeaderClient relay =
+        new LeaderClient(
+            cluster.network.connect("relay:1", cluster.loop),
+            cluster.loop,
+            List.of("c0:1", "c1:1", "c2:1"));
+    List<PlaceTileRequest> requests =
+        IntStream.range(0, 60)
+            .mapToObj(index -> cluster.createUpload("tile-" + index, "00"))
+            .map(upload -> PlaceTileRequest.newBuilder().setUpload(upload).setLength(1_000).build())
+            .toList();
+    List<CompletableFuture<PlaceTileResponse>> attempts =
+        requests.stream()
+            .map(request -> relay.call(LeaderMethods.PLACE_TILE, request, 15_000))
+            .toList();
+    cluster.loop.runFor(16_000);
+    List<Integer> failedIndices =
+        IntStream.range(0, 60)
+            .filter(index -> attempts.get(index).isCompletedExceptionally())
+            .boxed()
+            .toList();
+    assertTrue(failedIndices.size() > 10);
+    for (int index : failedIndices) {
+      KelvinException failure = KelvinException.from(attempts.get(index).exceptionNow());
+      assertTrue(UploadBacklog.isAdvancing(failure), failure.getMessage());
+    }
+    // A retry that has waited in its relay's queue causes no second verification.
+    cluster.loop.runFor(240_000);
+    for (int index : failedIndices) {
+      CompletableFuture<PlaceTileResponse> retry =
+          relay.call(LeaderMethods.PLACE_TILE, requests.get(index), 1_000);
+      assertTrue(cluster.await(retry).hasAcknowledgement());
+    }
   }
 
   @Test

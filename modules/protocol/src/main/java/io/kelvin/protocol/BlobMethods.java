@@ -1,5 +1,7 @@
 package io.kelvin.protocol;
 
+import io.kelvin.protocol.proto.AdmitBlobRequest;
+import io.kelvin.protocol.proto.AdmitBlobResponse;
 import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.BlobId;
 import io.kelvin.protocol.proto.CatalogPosition;
@@ -40,6 +42,13 @@ public final class BlobMethods {
   /** Reads a whole blob, and fails with NOT_FOUND unless it is intact. */
   public static final Method<BlobId, ConfirmBlobResponse> CONFIRM_BLOB =
       new Method<>(106, "confirm_blob", BlobId.parser(), ConfirmBlobResponse.parser());
+
+  /** Precedes the first {@link #PUT_BLOB} of a large tile. */
+  public static final Method<AdmitBlobRequest, AdmitBlobResponse> ADMIT_BLOB =
+      new Method<>(108, "admit_blob", AdmitBlobRequest.parser(), AdmitBlobResponse.parser());
+
+  /** How long a node holds an {@link #ADMIT_BLOB} call that it cannot admit. */
+  public static final long ADMISSION_HOLD_MILLIS = 5_000;
 
   /** Shows that a node is reachable, while calls with payloads wait in its queues. */
   public static final Method<Empty, Empty> PING =

@@ -2,8 +2,10 @@ package io.kelvin.protocol;
 
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.proto.AdmitBlobRequest;
 import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.BlobId;
+import io.kelvin.protocol.proto.BlobKind;
 import io.kelvin.protocol.proto.PutBlobRequest;
 import io.kelvin.protocol.proto.PutBlobResponse;
 import io.kelvin.transport.Envelope;
@@ -31,6 +33,12 @@ public final class BlobWriter {
   private static final int PIECE_LENGTH = 1 << 20;
   private static final int WINDOW_SIZE = 4;
 
+  /** The most bytes of one blob that are in flight. */
+  public static final int WINDOW_LENGTH = WINDOW_SIZE * PIECE_LENGTH;
+
+  /** A tile of up to this length is not worth the round trip of an admission. */
+  private static final int MAX_UNADMITTED_LENGTH = 64 << 10;
+
   /** The piece that completes a blob waits for an fsync, at no less than this rate. */
   private static final long MIN_DISK_BYTES_PER_MILLI = 20_000;
 
@@ -55,12 +63,25 @@ public final class BlobWriter {
     this.timeoutMillis = timeoutMillis;
   }
 
-  /** Writes a non-empty blob. {@code timeoutMillis} applies to each piece. */
+  /**
+   * Writes a non-empty blob. {@code timeoutMillis} applies to each piece, and to a wait for
+   * admission during which the node writes nothing.
+   */
   public static CompletableFuture<BlobCopy> write(
       Transport transport, String address, BlobId blob, Source source, long timeoutMillis) {
     BlobWriter writer = new BlobWriter(transport, address, blob, source, timeoutMillis);
-    for (int slot = 0; slot < WINDOW_SIZE; slot++) {
-      writer.sendNextPiece();
+    if (blob.getKind() == BlobKind.BLOB_KIND_TILE && source.getLength() > MAX_UNADMITTED_LENGTH) {
+      // An admission reserves capacity for the first window, so that must be ready to be sent.
+      source
+          .read(Math.min(WINDOW_LENGTH, source.getLength()) - 1, 1)
+          .thenAccept(
+              lastByte -> {
+                lastByte.close();
+                writer.requestAdmission(-1, 0);
+              })
+          .exceptionally(writer::failResult);
+    } else {
+      writer.sendFirstWindow();
     }
     return writer.result;
   }
@@ -69,6 +90,44 @@ public final class BlobWriter {
   public static CompletableFuture<BlobCopy> write(
       Transport transport, String address, BlobId blob, ByteBuffer bytes, long timeoutMillis) {
     return write(transport, address, blob, new BufferSource(bytes.slice()), timeoutMillis);
+  }
+
+  /** The node has reported {@code pieceCount} for {@code stalledMillis}. */
+  private void requestAdmission(long pieceCount, long stalledMillis) {
+    if (result.isDone()) {
+      return;
+    }
+    if (stalledMillis >= timeoutMillis) {
+      throw new KelvinException(
+          ErrorCode.TIMEOUT,
+          address + " has written no piece of any tile for " + stalledMillis + " ms");
+    }
+    AdmitBlobRequest request =
+        AdmitBlobRequest.newBuilder().setBlob(blob).setTotalLength(source.getLength()).build();
+    long holdMillis = BlobMethods.ADMISSION_HOLD_MILLIS;
+    transport
+        .call(address, BlobMethods.ADMIT_BLOB, request, holdMillis + timeoutMillis)
+        .thenAccept(
+            response -> {
+              if (response.getIsAdmitted()) {
+                sendFirstWindow();
+              } else {
+                long count = response.getWrittenPieceCount();
+                requestAdmission(count, holdMillis + (count == pieceCount ? stalledMillis : 0));
+              }
+            })
+        .exceptionally(this::failResult);
+  }
+
+  private @Nullable Void failResult(Throwable failure) {
+    result.completeExceptionally(failure);
+    return null;
+  }
+
+  private void sendFirstWindow() {
+    for (int slot = 0; slot < WINDOW_SIZE; slot++) {
+      sendNextPiece();
+    }
   }
 
   private void sendNextPiece() {
@@ -113,7 +172,7 @@ public final class BlobWriter {
     if (offset + piece.getLength() == totalLength) {
       request.setChecksum(source.getChecksum());
     }
-    boolean isInLastWindow = totalLength - offset <= (long) WINDOW_SIZE * PIECE_LENGTH;
+    boolean isInLastWindow = totalLength - offset <= WINDOW_LENGTH;
     return transport.exchange(
         address,
         BlobMethods.PUT_BLOB,

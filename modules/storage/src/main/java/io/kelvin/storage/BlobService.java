@@ -51,6 +51,7 @@ public final class BlobService {
   private final BlobContext context;
   private final BlobVerifier verifier;
   private final BlobReceiver receiver;
+  private final WriteAdmission admission;
   private final BlobCopier copier;
   private final Inventory inventory;
   private final AtomicLong servedBytes = new AtomicLong();
@@ -62,6 +63,7 @@ public final class BlobService {
     this.context = context;
     verifier = new BlobVerifier(context);
     receiver = new BlobReceiver(context, verifier);
+    admission = new WriteAdmission(context.loop());
     copier = new BlobCopier(context, verifier);
     inventory = new Inventory(context.store(), verifier, context.self().getIncarnation());
     Empty empty = Empty.getDefaultInstance();
@@ -69,6 +71,7 @@ public final class BlobService {
     context.transport().register(BlobMethods.PUT_BLOB, this::put);
     register(BlobMethods.PING, _ -> CompletableFuture.completedFuture(empty));
     register(BlobMethods.ECHO, CompletableFuture::completedFuture);
+    register(BlobMethods.ADMIT_BLOB, admission::admitBlob);
     register(BlobMethods.COPY_BLOB, this::copy);
     register(BlobMethods.CONFIRM_BLOB, this::confirmBlob);
     register(
@@ -249,7 +252,7 @@ public final class BlobService {
   }
 
   private CompletableFuture<Envelope<PutBlobResponse>> put(Envelope<PutBlobRequest> request) {
-    return Failures.capture(() -> receiver.receive(request.message(), request.payload()))
+    return Failures.capture(() -> receivePiece(request.message(), request.payload()))
         .whenComplete((_, _) -> request.payload().close())
         .thenApply(
             isComplete ->
@@ -258,6 +261,16 @@ public final class BlobService {
                         .setIsComplete(isComplete)
                         .setCopy(context.self())
                         .build()));
+  }
+
+  private CompletableFuture<Boolean> receivePiece(PutBlobRequest request, Payload piece) {
+    BlobKey key = BlobKey.of(request.getBlob());
+    long length = piece.getLength();
+    CompletableFuture<Boolean> write = Failures.capture(() -> receiver.receive(request, piece));
+    if (key.isTile()) {
+      admission.trackPiece(key, length, write);
+    }
+    return write;
   }
 
   private CompletableFuture<BlobCopy> copy(CopyBlobRequest request) {

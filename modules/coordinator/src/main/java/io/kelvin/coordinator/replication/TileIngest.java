@@ -8,6 +8,7 @@ import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.coordinator.term.TokenIds;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
+import io.kelvin.core.UploadBacklog;
 import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.CommandResult;
 import io.kelvin.protocol.proto.CommitTile;
@@ -18,6 +19,7 @@ import io.kelvin.protocol.proto.PlaceTileResponse;
 import io.kelvin.protocol.proto.TileAcknowledgement;
 import io.kelvin.protocol.proto.TileRecord;
 import io.kelvin.protocol.proto.TileUpload;
+import io.kelvin.transport.Failures;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +29,12 @@ import java.util.concurrent.CompletableFuture;
 /** The leader's part of an upload: placement before the copies are written, and the commit. */
 public final class TileIngest {
   private static final long SLOW_CONFIRMATION_MILLIS = 5_000;
-  private static final long ACKNOWLEDGEMENT_RETENTION_MILLIS = 30_000;
+
+  /** A retry can wait for minutes in the queue of its relay. */
+  private static final long ACKNOWLEDGEMENT_RETENTION_MILLIS = 600_000;
+
+  /** The confirmations count as advancing for this long after one has succeeded. */
+  private static final long CONFIRMATION_PROGRESS_MILLIS = 30_000;
 
   private final LeaderTerm term;
   private final Membership membership;
@@ -38,6 +45,8 @@ public final class TileIngest {
   private final ReplicaConfirmer confirmer;
   private final ResultEviction eviction;
   private final Map<TileUpload, TileAcknowledgement> slowAcknowledgements = new HashMap<>();
+  private final Map<TileUpload, Long> confirmationStartMillis = new HashMap<>();
+  private long progressEndMillis = Long.MIN_VALUE;
 
   /** A slow request is resent, and its duplicates must not add to the log. */
   private final Map<CommitUploadRequest, CompletableFuture<TileAcknowledgement>> runningCommits =
@@ -162,28 +171,46 @@ public final class TileIngest {
 
   /**
    * Keeps a slow confirmation for the retries of {@code upload}. Its relay can have timed out, and
-   * another confirmation would wait for as long.
+   * another confirmation would wait for as long. Until then, the retries learn that they are
+   * queued, so that their client does not give up.
    */
   private CompletableFuture<Optional<TileAcknowledgement>> confirmForUpload(
       TileUpload upload, TileRecord tile) {
     TileAcknowledgement earlier = slowAcknowledgements.get(upload);
-    if (earlier != null && earlier.getVersion() == tile.getVersion()) {
+    if (earlier != null && isStillValid(earlier, tile)) {
       return CompletableFuture.completedFuture(Optional.of(earlier));
     }
-    long startMillis = term.getMillis();
-    return confirmTile(tile)
+    long nowMillis = term.getMillis();
+    long startMillis = confirmationStartMillis.computeIfAbsent(upload, _ -> nowMillis);
+    if (nowMillis - startMillis >= SLOW_CONFIRMATION_MILLIS && nowMillis < progressEndMillis) {
+      throw new KelvinException(ErrorCode.UNAVAILABLE, UploadBacklog.CONFIRMATION_MESSAGE);
+    }
+    return Failures.capture(() -> confirmTile(tile))
+        .whenComplete((_, _) -> confirmationStartMillis.remove(upload, startMillis))
         .thenApply(
             acknowledgement -> {
-              if (acknowledgement.isPresent()
-                  && term.getMillis() - startMillis >= SLOW_CONFIRMATION_MILLIS
-                  && slowAcknowledgements.putIfAbsent(upload, acknowledgement.get()) == null) {
-                term.getLoop()
-                    .schedule(
-                        ACKNOWLEDGEMENT_RETENTION_MILLIS,
-                        () -> slowAcknowledgements.remove(upload));
-              }
+              acknowledgement.ifPresent(found -> recordConfirmation(upload, found, startMillis));
               return acknowledgement;
             });
+  }
+
+  private void recordConfirmation(
+      TileUpload upload, TileAcknowledgement acknowledgement, long startMillis) {
+    progressEndMillis = term.getMillis() + CONFIRMATION_PROGRESS_MILLIS;
+    if (term.getMillis() - startMillis >= SLOW_CONFIRMATION_MILLIS
+        && slowAcknowledgements.put(upload, acknowledgement) == null) {
+      term.getLoop()
+          .schedule(ACKNOWLEDGEMENT_RETENTION_MILLIS, () -> slowAcknowledgements.remove(upload));
+    }
+  }
+
+  /** Returns whether the confirmed replicas are still recorded, on nodes that are not dead. */
+  private boolean isStillValid(TileAcknowledgement acknowledgement, TileRecord tile) {
+    return acknowledgement.getVersion() == tile.getVersion()
+        && replicaSets.getReplicas(tile, node -> node.getState() != Node.State.DEAD).stream()
+            .map(Node::getId)
+            .toList()
+            .containsAll(acknowledgement.getReplicaNodeIdsList());
   }
 
   /** Fails with FENCED, which restarts the upload, if no copy of {@code tile} is intact. */

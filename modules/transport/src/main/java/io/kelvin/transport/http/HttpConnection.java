@@ -52,6 +52,23 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     this.meter = meter;
   }
 
+  /** Returns whether a handler has started to read a body that has not ended. */
+  boolean isReadingBody() {
+    return exchange != null
+        && exchange.isBodyRequested
+        && !exchange.hasBodyEnded
+        && !exchange.isResponding;
+  }
+
+  /**
+   * Once a client hangs up, Netty reads all that it sent, even from a paused connection, and calls
+   * {@link #channelInactive} only after it has done so for every other ready connection.
+   */
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    context.channel().closeFuture().addListener(_ -> discardInput());
+  }
+
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     if (message instanceof io.netty.handler.codec.http.HttpRequest
@@ -68,8 +85,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    input.forEach(ReferenceCountUtil::release);
-    input.clear();
+    discardInput();
     cancelDrainTimer();
     if (exchange != null) {
       exchange.failRead(ErrorCode.UNAVAILABLE, "the client closed the connection");
@@ -88,6 +104,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
     Failures.escalateError(failure);
     context.close();
+  }
+
+  private void discardInput() {
+    input.forEach(ReferenceCountUtil::release);
+    input.clear();
   }
 
   private void processInput(Channel channel) {
@@ -141,6 +162,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private @Nullable CompletableFuture<Payload> pendingRead;
     private boolean isContinueExpected;
     private boolean isKeepAlive;
+    private boolean isBodyRequested;
     private boolean hasBodyEnded;
     private boolean isMalformed;
     private boolean isResponding;
@@ -236,6 +258,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     private void beginRead(CompletableFuture<Payload> read) {
       pendingRead = read;
+      isBodyRequested = true;
       if (isMalformed) {
         failRead(ErrorCode.INVALID_INPUT, MALFORMED_BODY);
       } else if (isResponding || !channel.isActive()) {

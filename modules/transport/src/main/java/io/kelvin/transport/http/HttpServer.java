@@ -5,7 +5,6 @@ import io.kelvin.transport.IoThreads;
 import io.kelvin.transport.PayloadPool;
 import io.kelvin.transport.TlsFiles;
 import io.kelvin.transport.UnauthenticatedConnections;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
@@ -74,10 +73,13 @@ public final class HttpServer implements AutoCloseable {
     }
     channels.add(channel);
     unauthenticatedConnections.addConnection(channel);
+    InputMeter meter = new InputMeter(channel, unauthenticatedConnections);
+    HttpConnection connection = new HttpConnection(handler, pool, meter);
     channel
         .config()
         .setRecvByteBufAllocator(
-            new AdaptiveRecvByteBufAllocator(512, 2048, MAX_CHUNK_LENGTH).maxMessagesPerRead(16));
+            new RequestReadAllocator(MAX_CHUNK_LENGTH, connection::isReadingBody)
+                .maxMessagesPerRead(16));
     channel.pipeline().addLast(new IdleStateHandler(true, 0, 0, IDLE_SECONDS, TimeUnit.SECONDS));
     if (tlsContext != null) {
       channel.pipeline().addLast(tlsContext.newHandler(channel.alloc()), new ChunkedWriteHandler());
@@ -87,9 +89,6 @@ public final class HttpServer implements AutoCloseable {
             .setMaxInitialLineLength(MAX_LINE_LENGTH)
             .setMaxHeaderSize(MAX_HEADER_LENGTH)
             .setMaxChunkSize(MAX_CHUNK_LENGTH);
-    InputMeter meter = new InputMeter(channel, unauthenticatedConnections);
-    channel
-        .pipeline()
-        .addLast(meter, new HttpRequestDecoder(limits), new HttpConnection(handler, pool, meter));
+    channel.pipeline().addLast(meter, new HttpRequestDecoder(limits), connection);
   }
 }

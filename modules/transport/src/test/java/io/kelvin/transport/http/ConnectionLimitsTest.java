@@ -7,6 +7,15 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.kelvin.transport.HostPort;
 import io.kelvin.transport.IoThreads;
+import io.kelvin.transport.Payload;
+import io.kelvin.transport.UnauthenticatedConnections;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpRequest;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpVersion;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -33,11 +42,20 @@ class ConnectionLimitsTest {
   private final IoThreads threads = new IoThreads(1, 1 << 20);
   private final CompletableFuture<Void> pollArrival = new CompletableFuture<>();
   private final CompletableFuture<HttpResponse> pollResponse = new CompletableFuture<>();
+  private final CompletableFuture<HttpRequest> waitingUpload = new CompletableFuture<>();
   private final List<Socket> sockets = new ArrayList<>();
   private final HttpRouter router =
       new HttpRouter()
           .add("GET", "/health", _ -> completedFuture(HttpResponse.json(200, List.of())))
           .add("GET", "/anonymous-poll", _ -> new CompletableFuture<>())
+          .add(
+              "PUT",
+              "/upload",
+              request -> {
+                request.markAuthenticated();
+                waitingUpload.complete(request);
+                return new CompletableFuture<>();
+              })
           .add(
               "GET",
               "/poll",
@@ -103,6 +121,35 @@ class ConnectionLimitsTest {
         assertTrue(next >= 0, "closed at request " + index);
       }
     }
+  }
+
+  @Test
+  void waitingUploadOnAReusedConnectionHoldsASmallBuffer() throws IOException {
+    send(
+        "GET /health HTTP/1.1\r\nContent-Length: 4000000\r\n\r\n"
+            + " ".repeat(4_000_000)
+            + "PUT /upload HTTP/1.1\r\nContent-Length: 30000\r\n\r\n"
+            + " ".repeat(30_000));
+    try (Payload piece = waitingUpload.join().getBody().read().join()) {
+      assertTrue(piece.getLength() <= 8192, "length " + piece.getLength());
+    }
+  }
+
+  @Test
+  void closedConnectionReleasesItsInputBeforeTheNextIsRead() {
+    EmbeddedChannel channel = new EmbeddedChannel();
+    InputMeter meter =
+        new InputMeter(channel, new UnauthenticatedConnections(CAPACITY_BYTES, false));
+    channel.pipeline().addLast(new HttpConnection(router, threads.getPayloadPool(), meter));
+    ByteBuf body = Unpooled.buffer().writeZero(100);
+    channel.writeInbound(
+        new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.PUT, "/upload"),
+        new DefaultHttpContent(body));
+    assertEquals(1, body.refCnt());
+    CompletableFuture<Integer> referenceCount = new CompletableFuture<>();
+    channel.closeFuture().addListener(_ -> referenceCount.complete(body.refCnt()));
+    channel.close();
+    assertEquals(0, referenceCount.resultNow());
   }
 
   private Socket send(String text) throws IOException {
