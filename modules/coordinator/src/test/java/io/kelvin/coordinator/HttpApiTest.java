@@ -327,6 +327,28 @@ class HttpApiTest {
     }
   }
 
+  @Test
+  void unreadChunksAtTheLeaderKeepOutNoOtherReader() {
+    TestQuery query = submitQuery();
+    cluster.await(query.finish(1, query.writeSlice(0, compute, storage), query.writeSlice(1)));
+    ByteString chunk = ByteString.copyFromUtf8("chunk".repeat(1 << 17));
+    cluster.computeNodes.forEach(
+        node -> node.chunkResponse.complete(ReadChunkResponse.newBuilder().setChunk(chunk).build()));
+    HttpRequest request =
+        HttpRequest.of("GET", getPath(query) + "/result.zarr/sst_max/c.0.0", headers, new byte[0]);
+    List<HttpResponse> unreadResponses = new ArrayList<>();
+    while ((long) unreadResponses.size() * chunk.size() <= TestCluster.HEAP_BYTES / 8) {
+      unreadResponses.add(cluster.await(handlers.getFirst().handle(request)));
+    }
+    for (var handler : handlers) {
+      HttpResponse response = cluster.await(handler.handle(request));
+      assertEquals(200, response.status());
+      assertEquals(chunk, ByteString.copyFrom(response.getBodyBytes()));
+      response.body().close();
+    }
+    unreadResponses.forEach(response -> response.body().close());
+  }
+
   /** The command is one that commit d6359ce logged: it has no language_version. */
   @Test
   void storedQueryKeepsItsLanguageVersion() {

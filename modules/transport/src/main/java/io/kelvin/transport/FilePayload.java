@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +31,7 @@ public final class FilePayload implements Payload {
 
   private final List<Range> ranges;
   private final int length;
-  private final PayloadPool pool;
+  private final IntFunction<Payload> allocator;
   private final Runnable onClose;
   private @Nullable Payload contents;
   private boolean isClosed;
@@ -38,8 +39,13 @@ public final class FilePayload implements Payload {
 
   /** Creates a payload whose {@code onClose} releases the files. */
   public FilePayload(List<Range> ranges, PayloadPool pool, Runnable onClose) {
+    this(ranges, byteCount -> pool.allocate(byteCount), onClose);
+  }
+
+  /** Creates a payload whose {@link #getBuffer} takes its memory from {@code allocator}. */
+  public FilePayload(List<Range> ranges, IntFunction<Payload> allocator, Runnable onClose) {
     this.ranges = ranges;
-    this.pool = pool;
+    this.allocator = allocator;
     this.onClose = onClose;
     int totalLength = 0;
     for (Range range : ranges) {
@@ -69,7 +75,7 @@ public final class FilePayload implements Payload {
   @Override
   public synchronized ByteBuffer getBuffer() {
     if (contents == null) {
-      Payload target = pool.allocate(length);
+      Payload target = allocator.apply(length);
       try {
         ByteBuffer buffer = target.getBuffer();
         for (Range range : ranges) {

@@ -2,6 +2,7 @@ package io.kelvin.coordinator.http;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.UInt32Value;
 import io.kelvin.cluster.ClusterConfig;
 import io.kelvin.cluster.NodeConfig;
 import io.kelvin.consensus.RaftMember;
@@ -10,7 +11,6 @@ import io.kelvin.coordinator.leader.Coordinator;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
-import io.kelvin.protocol.proto.Empty;
 import io.kelvin.protocol.proto.ForwardHttpRequest;
 import io.kelvin.protocol.proto.ForwardHttpResponse;
 import io.kelvin.transport.Envelope;
@@ -28,6 +28,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,8 +50,9 @@ final class Forwarder {
   /** Each check keeps its request, even if the client has closed the connection. */
   private static final int MAX_TOKEN_CHECK_COUNT = 64;
 
-  private static final Method<ForwardHttpRequest, Empty> FORWARD_HTTP =
-      new Method<>(220, "forward_http", ForwardHttpRequest.parser(), Empty.parser()).asBulk();
+  /** The response has its payload's CRC32C, which the transport omits for a payload in a file. */
+  private static final Method<ForwardHttpRequest, UInt32Value> FORWARD_HTTP =
+      new Method<>(220, "forward_http", ForwardHttpRequest.parser(), UInt32Value.parser()).asBulk();
 
   private final String selfId;
   private final List<ClusterConfig.Coordinator> coordinators;
@@ -181,8 +183,7 @@ final class Forwarder {
     CompletableFuture<HttpResponse> response = new CompletableFuture<>();
     transport
         .exchange(leader.address(), FORWARD_HTTP, request, CALL_TIMEOUT_MILLIS)
-        .thenApply(
-            envelope -> addLeaderHeader(decodeResponse(takeBytes(envelope.payload())), leader))
+        .thenApply(envelope -> addLeaderHeader(decodeResponse(envelope), leader))
         .whenComplete(
             (decoded, failure) -> {
               if (failure == null) {
@@ -246,24 +247,33 @@ final class Forwarder {
             });
   }
 
-  private CompletableFuture<Envelope<Empty>> serveForwardedRequest(
+  private CompletableFuture<Envelope<UInt32Value>> serveForwardedRequest(
       Envelope<ForwardHttpRequest> request) {
     byte[] body = takeBytes(request.payload());
     return CompletableFuture.completedFuture(request.message())
         .thenComposeAsync(message -> serveLocally(message, body), loop)
-        .thenApply(response -> createPayload(response, request.message().getEncryptsResponse()))
-        .thenApply(payload -> new Envelope<>(Empty.getDefaultInstance(), payload));
+        .thenCompose(response -> createEnvelope(response, request.message().getEncryptsResponse()));
   }
 
   /** A follower can be as slow a reader as a client. */
-  private Payload createPayload(HttpResponse response, boolean isEncrypted) {
-    Payload payload = Payload.wrap(ByteBuffer.wrap(encodeResponse(response, isEncrypted)));
-    try {
-      return responses.chargeBody(payload);
-    } catch (KelvinException refusal) {
-      return Payload.wrap(
-          ByteBuffer.wrap(encodeResponse(HttpResponse.error(refusal), isEncrypted)));
-    }
+  private CompletableFuture<Envelope<UInt32Value>> createEnvelope(
+      HttpResponse response, boolean isEncrypted) {
+    byte[] bytes = encodeResponse(response, isEncrypted);
+    UInt32Value checksum = computeChecksum(bytes);
+    return responses
+        .chargeBody(Payload.wrap(ByteBuffer.wrap(bytes)))
+        .thenApply(payload -> new Envelope<>(checksum, payload))
+        .exceptionally(
+            refusal -> {
+              byte[] error = encodeResponse(HttpResponse.error(refusal), isEncrypted);
+              return new Envelope<>(computeChecksum(error), Payload.wrap(ByteBuffer.wrap(error)));
+            });
+  }
+
+  private static UInt32Value computeChecksum(byte[] bytes) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes);
+    return UInt32Value.of((int) checksum.getValue());
   }
 
   private byte[] encodeResponse(HttpResponse response, boolean isEncrypted) {
@@ -277,7 +287,11 @@ final class Forwarder {
     return isEncrypted ? cipher.encryptBytes(bytes) : bytes;
   }
 
-  private HttpResponse decodeResponse(byte[] bytes) {
+  private HttpResponse decodeResponse(Envelope<UInt32Value> envelope) {
+    byte[] bytes = takeBytes(envelope.payload());
+    if (!computeChecksum(bytes).equals(envelope.message())) {
+      throw new KelvinException(ErrorCode.UNAVAILABLE, "the leader's response fails its checksum");
+    }
     try {
       ForwardHttpResponse response =
           ForwardHttpResponse.parseFrom(encryptsResponses ? cipher.decryptBytes(bytes) : bytes);

@@ -23,12 +23,11 @@ import java.util.concurrent.Executor;
 public final class HttpApi implements HttpHandler {
   private static final String FORWARDED_PATTERN = "/{path...}";
   private static final int RESPONSE_HEAP_DIVISOR = 8;
+  private static final int QUEUED_WRITE_HEAP_DIVISOR = 32;
   private static final List<String> METHODS =
       List.of("GET", "POST", "PUT", "DELETE", "PATCH", "OPTIONS");
 
   private final HttpRouter localRouter = new HttpRouter();
-  private final ResponseBudget responses =
-      new ResponseBudget(Runtime.getRuntime().maxMemory() / RESPONSE_HEAP_DIVISOR);
   private final LeaderRouter leaderRouter;
 
   /**
@@ -42,6 +41,10 @@ public final class HttpApi implements HttpHandler {
     NodeUrls urls = new NodeUrls(new DataUrls(config.cluster().secret()));
     Authenticator authenticator = new Authenticator(config.cluster().readAdminToken(), catalog);
     leaderRouter = new LeaderRouter(coordinator, authenticator);
+    long heapBytes = environment.options().heapBytes();
+    ResponseBudget responses =
+        new ResponseBudget(heapBytes / RESPONSE_HEAP_DIVISOR,
+            new ResponseFiles(config.dataDirectory(), config.dataDirectory().toFile()::getUsableSpace, worker, heapBytes / QUEUED_WRITE_HEAP_DIVISOR));
     Forwarder forwarder =
         new Forwarder(config, coordinator, leaderRouter, authenticator, responses);
 
@@ -73,7 +76,7 @@ public final class HttpApi implements HttpHandler {
           request ->
               forwarder
                   .sendToLeader(request, ChunkResponses.getForwardedHeaders(request))
-                  .thenApply(responses::chargeResponse));
+                  .thenCompose(responses::chargeResponse));
     }
   }
 

@@ -1,50 +1,55 @@
 package io.kelvin.coordinator.http;
 
-import io.kelvin.core.ErrorCode;
-import io.kelvin.core.KelvinException;
 import io.kelvin.transport.Payload;
 import io.kelvin.transport.http.HttpResponse;
 import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 
-/** Bounds the memory of the responses that clients have yet to read. Thread-safe. */
+/**
+ * Bounds the memory of the responses that clients have yet to read. Those beyond the bound wait in
+ * temporary files, so that a client that does not read keeps out no other one. Thread-safe.
+ */
 final class ResponseBudget {
   /** Socket buffers take a response up to this length. */
   private static final int MAX_UNCHARGED_BYTES = 32 << 10;
 
   private final long capacityBytes;
+  private final ResponseFiles files;
   private long heldBytes;
 
-  ResponseBudget(long capacityBytes) {
+  ResponseBudget(long capacityBytes, ResponseFiles files) {
     this.capacityBytes = capacityBytes;
+    this.files = files;
   }
 
-  /** Returns {@code response}, charged until its body is closed, or fails with UNAVAILABLE. */
-  HttpResponse chargeResponse(HttpResponse response) {
+  /**
+   * Returns {@code response}, charged until its body is closed. Fails with UNAVAILABLE if the body
+   * fits neither in memory nor on disk.
+   */
+  CompletableFuture<HttpResponse> chargeResponse(HttpResponse response) {
     return response.remainder() != null
-        ? response
-        : new HttpResponse(
-            response.status(),
-            response.headers(),
-            response.contentLength(),
-            chargeBody(response.body()),
-            null);
+        ? CompletableFuture.completedFuture(response)
+        : chargeBody(response.body())
+            .thenApply(
+                body ->
+                    new HttpResponse(
+                        response.status(),
+                        response.headers(),
+                        response.contentLength(),
+                        body,
+                        null));
   }
 
   /** Like {@link #chargeResponse}, for the encoded response to a forwarded request. */
-  Payload chargeBody(Payload body) {
+  CompletableFuture<Payload> chargeBody(Payload body) {
     int length = body.getLength();
     if (length <= MAX_UNCHARGED_BYTES) {
-      return body;
+      return CompletableFuture.completedFuture(body);
     }
-    if (!tryAcquire(length)) {
-      body.close();
-      throw new KelvinException(
-          ErrorCode.UNAVAILABLE,
-          "a response of %d bytes does not fit beside those that other clients are still reading"
-              .formatted(length));
-    }
-    return new ChargedBody(body);
+    return tryAcquire(length)
+        ? CompletableFuture.completedFuture(new ChargedBody(body))
+        : files.moveToFile(body);
   }
 
   /** A response leaves its own length free, so that large ones cannot keep out smaller ones. */
