@@ -32,7 +32,7 @@ final class ArrayAttributes {
     if (!inputs.isEmpty()) {
       subject = "an expression";
       Expression input = inputs.get(arrayIndex);
-      if (input instanceof Expression.Operation(var operator, var operands)
+      if (input instanceof Expression.Operation(var operator, var operands, var _)
           && operator == Operator.WRAP_LONGITUDE) {
         input = operands.getFirst();
       }

@@ -3,8 +3,8 @@ package io.kelvin.catalog;
 import io.kelvin.catalog.Dataset.NumberedSegment;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Grid;
-import io.kelvin.core.Query;
-import io.kelvin.protocol.QuerySpecs;
+import io.kelvin.core.Json;
+import io.kelvin.core.QueryParser;
 import io.kelvin.protocol.proto.ListTilesRequest;
 import io.kelvin.protocol.proto.QuerySpec;
 import io.kelvin.protocol.proto.TilePage;
@@ -82,7 +82,14 @@ final class TileSelector {
     SelectionKey key = new SelectionKey(spec.getQueryJson(), version, tiles.getCompactionCount());
     Selection selection = cache.get(key);
     if (selection == null) {
-      selection = selectTiles(QuerySpecs.parseQuery(spec), version, pageTileCount);
+      // This runs on the event loop, so it parses neither the expressions nor the mask.
+      String json = spec.getQueryJson();
+      selection =
+          selectTiles(
+              Json.getString(Json.parseObject(json), "dataset"),
+              QueryParser.parseGrid(json),
+              version,
+              pageTileCount);
       if (selection.pageCount() > 1) {
         cacheSelection(key, selection);
       }
@@ -100,21 +107,20 @@ final class TileSelector {
     cache.put(key, selection);
   }
 
-  private Selection selectTiles(Query query, long version, int pageTileCount) {
+  private Selection selectTiles(String datasetName, Grid grid, long version, int pageTileCount) {
     IntStream.Builder handles = IntStream.builder();
-    Dataset dataset = tiles.getDatasets().get(query.dataset());
+    Dataset dataset = tiles.getDatasets().get(datasetName);
     if (dataset != null) {
       BitSet rows = new BitSet(Segment.CAPACITY);
       for (NumberedSegment owner : dataset.segments().headMap(version, true).values()) {
         rows.clear();
-        owner.segment().selectRows(query.grid(), version, rows);
+        owner.segment().selectRows(grid, version, rows);
         for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
           handles.add(owner.getHandle(row));
         }
       }
     }
     int[] selected = handles.build().toArray();
-    return new Selection(
-        query.grid(), selected, Math.max(1, Math.ceilDiv(selected.length, pageTileCount)));
+    return new Selection(grid, selected, Math.max(1, Math.ceilDiv(selected.length, pageTileCount)));
   }
 }

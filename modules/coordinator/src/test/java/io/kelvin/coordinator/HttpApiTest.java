@@ -34,6 +34,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
@@ -49,6 +50,7 @@ class HttpApiTest {
   private final FakeNode compute = cluster.computeNodes.getLast();
   private final List<HttpApi> handlers = new ArrayList<>();
   private final Map<String, String> headers = new HashMap<>();
+  private Executor worker = cluster.loop;
   @TempDir Path directory;
 
   @BeforeEach
@@ -77,7 +79,7 @@ class HttpApiTest {
               NodeConfig.parse(properties, directory),
               cluster.coordinators.get(index),
               (CatalogState) cluster.coordinators.get(index).getEnvironment().catalog(),
-              cluster.loop));
+              task -> worker.execute(task)));
     }
     setToken(ADMIN_TOKEN);
     cluster.ingestTiles(3);
@@ -333,7 +335,8 @@ class HttpApiTest {
     cluster.await(query.finish(1, query.writeSlice(0, compute, storage), query.writeSlice(1)));
     ByteString chunk = ByteString.copyFromUtf8("chunk".repeat(1 << 17));
     cluster.computeNodes.forEach(
-        node -> node.chunkResponse.complete(ReadChunkResponse.newBuilder().setChunk(chunk).build()));
+        node ->
+            node.chunkResponse.complete(ReadChunkResponse.newBuilder().setChunk(chunk).build()));
     HttpRequest request =
         HttpRequest.of("GET", getPath(query) + "/result.zarr/sst_max/c.0.0", headers, new byte[0]);
     List<HttpResponse> unreadResponses = new ArrayList<>();
@@ -347,6 +350,28 @@ class HttpApiTest {
       response.body().close();
     }
     unreadResponses.forEach(response -> response.body().close());
+  }
+
+  @Test
+  void longQueriesAreParsedOneAtATimeOffTheEventLoop() {
+    List<Runnable> queuedTasks = new ArrayList<>();
+    worker = queuedTasks::add;
+    List<CompletableFuture<HttpResponse>> responses = new ArrayList<>();
+    for (String text : List.of("{", TestCluster.QUERY_JSON, TestCluster.QUERY_JSON)) {
+      byte[] body = (text + " ".repeat(10_000)).getBytes(StandardCharsets.UTF_8);
+      responses.add(
+          handlers.getFirst().handle(HttpRequest.of("POST", "/v1/queries", headers, body)));
+    }
+    submitQuery();
+    List<Integer> statuses = new ArrayList<>();
+    for (CompletableFuture<HttpResponse> response : responses) {
+      cluster.loop.runFor(100);
+      assertFalse(response.isDone());
+      assertEquals(1, queuedTasks.size());
+      queuedTasks.removeFirst().run();
+      statuses.add(cluster.await(response).status());
+    }
+    assertEquals(List.of(400, 202, 202), statuses);
   }
 
   /** The command is one that commit d6359ce logged: it has no language_version. */

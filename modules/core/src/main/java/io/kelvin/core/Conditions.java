@@ -10,7 +10,7 @@ final class Conditions {
   private Conditions() {}
 
   static boolean isCondition(Expression expression) {
-    return expression instanceof Expression.Operation(var operator, var operands)
+    return expression instanceof Expression.Operation(var operator, var operands, var _)
         && switch (operator) {
           case LESS, LESS_EQUAL, GREATER, GREATER_EQUAL, EQUAL, NOT_EQUAL, NOT, AND, OR, ISNAN ->
               true;
@@ -27,7 +27,7 @@ final class Conditions {
   }
 
   private static boolean hasConditionTerm(Expression expression) {
-    return expression instanceof Expression.Operation(var operator, var operands)
+    return expression instanceof Expression.Operation(var operator, var operands, var _)
         && switch (operator) {
           case BIT_AND, BIT_OR, BIT_XOR ->
               hasConditionTerm(operands.getFirst()) || hasConditionTerm(operands.getLast());

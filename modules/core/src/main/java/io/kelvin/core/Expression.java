@@ -114,8 +114,17 @@ public sealed interface Expression {
     }
   }
 
-  /** An operator applied to {@link Operator#getOperandCount()} operands. */
-  record Operation(Operator operator, List<Expression> operands) implements Expression {
+  /**
+   * An operator applied to {@link Operator#getOperandCount()} operands.
+   *
+   * @param hash computed by the constructor of two parameters, so that neither {@code hashCode} nor
+   *     a comparison of different operations traverses the tree
+   */
+  record Operation(Operator operator, List<Expression> operands, int hash) implements Expression {
+    public Operation(Operator operator, List<Expression> operands) {
+      this(operator, operands, 31 * operands.hashCode() + operator.ordinal());
+    }
+
     @Override
     public double evaluate(ToDoubleFunction<String> variables, Set<String> float32Names) {
       double[] values = new double[3];
@@ -135,13 +144,14 @@ public sealed interface Expression {
     @Override
     public boolean equals(@Nullable Object other) {
       return other instanceof Operation operation
+          && hash == operation.hash
           && operator == operation.operator
           && operands.equals(operation.operands);
     }
 
     @Override
     public int hashCode() {
-      return 31 * operands.hashCode() + operator.ordinal();
+      return hash;
     }
   }
 }

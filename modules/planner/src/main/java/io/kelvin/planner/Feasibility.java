@@ -6,7 +6,6 @@ import io.kelvin.core.Query;
 import io.kelvin.core.Strategy;
 import io.kelvin.protocol.MemoryBudget;
 import io.kelvin.protocol.proto.NodeInfo;
-import io.kelvin.protocol.proto.QuerySpec;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -18,8 +17,7 @@ public final class Feasibility {
   private Feasibility() {}
 
   /** Throws REFUSED, with the needed and available bytes and what would make the query fit. */
-  public static void check(QuerySpec spec, List<NodeInfo> liveComputeNodes, long maxResultBytes) {
-    QueryModel model = QueryModel.create(spec);
+  public static void check(QueryModel model, List<NodeInfo> liveComputeNodes, long maxResultBytes) {
     checkSize(model, liveComputeNodes, maxResultBytes);
     Query query = model.query();
     if (query.strategy() != Strategy.AUTO && !liveComputeNodes.isEmpty()) {

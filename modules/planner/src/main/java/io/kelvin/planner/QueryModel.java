@@ -33,7 +33,11 @@ public record QueryModel(
   private static final double DECODING_COST_PER_COLUMN = 4;
 
   public static QueryModel create(QuerySpec spec) {
-    Query query = QuerySpecs.parseQuery(spec);
+    return create(spec, QuerySpecs.parseQuery(spec));
+  }
+
+  /** Like {@link #create(QuerySpec)}, where {@code query} is the parsed text of {@code spec}. */
+  public static QueryModel create(QuerySpec spec, Query query) {
     DatasetStats stats = StatsMessages.getDatasetStats(spec);
     AccumulatorLayout accumulator = AccumulatorLayout.create(query, stats);
 

@@ -271,7 +271,9 @@ class PlannerTest {
 
   private static void checkFeasibility(QuerySpec spec, int nodeCount, long budgetBytes) {
     Feasibility.check(
-        spec, Collections.nCopies(nodeCount, createComputeNode(budgetBytes)), 256L << 30);
+        QueryModel.create(spec),
+        Collections.nCopies(nodeCount, createComputeNode(budgetBytes)),
+        256L << 30);
   }
 
   private static String getRefusal(QuerySpec spec, long budgetBytes) {

@@ -43,12 +43,17 @@ public final class HttpApi implements HttpHandler {
     leaderRouter = new LeaderRouter(coordinator, authenticator);
     long heapBytes = environment.options().heapBytes();
     ResponseBudget responses =
-        new ResponseBudget(heapBytes / RESPONSE_HEAP_DIVISOR,
-            new ResponseFiles(config.dataDirectory(), config.dataDirectory().toFile()::getUsableSpace, worker, heapBytes / QUEUED_WRITE_HEAP_DIVISOR));
+        new ResponseBudget(
+            heapBytes / RESPONSE_HEAP_DIVISOR,
+            new ResponseFiles(
+                config.dataDirectory(),
+                config.dataDirectory().toFile()::getUsableSpace,
+                worker,
+                heapBytes / QUEUED_WRITE_HEAP_DIVISOR));
     Forwarder forwarder =
         new Forwarder(config, coordinator, leaderRouter, authenticator, responses);
 
-    QueryRoutes.addTo(leaderRouter);
+    new QueryRoutes(worker).addTo(leaderRouter);
     SliceMapRoute.addTo(leaderRouter, worker);
     new ResultRoutes(urls, worker).addTo(leaderRouter);
     DatasetRoutes.addTo(leaderRouter, urls);

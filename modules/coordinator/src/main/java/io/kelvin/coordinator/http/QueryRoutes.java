@@ -5,17 +5,22 @@ import static io.kelvin.protocol.proto.UserRole.USER_ROLE_QUERY;
 
 import io.kelvin.coordinator.query.QueryStatus;
 import io.kelvin.coordinator.query.QueryTable;
+import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
+import io.kelvin.core.Query;
 import io.kelvin.core.QueryParser;
 import io.kelvin.protocol.QueryIds;
 import io.kelvin.protocol.proto.QueryRecord;
+import io.kelvin.transport.ByteBudget;
 import io.kelvin.transport.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
 
 /** Submitting, explaining, watching and cancelling queries. */
 final class QueryRoutes {
@@ -23,21 +28,37 @@ final class QueryRoutes {
   private static final int DEFAULT_LIMIT = 100;
   private static final int MAX_LIMIT = 2_000;
 
-  private QueryRoutes() {}
+  /** A query of up to this length is parsed on the event loop, and so never waits for long ones. */
+  private static final int MAX_INLINE_QUERY_BYTES = 8 << 10;
 
-  static void addTo(LeaderRouter router) {
-    router.addRoute("POST", PATH, USER_ROLE_QUERY, QueryRoutes::submitQuery);
+  private final Executor worker;
+
+  /**
+   * Held from the parse of a long query through its checks, so that one at a time has its
+   * expression trees in the heap and its checks in the event loop's queue.
+   */
+  private final ByteBudget parsePermits = new ByteBudget(1);
+
+  /**
+   * @param worker parses long queries, which would stall the event loop
+   */
+  QueryRoutes(Executor worker) {
+    this.worker = worker;
+  }
+
+  void addTo(LeaderRouter router) {
+    router.addRoute("POST", PATH, USER_ROLE_QUERY, this::submitQuery);
     router.addJsonRoute(PATH, QueryRoutes::listQueries);
     router.addRoute("GET", PATH + "/{id}", USER_ROLE_QUERY, QueryRoutes::getQuery);
     router.addRoute("DELETE", PATH + "/{id}", USER_ROLE_QUERY, QueryRoutes::cancelQuery);
-    router.addRoute("POST", "/v1/explain", USER_ROLE_QUERY, QueryRoutes::explainQuery);
+    router.addRoute("POST", "/v1/explain", USER_ROLE_QUERY, this::explainQuery);
   }
 
   static long getQueryId(ApiCall call) {
     return QueryIds.parse(call.request().getPathParameter("id"));
   }
 
-  private static CompletableFuture<HttpResponse> submitQuery(ApiCall call) {
+  private CompletableFuture<HttpResponse> submitQuery(ApiCall call) {
     String key = call.getIdempotencyKey();
     return call.readBody()
         .thenCompose(body -> findOrSubmitQuery(call, body, key))
@@ -58,15 +79,42 @@ final class QueryRoutes {
   }
 
   /** A known key gets its query whatever the body, even one that this release would reject. */
-  private static CompletableFuture<QueryRecord> findOrSubmitQuery(
-      ApiCall call, byte[] body, String key) {
+  private CompletableFuture<QueryRecord> findOrSubmitQuery(ApiCall call, byte[] body, String key) {
     String user = call.user().getName();
     return call.leader()
         .term()
         .getCatalog()
         .findQuery(user, key)
         .map(CompletableFuture::completedFuture)
-        .orElseGet(() -> call.leader().queries().submitQuery(QueryParser.parse(body), user, key));
+        .orElseGet(
+            () ->
+                parseAndHandleQuery(
+                    call, body, query -> call.leader().queries().submitQuery(query, user, key)));
+  }
+
+  /** Runs {@code handler} on the event loop with the query that {@code body} contains. */
+  private <T> CompletableFuture<T> parseAndHandleQuery(
+      ApiCall call, byte[] body, Function<Query, CompletableFuture<T>> handler) {
+    if (body.length <= MAX_INLINE_QUERY_BYTES) {
+      return handler.apply(QueryParser.parse(body));
+    }
+    LeaderTerm term = call.leader().term();
+    return parsePermits
+        .acquire(1)
+        .thenApplyAsync(_ -> QueryParser.parse(body), worker)
+        .handleAsync(
+            (query, failure) -> {
+              try {
+                term.checkNotEnded();
+                return failure == null
+                    ? handler.apply(query)
+                    : CompletableFuture.<T>failedFuture(failure);
+              } finally {
+                parsePermits.release(1);
+              }
+            },
+            term.getLoop())
+        .thenCompose(result -> result);
   }
 
   private static Object listQueries(ApiCall call) {
@@ -108,10 +156,14 @@ final class QueryRoutes {
             after -> HttpResponse.json(200, QueryJson.describeStatus(table.getStatus(after))));
   }
 
-  private static CompletableFuture<HttpResponse> explainQuery(ApiCall call) {
+  private CompletableFuture<HttpResponse> explainQuery(ApiCall call) {
     return call.readBody()
-        .thenApply(QueryParser::parse)
-        .thenCompose(query -> call.leader().queries().explainQuery(query, call.user().getName()))
+        .thenCompose(
+            body ->
+                parseAndHandleQuery(
+                    call,
+                    body,
+                    query -> call.leader().queries().explainQuery(query, call.user().getName())))
         .thenApply(
             json ->
                 HttpResponse.bytes(200, "application/json", json.getBytes(StandardCharsets.UTF_8)));

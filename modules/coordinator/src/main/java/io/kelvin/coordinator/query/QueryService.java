@@ -115,7 +115,7 @@ public final class QueryService {
     }
     AcceptQuery.Builder command = createAcceptance(query, user).setIdempotencyKey(idempotencyKey);
     Feasibility.check(
-        term.getCatalog().createSpec(command.build()),
+        QueryModel.create(term.getCatalog().createSpec(command.build()), query),
         getUsableNodes(),
         term.getOptions().maxResultBytes());
     CoordinateLimit.checkSize(query, term.getOptions().heapBytes());
@@ -134,7 +134,7 @@ public final class QueryService {
   public CompletableFuture<String> explainQuery(Query query, String user) {
     QuerySpec spec = term.getCatalog().createSpec(createAcceptance(query, user).build());
     Feasibility.checkSize(
-        QueryModel.create(spec), getUsableNodes(), term.getOptions().maxResultBytes());
+        QueryModel.create(spec, query), getUsableNodes(), term.getOptions().maxResultBytes());
     return requestExplanation(spec, new ArrayList<>());
   }
 
