@@ -8,3 +8,7 @@
 - **Cost.** A new catalog command, `stage_slices`; old logs replay as before. A driver still sends all slices in one message, of at most 64 MiB. That is about a million, and
   a query has at most 2,097,152 blocks, usually four to a slice.
 - **Test.** `ManySlicesTest`.
+
+## Retest
+
+An independent tester (a model): On 25a9bd1, the fix held for 31,237 slices and two kills of the leader; 180,000 slices were not tried.

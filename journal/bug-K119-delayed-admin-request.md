@@ -14,3 +14,7 @@
 - **Tests.** `HttpApiTest.delayedAdministrativeRequestsUndoNothing` and `administrativeRequestsSucceedAcrossAnElectionAfterTheirCommit`;
   `HttpServerTest.emptyBodyOfAClosedConnectionCannotBeRead`.
 - **Rerun.** `history/01` passes.
+
+## Retest
+
+An independent tester (a model): On 25a9bd1, the fix held for four paused coordinators.

@@ -8,3 +8,7 @@
 - **Cost.** None beyond that of K46.
 - **Tests.** `TileUploadTest.ticketExpiresByTheLeadersClock`, `KelvinClientTest.uploadIsRetriedAfterItsUrlIsRefused`.
 - **Rerun.** The case passes.
+
+## Retest
+
+An independent tester (a model): On 25a9bd1, the fix held for 1,000 files under clock steps and two elections.

@@ -8,4 +8,4 @@
 
 ## Retest
 
-None.
+An independent tester (a model): On 25a9bd1, the fix held for a disk without inodes and a read-only directory of drafts.

@@ -8,4 +8,4 @@
 
 ## Retest
 
-None.
+An independent tester (a model): On 25a9bd1, overwritten replicas were repaired; a truncated one is [K211](bug-K211-truncated-replica-on-full-disk.md).

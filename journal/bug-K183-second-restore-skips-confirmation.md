@@ -9,4 +9,4 @@
 
 ## Retest
 
-None.
+An independent tester (a model): On 25a9bd1, the fix held for five restores, the first on d6359ce.

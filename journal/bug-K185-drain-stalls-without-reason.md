@@ -7,4 +7,4 @@
 
 ## Retest
 
-None.
+An independent tester (a model): On 25a9bd1, the fix held for six drains, each of which ended or gave a reason.

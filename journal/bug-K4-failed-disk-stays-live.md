@@ -19,3 +19,5 @@
 ## Retest
 
 An independent tester (a model): On 665d2ec a node with a hung disk became `disk_fault` after 60 s, and its drain advanced only between timed-out inventories. On ee343f2, read and write errors under load gave no violation in a checked history.
+
+An independent tester (a model): On 25a9bd1, the fix held for read errors, write errors, and hung reads and writes.

@@ -334,6 +334,15 @@ class QueryLifecycleTest {
   }
 
   @Test
+  void resultThatEndedUnderAClockThatWasAheadGetsItsSecondCopy() {
+    cluster.loop.setWallClockOffsetMillis(3_600_000);
+    cluster.await(query.finish(1, query.writeSlice(0, compute), query.writeSlice(1)));
+    cluster.loop.setWallClockOffsetMillis(0);
+    cluster.loop.runFor(40_000);
+    assertEquals(2, query.getRecord().getSlices(0).getCopiesCount());
+  }
+
+  @Test
   void resultSurvivesTheLossOfBothOriginalNodesInTurn() {
     cluster.await(query.finish(1, query.writeSlice(0, compute, storage)));
     compute.results.clear();

@@ -110,11 +110,10 @@ public final class FileBlobStore implements BlobStore, AutoCloseable {
 
   @Override
   public Draft createTileDraft(BlobKey key, long length) {
-    long replacedBytes =
-        Stream.of(quarantine.getPath(key.id()), getShard(key).getPath(key))
-            .mapToLong(path -> path.toFile().length())
-            .sum();
-    return createDraft(length, 0, replacedBytes);
+    // A truncated file has given up space that belongs to its tile.
+    boolean replacesFile =
+        Stream.of(quarantine.getPath(key.id()), getShard(key).getPath(key)).anyMatch(Files::exists);
+    return createDraft(length, 0, replacesFile ? length : 0);
   }
 
   private Draft createDraft(long length, long reserveBytes, long replacedBytes) {

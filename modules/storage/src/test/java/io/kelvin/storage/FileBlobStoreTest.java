@@ -155,6 +155,19 @@ class FileBlobStoreTest {
   }
 
   @Test
+  void copyOfATruncatedTileIsAcceptedOnAFullDisk() throws IOException {
+    try (TestNode node = new TestNode(directory, BlobFile.HEADER_LENGTH + BYTES.length, null)) {
+      BlobKey key = add(node.store, 1);
+      Files.write(node.listFiles("tiles").getFirst(), new byte[0]);
+      try (IncomingBlob copy = new IncomingBlob(node.store, key, BYTES.length)) {
+        copy.add(0, ByteBuffer.wrap(BYTES), TestNode.computeChecksum(BYTES));
+        copy.publish(true);
+      }
+      assertEquals(Condition.INTACT, node.store.verify(key));
+    }
+  }
+
+  @Test
   void writeProbeFailsIfNoDraftCanBeCreated() throws IOException {
     try (TestNode node = new TestNode(directory)) {
       node.store.probeWritesAndListings();

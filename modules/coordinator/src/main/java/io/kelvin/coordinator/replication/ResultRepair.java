@@ -155,7 +155,9 @@ final class ResultRepair {
   }
 
   private int getRequiredCopyCount(QueryRecord query, SliceResult slice, long minAgeMillis) {
-    boolean isNew = term.getLoop().getEpochMillis() - query.getEndTimeMillis() < minAgeMillis;
+    // An end time in the future is from a wrong clock, and says nothing of the age.
+    long ageMillis = term.getLoop().getEpochMillis() - query.getEndTimeMillis();
+    boolean isNew = Math.abs(ageMillis) < minAgeMillis;
     return isNew && slice.getCopiesCount() == 1 ? 1 : MIN_REPLICA_COUNT;
   }
 
