@@ -297,6 +297,35 @@ class QueryLifecycleTest {
   }
 
   @Test
+  void queryOutlives99StalledDriversThatAdvanceBelowItsGreatestProgress() {
+    assertEquals(100, countStalledDriversUntilFailure(0.1, 0.2));
+    assertTrue(query.getRecord().getErrorMessage().contains("below the query's greatest progress"));
+  }
+
+  @Test
+  void progressThatADriverInheritsIsNoAdvance() {
+    assertEquals(10, countStalledDriversUntilFailure(0.2, 0.2));
+    assertTrue(query.getRecord().getErrorMessage().contains("without any progress"));
+  }
+
+  /** The query reaches 0.6; then each driver reports the two values and stalls. */
+  private int countStalledDriversUntilFailure(double firstProgress, double lastProgress) {
+    cluster.computeNodes.forEach(node -> node.areDriversStalled = true);
+    cluster.await(query.reportProgress(1, 0.6));
+    int driverCount = 0;
+    while (driverCount < 200 && query.getRecord().getErrorCode().isEmpty()) {
+      int epoch = ++driverCount;
+      cluster.await(query.reportProgress(epoch, firstProgress));
+      cluster.await(query.reportProgress(epoch, lastProgress));
+      cluster.loop.runUntil(
+          () -> query.getRecord().getEpoch() > epoch || !query.getRecord().getErrorCode().isEmpty(),
+          60_000);
+      cluster.loop.runFor(100);
+    }
+    return driverCount;
+  }
+
+  @Test
   void cancellationReleasesTheDriverMemoryAndSlices() {
     cluster.await(query.reserveMemory());
     cluster.await(query.reportSlices(1, query.writeSlice(0, compute, storage)));

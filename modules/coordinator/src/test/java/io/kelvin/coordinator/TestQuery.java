@@ -100,13 +100,18 @@ final class TestQuery {
   }
 
   CompletableFuture<ReportProgressResponse> reportSlices(int epoch, SliceResult... slices) {
+    return reportProgress(epoch, 0.5, slices);
+  }
+
+  CompletableFuture<ReportProgressResponse> reportProgress(
+      int epoch, double progress, SliceResult... slices) {
     return cluster.callLeader(
         LeaderMethods.REPORT_PROGRESS,
         ReportProgressRequest.newBuilder()
             .setQueryId(id)
             .setEpoch(epoch)
             .setShape(shape)
-            .setProgress(0.5)
+            .setProgress(progress)
             .addAllFinishedSlices(List.of(slices))
             .build());
   }

@@ -48,8 +48,11 @@ final class ActiveQuery {
   /** On the failure detector's clock: when the lack of any compute node began, or -1. */
   long withoutDriverSinceMillis = -1;
 
-  /** The processes whose drivers failed since the query last advanced, in order. */
+  /** The processes whose drivers failed since the query's greatest progress, in order. */
   final List<FailedDriver> failedDrivers = new ArrayList<>();
+
+  /** The size of {@link #failedDrivers} when a driver last exceeded its own previous report. */
+  int failureCountAtLastAdvance;
 
   /** On the failure detector's clock: the present driver's start. */
   long driverStartMillis;
@@ -64,6 +67,9 @@ final class ActiveQuery {
 
   boolean isCheckpointing;
   private double greatestProgress;
+
+  /** The epoch of the last report that had a plan, and hence a value for {@link #progress}. */
+  private int progressEpoch;
 
   /** Since when the nodes chosen for the driver have been unreachable, or -1 after a report. */
   long unreachableSinceMillis = -1;
@@ -131,21 +137,31 @@ final class ActiveQuery {
     }
     slices.putSlices(report.getFinishedSlicesList());
     hasFullReport |= report.getIsFullReport();
+    double previousProgress = progress;
     progress = Double.isFinite(report.getProgress()) ? Math.clamp(report.getProgress(), 0, 1) : 0;
     if (progress > greatestProgress) {
       greatestProgress = progress;
-      failedDrivers.clear();
+      clearFailedDrivers();
+    } else if (progressEpoch == epoch && progress > previousProgress) {
+      // A new driver repeats the work that was lost, so it advances below greatestProgress.
+      failureCountAtLastAdvance = failedDrivers.size();
     }
+    progressEpoch = report.hasShape() ? epoch : 0;
     waitReason = report.getWaitReason();
     strategy = report.getStrategy().isEmpty() ? strategy : report.getStrategy();
     statsJson = report.getStatsJson().isEmpty() ? statsJson : report.getStatsJson();
     planJson = report.getPlanJson().isEmpty() ? planJson : report.getPlanJson();
     if (slices.getLastSequence() != previousSequence) {
       if (report.getFinishedSlicesCount() > 0) {
-        failedDrivers.clear();
+        clearFailedDrivers();
       }
       wakeWatchers(sliceWatchers);
     }
+  }
+
+  void clearFailedDrivers() {
+    failedDrivers.clear();
+    failureCountAtLastAdvance = 0;
   }
 
   /** Returns a future for the end of the query, or with {@code includesSlices} any new slice. */

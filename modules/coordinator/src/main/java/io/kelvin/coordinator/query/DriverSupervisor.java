@@ -38,6 +38,9 @@ final class DriverSupervisor {
   static final long NO_NODE_TIMEOUT_MILLIS = 15_000;
   static final int MAX_FAILED_DRIVER_COUNT = 10;
 
+  /** Ends a query whose drivers all advance, but stall below the query's greatest progress. */
+  private static final int MAX_ADVANCING_FAILED_DRIVER_COUNT = 100;
+
   /** A driver holds these before its plan has memory. */
   private static final int MAX_SENT_SLICE_COUNT = 32;
 
@@ -197,7 +200,7 @@ final class DriverSupervisor {
             query.planQueuePosition > 0 || admission.getQueueStatus(query.getId()) != null;
         if (isQueued
             && query.lastReportMillis - query.driverStartMillis > MIN_HEALTHY_WAIT_MILLIS) {
-          query.failedDrivers.clear();
+          query.clearFailedDrivers();
         }
       }
     }
@@ -291,6 +294,7 @@ final class DriverSupervisor {
     }
     List<String> failedNodeIds =
         query.failedDrivers.stream()
+            .skip(query.failureCountAtLastAdvance)
             .filter(this::hasProcessSurvived)
             .map(FailedDriver::getNodeId)
             .toList();
@@ -298,6 +302,14 @@ final class DriverSupervisor {
       String message =
           "the query's driver failed on the live nodes %s without any progress; the last one because %s"
               .formatted(failedNodeIds, reason);
+      failureHandler.accept(query, new KelvinException(ErrorCode.INSUFFICIENT_NODES, message));
+      return;
+    }
+    if (query.failedDrivers.stream().filter(this::hasProcessSurvived).count()
+        >= MAX_ADVANCING_FAILED_DRIVER_COUNT) {
+      String message =
+          "%d drivers failed on live nodes below the query's greatest progress; the last one because %s"
+              .formatted(MAX_ADVANCING_FAILED_DRIVER_COUNT, reason);
       failureHandler.accept(query, new KelvinException(ErrorCode.INSUFFICIENT_NODES, message));
       return;
     }
