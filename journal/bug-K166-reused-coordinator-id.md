@@ -3,7 +3,7 @@
 - **Found by** an independent tester (a model), on 61d18a1.
 - **How it showed.** After two replacements, the second of which reused the first's old id, all three were `live`, and the leader's crash stopped the cluster.
 - **Cause.** An address in the configuration that a process started with overrides the log's. The check of [K118](bug-K118-new-address-for-member.md) saw only the leader's.
-- **Fix.** Each member reports its configured addresses in its status, and the change is refused if any contradicts it. A member that is down reads its file anew.
+- **Fix.** Each member reports its configured addresses in its status, and the change is refused if any contradicts it. For a member that does not respond, see [K207](bug-K207-unchecked-follower-address.md).
 - **Cost.** None.
 - **Test.** `RatisLogTest.refusesAnAddressThatAFollowersConfigurationOverrides`.
 - **Rerun.** The tester's script passes.

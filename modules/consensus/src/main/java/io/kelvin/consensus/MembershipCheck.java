@@ -15,6 +15,9 @@ import java.util.stream.Stream;
 
 /** Refuses the changes of the members that Ratis would accept, but could not carry out. */
 final class MembershipCheck {
+  /** The least timeout for a probe whose failure alone refuses the change. */
+  private static final long REQUIRED_PROBE_TIMEOUT_MILLIS = 5_000;
+
   private final RaftOptions options;
   private final Transport transport;
 
@@ -33,6 +36,7 @@ final class MembershipCheck {
     // Ratis waits only for new members. A configuration applies from when it is appended, so one
     // without a working majority can be neither committed nor undone.
     List<String> currentIds = current.stream().map(RaftMember::id).toList();
+    boolean addsMember = proposed.stream().anyMatch(member -> !currentIds.contains(member.id()));
     Set<String> failedIds = new ConcurrentSkipListSet<>();
     return CompletableFuture.allOf(
             proposed.stream()
@@ -40,7 +44,7 @@ final class MembershipCheck {
                 .map(
                     member ->
                         currentIds.contains(member.id())
-                            ? probeMember(member, proposed, failedIds)
+                            ? probeMember(member, proposed, addsMember, failedIds)
                             : probeNewMember(member, proposed))
                 .toArray(CompletableFuture[]::new))
         .thenRun(
@@ -56,13 +60,21 @@ final class MembershipCheck {
             });
   }
 
+  /** With {@code addsMember}, it must reply: it may have another address for the new id. */
   private CompletableFuture<Void> probeMember(
-      RaftMember member, List<RaftMember> proposed, Set<String> failedIds) {
-    return fetchStatus(member)
+      RaftMember member, List<RaftMember> proposed, boolean addsMember, Set<String> failedIds) {
+    return fetchStatus(member, addsMember ? REQUIRED_PROBE_TIMEOUT_MILLIS : 0)
         .handle(
             (status, failure) -> {
               if (failure == null) {
                 checkConfiguredAddresses(status, proposed);
+              } else if (addsMember) {
+                throw new KelvinException(
+                    ErrorCode.REFUSED,
+                    ("coordinator %s does not respond, so its address for the new member cannot be"
+                            + " checked. Retry when it responds, or omit it from the members; the"
+                            + " members are unchanged")
+                        .formatted(member.id()));
               }
               if (failure != null
                   || !status.getId().equals(member.id())
@@ -75,7 +87,7 @@ final class MembershipCheck {
 
   /** Fails if the process has another id or catalog. Ratis waits for one that does not reply. */
   private CompletableFuture<Void> probeNewMember(RaftMember member, List<RaftMember> proposed) {
-    return fetchStatus(member)
+    return fetchStatus(member, 0)
         .handle(
             (status, failure) -> {
               if (failure == null && !status.getId().equals(member.id())) {
@@ -98,12 +110,12 @@ final class MembershipCheck {
             });
   }
 
-  private CompletableFuture<MemberStatus> fetchStatus(RaftMember member) {
+  private CompletableFuture<MemberStatus> fetchStatus(RaftMember member, long minTimeoutMillis) {
     return transport.call(
         member.address(),
         RaftMethods.GET_STATUS,
         Empty.getDefaultInstance(),
-        4L * options.electionTimeoutMillis());
+        Math.max(minTimeoutMillis, 4L * options.electionTimeoutMillis()));
   }
 
   private static void checkConfiguredAddresses(MemberStatus status, List<RaftMember> proposed) {

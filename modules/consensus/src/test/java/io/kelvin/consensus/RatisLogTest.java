@@ -289,6 +289,21 @@ class RatisLogTest {
   }
 
   @Test
+  void refusesANewMemberWhileARemainingMemberDoesNotRespond() {
+    try (TestGroup group = new TestGroup(directory, "a", "b", "c")) {
+      group.setElectionTimeoutMillis(1000);
+      group.startAll();
+      group.stopMember("c");
+      group.setConfiguredIds("a", "b", "c", "d");
+      TestGroup.waitUntil("c is ready", group.startMember("c")::isReady);
+      group.rebindMember("d", TestGroup.SECRET);
+      group.waitForStatus(group.startMember("d").id, _ -> true);
+      group.setIsolated("c", true);
+      assertMembersRefused(group, group.getConfiguredMembers(), "coordinator c does not respond");
+    }
+  }
+
+  @Test
   void leaderThatIsRemovedUnderLoadStops() {
     try (TestGroup group = new TestGroup(directory, "a", "b", "c")) {
       group.startAll();
