@@ -32,6 +32,7 @@ import io.kelvin.transport.Method;
 import io.kelvin.transport.Transport;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -72,6 +73,10 @@ final class FakeNode {
   CatalogPosition position = CatalogPosition.getDefaultInstance();
   long freeDiskBytes = 1L << 40;
   CompletableFuture<ReadChunkResponse> chunkResponse = new CompletableFuture<>();
+
+  /** Takes precedence over {@link #chunkResponse}. */
+  final Map<Long, CompletableFuture<ReadChunkResponse>> chunkResponsesByPlanHash = new HashMap<>();
+
   long evictableDiskBytes;
   long heartbeatDelayMillis;
   boolean areDriversStalled;
@@ -125,7 +130,10 @@ final class FakeNode {
     isRunning = true;
     hasBeenLive = false;
     Transport transport = cluster.network.connect(info.getAddress(), cluster.loop);
-    transport.register(DriverMethods.READ_CHUNK, cluster.loop, _ -> chunkResponse);
+    transport.register(
+        DriverMethods.READ_CHUNK,
+        cluster.loop,
+        request -> chunkResponsesByPlanHash.getOrDefault(request.getPlanHash(), chunkResponse));
     serve(transport, BlobMethods.LIST_BLOBS, this::listBlobs);
     serve(transport, BlobMethods.DELETE_BLOBS, this::deleteBlobs);
     serve(transport, BlobMethods.COPY_BLOB, this::copyBlob);

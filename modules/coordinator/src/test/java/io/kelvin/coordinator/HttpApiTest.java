@@ -13,8 +13,10 @@ import io.kelvin.core.Json;
 import io.kelvin.protocol.LeaderMethods;
 import io.kelvin.protocol.QueryIds;
 import io.kelvin.protocol.proto.AcceptQuery;
+import io.kelvin.protocol.proto.BlobId;
 import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.ReadChunkResponse;
+import io.kelvin.protocol.proto.RecoverSliceRequest;
 import io.kelvin.protocol.proto.SliceResult;
 import io.kelvin.transport.Payload;
 import io.kelvin.transport.PayloadSource;
@@ -372,6 +374,47 @@ class HttpApiTest {
       statuses.add(cluster.await(response).status());
     }
     assertEquals(List.of(400, 202, 202), statuses);
+  }
+
+  @Test
+  void readersOfALostSliceDoNotDelayOtherResults() {
+    cluster.ingestTiles(3);
+    TestQuery lost = TestQuery.submit(cluster, "ada");
+    cluster.await(lost.finish(1, lost.writeSlice(0, compute), lost.writeSlice(1)));
+    BlobId lostPack = compute.results.iterator().next();
+    TestQuery intact = TestQuery.submit(cluster, "bo");
+    cluster.await(intact.finish(1, intact.writeSlice(0, compute), intact.writeSlice(1)));
+    ByteString chunk = ByteString.copyFromUtf8("chunk");
+    ReadChunkResponse chunkResponse = ReadChunkResponse.newBuilder().setChunk(chunk).build();
+    compute.chunkResponsesByPlanHash.put(
+        intact.shape.getPlanHash(), CompletableFuture.completedFuture(chunkResponse));
+
+    List<CompletableFuture<HttpResponse>> lostResponses = new ArrayList<>();
+    for (int index = 0; index < 200; index++) {
+      lostResponses.add(requestFirstChunk(lost));
+    }
+    cluster.loop.runFor(500);
+    cluster.callLeader(
+        LeaderMethods.RECOVER_SLICE,
+        RecoverSliceRequest.newBuilder()
+            .setBlob(lostPack)
+            .addLackingAddresses(compute.getInfo().getAddress())
+            .build());
+    CompletableFuture<HttpResponse> intactResponse = requestFirstChunk(intact);
+    cluster.loop.runUntil(intactResponse::isDone, 1_000);
+    assertEquals(200, intactResponse.join().status());
+
+    cluster.loop.runFor(70_000);
+    assertTrue(lostResponses.stream().noneMatch(CompletableFuture::isDone));
+    cluster.computeNodes.forEach(node -> node.chunkResponse.complete(chunkResponse));
+    for (CompletableFuture<HttpResponse> pending : lostResponses) {
+      assertEquals(chunk, ByteString.copyFrom(cluster.await(pending).getBodyBytes()));
+    }
+  }
+
+  private CompletableFuture<HttpResponse> requestFirstChunk(TestQuery query) {
+    String path = getPath(query) + "/result.zarr/sst_max/c.0.0";
+    return handlers.get(1).handle(HttpRequest.of("GET", path, headers, new byte[0]));
   }
 
   /** The command is one that commit d6359ce logged: it has no language_version. */

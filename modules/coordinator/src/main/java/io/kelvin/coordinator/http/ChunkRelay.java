@@ -11,10 +11,14 @@ import io.kelvin.protocol.proto.ReadChunkResponse;
 import io.kelvin.protocol.proto.SliceResult;
 import io.kelvin.result.ZeroChunk;
 import io.kelvin.transport.ByteBudget;
+import io.kelvin.transport.EventLoop;
 import io.kelvin.transport.http.HttpResponse;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Passes chunks through the leader. A Zarr reader that is redirected tries only one compute node,
@@ -30,12 +34,19 @@ final class ChunkRelay {
   /** Bounds the heap of the chunks in transit. Further requests wait. */
   private static final int MAX_PENDING_COUNT = 64;
 
+  /** Reads of lost slices wait for a recomputation, so they have permits of their own. */
+  private static final int MAX_LOST_SLICE_PENDING_COUNT = 16;
+
+  private static final long LOSS_CHECK_INTERVAL_MILLIS = 250;
+
   private final ByteBudget permits = new ByteBudget(MAX_PENDING_COUNT);
+  private final ByteBudget lostSlicePermits = new ByteBudget(MAX_LOST_SLICE_PENDING_COUNT);
 
   /** Tries each of {@code servers}, of which there is at least one, in turn. */
   CompletableFuture<HttpResponse> fetchChunk(
       LeaderServices leader,
       List<Node> servers,
+      long queryId,
       long planHash,
       SliceResult slice,
       String key,
@@ -52,11 +63,17 @@ final class ChunkRelay {
             .setKey(key)
             .build();
     long deadlineMillis = leader.term().getMillis() + REQUEST_TIMEOUT_MILLIS;
-    return permits
-        .acquire(1)
-        .thenComposeAsync(
-            _ -> readFromAny(leader, servers, request, deadlineMillis), leader.term().getLoop())
-        .whenComplete((_, _) -> permits.release(1))
+    EventLoop loop = leader.term().getLoop();
+    BooleanSupplier isSliceLost =
+        () -> leader.queries().getRecovery().isSliceLost(queryId, planHash, slice.getSlice());
+    Function<BooleanSupplier, CompletableFuture<ReadChunkResponse>> reader =
+        isAbandoned -> readFromAny(leader, servers, request, deadlineMillis, isAbandoned);
+    return runWithPermit(permits, loop, () -> readUnlessLost(loop, reader, isSliceLost))
+        .thenCompose(
+            response ->
+                response.isPresent()
+                    ? CompletableFuture.completedFuture(response.get())
+                    : runWithPermit(lostSlicePermits, loop, () -> reader.apply(() -> false)))
         .thenApply(
             response ->
                 response.hasChunk()
@@ -67,8 +84,60 @@ final class ChunkRelay {
                     : ChunkResponses.createEmptyResponse(key, zeroChunk));
   }
 
+  private static <T> CompletableFuture<T> runWithPermit(
+      ByteBudget budget, EventLoop loop, Supplier<CompletableFuture<T>> action) {
+    return budget
+        .acquire(1)
+        .thenComposeAsync(_ -> action.get(), loop)
+        .whenComplete((_, _) -> budget.release(1));
+  }
+
+  /** Completes with an empty value once the slice is lost; a later response is then discarded. */
+  private static CompletableFuture<Optional<ReadChunkResponse>> readUnlessLost(
+      EventLoop loop,
+      Function<BooleanSupplier, CompletableFuture<ReadChunkResponse>> reader,
+      BooleanSupplier isSliceLost) {
+    if (isSliceLost.getAsBoolean()) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    CompletableFuture<Optional<ReadChunkResponse>> result = new CompletableFuture<>();
+    reader
+        .apply(result::isDone)
+        .whenComplete(
+            (response, failure) -> {
+              if (failure == null) {
+                result.complete(Optional.of(response));
+              } else {
+                result.completeExceptionally(failure);
+              }
+            });
+    // The timer refers to this future, not to result, which would retain the chunk.
+    CompletableFuture<Boolean> isAbandoned = new CompletableFuture<>();
+    isAbandoned.thenRun(() -> result.complete(Optional.empty()));
+    result.whenComplete((_, _) -> isAbandoned.complete(false));
+    scheduleLossCheck(loop, isAbandoned, isSliceLost);
+    return result;
+  }
+
+  private static void scheduleLossCheck(
+      EventLoop loop, CompletableFuture<Boolean> isAbandoned, BooleanSupplier isSliceLost) {
+    loop.schedule(
+        LOSS_CHECK_INTERVAL_MILLIS,
+        () -> {
+          if (isSliceLost.getAsBoolean()) {
+            isAbandoned.complete(true);
+          } else if (!isAbandoned.isDone()) {
+            scheduleLossCheck(loop, isAbandoned, isSliceLost);
+          }
+        });
+  }
+
   private static CompletableFuture<ReadChunkResponse> readFromAny(
-      LeaderServices leader, List<Node> servers, ReadChunkRequest request, long deadlineMillis) {
+      LeaderServices leader,
+      List<Node> servers,
+      ReadChunkRequest request,
+      long deadlineMillis,
+      BooleanSupplier isAbandoned) {
     long remainingMillis = deadlineMillis - leader.term().getMillis();
     if (remainingMillis <= 0) {
       throw new KelvinException(
@@ -88,6 +157,14 @@ final class ChunkRelay {
     return isLastServer
         ? response
         : response.exceptionallyCompose(
-            _ -> readFromAny(leader, servers.subList(1, servers.size()), request, deadlineMillis));
+            failure ->
+                isAbandoned.getAsBoolean()
+                    ? CompletableFuture.failedFuture(failure)
+                    : readFromAny(
+                        leader,
+                        servers.subList(1, servers.size()),
+                        request,
+                        deadlineMillis,
+                        isAbandoned));
   }
 }

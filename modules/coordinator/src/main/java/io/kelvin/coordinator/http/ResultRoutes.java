@@ -231,6 +231,7 @@ final class ResultRoutes {
         ? relay.fetchChunk(
             call.leader(),
             downloads.chooseServers(slice),
+            record.getSpec().getQueryId(),
             record.getShape().getPlanHash(),
             slice,
             key,

@@ -172,6 +172,14 @@ public final class SliceRecovery {
     return query != null && query.isRecomputation;
   }
 
+  /** Returns whether the slice with {@code sliceIndex} of that plan awaits its recomputation. */
+  public boolean isSliceLost(long queryId, long planHash, int sliceIndex) {
+    ActiveQuery query = table.findActiveQuery(queryId);
+    return query != null
+        && query.slices.getShape().getPlanHash() == planHash
+        && query.slices.isLost(sliceIndex);
+  }
+
   /** Records the end of a recomputation, and returns the query's record afterwards. */
   CompletableFuture<QueryRecord> commitEnd(FinishQueryRequest request) {
     long queryId = request.getQueryId();
