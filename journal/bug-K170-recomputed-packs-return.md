@@ -10,4 +10,5 @@
 
 ## Retest
 
-None.
+An independent tester (a model) found the same bug on 25a9bd1, before the fix, as K208: with one compute node whose disk failed reads, a small query
+failed after 68 s and 948 recomputations. With the fix, both queries of that script were exact within 2 s, after one recomputation each.
