@@ -19,7 +19,9 @@ record Geolocation(SourceVariable lat, SourceVariable lon, boolean isScalar) {
   boolean isPlatformPosition() {
     return VariableCatalog.splitWords(lat.getName()).stream()
         .anyMatch(
-            word -> word.matches("(sub)?(sat|satellite)|sc|spacecraft|platform|sensor|nadir|ssp"));
+            word ->
+                word.matches(
+                    "(sub)?(sat|satellite)|sc|spacecraft|platform|sensor|nadir|ssp|subpoint"));
   }
 
   /** Returns whether {@code other} differs at most in its group, as the beams of a lidar do. */

@@ -49,6 +49,10 @@ final class GeolocationFinder {
   private static final Pattern SCALAR_DIMENSION =
       Pattern.compile("(?i)|one|.*(scalar|single|phony|fake).*|n?(dim)?_?\\d+");
 
+  /** Marks the position of a whole scene, such as GLM's {@code lat_field_of_view}. */
+  private static final Pattern SCENE_POSITION_WORD =
+      Pattern.compile("view|fov|scene|cent(er|re)|origin|extent");
+
   private final VariableCatalog catalog;
   private final List<SourceVariable> lats;
   private final List<SourceVariable> lons;
@@ -74,8 +78,16 @@ final class GeolocationFinder {
     List<SourceVariable> lonChoices =
         options.lon() == null ? lons : List.of(catalog.resolve("--lon", options.lon()));
     List<Geolocation> pairs = findPairs(latChoices, lonChoices);
-    if (options.lat() == null
-        && options.lon() == null
+    boolean hasFlag = options.lat() != null || options.lon() != null;
+    Optional<PixelSelection> selection = hasFlag ? Optional.empty() : PixelSelection.find(catalog);
+    if (selection.isPresent()) {
+      PixelSelection pixels = selection.get();
+      if (pairs.stream().anyMatch(pair -> pixels.isLocatedBy(pair, catalog))) {
+        pairs = prefer(pairs, pair -> !pair.isPlatformPosition());
+      } else if (requested.isEmpty() || pixels.hasAnyVariable(requested)) {
+        return ProjectedGrid.create(catalog, List.of(pixels.x()), List.of(pixels.y()), overrides);
+      }
+    } else if (!hasFlag
         && (pairs.stream().allMatch(Geolocation::isScalar)
             || ProjectedGrid.hasUnlocatedVariable(catalog, pairs, requested))) {
       Optional<Geolocation> computed = ProjectedGrid.find(catalog, overrides);
@@ -156,10 +168,15 @@ final class GeolocationFinder {
                     packing.offset()));
       }
     }
-    if (options.lat() == null && options.lon() == null && isRotated(chosen)) {
+    if (!hasFlag && isRotated(chosen)) {
       throw Failures.createInvalid(
           "%s and %s are the axes of a rotated-pole grid, which is not supported; give --lat and --lon with true latitudes and longitudes"
               .formatted(chosen.lat(), chosen.lon()));
+    }
+    if (!hasFlag && chosen.isPlatformPosition() && hasProjectedVariable(requested)) {
+      throw Failures.createInvalid(
+          "%s and %s are the platform's position, and the file lacks the grid mapping or the axes x and y that locate its pixels; add them, or give %s to store the readings at that position"
+              .formatted(chosen.lat(), chosen.lon(), chosen));
     }
     return chosen;
   }
@@ -169,11 +186,35 @@ final class GeolocationFinder {
     String declaredName = pair.lat().attributes().getText("standard_name");
     return declaredName.equals("grid_latitude")
         || (!declaredName.equals("latitude")
-            && pair.lat().dimensions().size() == 1
-            && !pair.lat().dimensions().equals(pair.lon().dimensions())
-            && catalog.findGridMappings().stream()
-                .map(mapping -> mapping.attributes().getText("grid_mapping_name"))
-                .anyMatch("rotated_latitude_longitude"::equals));
+            && pair.lat().dimensions().size() <= 1
+            && catalog.hasRotatedPole()
+            && (hasDistinctAxes(pair) || !hasRotatedAxisBeside(pair)));
+  }
+
+  private static boolean hasDistinctAxes(Geolocation pair) {
+    return !pair.lat().dimensions().isEmpty()
+        && !pair.lon().dimensions().isEmpty()
+        && !pair.lat().dimensions().equals(pair.lon().dimensions());
+  }
+
+  /** Pixels that were selected from a rotated grid keep its axes beside their true positions. */
+  private boolean hasRotatedAxisBeside(Geolocation pair) {
+    return catalog.getAll().stream()
+        .anyMatch(
+            variable ->
+                !variable.equals(pair.lat())
+                    && (variable.getName().matches("(?i)rlat|y")
+                        || variable.attributes().getText("standard_name").equals("grid_latitude")));
+  }
+
+  /** Returns whether one of {@code requested}, or any variable if it is empty, is on a map. */
+  private boolean hasProjectedVariable(List<SourceVariable> requested) {
+    return (requested.isEmpty()
+            || requested.stream()
+                .anyMatch(variable -> variable.attributes().contains("grid_mapping")))
+        && (catalog.findGridMappings().stream().anyMatch(GridMapping::isProjected)
+            || catalog.getAll().stream()
+                .anyMatch(variable -> ProjectedGrid.hasStandardName(variable, "x")));
   }
 
   /**
@@ -244,6 +285,10 @@ final class GeolocationFinder {
             .filter(other -> !other.dimensions().equals(lat.dimensions()))
             .flatMap(other -> other.dimensions().stream())
             .toList();
+    if (!otherDimensions.isEmpty()
+        && isSingleRecord(new Geolocation(lat, lon, true), otherDimensions)) {
+      return false;
+    }
     return otherDimensions.isEmpty()
         || lat.dimensions().stream()
             .noneMatch(
@@ -261,6 +306,42 @@ final class GeolocationFinder {
                               variable ->
                                   Collections.disjoint(variable.dimensions(), otherDimensions));
                 });
+  }
+
+  /**
+   * Returns whether {@code pair}, of one element, has measurements of its own beside finer
+   * coordinates, as one 1 Hz record of an altimeter has beside its 20 Hz samples.
+   */
+  private boolean isSingleRecord(Geolocation pair, List<Dimension> otherDimensions) {
+    if (pair.isPlatformPosition()
+        || VariableCatalog.splitWords(pair.lat().getName()).stream()
+            .anyMatch(SCENE_POSITION_WORD.asMatchPredicate())) {
+      return false;
+    }
+    List<SourceVariable> measurements =
+        catalog.findAll(
+            variable ->
+                !lats.contains(variable)
+                    && !lons.contains(variable)
+                    && !TimeNames.isLikelyTime(variable)
+                    && !catalog.isBounds(variable));
+    List<SourceVariable> listing =
+        measurements.stream().filter(variable -> listsCoordinate(variable, pair.lat())).toList();
+    List<Dimension> dimensions = pair.lat().dimensions();
+    boolean isListedAlone =
+        !listing.isEmpty()
+            && listing.stream()
+                .flatMap(variable -> variable.dimensions().stream())
+                .noneMatch(
+                    dimension -> dimension.length() != 1 && otherDimensions.contains(dimension));
+    boolean hasRecordDimension =
+        !dimensions.isEmpty()
+            && otherDimensions.containsAll(dimensions)
+            && dimensions.stream()
+                .noneMatch(dimension -> SCALAR_DIMENSION.matcher(dimension.name()).matches());
+    return (isListedAlone || hasRecordDimension)
+        && (hasRecordDimension ? measurements : listing)
+            .stream().anyMatch(variable -> variable.dimensions().equals(dimensions));
   }
 
   private static boolean haveMatchingNames(SourceVariable lat, SourceVariable lon) {

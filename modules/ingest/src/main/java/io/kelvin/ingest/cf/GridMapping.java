@@ -43,6 +43,16 @@ record GridMapping(String path, Attributes attributes) {
       Pattern.compile(
           "(?i)(?:(?:\\+init=|urn:ogc:def:crs:)?epsg:(?:[\\d.]*:)?)?(\\d{4,6})(?: \\+no_defs)?");
 
+  private static final Pattern POLE_ROTATION =
+      Pattern.compile("(?i)proj=ob_tran|pole[ _]rotation|rotated_(pole|lat)");
+
+  private static final Pattern GEOGRAPHIC_DEFINITION =
+      Pattern.compile("(?i)^GEO[DG]\\w*\\s*\\[|proj=(longlat|latlong|lonlat|latlon)\\b");
+
+  private static final Pattern OTHER_PRIME_MERIDIAN =
+      Pattern.compile(
+          "(?i)PRIMEM\\s*\\[\\s*\"[^\"]*\"\\s*,\\s*-?[0.]*[1-9]|\\+pm=(?!greenwich|-?[0.]+(\\s|$))");
+
   /** Returns whether the attributes describe a coordinate system. */
   boolean hasDefinition() {
     return attributes.contains("grid_mapping_name") || !findDefinitionNames().isEmpty();
@@ -53,6 +63,37 @@ record GridMapping(String path, Attributes attributes) {
     if (getProperties().getMethodName().equals("latitude_longitude")
         && getProperties().findPrimeMeridian().orElse(0.0) != 0) {
       throw CrsFailures.createUnsupported("the non-zero longitude_of_prime_meridian of " + path);
+    }
+    for (String name : findDefinitionNames()) {
+      String text = getDefinitionText(name);
+      if (GEOGRAPHIC_DEFINITION.matcher(text).find() && OTHER_PRIME_MERIDIAN.matcher(text).find()) {
+        throw CrsFailures.createUnsupported(
+            "the non-zero prime meridian in attribute " + name + " of " + path);
+      }
+    }
+  }
+
+  /** Returns whether the method name, a parameter or any definition states a rotated pole. */
+  boolean isRotatedPole() {
+    return getProperties().getMethodName().startsWith("rotated_")
+        || (getProperties().getMethodName().isEmpty()
+            && (attributes.contains("grid_north_pole_latitude")
+                || attributes.contains("grid_south_pole_latitude")))
+        || DEFINITION_NAMES.stream()
+            .flatMap(List::stream)
+            .anyMatch(name -> POLE_ROTATION.matcher(getDefinitionText(name)).find());
+  }
+
+  /** Returns whether the axes are other than true latitude and longitude, supported or not. */
+  boolean isProjected() {
+    List<String> names = findDefinitionNames();
+    if (isRotatedPole() || !getProperties().getMethodName().isEmpty() || names.isEmpty()) {
+      return isRotatedPole() || !getProperties().getMethodName().matches("(latitude_longitude)?");
+    }
+    try {
+      return parseDefinition(names.getFirst()).method() != ProjectionMethod.GEOGRAPHIC;
+    } catch (KelvinException _) {
+      return !GEOGRAPHIC_DEFINITION.matcher(getDefinitionText(names.getFirst())).find();
     }
   }
 

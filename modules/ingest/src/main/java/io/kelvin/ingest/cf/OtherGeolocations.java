@@ -11,8 +11,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /**
  * The coordinate pairs that locate other readings than the chosen pair, and the variables that
@@ -23,6 +23,10 @@ final class OtherGeolocations {
   private static final Pattern ANNOTATION_QUALIFIER =
       Pattern.compile(
           "err.*|unc.*|std.*|sigma|precision|corr.*|parallax|pc|raw|orig.*|min|max|mean|centroid|offset|(sub)?(sun|solar)|moon|lunar");
+
+  /** A word such as lat2 or lonpm. Group 1 is its qualifier. */
+  private static final Pattern SUFFIXED_COORDINATE =
+      Pattern.compile("(?>latitude|lat|longitude|long|lon)(\\d.*|\\p{L}.+)");
 
   private final VariableCatalog catalog;
   private final List<Geolocation> pairs;
@@ -87,7 +91,12 @@ final class OtherGeolocations {
     if (ownsGroup(other) && (groupAdvantage > 0 || isBesideOther)) {
       return true;
     } else if (listsChosen) {
-      return false;
+      // xarray lists the position of a single record on each of its finer samples too.
+      return space.dimensions().isEmpty()
+          && !space.bind(other.lat()).getExtraDimensions().isEmpty()
+          && variable.dimensions().containsAll(other.lat().dimensions());
+    } else if (other.lat().dimensions().isEmpty() && hasExtraDimensions(other)) {
+      return listsOther;
     } else if (hasExtraDimensions(other)) {
       return groupAdvantage >= 0 && variable.dimensions().containsAll(other.lat().dimensions());
     }
@@ -103,24 +112,24 @@ final class OtherGeolocations {
     return !group.equals(chosenGroup)
         && (other.hasPlainNames()
             || other.hasSameNames(chosen)
-            || (!isNested
-                && (!chosen.hasPlainNames() || isNamedAfterGroup(other) || areSeparateSwaths(other))
-                && hasSameShape(other))
-            || (group.startsWith(chosenGroup)
-                && isNamedAfterGroup(other)
-                && hasSameShape(other)
-                && areSeparateSwaths(other)));
+            || (hasSameShape(other)
+                && ((!isNested && (!chosen.hasPlainNames() || isNamedAfterGroup(other)))
+                    || areSeparateSwaths(other))));
   }
 
-  /** Returns whether the groups of {@code other} and of the chosen pair both have measurements. */
+  /** Returns whether {@code other} and the chosen pair each are the nearer one to a measurement. */
   private boolean areSeparateSwaths(Geolocation other) {
     return !isAnnotation(other)
-        && Stream.of(chosen, other)
-            .allMatch(
-                pair ->
-                    hasMeasurement(
-                        pair,
-                        variable -> variable.getGroupPath().equals(pair.lat().getGroupPath())));
+        && hasMeasurement(chosen, variable -> isNearer(variable, chosen, other))
+        && hasMeasurement(other, variable -> isNearer(variable, other, chosen));
+  }
+
+  /** A pair in a parent group is nearer than one in a sibling group, as in CF's search. */
+  private static boolean isNearer(SourceVariable variable, Geolocation pair, Geolocation other) {
+    int groupAdvantage =
+        variable.countSharedGroups(pair.lat()) - variable.countSharedGroups(other.lat());
+    return groupAdvantage > 0
+        || (groupAdvantage == 0 && variable.getGroupPath().startsWith(pair.lat().getGroupPath()));
   }
 
   private boolean isAnnotation(Geolocation other) {
@@ -167,7 +176,7 @@ final class OtherGeolocations {
     boolean isImage = space.dimensions().size() > 1;
     // An image of one row or pixel has dimensions of length 1, which are no part of the space.
     List<Dimension> imageDimensions = chosen.lat().dimensions();
-    return (isImage || imageDimensions.size() > 1)
+    return (isImage || imageDimensions.size() > 1 || isPixelSelection(other))
         && series.timeRank() == 1
         && other.lat().dimensions().equals(other.lon().dimensions())
         && !space.bind(other.lat()).hasAnyAxis()
@@ -178,6 +187,13 @@ final class OtherGeolocations {
                         && (isImage || variable.dimensions().containsAll(imageDimensions)));
   }
 
+  /** Returns whether the readings are selected pixels, which {@code other} does not locate. */
+  private boolean isPixelSelection(Geolocation other) {
+    return PixelSelection.find(catalog)
+        .filter(pixels -> !pixels.isLocatedBy(other, catalog))
+        .isPresent();
+  }
+
   private boolean hasSameShape(Geolocation other) {
     return !other.isScalar()
         && !hasExtraDimensions(other)
@@ -186,10 +202,33 @@ final class OtherGeolocations {
 
   /** For example, sigma0_aft is named after lat_aft if lat_fore is chosen. */
   private boolean isNamedAfter(SourceVariable variable, Geolocation other) {
-    List<String> words = splitWords(variable.getName());
     return hasDistinctQualifiers(other)
-        && words.containsAll(getQualifiers(other, chosen))
-        && Collections.disjoint(words, getQualifiers(chosen, other));
+        && hasAllQualifiers(variable, other)
+        && getQualifiers(chosen, other).stream()
+            .noneMatch(qualifier -> hasQualifier(variable, qualifier, chosen));
+  }
+
+  private boolean hasAllQualifiers(SourceVariable variable, Geolocation other) {
+    return getQualifiers(other, chosen).stream()
+        .allMatch(qualifier -> hasQualifier(variable, qualifier, other));
+  }
+
+  /**
+   * A qualifier that {@code pair} appends without a separator may end any word, as in sm2_error. A
+   * separate number may end the name.
+   */
+  private static boolean hasQualifier(SourceVariable variable, String qualifier, Geolocation pair) {
+    List<String> words = splitWords(variable.getName());
+    Predicate<String> hasSuffix =
+        word ->
+            word.endsWith(qualifier)
+                && Character.isLetter(word.charAt(word.length() - qualifier.length() - 1));
+    if (words.contains(qualifier)) {
+      return true;
+    } else if (!splitWords(pair.lat().getName()).contains(qualifier)) {
+      return words.stream().anyMatch(hasSuffix);
+    }
+    return qualifier.matches("\\d+") && !words.isEmpty() && hasSuffix.test(words.getLast());
   }
 
   /** Beside a pair without a qualifier, latitude_pm needs a measurement such as sm_pm. */
@@ -198,15 +237,24 @@ final class OtherGeolocations {
     return !qualifiers.isEmpty()
         && (!getQualifiers(chosen, other).isEmpty()
             || (!isAnnotation(other)
-                && hasMeasurement(
-                    other, variable -> splitWords(variable.getName()).containsAll(qualifiers))));
+                && hasMeasurement(other, variable -> hasAllQualifiers(variable, other))));
   }
 
   /** Returns the words in both names of {@code pair} that the latitude of {@code other} lacks. */
   private static List<String> getQualifiers(Geolocation pair, Geolocation other) {
-    List<String> words = new ArrayList<>(splitWords(pair.lat().getName()));
-    words.retainAll(splitWords(pair.lon().getName()));
-    words.removeAll(splitWords(other.lat().getName()));
+    List<String> words = splitCoordinateName(pair.lat());
+    words.retainAll(splitCoordinateName(pair.lon()));
+    words.removeAll(splitCoordinateName(other.lat()));
+    return words;
+  }
+
+  /** Returns the words of the name, with 2 in place of lat2. */
+  private static List<String> splitCoordinateName(SourceVariable coordinate) {
+    List<String> words = new ArrayList<>();
+    for (String word : splitWords(coordinate.getName())) {
+      Matcher matcher = SUFFIXED_COORDINATE.matcher(word);
+      words.add(matcher.matches() ? matcher.group(1) : word);
+    }
     return words;
   }
 }

@@ -11,11 +11,11 @@ import io.kelvin.ingest.source.Failures;
 import io.kelvin.ingest.source.NumericArray;
 import io.kelvin.ingest.source.Overrides;
 import io.kelvin.ingest.source.SourceVariable;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Computes latitude and longitude for a file that has only x, y and a grid mapping. */
@@ -50,12 +50,29 @@ final class ProjectedGrid {
 
   /** Returns computed coordinates, if the file's variables name a grid mapping. */
   static Optional<Geolocation> find(VariableCatalog catalog, Overrides overrides) {
-    List<GridMapping> mappings = catalog.findGridMappings();
     List<SourceVariable> xs = findAxes(catalog, "x");
     List<SourceVariable> ys = findAxes(catalog, "y");
-    if (mappings.isEmpty() || xs.isEmpty() || ys.isEmpty()) {
+    if (catalog.findGridMappings().isEmpty() || xs.isEmpty() || ys.isEmpty()) {
       return Optional.empty();
     }
+    if (xs.size() == 1
+        && ys.size() == 1
+        && xs.getFirst().dimensions().equals(ys.getFirst().dimensions())
+        && catalog.findGridMappings().stream().anyMatch(GridMapping::isProjected)) {
+      throw Failures.createInvalid(
+          "projection coordinates %s and %s have no distinct dimensions, so they define no grid; add latitude and longitude variables"
+              .formatted(xs.getFirst(), ys.getFirst()));
+    }
+    return Optional.of(create(catalog, xs, ys, overrides));
+  }
+
+  /** Returns coordinates computed from the candidates {@code xs} and {@code ys}, one of each. */
+  static Geolocation create(
+      VariableCatalog catalog,
+      List<SourceVariable> xs,
+      List<SourceVariable> ys,
+      Overrides overrides) {
+    List<GridMapping> mappings = catalog.findGridMappings();
     if (mappings.size() > 1 || xs.size() > 1 || ys.size() > 1) {
       throw Failures.createInvalid(
           "the projected grid is ambiguous: the file has the mappings %s and the axes %s and %s; write one grid per file"
@@ -68,12 +85,7 @@ final class ProjectedGrid {
     Optional<MapProjection> projection = MapProjection.createIfProjected(reference.system());
     if (projection.isEmpty()) {
       List.of(x, y).forEach(ProjectedGrid::checkDegrees);
-      return Optional.of(new Geolocation(y, x, isScalar));
-    }
-    if (x.dimensions().equals(y.dimensions())) {
-      throw Failures.createInvalid(
-          "projection coordinates %s and %s have no distinct dimensions, so they define no grid; add latitude and longitude variables"
-              .formatted(x, y));
+      return new Geolocation(y, x, isScalar);
     }
     ProjectedGrid grid =
         new ProjectedGrid(
@@ -85,11 +97,10 @@ final class ProjectedGrid {
             overrides);
     String suffix = " from " + x.getName() + " and " + y.getName();
     String group = x.getGroupPath();
-    return Optional.of(
-        new Geolocation(
-            grid.createVariable(group + "latitude" + suffix, true),
-            grid.createVariable(group + "longitude" + suffix, false),
-            isScalar));
+    return new Geolocation(
+        grid.createVariable(group + "latitude" + suffix, true),
+        grid.createVariable(group + "longitude" + suffix, false),
+        isScalar);
   }
 
   /**
@@ -140,7 +151,7 @@ final class ProjectedGrid {
    */
   private void checkOriginalAzimuth(double[] xs) {
     Packing packing = xReader.packings().getFirst();
-    if (packing.scale() < 0 || xs.length == 0 || xs[xs.length - 1] < xs[0]) {
+    if (packing.scale() < 0 || xs.length == 0 || (!isPointwise() && xs[xs.length - 1] < xs[0])) {
       return;
     }
     throw Failures.createInvalid(
@@ -163,36 +174,52 @@ final class ProjectedGrid {
 
   /** Finds the candidates for the axis {@code name}, which is x or y. */
   private static List<SourceVariable> findAxes(VariableCatalog catalog, String name) {
-    Predicate<SourceVariable> hasStandardName =
-        variable ->
-            variable.attributes().getText("standard_name").matches("projection_" + name + "_\\w+");
-    Predicate<SourceVariable> isCoordinateVariable =
-        variable -> variable.dimensions().getFirst().name().equals(variable.getName());
-    Predicate<SourceVariable> hasAxisName =
-        variable ->
-            variable.getName().equalsIgnoreCase(name)
-                || variable.attributes().getText("axis").equalsIgnoreCase(name);
-    Predicate<SourceVariable> isAxis = hasStandardName.or(hasAxisName.and(isCoordinateVariable));
     List<SourceVariable> axes =
         catalog.findAll(
             variable ->
                 variable.dimensions().size() == 1
                     && !catalog.isBounds(variable)
-                    && isAxis.test(variable));
+                    && (hasStandardName(variable, name)
+                        || (hasAxisName(variable, name) && isCoordinateVariable(variable))));
     return VariableCatalog.prefer(
-        VariableCatalog.prefer(axes, hasStandardName), isCoordinateVariable);
+        VariableCatalog.prefer(axes, variable -> hasStandardName(variable, name)),
+        ProjectedGrid::isCoordinateVariable);
+  }
+
+  static boolean hasStandardName(SourceVariable variable, String axisName) {
+    return variable
+        .attributes()
+        .getText("standard_name")
+        .matches("projection_" + axisName + "_\\w+");
+  }
+
+  static boolean hasAxisName(SourceVariable variable, String axisName) {
+    return variable.getName().equalsIgnoreCase(axisName)
+        || variable.attributes().getText("axis").equalsIgnoreCase(axisName);
+  }
+
+  static boolean isCoordinateVariable(SourceVariable variable) {
+    return variable.dimensions().size() == 1
+        && variable.dimensions().getFirst().name().equals(variable.getName());
+  }
+
+  private boolean isPointwise() {
+    return xReader.variable().dimensions().equals(yReader.variable().dimensions());
   }
 
   private SourceVariable createVariable(String path, boolean isLat) {
-    List<Dimension> dimensions =
-        List.of(
-            yReader.variable().dimensions().getFirst(), xReader.variable().dimensions().getFirst());
+    List<Dimension> dimensions = new ArrayList<>(yReader.variable().dimensions());
+    if (!isPointwise()) {
+      dimensions.addAll(xReader.variable().dimensions());
+    }
     ArrayStorage storage =
         new ArrayStorage() {
           @Override
           public long getBufferBytes() {
             return NumericArray.countElements(
-                Double.BYTES, dimensions.get(0).length(), dimensions.get(1).length());
+                Double.BYTES,
+                NumericArray.countElements(
+                    dimensions.stream().mapToLong(Dimension::length).toArray()));
           }
 
           @Override
@@ -217,11 +244,12 @@ final class ProjectedGrid {
       checkOriginalAzimuth(xs);
     }
     double eastwardFactor = isMeteosatAzimuth ? -xFactor : xFactor;
+    boolean isPointwise = isPointwise();
     double[] other = new double[target.length];
     projection.locatePixels(
         xs.length,
         (_, column) -> xs[column] * eastwardFactor,
-        (row, _) -> ys[row] * yFactor,
+        (row, column) -> ys[isPointwise ? column : row] * yFactor,
         isLat ? other : target,
         isLat ? target : other);
     pendingValues = other;

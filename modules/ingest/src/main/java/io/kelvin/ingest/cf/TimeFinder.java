@@ -4,6 +4,7 @@ import static io.kelvin.ingest.cf.VariableCatalog.getLowerCaseName;
 import static io.kelvin.ingest.cf.VariableCatalog.prefer;
 import static io.kelvin.ingest.cf.VariableCatalog.preferHighest;
 
+import io.kelvin.core.KelvinException;
 import io.kelvin.ingest.source.Container;
 import io.kelvin.ingest.source.Dimension;
 import io.kelvin.ingest.source.Failures;
@@ -61,6 +62,12 @@ final class TimeFinder {
     if (space.isEmpty()) {
       return new TimeRule("none, as there are no readings", List.of(), _ -> Double.NaN);
     }
+    TimeRule rule = detectRule();
+    checkSeriesOfSinglePosition(rule);
+    return rule;
+  }
+
+  private TimeRule detectRule() {
     List<SourceVariable> absolute = findFitting(TimeUnits::isAbsolute);
     if (absolute.stream().noneMatch(TimeFinder::isNamedTime)) {
       Optional<TimeRule> rule =
@@ -78,7 +85,6 @@ final class TimeFinder {
           .orElseGet(this::createFromMetadata);
     }
     SourceVariable chosen = choose(absolute);
-    checkSeriesOfSinglePosition(chosen, absolute);
     TimeRule rule =
         isForecastReference(chosen)
             ? createValidTime(chosen, absolute)
@@ -99,18 +105,30 @@ final class TimeFinder {
   }
 
   /**
-   * Throws if the only position has a time of its own and no variable along {@code series}. It may
-   * be one detection beside housekeeping data, or a station with its date of deployment.
+   * Throws if the only position has a time of its own and no variable along the series of {@code
+   * rule}. It may be one detection beside housekeeping data, or a station with its date of
+   * deployment.
    */
-  private void checkSeriesOfSinglePosition(SourceVariable series, List<SourceVariable> absolute) {
+  private void checkSeriesOfSinglePosition(TimeRule rule) {
     Geolocation pair = space.geolocation();
-    if (!space.dimensions().isEmpty() || series.getElementCount() <= 1) {
+    SourceVariable series =
+        rule.inputs().stream()
+            .filter(input -> input.getElementCount() > 1)
+            .findFirst()
+            .orElse(null);
+    if (!space.dimensions().isEmpty() || series == null) {
       return;
     }
+    // The first input, if it is not the series, is the reference time of its offsets.
     List<SourceVariable> ownTimes =
-        absolute.stream()
-            .filter(time -> time.getElementCount() == 1 && pair.sharesDimension(time))
-            .toList();
+        createCatalogWithText()
+            .findAll(
+                time ->
+                    time.getElementCount() == 1
+                        && pair.sharesDimension(time)
+                        && !time.equals(rule.inputs().getFirst())
+                        && isCandidate(time)
+                        && statesTime(time));
     if (!ownTimes.isEmpty()
         && catalog.getAll().stream()
             .noneMatch(
@@ -120,6 +138,23 @@ final class TimeFinder {
       throw Failures.createInvalid(
           "the time is ambiguous; give --time %s if the file has one reading, or --time %s if it has a series at one position"
               .formatted(ownTimes.getFirst(), series));
+    }
+  }
+
+  /** Returns whether {@code variable} holds a time in any form, even one that needs a flag. */
+  private boolean statesTime(SourceVariable variable) {
+    if (TimeNames.isLikelyTime(variable) || getLowerCaseName(variable).equals("date")) {
+      return true;
+    } else if (!TextTimes.isText(variable)) {
+      return TimeUnits.isAbsolute(variable)
+          || isTimeOfDay(variable)
+          || (getLowerCaseName(variable).equals("year")
+              && CalendarFields.createRule(catalog, variable).isPresent());
+    }
+    try {
+      return !Double.isNaN(decoder.apply(variable)[0]);
+    } catch (KelvinException _) {
+      return VariableCatalog.splitWords(variable.getName()).contains("time");
     }
   }
 

@@ -127,6 +127,12 @@ final class VariableCatalog {
         mapping -> !mapping.attributes().getText("grid_mapping_name").equals("latitude_longitude"));
   }
 
+  /** Returns whether a grid mapping or the file's own attributes state a rotated pole. */
+  boolean hasRotatedPole() {
+    return findGridMappings().stream().anyMatch(GridMapping::isRotatedPole)
+        || new GridMapping("/", container.groupAttributes().getFirst().get()).isRotatedPole();
+  }
+
   /** Returns whether {@code variable} holds the cell boundaries of a coordinate. */
   boolean isBounds(SourceVariable variable) {
     String name = getLowerCaseName(variable);

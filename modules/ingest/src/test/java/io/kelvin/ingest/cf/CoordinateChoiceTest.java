@@ -113,7 +113,11 @@ class CoordinateChoiceTest {
     "/Ascending/, /Descending/, _d, second_d",
     "/day/, /night/, _nav, second",
     "/, /PM/, _pm, second",
-    "/, /, _pm, second_pm"
+    "/, /, _pm, second_pm",
+    "/, /, 2, second2",
+    "/, /, 2, second2_error",
+    "/, /, _2, second2",
+    "/, /night/, _nav, second"
   })
   void skipsMeasurementOfSecondPairBesidePlainOne(
       String firstGroup, String secondGroup, String suffix, String name) {
@@ -127,6 +131,178 @@ class CoordinateChoiceTest {
             .add(secondGroup + name, "n=2");
     assertEquals(List.of("first"), getVariableNames(file.read()));
     assertEquals(50, decode(file.read("--variables", name), "lat")[0]);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "/A/geo/, /A/data/, /D/geo/, /D/data/",
+    "/A/geo/, /A/, /D/geo/, /D/",
+    "/A/, /A/data/, /D/, /D/data/",
+    "/, /data/, /D/geo/, /D/data/"
+  })
+  void skipsMeasurementNearerToSecondPair(
+      String firstPairGroup, String firstGroup, String secondPairGroup, String secondGroup) {
+    MemoryFile file =
+        MemoryFile.createWithStartTime()
+            .add(firstPairGroup + "latitude", "n=2", 10, 10)
+            .add(firstPairGroup + "longitude", "n=2")
+            .add(firstGroup + "first", "n=2")
+            .add(secondPairGroup + "lat_nav", "n=2", 50, 50)
+            .add(secondPairGroup + "lon_nav", "n=2")
+            .add(secondGroup + "second", "n=2");
+    assertEquals(List.of("first"), getVariableNames(file.read()));
+    assertEquals(50, decode(file.read("--variables", "second"), "lat")[0]);
+  }
+
+  @Test
+  void keepsVariableWhoseNumberOnlyEndsWithQualifier() {
+    MemoryFile file =
+        MemoryFile.createPoints(2).add("/lat2", "n=2").add("/lon2", "n=2").add("/band12", "n=2");
+    assertTrue(getVariableNames(file.read()).contains("band12"));
+  }
+
+  /** Returns a geostationary series with the centre of its image and the satellite's position. */
+  private static MemoryFile createPixelSeries(String rows, String subpointDimensions) {
+    return createGeostationary("crs", rows)
+        .add("/t", "t=3")
+        .set("units", "s since 2020-01-01")
+        .add("/x_image", "", 0)
+        .set("standard_name", "projection_x_coordinate")
+        .set("units", "rad")
+        .add("/satellite_subpoint_lat", subpointDimensions, 0, 0, 0)
+        .add("/satellite_subpoint_lon", subpointDimensions, 0, 0, 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'', '', '', 0",
+    "y=2, '', y=2, 0 2",
+    "'', x=2, x=2, 0 1",
+    "site=1, site=1, site=1, 0",
+    "site=2, site=2, site=2, 0 3"
+  })
+  void locatesSelectedPixelsByTheirProjection(
+      String rows, String columns, String pixels, String gridIndices) {
+    TileData grid =
+        createGeostationary("crs").add("/x", "x=2", 0.01, 0.02).set("units", "rad").read();
+    int[] indices = Arrays.stream(gridIndices.split(" ")).mapToInt(Integer::parseInt).toArray();
+    for (String subpointDimensions : List.of("", "t=3")) {
+      TileData tile =
+          createPixelSeries(rows, subpointDimensions)
+              .add("/x", columns, 0.01, 0.02)
+              .set("units", "rad")
+              .add("/CMI", "t=3 " + pixels)
+              .set("grid_mapping", "crs")
+              .read();
+      assertEquals(3 * indices.length, decode(tile, "CMI").length);
+      for (int reading = 0; reading < 3 * indices.length; reading++) {
+        int index = indices[reading % indices.length];
+        assertEquals(decode(grid, "lat")[index], decode(tile, "lat")[reading]);
+        assertEquals(decode(grid, "lon")[index], decode(tile, "lon")[reading]);
+        assertEquals(reading, decode(tile, "CMI")[reading]);
+      }
+    }
+  }
+
+  @Test
+  void prefersStatedPositionOfSelectedPixel() {
+    MemoryFile file =
+        createPixelSeries("", "t=3")
+            .add("/x", "", 0.01)
+            .set("units", "rad")
+            .add("/lat", "", 35)
+            .add("/lon", "", 4)
+            .add("/CMI", "t=3");
+    assertArrayEquals(new double[] {35, 35, 35}, decode(file.read(), "lat"));
+    assertArrayEquals(new double[] {0, 1, 2}, decode(file.read(), "CMI"));
+  }
+
+  @Test
+  void refusesSatellitePositionForPixelWithoutAxis() {
+    MemoryFile file = createPixelSeries("", "t=3").add("/CMI", "t=3").set("grid_mapping", "crs");
+    assertRefused(file::read, "--lat /satellite_subpoint_lat");
+    assertEquals(3, decode(file.read("--lat", "satellite_subpoint_lat"), "CMI").length);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"time=1, true", "time=1, false", "'', true"})
+  void doesNotRepeatSingleRecordAtItsSamples(String record, boolean isListed) {
+    String samples = record + " sample=4";
+    MemoryFile file =
+        new MemoryFile()
+            .add("/time", record)
+            .set("units", "s since 2020-01-01")
+            .add("/time_20hz", samples)
+            .set("units", "s since 2020-01-01")
+            .set("standard_name", "time")
+            .set("coordinates", isListed ? "lat lat_20hz lon lon_20hz" : "")
+            .add("/lat", record, 10)
+            .add("/lon", record)
+            .add("/lat_20hz", samples)
+            .add("/lon_20hz", samples)
+            .add("/swh", record, 7)
+            .set("coordinates", isListed ? "lon lat" : "")
+            .add("/swh_20hz", samples)
+            .set("coordinates", isListed ? "lon_20hz lat_20hz" : "");
+    assertEquals(List.of("swh"), getVariableNames(file.read()));
+    assertArrayEquals(new double[] {10}, decode(file.read(), "lat"));
+    assertArrayEquals(new double[] {7}, decode(file.read("--variables", "swh"), "swh"));
+    assertArrayEquals(
+        new double[] {0, 1, 2, 3}, decode(file.read("--variables", "swh_20hz"), "lat"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "crs_wkt | GEOGCRS[\"a\",DERIVINGCONVERSION[\"b\",METHOD[\"Pole rotation (GRIB convention)\"]]]",
+        "proj4 | +proj=ob_tran +o_proj=longlat +lon_0=18 +o_lat_p=39.25",
+        "grid_mapping_name | Rotated_Latitude_Longitude",
+        "grid_north_pole_latitude | 39.25"
+      })
+  void refusesRotatedAxesInAnyNotation(String attribute, String text) {
+    for (List<String> axes :
+        List.of(List.of("lat=2", "lon=2"), List.of("", "lon=2"), List.of("", ""))) {
+      MemoryFile file =
+          MemoryFile.createWithStartTime()
+              .add("/pole", "")
+              .set(attribute, text)
+              .add("/value", String.join(" ", axes))
+              .set("grid_mapping", "pole")
+              .add("/lat", axes.getFirst())
+              .add("/lon", axes.getLast());
+      assertRefused(file::read, "rotated-pole", "--lat");
+    }
+  }
+
+  @Test
+  void readsTruePositionOfPixelFromRotatedPoleGrid() {
+    MemoryFile file =
+        MemoryFile.createWithStartTime()
+            .add("/pole", "")
+            .set("grid_mapping_name", "rotated_latitude_longitude")
+            .add("/rlat", "", 1)
+            .set("axis", "Y")
+            .add("/rlon", "", 1)
+            .set("axis", "X")
+            .add("/lat", "", 52)
+            .add("/lon", "", 20);
+    assertArrayEquals(new double[] {52}, decode(file.read(), "lat"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "crs_wkt | GEOGCS[\"a\",PRIMEM[\"b\",%s]] | 2.337 | 0.0",
+        "proj4 | +proj=longlat +pm=%s +no_defs | paris | greenwich"
+      })
+  void refusesPrimeMeridianOfDefinition(
+      String attribute, String template, String paris, String greenwich) {
+    MemoryFile file = MemoryFile.createPoints(2).add("/crs", "");
+    assertRefused(file.set(attribute, template.formatted(paris))::read, "prime meridian");
+    assertEquals(
+        2, decode(file.set(attribute, template.formatted(greenwich)).read(), "lon").length);
   }
 
   @Test
@@ -192,6 +368,17 @@ class CoordinateChoiceTest {
             .add("/satellite_lat", "m=4")
             .add("/satellite_lon", "m=4");
     assertArrayEquals(new double[] {7}, decode(detection.read(), "power"));
+  }
+
+  @Test
+  void keepsScalarThatListsPositionOfScene() {
+    MemoryFile file =
+        createFlashes()
+            .add("/lat_field_of_view", "")
+            .add("/lon_field_of_view", "")
+            .add("/event_count", "")
+            .set("coordinates", "lat_field_of_view lon_field_of_view");
+    assertTrue(getVariableNames(file.read()).contains("event_count"));
   }
 
   @Test

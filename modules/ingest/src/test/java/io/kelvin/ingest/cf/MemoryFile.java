@@ -10,6 +10,7 @@ import io.kelvin.ingest.source.Container;
 import io.kelvin.ingest.source.Dimension;
 import io.kelvin.ingest.source.NumericArray;
 import io.kelvin.ingest.source.SourceVariable;
+import io.kelvin.ingest.source.TextArray;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -20,6 +21,7 @@ import java.util.Map;
 /** Builds the content of a NetCDF or HDF5 file in memory. */
 final class MemoryFile {
   private final List<SourceVariable> variables = new ArrayList<>();
+  private final List<Container.Unreadable> textVariables = new ArrayList<>();
   private final Map<String, Object> globalAttributes = new HashMap<>();
   private Map<String, Object> currentAttributes = globalAttributes;
 
@@ -73,6 +75,20 @@ final class MemoryFile {
     return this;
   }
 
+  /** Adds a char array that holds {@code text} once; {@code dimensions} have the length 1. */
+  MemoryFile addText(String path, String dimensions, String text) {
+    add(
+        path,
+        dimensions + " length=" + text.length(),
+        PackedType.UINT8,
+        text.chars().asDoubleStream().toArray());
+    SourceVariable characters = variables.removeLast();
+    TextArray array =
+        TextArray.create(characters.dimensions(), 1, characters.storage(), Attributes::decodeText);
+    textVariables.add(new Container.Unreadable(path, "it is text", characters.attributes(), array));
+    return this;
+  }
+
   /** Sets an attribute of the last variable, or of the file if there is none yet. */
   MemoryFile set(String name, String text) {
     currentAttributes.put(name, text);
@@ -99,7 +115,7 @@ final class MemoryFile {
   private CfTilePlan createPlan(String... flags) {
     Container container =
         new Container(
-            "memory", variables, List.of(), List.of(() -> new Attributes(globalAttributes)));
+            "memory", variables, textVariables, List.of(() -> new Attributes(globalAttributes)));
     return new CfTilePlan(container, "memory.nc", Readings.parseOptions(flags));
   }
 }

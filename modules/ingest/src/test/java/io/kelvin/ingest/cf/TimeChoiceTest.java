@@ -270,6 +270,39 @@ class TimeChoiceTest {
     assertEquals(4, decode(file.read("--time", "/time"), "temperature").length);
   }
 
+  private static MemoryFile createDetectionBesideSeries(String seriesName) {
+    return new MemoryFile()
+        .add("/lat", "n=1")
+        .add("/lon", "n=1")
+        .add("/power", "n=1", 7)
+        .add("/temperature", "time=4")
+        .add(seriesName, "time=4")
+        .set("units", "s since 2021-01-01")
+        .set("axis", "T");
+  }
+
+  @Test
+  void refusesSinglePositionWithTextOrCalendarTimeBesideSeries() {
+    for (String seriesName : List.of("/time", "/t")) {
+      for (String name : List.of("/time_utc", "/detected_at", "/year")) {
+        MemoryFile file = createDetectionBesideSeries(seriesName);
+        if (name.equals("/year")) {
+          file.add("/year", "n=1", 2020).add("/month", "n=1", 1).add("/day", "n=1", 2);
+        } else {
+          file.addText(name, "n=1", "2020-01-02T00:00:00Z");
+        }
+        assertRefused(file::read, "--time " + name + " if", "--time " + seriesName + " if");
+        assertEquals(List.of("2020-01-02T00:00:00Z"), formatTimes(file.read("--time", name)));
+      }
+    }
+  }
+
+  @Test
+  void readsSeriesOfSingleStationWithName() {
+    MemoryFile file = createDetectionBesideSeries("/time").addText("/name", "n=1", "Buoy 41");
+    assertEquals(4, decode(file.read(), "temperature").length);
+  }
+
   @Test
   void readsSeriesOfSingleStation() {
     MemoryFile file =
