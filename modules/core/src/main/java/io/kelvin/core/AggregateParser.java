@@ -18,15 +18,19 @@ final class AggregateParser {
   private final String field;
   private final Map<String, Object> object;
   private final LanguageVersion version;
+  private final ExpressionPool expressions;
 
-  private AggregateParser(String name, Object value, LanguageVersion version) {
+  private AggregateParser(
+      String name, Object value, LanguageVersion version, ExpressionPool expressions) {
+    this.expressions = expressions;
     this.version = version;
     this.name = name;
     this.field = "aggregates." + name;
     this.object = Json.asObject(value, field);
   }
 
-  static List<Aggregate> parseAll(Map<String, Object> objects, LanguageVersion version) {
+  static List<Aggregate> parseAll(
+      Map<String, Object> objects, LanguageVersion version, ExpressionPool expressions) {
     if (objects.isEmpty() || objects.size() > QueryLimits.MAX_AGGREGATE_COUNT) {
       throw createError(
           "aggregates must have 1 to %d entries, got %d",
@@ -40,7 +44,8 @@ final class AggregateParser {
     int arrayCount = 0;
     for (Map.Entry<String, Object> entry : objects.entrySet()) {
       checkName(entry.getKey());
-      AggregateParser parser = new AggregateParser(entry.getKey(), entry.getValue(), version);
+      AggregateParser parser =
+          new AggregateParser(entry.getKey(), entry.getValue(), version, expressions);
       Aggregate aggregate = parser.parse();
       for (String arrayName : aggregate.getArrayNames()) {
         checkName(arrayName);
@@ -129,7 +134,7 @@ final class AggregateParser {
     for (int index = 0; index < texts.size(); index++) {
       String valueField = field + ".values[" + index + "]";
       String text = Json.asString(texts.get(index), valueField);
-      values.add(ExpressionParser.parse(text, valueField, version));
+      values.add(expressions.parseExpression(text, valueField));
       arrayNames.add(name + "_" + (ExpressionLexer.isIdentifier(text) ? text : index));
     }
     return new Aggregate.Best(name, score, List.copyOf(values), List.copyOf(arrayNames));
@@ -178,6 +183,6 @@ final class AggregateParser {
 
   private Expression readExpression(String key) {
     String keyField = field + "." + key;
-    return ExpressionParser.parse(Json.asString(object.get(key), keyField), keyField, version);
+    return expressions.parseExpression(Json.asString(object.get(key), keyField), keyField);
   }
 }

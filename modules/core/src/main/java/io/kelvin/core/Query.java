@@ -1,5 +1,6 @@
 package io.kelvin.core;
 
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.OptionalLong;
@@ -51,6 +52,18 @@ public record Query(
     }
     names.removeAll(Expression.COORDINATE_NAMES);
     return names;
+  }
+
+  /** Returns the number of distinct operations in all expressions. */
+  public int countOperations() {
+    Set<Expression.Operation> operations = new HashSet<>();
+    if (where != null) {
+      ExpressionCost.collectOperations(where, operations);
+    }
+    for (Expression input : getInputs()) {
+      ExpressionCost.collectOperations(input, operations);
+    }
+    return operations.size();
   }
 
   /** Returns false only if the grid and the mask select no reading within the bounds. */

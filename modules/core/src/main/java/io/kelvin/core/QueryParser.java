@@ -5,7 +5,6 @@ import static io.kelvin.core.QueryFields.createError;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.EnumSet;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -80,14 +79,16 @@ public final class QueryParser {
     Object where = object.get("where");
     Object mask = object.get("mask");
     Object version = object.get("snapshot_version");
+    ExpressionPool expressions = new ExpressionPool(languageVersion);
     Query query =
         new Query(
             dataset,
             GridParser.parse(object),
             where == null
                 ? null
-                : ExpressionParser.parse(Json.asString(where, "where"), "where", languageVersion),
-            AggregateParser.parseAll(Json.getObject(object, "aggregates"), languageVersion),
+                : expressions.parseExpression(Json.asString(where, "where"), "where"),
+            AggregateParser.parseAll(
+                Json.getObject(object, "aggregates"), languageVersion, expressions),
             strategy,
             readGroupCount(object, strategy),
             readDisabledOptimizations(object, strategy),
@@ -108,15 +109,6 @@ public final class QueryParser {
         "distinct input expressions", inputs.size(), QueryLimits.MAX_COLUMN_COUNT);
     QueryFields.checkCount(
         "variables", query.getVariableNames().size(), QueryLimits.MAX_COLUMN_COUNT);
-    Set<Expression.Operation> operations = new HashSet<>();
-    if (query.where() != null) {
-      ExpressionCost.collectOperations(query.where(), operations);
-    }
-    for (Expression input : inputs) {
-      ExpressionCost.collectOperations(input, operations);
-    }
-    QueryFields.checkCount(
-        "distinct operations", operations.size(), QueryLimits.MAX_OPERATION_COUNT);
   }
 
   private static int readGroupCount(Map<String, Object> object, Strategy strategy) {

@@ -3,6 +3,7 @@ package io.kelvin.planner;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.core.Optimization;
+import io.kelvin.core.QueryLimits;
 import io.kelvin.protocol.MemoryBudget;
 import io.kelvin.protocol.proto.QuerySpec;
 import java.util.Arrays;
@@ -22,6 +23,8 @@ public final class PlanSize {
   // While the query runs.
   private static final long BYTES_PER_DRIVER = 32 << 10;
   private static final long BYTES_PER_SPEC_BYTE = 4;
+  private static final long EXPRESSION_BYTES_PER_CHARACTER = 64;
+  private static final long MAX_EXPRESSION_BYTES = 128L * QueryLimits.MAX_OPERATION_COUNT;
   private static final long BYTES_PER_PARTICIPANT = 2 << 10;
   private static final long BYTES_PER_SECTION_ROW = 56;
   private static final long BYTES_PER_RANGE = 28;
@@ -61,7 +64,11 @@ public final class PlanSize {
 
   /** Returns the part that does not depend on the tiles or the grid. */
   static long estimateFixedBytes(QuerySpec spec) {
-    return BYTES_PER_DRIVER + BYTES_PER_SPEC_BYTE * spec.getSerializedSize();
+    // The bytes are claimed before the query is parsed, so its operation count is unknown.
+    long expressionBytes =
+        Math.min(
+            MAX_EXPRESSION_BYTES, EXPRESSION_BYTES_PER_CHARACTER * spec.getQueryJson().length());
+    return BYTES_PER_DRIVER + BYTES_PER_SPEC_BYTE * spec.getSerializedSize() + expressionBytes;
   }
 
   /** Returns what a driver sets aside for cutting a later window. */

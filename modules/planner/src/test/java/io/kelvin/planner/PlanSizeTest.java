@@ -7,7 +7,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.kelvin.core.Bounds;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.proto.QuerySpec;
 import java.util.concurrent.CancellationException;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class PlanSizeTest {
@@ -51,6 +54,33 @@ class PlanSizeTest {
 
     assertEquals(ErrorCode.REFUSED, refusal.getCode());
     assertEquals(0, control.checkCount);
+  }
+
+  @Test
+  void distinctOperationsAreChargedToTheDriverAndTheExecutors() {
+    String aggregates =
+        IntStream.range(0, 64)
+            .mapToObj(
+                index ->
+                    "\"a%d\": {\"op\": \"max\", \"value\": \"%s(sst+%d)\"}"
+                        .formatted(index, "-".repeat(15), index))
+            .collect(Collectors.joining(", "));
+    String json =
+        """
+        {"dataset": "d", "bbox": [-180, -90, 180, 90], "grid": {"resolution": 30},
+         "aggregates": {%s}}
+        """
+            .formatted(aggregates);
+    QuerySpec spec = Fixtures.createGlobalSpec(30, "").toBuilder().setQueryJson(json).build();
+    Planner planner =
+        Fixtures.planQuery(
+            spec,
+            Fixtures.createSections(10, Fixtures.drawUniformBoxes()),
+            Fixtures.createCluster(2, 256 * Fixtures.MIB));
+
+    // The greatest measured heap of 1,024 operations, when parsed and when also compiled.
+    assertTrue(PlanSize.estimateFixedBytes(spec) > 122_000);
+    assertTrue(planner.getPlan().sessionBytes() > 606_000);
   }
 
   @Test

@@ -11,8 +11,11 @@ public final class SessionMemory {
   /** The commands and reports of the tasks that wait for one core. */
   private static final long CORE_BYTES = 32 << 10;
 
-  /** The text, and the trees of its expressions. */
+  /** The text, and the variable names of its expressions. */
   private static final long BYTES_PER_CHARACTER = 3;
+
+  /** A distinct operation and its leaves: in the tree, in the scan's graph and in its program. */
+  private static final long OPERATION_BYTES = 640;
 
   /** A slice's bounds and size, its last partial id, and the tasks that did not touch it. */
   private static final long SLICE_BYTES = 160;
@@ -37,6 +40,7 @@ public final class SessionMemory {
     return BASE_BYTES
         + coreCount * CORE_BYTES
         + query.json().length() * BYTES_PER_CHARACTER
+        + query.countOperations() * OPERATION_BYTES
         + (long) query.grid().getStepCount() * Long.BYTES
         + sliceCount * SLICE_BYTES
         + (query.mask() == null ? 0 : estimateMaskBytes(query.mask()));
