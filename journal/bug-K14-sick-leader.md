@@ -13,7 +13,7 @@
 
   It then ends its term at once, and drops its own Raft calls for 6 s. That needs no new safety argument, unlike Ratis's leadership
   transfer, which skips the pre-vote. Names are resolved on other threads.
-- **Limits.** Links that fail in only one direction, while heartbeats or pings pass, are not detected.
+- **Limits.** Links that fail in only one direction were not detected until [K200](bug-K200-one-way-block.md).
 - **Cost.** While half of a role is down, up to 32 pings a second from each follower, and as many from the leader for each.
 - **Tests.** `ConnectivityTest`, `ResignationTest`, `BackgroundResolversTest`, and the scenario `separate_leader_from_nodes`.
 - **Rerun.** `history/known-bugs.py K14` passes.

@@ -2,8 +2,12 @@ package io.kelvin.coordinator;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import io.kelvin.fakes.FakeNetwork;
+import io.kelvin.protocol.BlobMethods;
 import io.kelvin.protocol.proto.HeartbeatRequest;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -18,6 +22,76 @@ class ConnectivityTest {
     cutLinks(List.of("c0:1"), isStorage ? cluster.storageNodes : cluster.computeNodes);
     cluster.loop.runUntil(() -> getTermNumber() == 2, 2_200);
     cluster.catalog.getNodes().forEach(node -> assertEquals(false, node.getIsDropped()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void leaderThatARoleCannotCallResignsBeforeItDeclaresADeath(boolean isStorage) {
+    blockCalls(call -> isBlockedInbound(call, "c0:1", isStorage ? "storage" : "compute"));
+    cluster.loop.runUntil(() -> getTermNumber() == 2, 2_200);
+    cluster.loop.runFor(60_000);
+    assertEquals(2, getTermNumber());
+    cluster.catalog.getNodes().forEach(node -> assertEquals(false, node.getIsDropped()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"storage", "compute"})
+  void leaderThatCannotCallARoleResigns(String role) {
+    blockCalls(call -> call.from().equals("c0:1") && call.to().startsWith(role));
+    cluster.loop.runUntil(() -> getTermNumber() == 2, 6_500);
+    cluster.loop.runFor(60_000);
+    assertEquals(2, getTermNumber());
+  }
+
+  @Test
+  void oneWayBlocksThatNoFollowerAvoidsCauseNoElection() {
+    List<Predicate<FakeNetwork.Call>> blocks =
+        List.of(
+            call -> call.to().startsWith("compute"),
+            call -> isBlockedInbound(call, call.to(), "compute"),
+            call ->
+                isBlockedInbound(call, call.to(), call.to().equals("c0:1") ? "compute" : "storage"),
+            call ->
+                call.to().startsWith("compute")
+                    ? call.from().equals("c0:1")
+                    : !call.to().equals("c0:1") && isBlockedInbound(call, call.to(), "compute"));
+    for (Predicate<FakeNetwork.Call> block : blocks) {
+      blockCalls(_ -> false);
+      cluster.loop.runFor(10_000);
+      blockCalls(block);
+      cluster.loop.runFor(30_000);
+      assertEquals(1, getTermNumber());
+    }
+  }
+
+  @Test
+  void shortOrPartialOutboundBlocksCauseNoElection() {
+    for (int index = 0; index < 20; index++) {
+      blockCalls(call -> call.from().equals("c0:1") && call.to().startsWith("compute"));
+      cluster.loop.runFor(2_900);
+      blockCalls(_ -> false);
+      cluster.loop.runFor(2_000 + cluster.random.nextLong(1_000));
+    }
+    String address = cluster.storageNodes.getFirst().getInfo().getAddress();
+    blockCalls(call -> call.from().equals("c0:1") && call.to().equals(address));
+    cluster.loop.runFor(30_000);
+    assertEquals(1, getTermNumber());
+  }
+
+  @Test
+  void nodesThatPauseAfterAnsweringAFollowerCauseNoElection() {
+    cluster.computeNodes.forEach(node -> node.heartbeatDelayMillis = 1_000_000);
+    AtomicBoolean isPaused = new AtomicBoolean();
+    blockCalls(
+        call -> {
+          if (call.from().equals("c0:1") && call.method().equals(BlobMethods.PING_BACK)) {
+            isPaused.set(true);
+          }
+          return isPaused.get() && call.to().startsWith("compute");
+        });
+    cluster.loop.runFor(30_000);
+    assertEquals(true, isPaused.get());
+    assertEquals(1, getTermNumber());
   }
 
   @Test
@@ -62,6 +136,19 @@ class ConnectivityTest {
                   : coordinatorAddresses.contains(call.from()) && addresses.contains(call.to());
           return isCut ? -1 : 1;
         };
+  }
+
+  private void blockCalls(Predicate<FakeNetwork.Call> isBlocked) {
+    cluster.network.requestDelayMillis = call -> isBlocked.test(call) ? -1 : 1;
+  }
+
+  /** The heartbeats of all fake nodes come from one endpoint, so they are matched by content. */
+  private static boolean isBlockedInbound(FakeNetwork.Call call, String address, String role) {
+    String sender =
+        call.request() instanceof HeartbeatRequest heartbeat
+            ? heartbeat.getInfo().getAddress()
+            : call.from();
+    return call.to().equals(address) && sender.startsWith(role);
   }
 
   private long getTermNumber() {

@@ -7,6 +7,7 @@ import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.BlobMethods;
 import io.kelvin.protocol.DriverMethods;
 import io.kelvin.protocol.LeaderMethods;
+import io.kelvin.protocol.PeerProber;
 import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.BlobId;
 import io.kelvin.protocol.proto.BlobKind;
@@ -140,6 +141,8 @@ final class FakeNode {
     serve(transport, BlobMethods.STAT_BLOB, this::statBlob);
     serve(transport, BlobMethods.CONFIRM_BLOB, this::confirmBlob);
     serve(transport, BlobMethods.PING, request -> request);
+    transport.register(
+        BlobMethods.PING_BACK, cluster.loop, request -> PeerProber.pingCaller(transport, request));
     serve(transport, BlobMethods.RECORD_POSITION, this::recordPosition);
     serve(transport, DriverMethods.START_DRIVER, this::startDriver);
     serve(

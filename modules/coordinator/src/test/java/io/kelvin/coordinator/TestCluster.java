@@ -82,7 +82,17 @@ final class TestCluster {
     List<RaftMember> members =
         IntStream.range(0, 3).mapToObj(i -> new RaftMember("c" + i, "c" + i + ":1")).toList();
     raft = new FakeRaftGroup<>(loop, members, catalog);
-    raft.resignationHandler = () -> loop.execute(() -> electLeader((leaderIndex + 1) % 3));
+    raft.resignationHandler =
+        () -> {
+          // As in RatisLog, a second resignation of the same leader has no effect.
+          int resignedIndex = leaderIndex;
+          loop.execute(
+              () -> {
+                if (leaderIndex == resignedIndex) {
+                  electLeader((resignedIndex + 1) % 3);
+                }
+              });
+        };
     LeaderOptions options =
         new LeaderOptions(
             replicaCount,

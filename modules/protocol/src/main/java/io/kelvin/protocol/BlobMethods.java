@@ -12,6 +12,7 @@ import io.kelvin.protocol.proto.EchoMessage;
 import io.kelvin.protocol.proto.Empty;
 import io.kelvin.protocol.proto.ListBlobsRequest;
 import io.kelvin.protocol.proto.ListBlobsResponse;
+import io.kelvin.protocol.proto.PingBackRequest;
 import io.kelvin.protocol.proto.PutBlobRequest;
 import io.kelvin.protocol.proto.PutBlobResponse;
 import io.kelvin.protocol.proto.ReadBlobsRequest;
@@ -57,6 +58,10 @@ public final class BlobMethods {
   /** Returns the request. It is bulk, or on a slow link it would make {@link #PING} time out. */
   public static final Method<EchoMessage, EchoMessage> ECHO =
       new Method<>(107, "echo", EchoMessage.parser(), EchoMessage.parser()).asBulk();
+
+  /** Shows that calls work in both directions: the node sends a PING before it responds. */
+  public static final Method<PingBackRequest, Empty> PING_BACK =
+      new Method<>(108, "ping_back", PingBackRequest.parser(), Empty.parser());
 
   /**
    * Has a storage node fsync a position of the catalog, and returns the latest one that it has. An

@@ -1,8 +1,11 @@
 package io.kelvin.protocol;
 
+import com.google.protobuf.MessageLite;
 import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.proto.Empty;
+import io.kelvin.protocol.proto.PingBackRequest;
 import io.kelvin.transport.EventLoop;
+import io.kelvin.transport.Method;
 import io.kelvin.transport.Transport;
 import java.util.concurrent.CompletableFuture;
 
@@ -11,14 +14,38 @@ import java.util.concurrent.CompletableFuture;
  * a short timeout with retries would multiply its load, but it answers a PING at once.
  */
 public record PeerProber(Transport transport, EventLoop loop) {
+  /** Exceeds the caller's timeout, so that the caller can tell a failure from its own pause. */
+  private static final long CALLBACK_TIMEOUT_MILLIS = 3_000;
+
+  /** Serves {@link BlobMethods#PING_BACK}. */
+  public static CompletableFuture<Empty> pingCaller(Transport transport, PingBackRequest request) {
+    return transport.call(
+        request.getCallbackAddress(),
+        BlobMethods.PING,
+        Empty.getDefaultInstance(),
+        CALLBACK_TIMEOUT_MILLIS);
+  }
+
   /**
    * Sends one probe. The future completes on the event loop: true if the peer answered, and false
    * if the timeout proves nothing because this node was paused. Otherwise it fails.
    */
   public CompletableFuture<Boolean> probePeer(String address, long timeoutMillis) {
+    return sendProbe(address, BlobMethods.PING, Empty.getDefaultInstance(), timeoutMillis);
+  }
+
+  /** Like {@link #probePeer}, but also fails if the peer cannot call {@code ownAddress}. */
+  public CompletableFuture<Boolean> probeBothDirections(
+      String address, String ownAddress, long timeoutMillis) {
+    PingBackRequest request = PingBackRequest.newBuilder().setCallbackAddress(ownAddress).build();
+    return sendProbe(address, BlobMethods.PING_BACK, request, timeoutMillis);
+  }
+
+  private <Q extends MessageLite> CompletableFuture<Boolean> sendProbe(
+      String address, Method<Q, Empty> method, Q request, long timeoutMillis) {
     long startMillis = loop.getMillis();
     return transport
-        .call(address, BlobMethods.PING, Empty.getDefaultInstance(), timeoutMillis)
+        .call(address, method, request, timeoutMillis)
         .handleAsync(
             (_, failure) -> {
               if (failure != null && loop.getMillis() - startMillis <= timeoutMillis * 3 / 2) {

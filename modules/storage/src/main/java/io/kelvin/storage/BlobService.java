@@ -8,6 +8,7 @@ import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.BlobHeader;
 import io.kelvin.protocol.BlobMethods;
+import io.kelvin.protocol.PeerProber;
 import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.BlobId;
 import io.kelvin.protocol.proto.BlobKind;
@@ -72,6 +73,7 @@ public final class BlobService {
     register(BlobMethods.PING, _ -> CompletableFuture.completedFuture(empty));
     register(BlobMethods.ECHO, CompletableFuture::completedFuture);
     register(BlobMethods.ADMIT_BLOB, admission::admitBlob);
+    register(BlobMethods.PING_BACK, request -> PeerProber.pingCaller(context.transport(), request));
     register(BlobMethods.COPY_BLOB, this::copy);
     register(BlobMethods.CONFIRM_BLOB, this::confirmBlob);
     register(

@@ -7,12 +7,16 @@ import io.kelvin.coordinator.membership.Node;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.BlobMethods;
 import io.kelvin.protocol.PeerProber;
 import io.kelvin.protocol.proto.NodeAddresses;
+import io.kelvin.transport.Envelope;
 import io.kelvin.transport.Method;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -20,11 +24,16 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Resigns the leadership if this coordinator is cut off from half of the storage nodes or compute
  * nodes, and a follower is not. Nodes that are down or slow are so for both, and cause no election.
+ * A coordinator reaches a node only if each can call the other.
  */
 final class ConnectivityMonitor {
   private static final int SAMPLE_SIZE_PER_ROLE = 16;
   private static final long PING_TIMEOUT_MILLIS = 1_000;
   private static final long RETRY_DELAY_MILLIS = 1_000;
+  private static final long PING_INTERVAL_MILLIS = 1_000;
+
+  /** After this many consecutive failed pings, a node is unreachable despite its heartbeats. */
+  private static final int MAX_FAILED_PING_COUNT = 3;
 
   /** Returns those of the nodes that the receiver reaches. */
   private static final Method<NodeAddresses, NodeAddresses> PING_NODES =
@@ -33,6 +42,7 @@ final class ConnectivityMonitor {
   private final LeaderTerm.Environment environment;
   private final LeaderTerm term;
   private final Membership membership;
+  private final Map<Node, Integer> failedPingCounts = new HashMap<>();
   private long nextCheckMillis;
 
   private ConnectivityMonitor(LeaderTerm.Environment environment, LeaderServices leader) {
@@ -45,6 +55,15 @@ final class ConnectivityMonitor {
 
   /** Serves the comparisons of other leaders. */
   static void registerMethod(LeaderTerm.Environment environment) {
+    // Not on the event loop, whose delays say nothing about the network.
+    environment
+        .transport()
+        .register(
+            BlobMethods.PING,
+            request -> {
+              request.payload().close();
+              return CompletableFuture.completedFuture(Envelope.of(request.message()));
+            });
     environment
         .transport()
         .register(
@@ -60,21 +79,46 @@ final class ConnectivityMonitor {
 
   /** Monitors {@code leader} until its term ends. */
   static void startMonitor(LeaderTerm.Environment environment, LeaderServices leader) {
-    leader
-        .term()
-        .schedulePeriodic(
-            FailureDetector.TICK_MILLIS,
-            new ConnectivityMonitor(environment, leader)::checkConnectivity);
+    ConnectivityMonitor monitor = new ConnectivityMonitor(environment, leader);
+    leader.term().schedulePeriodic(FailureDetector.TICK_MILLIS, monitor::checkConnectivity);
+    leader.term().schedulePeriodic(PING_INTERVAL_MILLIS, monitor::pingSamples);
+  }
+
+  private List<List<Node>> listNodesByRole() {
+    return List.of(
+        membership.getNodes(Node::isStorage), membership.getNodes(node -> !node.isStorage()));
+  }
+
+  /** Heartbeats show only that the nodes can call this coordinator. */
+  private void pingSamples() {
+    List<Node> nodes =
+        listNodesByRole().stream()
+            .flatMap(role -> drawSample(role).stream())
+            .filter(node -> !isSilent(node))
+            .toList();
+    failedPingCounts.keySet().retainAll(nodes);
+    PeerProber prober = new PeerProber(environment.transport(), environment.loop());
+    for (Node node : nodes) {
+      prober
+          .probePeer(node.getAddress(), PING_TIMEOUT_MILLIS)
+          .whenComplete(
+              (_, failure) -> {
+                if (failure == null) {
+                  failedPingCounts.remove(node);
+                } else {
+                  failedPingCounts.merge(node, 1, Integer::sum);
+                }
+              });
+    }
   }
 
   private void checkConnectivity() {
     if (term.getMillis() < nextCheckMillis) {
       return;
     }
-    List<List<Node>> roles =
-        List.of(
-            membership.getNodes(Node::isStorage), membership.getNodes(node -> !node.isStorage()));
-    if (roles.stream().noneMatch(this::isHalfSilent)) {
+    List<List<Node>> roles = listNodesByRole();
+    RaftMember leader = environment.log().getLeader().orElse(null);
+    if (leader == null || roles.stream().noneMatch(this::isHalfCutOff)) {
       return;
     }
     nextCheckMillis = term.getMillis() + RETRY_DELAY_MILLIS;
@@ -82,15 +126,42 @@ final class ConnectivityMonitor {
     NodeAddresses.Builder addresses = NodeAddresses.newBuilder();
     samples.forEach(nodes -> nodes.forEach(node -> addresses.addAddresses(node.getAddress())));
     List<RaftMember> followers = new ArrayList<>(environment.log().getMembers());
-    environment.log().getLeader().ifPresent(followers::remove);
+    followers.remove(leader);
     for (RaftMember follower : followers) {
-      // In this order, a node that starts between the two sets of pings causes no resignation.
-      term.call(follower.address(), PING_NODES, addresses.build(), 2 * PING_TIMEOUT_MILLIS)
-          .thenCompose(
-              other ->
-                  pingNodes(environment, other, true)
-                      .thenAccept(own -> compareReach(samples, own, follower, other)));
+      compareWithFollower(samples, addresses.build(), leader, follower);
     }
+  }
+
+  /**
+   * The follower pings before and after the leader, so that a node that starts, stops or pauses
+   * meanwhile causes no resignation.
+   */
+  private void compareWithFollower(
+      List<List<Node>> samples, NodeAddresses nodes, RaftMember leader, RaftMember follower) {
+    requestPings(follower, nodes)
+        .thenCompose(
+            other ->
+                pingNodes(environment, addCallbackAddress(other, leader), true)
+                    .thenCompose(
+                        own ->
+                            own.equals(other)
+                                ? CompletableFuture.completedFuture(null)
+                                : requestPings(follower, other)
+                                    .thenAccept(
+                                        confirmed ->
+                                            compareReach(samples, own, follower, confirmed))));
+  }
+
+  private CompletableFuture<NodeAddresses> requestPings(RaftMember follower, NodeAddresses nodes) {
+    return term.call(
+        follower.address(),
+        PING_NODES,
+        addCallbackAddress(nodes, follower),
+        2 * PING_TIMEOUT_MILLIS);
+  }
+
+  private static NodeAddresses addCallbackAddress(NodeAddresses nodes, RaftMember coordinator) {
+    return nodes.toBuilder().setCallbackAddress(coordinator.address()).build();
   }
 
   private boolean isSilent(Node node) {
@@ -99,8 +170,18 @@ final class ConnectivityMonitor {
         || membership.isLate(node);
   }
 
-  private boolean isHalfSilent(List<Node> nodes) {
-    return !nodes.isEmpty() && 2 * nodes.stream().filter(this::isSilent).count() >= nodes.size();
+  private boolean isUnreachable(Node node) {
+    return failedPingCounts.getOrDefault(node, 0) >= MAX_FAILED_PING_COUNT;
+  }
+
+  private boolean isCutOff(Node node) {
+    return isSilent(node) || isUnreachable(node);
+  }
+
+  /** Only the sample is pinged, so it stands for the role once a node in it is unreachable. */
+  private boolean isHalfCutOff(List<Node> role) {
+    List<Node> nodes = role.stream().anyMatch(this::isUnreachable) ? drawSample(role) : role;
+    return !nodes.isEmpty() && 2 * nodes.stream().filter(this::isCutOff).count() >= nodes.size();
   }
 
   /** Incarnations are random, so the sample is, and is the same for every leader. */
@@ -118,7 +199,7 @@ final class ConnectivityMonitor {
       List<List<Node>> samples, NodeAddresses own, RaftMember follower, NodeAddresses other) {
     String reason = null;
     for (List<Node> nodes : samples) {
-      long ownCount = nodes.stream().filter(node -> !isSilent(node) || isListed(own, node)).count();
+      long ownCount = nodes.stream().filter(node -> !isCutOff(node) || isListed(own, node)).count();
       long otherCount = nodes.stream().filter(node -> isListed(other, node)).count();
       if (ownCount > 0 && ownCount >= 2 * otherCount) {
         return;
@@ -144,7 +225,7 @@ final class ConnectivityMonitor {
   }
 
   /**
-   * Returns the nodes that answer, on the event loop.
+   * Returns the nodes that answer and can call the callback address, on the event loop.
    *
    * @param includesUnknown whether to add those whose ping timed out while this process was paused
    */
@@ -157,7 +238,8 @@ final class ConnectivityMonitor {
                 .map(
                     address ->
                         prober
-                            .probePeer(address, PING_TIMEOUT_MILLIS)
+                            .probeBothDirections(
+                                address, nodes.getCallbackAddress(), PING_TIMEOUT_MILLIS)
                             .thenAccept(
                                 hasAnswered -> {
                                   if (hasAnswered || includesUnknown) {
