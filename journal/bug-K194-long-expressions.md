@@ -16,3 +16,4 @@
 - **Limits.** A driver that waits for its plan's memory holds the query's text without a charge. Only the leader's limit on query records bounds that.
 - **Cost.** Up to 640 KiB more per query and node, and 128 KiB per driver. The error for too many operations gives a lower bound, not their number.
 - **Tests.** `ExpressionPoolTest`, `PlanSizeTest.distinctOperationsAreChargedToTheDriverAndTheExecutors`.
+- **Rerun.** The tester's 30 queries succeed on their first drivers, and no node exits.
