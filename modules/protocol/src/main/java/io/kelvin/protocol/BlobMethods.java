@@ -61,7 +61,7 @@ public final class BlobMethods {
 
   /** Shows that calls work in both directions: the node sends a PING before it responds. */
   public static final Method<PingBackRequest, Empty> PING_BACK =
-      new Method<>(108, "ping_back", PingBackRequest.parser(), Empty.parser());
+      new Method<>(131, "ping_back", PingBackRequest.parser(), Empty.parser());
 
   /**
    * Has a storage node fsync a position of the catalog, and returns the latest one that it has. An
