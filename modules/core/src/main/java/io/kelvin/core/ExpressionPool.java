@@ -31,7 +31,7 @@ final class ExpressionPool {
       return instance;
     }
     instance = expression;
-    if (expression instanceof Expression.Operation(var operator, var operands)) {
+    if (expression instanceof Expression.Operation(var operator, var operands, var _)) {
       Expression[] sharedOperands = new Expression[operands.size()];
       for (int index = 0; index < sharedOperands.length; index++) {
         sharedOperands[index] = internExpression(operands.get(index));
