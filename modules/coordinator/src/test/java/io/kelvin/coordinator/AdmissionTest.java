@@ -102,6 +102,13 @@ class AdmissionTest {
   }
 
   @Test
+  void requestPlannedForLargerNodesIsLoweredIfOneSliceFits() {
+    reserve(createRequest(1, 0, CAPACITY + 1, 1).setFloorBytesPerNode(1_000), "a");
+    assertEquals(4, grants.get(1L).getNodesCount());
+    assertEquals(CAPACITY, grants.get(1L).getBytesPerNode());
+  }
+
+  @Test
   void requestAboveTheCapacityIsCappedIfItCanRunInPasses() {
     reserve(createRequest(1, 4, 10 * CAPACITY, 1).setMinBytesPerNode(1_000), "a");
     assertEquals(CAPACITY - CAPACITY / 8, grants.get(1L).getBytesPerNode());

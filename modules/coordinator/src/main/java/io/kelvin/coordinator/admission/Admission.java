@@ -245,7 +245,7 @@ public final class Admission {
           wholePool
               .excludeNodes(request.getExcludedNodeIdsList(), request)
               .excludeNodes(degradedNodeIds, request);
-      if (MemoryPool.getMinBytes(request) > pool.getMaxBytes(request)) {
+      if (!pool.canEverFit(request)) {
         refuseRequest(waiter, pool, replies);
         continue;
       }

@@ -120,6 +120,16 @@ final class MemoryPool {
   }
 
   /**
+   * Returns whether idle nodes have room for the request's minimum or for one slice. A plan's
+   * minimum can exceed a smaller node that joined after the planning.
+   */
+  boolean canEverFit(ReserveMemoryRequest request) {
+    long floorBytes = request.getFloorBytesPerNode();
+    long maxBytes = getMaxBytes(request);
+    return getMinBytes(request) <= maxBytes || (floorBytes > 0 && floorBytes <= maxBytes);
+  }
+
+  /**
    * Lowers a request that cannot fit beside the nodes' plans, so that it runs in more passes. It
    * must not wait for them, because they may be waiting for it, or be its own.
    */
