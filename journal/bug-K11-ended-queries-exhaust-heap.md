@@ -13,7 +13,7 @@
 - **Failed attempt.** With only the bound on responses, 1,200 clients that asked for the `/metadata` of 62 masked queries still exhausted a
   leader of 256 MiB: each waiting request held its own parsed mask.
 - **Cost.** An old ended query can lose its text, or be forgotten early. The limits are those of the leader's heap, so all coordinators need
-  the same. Slices that accepted queries add later count only against the next query.
+  the same. [K210](bug-K210-slices-of-accepted-queries.md) bounds the slices that accepted queries add later.
 - **Tests.** `QueryRecordLimitTest`, `ResponseBudgetTest`.
 - **Rerun.** Coordinators of 256 MiB survive 400 cancelled queries with masks of 40,000 vertices. They refuse the 63rd retained one, and then
   survive 1,200 connections that request `/metadata` and read nothing.

@@ -156,6 +156,9 @@ public interface Catalog {
   /** Returns an estimate of the heap that the records of active queries and of results take. */
   Map<String, Long> getOpenQueryBytesByUser();
 
+  /** Returns the number of slices in the records of active queries and retained results. */
+  long getRecordedSliceCount();
+
   Optional<QueryRecord> findQuery(long queryId);
 
   Optional<QueryRecord> findQuery(String user, String idempotencyKey);

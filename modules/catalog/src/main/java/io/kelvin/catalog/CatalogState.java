@@ -384,6 +384,11 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
   }
 
   @Override
+  public long getRecordedSliceCount() {
+    return tables.queries.getRecordedSliceCount();
+  }
+
+  @Override
   public Optional<QueryRecord> findQuery(long queryId) {
     return tables.queries.findQuery(queryId);
   }

@@ -43,6 +43,11 @@ final class QueryTable {
   private final Map<String, Long> openBytesByUser = new HashMap<>();
   private final QueryHistory completeHistory = new QueryHistory();
   private final QueryHistory summaryHistory = new QueryHistory();
+  private long recordedSliceCount;
+
+  long getRecordedSliceCount() {
+    return recordedSliceCount;
+  }
 
   Map<String, Long> getOpenBytesByUser() {
     return Map.copyOf(openBytesByUser);
@@ -171,6 +176,9 @@ final class QueryTable {
       query.getSlicesList().forEach(slice -> slices.put(slice.getSlice(), slice));
     }
     command.getSlicesList().forEach(slice -> slices.put(slice.getSlice(), slice));
+    if (command.getPlannedSliceCount() > 0) {
+      query = query.toBuilder().setPlannedSliceCount(command.getPlannedSliceCount()).build();
+    }
     return putSlices(query, command.getShape(), slices.values());
   }
 
@@ -294,6 +302,7 @@ final class QueryTable {
 
   private void addUsage(QueryRecord query) {
     if (isOpen(query)) {
+      recordedSliceCount += query.getSlicesCount();
       addOpenBytes(query, QueryHistory.estimateHeapBytes(query));
     } else {
       getHistory(query).addRecord(query);
@@ -302,6 +311,7 @@ final class QueryTable {
 
   private void subtractUsage(QueryRecord query) {
     if (isOpen(query)) {
+      recordedSliceCount -= query.getSlicesCount();
       addOpenBytes(query, -QueryHistory.estimateHeapBytes(query));
     } else {
       getHistory(query).removeRecord(query);

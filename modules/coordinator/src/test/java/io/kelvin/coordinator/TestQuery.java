@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 final class TestQuery {
   final long id;
   PlanShape shape;
+  int plannedSliceCount = 2;
   private final TestCluster cluster;
 
   TestQuery(TestCluster cluster, long id) {
@@ -71,6 +72,7 @@ final class TestQuery {
             .setEpoch(getRecord().getEpoch())
             .setBytesPerNode(bytes)
             .setMinBytesPerNode(bytes)
+            .setPlannedSliceCount(plannedSliceCount)
             .build();
     return cluster
         .callLeader(LeaderMethods.RESERVE_MEMORY, request)
@@ -112,6 +114,7 @@ final class TestQuery {
             .setEpoch(epoch)
             .setShape(shape)
             .setProgress(progress)
+            .setPlannedSliceCount(plannedSliceCount)
             .addAllFinishedSlices(List.of(slices))
             .build());
   }

@@ -265,6 +265,7 @@ final class QueryDriver implements Execution.Listener {
         .setWaitReason(execution.getWaitReason())
         .setStrategy(planner.getPlan().strategy().getWireName())
         .setShape(planner.getDecomposition().shape())
+        .setPlannedSliceCount(planner.getDecomposition().slices().size())
         .setIsFullReport(needsFullReport)
         .addAllFinishedSlices(needsFullReport ? execution.getResults() : unreportedSlices.values());
     if (needsFullReport) {

@@ -94,6 +94,7 @@ final class Roster {
   private final Map<Set<String>, Integer> linkFaultCounts = new HashMap<>();
   private final long largestSliceBytes;
   private final long totalDenseBytes;
+  private final int plannedSliceCount;
   private Plan plan;
   private int targetCount;
   private int openingCount;
@@ -115,6 +116,7 @@ final class Roster {
     plan = planner.getPlan();
     largestSliceBytes = planner.getDecomposition().getLargestSliceBytes();
     totalDenseBytes = planner.getDecomposition().getDenseBytes();
+    plannedSliceCount = planner.getDecomposition().slices().size();
     isForced = planner.getModel().query().strategy() != Strategy.AUTO;
     openRequest =
         OpenQueryRequest.newBuilder()
@@ -254,6 +256,7 @@ final class Roster {
             .setNodeCount(isForced ? 0 : plan.nodeCount())
             .setBytesPerNode(plan.getReservationBytes())
             .setMinBytesPerNode(plan.minBytes())
+            .setPlannedSliceCount(plannedSliceCount)
             .setFloorBytesPerNode(plan.getFloorBytes(largestSliceBytes))
             .setPredictedCoreSeconds(plan.prediction().coreSeconds())
             .addAllExcludedNodeIds(

@@ -1,5 +1,6 @@
 package io.kelvin.coordinator.query;
 
+import io.kelvin.coordinator.admission.Admission;
 import io.kelvin.protocol.QueryIds;
 import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.QueryPhase;
@@ -82,6 +83,13 @@ final class ActiveQuery {
 
   boolean hasEnded;
   boolean hasBeenGranted;
+
+  /** The slices for which {@link SliceBudget} has reserved heap. */
+  int reservedSliceCount;
+
+  /** Set while the query waits for that reservation. */
+  Admission.@Nullable QueueStatus sliceQueueStatus;
+
   int planQueuePosition;
   double progress;
   String waitReason = "";
@@ -104,6 +112,7 @@ final class ActiveQuery {
     lastReportMillis = reportMillis;
     driverStartMillis = reportMillis;
     hasBeenGranted = record.hasShape();
+    reservedSliceCount = record.getPlannedSliceCount();
     slices.setShape(record.getShape());
     slices.putSlices(record.getSlicesList());
     checkpointedSequence = slices.getLastSequence();
@@ -134,6 +143,9 @@ final class ActiveQuery {
     long previousSequence = slices.getLastSequence();
     if (report.hasShape()) {
       slices.setShape(report.getShape());
+    }
+    if (hasBeenGranted && report.getPlannedSliceCount() > 0) {
+      reservedSliceCount = report.getPlannedSliceCount();
     }
     slices.putSlices(report.getFinishedSlicesList());
     hasFullReport |= report.getIsFullReport();

@@ -197,7 +197,9 @@ final class DriverSupervisor {
       } else {
         query.withoutDriverSinceMillis = -1;
         boolean isQueued =
-            query.planQueuePosition > 0 || admission.getQueueStatus(query.getId()) != null;
+            query.planQueuePosition > 0
+                || query.sliceQueueStatus != null
+                || admission.getQueueStatus(query.getId()) != null;
         if (isQueued
             && query.lastReportMillis - query.driverStartMillis > MIN_HEALTHY_WAIT_MILLIS) {
           query.clearFailedDrivers();

@@ -63,6 +63,7 @@ public final class QueryService {
   private final DriverSupervisor drivers;
   private final SliceRecovery recovery;
   private final MemoryFailures memoryFailures;
+  private final SliceBudget sliceBudget;
 
   /** The user of each acceptance whose commit is in flight. */
   private final List<String> acceptingUsers = new ArrayList<>();
@@ -74,6 +75,7 @@ public final class QueryService {
     this.admission = admission;
     this.results = results;
     table = new QueryTable(term, admission);
+    sliceBudget = new SliceBudget(term, table.getActiveQueries());
     drivers =
         new DriverSupervisor(
             term, membership, admission, table.getActiveQueries(), this::failQuery);
@@ -166,6 +168,15 @@ public final class QueryService {
     ActiveQuery query = table.findActiveQuery(request.getQueryId());
     if (query == null || query.epoch != request.getEpoch() || query.isEnding) {
       return rejectDriver(request.getQueryId(), request.getEpoch());
+    }
+    if (!sliceBudget.tryReserveSlices(query, request.getPlannedSliceCount())) {
+      // The driver repeats the call as soon as it has a response without nodes.
+      CompletableFuture<ReserveMemoryResponse> response = new CompletableFuture<>();
+      term.getLoop()
+          .schedule(
+              SliceBudget.RETRY_DELAY_MILLIS,
+              () -> response.complete(ReserveMemoryResponse.getDefaultInstance()));
+      return response;
     }
     long ageMillis = term.getLoop().getEpochMillis() - query.acceptEpochMillis;
     return admission
@@ -432,6 +443,7 @@ public final class QueryService {
             .setQueryId(query.getId())
             .setEpoch(query.epoch)
             .setShape(query.slices.getShape())
+            .setPlannedSliceCount(query.reservedSliceCount)
             .addAllSlices(query.slices.getSlicesBetween(query.checkpointedSequence, sequence));
     query.isCheckpointing = true;
     // After a failure the next checkpoint has the same slices.

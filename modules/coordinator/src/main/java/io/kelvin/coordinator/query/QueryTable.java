@@ -60,6 +60,9 @@ public final class QueryTable {
       return QueryStatus.fromEndedQuery(record, query != null && query.isRecomputing());
     }
     Admission.QueueStatus queueStatus = admission.getQueueStatus(queryId);
+    if (query != null && query.sliceQueueStatus != null) {
+      queueStatus = query.sliceQueueStatus;
+    }
     if (query != null && query.planQueuePosition > 0) {
       queueStatus =
           new Admission.QueueStatus(

@@ -8,7 +8,7 @@ import java.util.Map;
 
 /** The shares of a coordinator's heap that the records of queries may take. */
 final class RecordBudget {
-  private static final int OPEN_HEAP_DIVISOR = 4;
+  static final int OPEN_HEAP_DIVISOR = 4;
   private static final int HISTORY_HEAP_DIVISOR = 8;
 
   private RecordBudget() {}
