@@ -13,7 +13,7 @@
   `_FillValue`, `missing_value` and `nodata`, and masks 0 with a fill value of -0.0 too. Shards were not tried: they would save files, but an
   absent inner chunk is the fill value as well, so they are not sparse, and every reader of the output would need that codec.
 - **Tests.** `ResultSchemaTest.explicitZerosKeepEveryValueAndUseNoFillValueOfZero`,
-  `test_gdal_reads_the_values_and_masks_only_missing_ones`.
+  `test_gdal_reads_the_values_and_masks_only_missing_ones`. `test_count_has_no_more_files_than_mean` shows the cost, and is expected to fail.
 - **Rerun.** `outputs/01` exits 0.
 
 ## Retest

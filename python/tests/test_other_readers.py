@@ -81,6 +81,12 @@ def test_gdal_reads_the_values_and_masks_only_missing_ones(
                 np.testing.assert_array_equal(raster.read(1, masked=True).astype(float).filled(np.nan), array)
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="K74: an empty chunk of a count has a file")
+def test_count_has_no_more_files_than_mean(client: kelvin.Client, cluster_directory: Path, tmp_path: Path) -> None:
+    store = write_output(cluster_directory, QUERY, tmp_path / "a.zarr")
+    assert len(list((store / "count").rglob("*"))) == len(list((store / "mean").rglob("*")))
+
+
 @pytest.mark.usefixtures("headers")
 @pytest.mark.parametrize("options", [{}, {"GDAL_HTTP_USERAGENT": "Mozilla/5.0"}])
 def test_gdal_fails_on_a_result_that_is_released_after_it_was_opened(

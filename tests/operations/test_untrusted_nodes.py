@@ -2,6 +2,8 @@ import shutil
 import subprocess
 from pathlib import Path
 
+import pytest
+
 from operations.deployment import Deployment, create_query, wait_for
 
 
@@ -25,5 +27,7 @@ def test_nodes_with_untrusted_certificates_fail_no_request(distribution: Path, t
         client = deployment.create_client()
         for strategy in ["auto", "replicated", "partitioned"]:
             assert int(client.query(create_query() | {"strategy": strategy}).readings.sum()) == 16 * 64 * 64
+        if deployment.get_node_status(deployment.get_nodes("compute")[-1]).get("state") == "live":
+            pytest.xfail("K143: a compute node with an untrusted certificate is shown as live")
     finally:
         deployment.stop_nodes(*deployment.nodes)

@@ -412,6 +412,27 @@ class HttpApiTest {
     }
   }
 
+  @Test
+  void requestsThatWaitForAChunkHoldNoBudgetForTheQueryText() {
+    cluster.ingestTiles(3);
+    TestQuery query = TestQuery.submit(cluster, "ada", QueryRecordLimitTest.MASKED_QUERY);
+    cluster.await(query.finish(1, query.writeSlice(0, compute), query.writeSlice(1)));
+    long budgetBytes = Runtime.getRuntime().maxMemory() / 128;
+    List<CompletableFuture<HttpResponse>> chunkResponses = new ArrayList<>();
+    while (chunkResponses.size()
+        <= budgetBytes / query.getRecord().getSpec().getQueryJson().length()) {
+      chunkResponses.add(requestFirstChunk(query));
+    }
+    cluster.loop.runFor(500);
+    CompletableFuture<HttpResponse> metadata =
+        handlers
+            .get(1)
+            .handle(HttpRequest.of("GET", getPath(query) + "/metadata", headers, new byte[0]));
+    cluster.loop.runUntil(metadata::isDone, 1_000);
+    assertEquals(200, metadata.join().status());
+    assertTrue(chunkResponses.stream().noneMatch(CompletableFuture::isDone));
+  }
+
   private CompletableFuture<HttpResponse> requestFirstChunk(TestQuery query) {
     String path = getPath(query) + "/result.zarr/sst_max/c.0.0";
     return handlers.get(1).handle(HttpRequest.of("GET", path, headers, new byte[0]));

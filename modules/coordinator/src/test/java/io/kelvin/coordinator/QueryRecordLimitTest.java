@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 class QueryRecordLimitTest {
   private static final int VERTEX_COUNT = 10_000;
   private static final Query SMALL_QUERY = parseQuery(TestCluster.QUERY_JSON);
-  private static final Query MASKED_QUERY = createMaskedQuery();
+  static final Query MASKED_QUERY = createMaskedQuery();
 
   private final TestCluster cluster = new TestCluster(2, 1);
 

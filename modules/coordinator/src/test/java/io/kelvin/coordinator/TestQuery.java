@@ -1,6 +1,7 @@
 package io.kelvin.coordinator;
 
 import io.kelvin.coordinator.query.QueryStatus;
+import io.kelvin.core.Query;
 import io.kelvin.core.QueryParser;
 import io.kelvin.protocol.LeaderMethods;
 import io.kelvin.protocol.MemoryBudget;
@@ -38,15 +39,16 @@ final class TestQuery {
   }
 
   static TestQuery submit(TestCluster cluster, String user) {
+    return submit(cluster, user, QueryParser.parse(TestCluster.QUERY_JSON));
+  }
+
+  static TestQuery submit(TestCluster cluster, String user, Query query) {
     QueryRecord record =
         cluster.await(
             cluster
                 .getLeader()
                 .queries()
-                .submitQuery(
-                    QueryParser.parse(TestCluster.QUERY_JSON),
-                    user,
-                    "key-" + cluster.random.nextLong()));
+                .submitQuery(query, user, "key-" + cluster.random.nextLong()));
     cluster.loop.runFor(2);
     return new TestQuery(cluster, record.getSpec().getQueryId());
   }

@@ -55,6 +55,9 @@ final class ResultRoutes {
 
   private record SchemaKey(long queryId, long planHash, int textLength) {}
 
+  /** Holds no schema, so it can wait for a lost slice outside of {@link #textBudget}. */
+  private record PendingResponse(CompletableFuture<HttpResponse> response) {}
+
   private final NodeUrls urls;
   private final Executor worker;
   private final ByteBudget textBudget = new ByteBudget(MAX_CACHED_TEXT_LENGTH);
@@ -96,12 +99,13 @@ final class ResultRoutes {
         "GET",
         "/v1/queries/{id}/result.zarr/{key...}",
         USER_ROLE_QUERY,
-        call -> serveWithinBudget(call, this::getZarrObject));
+        call ->
+            serveWithinBudget(call, this::getZarrObject).thenCompose(PendingResponse::response));
   }
 
   /** Each running request can hold a schema that has left the cache, so they wait for a budget. */
-  private CompletableFuture<HttpResponse> serveWithinBudget(
-      ApiCall call, Function<ApiCall, CompletableFuture<HttpResponse>> handler) {
+  private <T> CompletableFuture<T> serveWithinBudget(
+      ApiCall call, Function<ApiCall, CompletableFuture<T>> handler) {
     LeaderTerm term = call.leader().term();
     int textLength =
         term.getCatalog()
@@ -190,7 +194,7 @@ final class ResultRoutes {
             worker);
   }
 
-  private CompletableFuture<HttpResponse> getZarrObject(ApiCall call) {
+  private CompletableFuture<PendingResponse> getZarrObject(ApiCall call) {
     String key = call.request().getPathParameter("key");
     long queryId = QueryRoutes.getQueryId(call);
     if (CHUNK_KEY.matcher(key).matches()
@@ -203,10 +207,17 @@ final class ResultRoutes {
             schema -> {
               OptionalInt block = schema.findBlock(key);
               return block.isPresent()
-                  ? serveChunk(call, record, block.getAsInt(), key, schema.findZeroChunk(key))
+                  ? CompletableFuture.completedFuture(
+                      new PendingResponse(
+                          serveChunk(
+                              call, record, block.getAsInt(), key, schema.findZeroChunk(key))))
                   : CompletableFuture.supplyAsync(
-                      () -> getMetadataObject(schema, call.request().getPathParameter("id"), key),
-                      worker);
+                          () ->
+                              getMetadataObject(schema, call.request().getPathParameter("id"), key),
+                          worker)
+                      .thenApply(
+                          response ->
+                              new PendingResponse(CompletableFuture.completedFuture(response)));
             },
             call.leader().term().getLoop());
   }
