@@ -16,3 +16,5 @@ An independent tester (a model): On 8d12971 an accepted query survived a kill of
 
 The first fix took one interrupted warm-up for a crash loop; it now takes five. Queries therefore wait for up to four more warm-ups of a node
 that never becomes live. The script of that case passed once on real processes, and was replaced by the unit test. No tester has tried this change.
+
+An independent tester (a model): On c59ad42c, the fix held for 2, 4 and 7 starts in a row.

@@ -31,3 +31,5 @@ only then, the leader now has a storage node evict packs (`RepairProgressTest.lo
 first copies. `under_replicated_result_count` does not count the evicted ones. The tester's script passes.
 
 Another independent tester (a model): On 8d12971 the tiles of a dead node were repaired although results filled the other disks. An ingest larger than the reserved quarter still got `disk_full` while results held 21 MB of a 32 MiB limit. The eviction for uploads came after that, and has had no retest.
+
+An independent tester (a model): On c59ad42c, the fix held for 8 evicted results, which were exact after the loss of a node.

@@ -7,3 +7,7 @@
 - **Cost.** None; Kelvin's own messages are English.
 - **Test.** `test_nodes_get_untranslated_system_errors`.
 - **Rerun.** The tester's script passes.
+
+## Retest
+
+An independent tester (a model): On c59ad42c, the fix held for one full disk under `LANGUAGE=de`.

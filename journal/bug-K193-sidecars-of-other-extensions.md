@@ -7,3 +7,7 @@
 - **Cost.** One more read of four bytes for a file that has a link or copy among the inputs.
 - **Test.** `InputFilesTest.keepsLinksAndCopiesWhoseSidecarsDiffer`.
 - **Rerun.** The tester's script shows no wrong value.
+
+## Retest
+
+An independent tester (a model): On ea037afc, the fix held for 10 cases of links.

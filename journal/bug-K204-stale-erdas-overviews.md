@@ -7,3 +7,7 @@
 - **Cost.** None.
 - **Test.** `StagedOutputTest.deletesOnlyTheErdasOverviewsOfTheOutput`.
 - **Rerun.** The tester's script shows no wrong value.
+
+## Retest
+
+An independent tester (a model): On ea037afc, the fix held for 5 outputs, 3 of them with Erdas overviews.

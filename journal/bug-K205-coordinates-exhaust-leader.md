@@ -10,3 +10,7 @@
 - **Cost.** None with the default heap, where the limit of 64 MiB exceeds the coordinates of any valid query. A leader of 128 MiB refuses
   more than 524,288 coordinate values. A query that an earlier release or a leader with a larger heap accepted is not checked.
 - **Tests.** `QueryRecordLimitTest.coordinatesAreRefusedBeyondTheirShareOfTheHeap`, `test_coordinates_at_the_heap_share`.
+
+## Retest
+
+An independent tester (a model): On c59ad42c, the fix held for the refusal and 150 requests for metadata.

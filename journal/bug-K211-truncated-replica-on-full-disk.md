@@ -7,3 +7,7 @@
 - **Cost.** A node can exceed its limits by the bytes that were cut off.
 - **Test.** `FileBlobStoreTest.copyOfATruncatedTileIsAcceptedOnAFullDisk`.
 - **Rerun.** The tester's script ends with no under-replicated or quarantined tile.
+
+## Retest
+
+An independent tester (a model): On c59ad42c, the fix held for 4 truncations.

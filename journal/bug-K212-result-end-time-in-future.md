@@ -6,3 +6,7 @@
 - **Fix.** An end time more than 5 s in the future counts as old.
 - **Cost.** None.
 - **Test.** `QueryLifecycleTest.resultThatEndedUnderAClockThatWasAheadGetsItsSecondCopy`.
+
+## Retest
+
+An independent tester (a model): On c59ad42c, the fix held for 2 clock offsets.

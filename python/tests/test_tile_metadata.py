@@ -107,12 +107,16 @@ def test_auxiliary_coordinate_identifies_a_level(client: kelvin.Client, tmp_path
 
 
 @pytest.mark.filterwarnings("ignore:.*is named")
-@pytest.mark.parametrize("kind", ["numbered", "text", "repeated", "units"])
+@pytest.mark.parametrize("kind", ["per_file", "text", "repeated", "units"])
 def test_level_keeps_its_name_however_files_state_it(client: kelvin.Client, tmp_path: Path, kind: str) -> None:
     for day, levels in [(1, [500, 850, 1000]), (2, [850, 1000, 500])]:
         scale, units = (1, "millibars") if day == 1 else (100, "Pa")
         coordinates_by_kind: dict[str, dict[str, Any]] = {
-            "numbered": {"level": [1, 2, 3], "pressure": ("level", levels)},
+            "per_file": {
+                "level": np.searchsorted([0, 500, 850], levels),
+                "source": ("level", [f"{day}_{level}.tif" for level in levels]),
+                "acquired": ("level", np.datetime64(f"2026-01-0{day}", "ns") + np.array(levels, "m8[s]")),
+            },
             "text": {"label": ("level", [f"L{level}" for level in levels])},
             "repeated": {"level": np.minimum(levels, 850), "top": ("level", np.maximum(levels, 850))},
             "units": {"level": ("level", np.multiply(levels, scale), {"units": units})},
@@ -121,6 +125,22 @@ def test_level_keeps_its_name_however_files_state_it(client: kelvin.Client, tmp_
         client.ingest(f"levels_{kind}", write_file(create_grid(day, t=1) * factors, tmp_path / f"{day}.nc"))
     sums = [query_sum(client, f"levels_{kind}", f"t_{index}").item() for index in range(3)]
     assert sums == [12 * 500, 12 * 850, 12 * 1000]
+
+
+@pytest.mark.filterwarnings("ignore:.*is named")
+@pytest.mark.parametrize("first_number", [0, 1, 2])
+def test_numbered_level_must_keep_its_pressure(client: kelvin.Client, tmp_path: Path, first_number: int) -> None:
+    def write_levels(day: int, pressures: list[int], indices: list[int]) -> Path:
+        coordinates = {"level": first_number + np.arange(3), "pressure": ("level", pressures)}
+        factors = xr.DataArray(pressures, dims="level", coords=coordinates).isel(level=indices)
+        return write_file(create_grid(day, t=1) * factors, tmp_path / f"{day}.nc")
+
+    dataset = f"numbered_{first_number}"
+    client.ingest(dataset, write_levels(1, [500, 850, 1000], [0, 1, 2]))
+    client.ingest(dataset, write_levels(2, [500, 850, 1000], [0, 2]))
+    with pytest.raises(kelvin.IngestError, match="would be named t_0"):
+        client.ingest(dataset, write_levels(3, [850, 500, 1000], [0, 1, 2]))
+    assert [query_sum(client, dataset, f"t_{index}").item() for index in range(3)] == [12 * 500, 6 * 850, 12 * 1000]
 
 
 def test_files_may_share_a_land_mask(client: kelvin.Client, tmp_path: Path) -> None:

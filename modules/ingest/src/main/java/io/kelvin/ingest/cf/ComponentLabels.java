@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -30,6 +31,12 @@ final class ComponentLabels {
 
   /** A label states a coordinate in the one of these units that has its dimension. */
   private static final List<String> LABEL_UNITS = List.of("Pa", "m", "s", "Hz");
+
+  private static final Pattern INTEGER = Pattern.compile("-?\\d+");
+
+  /** Like a time, these differ from file to file for one component. */
+  private static final Pattern FILE_NAME_OR_DATE =
+      Pattern.compile("\\.\\p{Alpha}\\w{1,4}$|\\d{4}-\\d\\d-\\d\\d");
 
   private static final long MAX_TEXT_BYTES = 1 << 18;
 
@@ -69,23 +76,24 @@ final class ComponentLabels {
   }
 
   /**
-   * Prefers the first coordinate with distinct values, then all coordinates together, and last one
-   * that only numbers the indices, which is the same in files with different levels.
+   * Integers without units may only number the indices of each file, so the listed coordinates
+   * count beside them, as they do beside repeated values.
    */
   private List<String> chooseLabels(SourceVariable variable, Dimension dimension) {
-    List<List<String>> candidates =
+    List<String> own = findLabels(variable.getGroupPath(), dimension);
+    if (areDistinct(own) && !own.stream().allMatch(INTEGER.asMatchPredicate())) {
+      return own;
+    }
+    List<List<String>> coordinates =
         Stream.concat(
-                Stream.of(findLabels(variable.getGroupPath(), dimension)),
-                listAuxiliaryPaths(variable).map(path -> getLabels(path, dimension)))
-            .filter(labels -> labels.size() == 1 || Set.copyOf(labels).size() > 1)
+                Stream.of(own),
+                listAuxiliaryPaths(variable)
+                    .map(path -> getLabels(path, dimension))
+                    .filter(labels -> labels.stream().noneMatch(FILE_NAME_OR_DATE.asPredicate())))
+            .filter(labels -> labels.stream().anyMatch(label -> !label.isEmpty()))
             .distinct()
             .toList();
-    List<List<String>> coordinates =
-        VariableCatalog.prefer(candidates, labels -> !isNumbering(labels));
-    return coordinates.stream()
-        .filter(ComponentLabels::areDistinct)
-        .findFirst()
-        .orElseGet(() -> coordinates.isEmpty() ? List.of() : combineLabels(coordinates));
+    return coordinates.isEmpty() ? List.of() : combineLabels(coordinates);
   }
 
   /** Joins the values at each index, and numbers the repetitions that remain. */
@@ -103,12 +111,6 @@ final class ComponentLabels {
     return combined;
   }
 
-  private static boolean isNumbering(List<String> labels) {
-    int first = labels.getFirst().equals("1") ? 1 : 0;
-    return IntStream.range(0, labels.size())
-        .allMatch(index -> labels.get(index).equals(String.valueOf(first + index)));
-  }
-
   private static boolean areDistinct(List<String> labels) {
     return Set.copyOf(labels).size() == labels.size();
   }
@@ -123,10 +125,15 @@ final class ComponentLabels {
         : labels;
   }
 
-  /** Returns the sorted paths of the numeric and text coordinates that {@code variable} lists. */
+  /**
+   * Returns the sorted paths of the numeric and text coordinates that {@code variable} lists, but
+   * for times.
+   */
   private Stream<String> listAuxiliaryPaths(SourceVariable variable) {
     return Stream.concat(
-            catalog.getAll().stream().map(SourceVariable::path),
+            catalog.getAll().stream()
+                .filter(coordinate -> !coordinate.attributes().getText("units").contains(" since "))
+                .map(SourceVariable::path),
             container.unreadable().stream().map(Unreadable::path))
         .filter(path -> VariableCatalog.listsCoordinatePath(variable, path))
         .sorted();
@@ -175,23 +182,34 @@ final class ComponentLabels {
         BigDecimal factor =
             BigDecimal.valueOf(units.factor() / labelUnits.factor()).round(MathContext.DECIMAL32);
         return Arrays.stream(values)
-            .mapToObj(value -> formatValue(value, digitCount, factor) + " " + symbol)
+            .mapToObj(
+                value ->
+                    Double.isFinite(value)
+                        ? formatNumber(roundValue(value, digitCount).multiply(factor))
+                            + " "
+                            + symbol
+                        : "")
             .toList();
       }
     }
-    return Arrays.stream(values)
-        .mapToObj(value -> formatValue(value, digitCount, BigDecimal.ONE))
-        .toList();
+    return Arrays.stream(values).mapToObj(value -> formatValue(value, digitCount)).toList();
   }
 
-  private static String formatValue(double value, int digitCount, BigDecimal factor) {
+  private static String formatValue(double value, int digitCount) {
     if (!Double.isFinite(value)) {
       return "";
     }
-    BigDecimal number =
-        value == Math.rint(value)
-            ? BigDecimal.valueOf(value)
-            : BigDecimal.valueOf((float) value).round(new MathContext(digitCount));
-    return number.multiply(factor).stripTrailingZeros().toPlainString();
+    return formatNumber(
+        value == Math.rint(value) ? BigDecimal.valueOf(value) : roundValue(value, digitCount));
+  }
+
+  private static BigDecimal roundValue(double value, int digitCount) {
+    float single = (float) value;
+    return BigDecimal.valueOf(Float.isFinite(single) ? single : value)
+        .round(new MathContext(digitCount));
+  }
+
+  private static String formatNumber(BigDecimal number) {
+    return number.stripTrailingZeros().toPlainString();
   }
 }
