@@ -14,4 +14,4 @@
 
 ## Retest
 
-None.
+An independent tester (a model): Reviewed 6a090f4: the scenario is as strict in form, but passes with this fix's handling of readers disabled. `FaultyNodeTest` fails then.

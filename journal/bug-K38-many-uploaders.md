@@ -28,3 +28,7 @@ Each case ran once, on two storage nodes and compute nodes of 128 MiB. The host 
 | Writes, 20 MiB/s | 16 | 8 of 64 tiles of 8 MB | All failed within 297 s, with 61 files on a node | All succeeded in 251 s (with 48 MiB in flight) |
 | Syncs, 4 MiB/s | 3 | 3 of 32 tiles of 8 MB | Not run | All succeeded in 296 s, and left 117 files on a node |
 | Writes, 12 MiB/s | 1 | 14 of 96 tiles of 1 MB | With admission alone, at 8 MiB/s, the compute node exited | All succeeded in 172 s |
+
+## Retest
+
+An independent tester (a model): On c59ad42c, the fix held for 6 uploaders on slow disks and a killed relay; 200 uploaders were not tried.

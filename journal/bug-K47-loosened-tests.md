@@ -36,3 +36,7 @@
 | `tests/faults/tiles.py` drops an upload's metadata | As before: the load uploads the bare tile. Its command-line writer sends metadata |
 | `tests/known_bugs`: 8 scripts and 10 entries removed | They were expected failures of bugs recorded as fixed, so no passing assertion is lost |
 | `InputFilesTest`, `DecompositionTest`, `RaftSafetyTest`, fixtures and simulated nodes | New arguments and visibility only |
+
+## Retest
+
+An independent tester (a model): Read the test changes of 2c852c8 and found them stricter.

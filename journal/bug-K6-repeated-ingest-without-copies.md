@@ -39,3 +39,5 @@ Another independent tester (a model): On 8d12971 the rerun of an ingest failed w
   replicas are recorded and their nodes are not dead, because the retry can wait in a relay's queue. The same rerun succeeded twice, in 147 s.
 - **Cost.** A waiting client sends its tile again about every 18 s. Other HTTP clients get 503, as before.
 - **Tests.** `UnverifiedReplicaTest.relayThatTimesOutLearnsThatTheConfirmationsAdvance` and `KelvinClientTest.uploadInAnAdvancingQueueOutlastsTheRetryTimeout`.
+
+An independent tester (a model): On c59ad42c, the fix held for 6 uploaders on slow disks, a killed relay, 48 tiles with both copies corrupt, and 4 storage faults.
