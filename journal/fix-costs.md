@@ -1,20 +1,21 @@
 # What the correctness fixes cost
 
-d6359ce and 4d34641 ran alternately, three times each, in a sandbox of 32 cores (AMD EPYC) with nothing else in it. Each run started
+d6359ce and 11808c44 ran alternately, three times each, in a sandbox of 32 cores (AMD EPYC) with nothing else in it. Each run started
 3 storage nodes and 4 compute nodes of 1 GiB, ran `kelvin generate swath --tiles 1000 --size 512`, and then five rounds of the 12 workload
 queries at once through the command line, with Zarr outputs. A round's time is the mean of the last three. Results were not checked here; CI does that.
 
 | Seconds | Run 1 | Run 2 | Run 3 | Median |
 |---|---|---|---|---|
-| Ingest, d6359ce | 17.52 | 10.59 | 10.21 | 10.59 |
-| Ingest, 4d34641 | 13.73 | 10.36 | 8.53 | 10.36 |
-| Round, d6359ce | 2.63 | 1.46 | 1.44 | 1.46 |
-| Round, 4d34641 | 2.02 | 1.60 | 1.24 | 1.60 |
-| CPU time of a whole run, d6359ce | 432 | 376 | 374 | 376 |
-| CPU time of a whole run, 4d34641 | 402 | 394 | 382 | 394 |
+| Ingest, d6359ce | 8.50 | 6.64 | 6.89 | 6.89 |
+| Ingest, 11808c44 | 7.10 | 6.72 | 6.92 | 6.92 |
+| Round, d6359ce | 0.85 | 0.83 | 0.79 | 0.83 |
+| Round, 11808c44 | 1.01 | 1.02 | 1.05 | 1.02 |
+| CPU time of a whole run, d6359ce | 372 | 327 | 331 | 331 |
+| CPU time of a whole run, 11808c44 | 361 | 354 | 359 | 359 |
 
-The host was contended, and less so with each run: the sandbox's cores waited for it for 590 s in the first run and 79 s in the last. Each median
-of 4d34641 lies within the range of d6359ce, so this shows no large cost, and cannot resolve one of 10%. The dataset is a seventeenth of that
-of docs/benchmarks.md, whose figures were measured before these fixes.
+A round takes 0.19 s (23%) longer, which is outside the range of d6359ce; the share of each fix was not measured. The medians of ingest and
+CPU time lie within that range. The dataset is a seventeenth of that of docs/benchmarks.md, whose figures were measured before these fixes.
+
+An earlier comparison with 4d34641, on a contended host, gave medians of 1.46 and 1.60 s for a round, and 10.59 and 10.36 s for ingest, both within the range of d6359ce.
 
 The costs of single fixes are in their files, such as that of a [sparse count's Zarr output](bug-K74-gdal-masks-zero.md).
