@@ -17,3 +17,7 @@
 - **Cost.** Up to 640 KiB more per query and node, and 128 KiB per driver. The error for too many operations gives a lower bound, not their number.
 - **Tests.** `ExpressionPoolTest`, `PlanSizeTest.distinctOperationsAreChargedToTheDriverAndTheExecutors`.
 - **Rerun.** The tester's 30 queries succeed on their first drivers, and no node exits.
+
+## Retest
+
+An independent tester (a model): On 1bbe9eb6, 30 dense queries succeeded, and 41 results equalled those of the earlier build.

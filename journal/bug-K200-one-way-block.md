@@ -17,3 +17,7 @@
 - **Cost.** Up to 32 pings a second from the leader, at all times. A comparison takes up to three times as many calls.
 - **Tests.** `ConnectivityTest`. Its fake log now ignores a second resignation of one leader, as `RatisLog` does.
 - **Rerun.** Behind each of the four blocks the leader changed, the query was exact and the ingest succeeded. Blocks of a follower caused no election.
+
+## Retest
+
+An independent tester (a model): On 7a40b524, stateless blocks moved the leader, and 24 node faults caused no election. A stateful block is [K222](bug-K222-stateful-firewall.md).

@@ -12,3 +12,7 @@
 - **Tests.** `LayoutCostTest.layoutDoesNotTraverseEachPairOfLongExpressions`, `HttpApiTest.longQueriesAreParsedOneAtATimeOffTheEventLoop`.
 - **Rerun.** In one run each on a heavily loaded machine, the leader's loop used 2.2 s of CPU time instead of 16.5, and the other user's query
   ended after 4.1 s instead of 24.7. No heartbeat failed during the burst.
+
+## Retest
+
+An independent tester (a model): On 194b8e2d, the fix held for 30 queries and 4 elections during bursts.

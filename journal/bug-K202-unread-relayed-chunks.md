@@ -15,3 +15,7 @@
 - **Tests.** `HttpApiTest.unreadChunksAtTheLeaderKeepOutNoOtherReader`, `ResponseBudgetTest`.
 - **Rerun.** With 300 unread chunks at the leader, and then at a follower, all 12 xarray reads gave the right sum in 0.3 to 2.3 s. Before the
   fix, 8 of the 12 failed. The leader's peak memory was 931 MiB, against 912.
+
+## Retest
+
+An independent tester (a model): On 194b8e2d, with up to 3,500 unread chunks, 720 reads and 1,000 resumed connections gave the right bytes, also with TLS. With 3,500 TLS readers, a leader of 2 GiB had 2,879 MiB resident.

@@ -10,3 +10,7 @@
 - **Cost.** Such a query stalls 100 drivers instead of 10.
 - **Tests.** `QueryLifecycleTest.queryOutlives99StalledDriversThatAdvanceBelowItsGreatestProgress` and `progressThatADriverInheritsIsNoAdvance`.
 - **Rerun.** In the tester's script, the query succeeded after 16 pauses.
+
+## Retest
+
+An independent tester (a model): On 194b8e2d, a query gave the same bits after 24 pauses of its driver and 2 of the leader.

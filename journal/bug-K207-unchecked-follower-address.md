@@ -8,3 +8,7 @@
 - **Cost.** A coordinator that is down must be started, or omitted from the members, before another is added.
 - **Test.** `RatisLogTest.refusesANewMemberWhileARemainingMemberDoesNotRespond`.
 - **Rerun.** In the tester's script, the change is refused.
+
+## Retest
+
+An independent tester (a model): On 194b8e2d and 1bbe9eb6, 8 changes of the members succeeded with TLS, and 2 were rightly refused.

@@ -9,3 +9,7 @@
 - **Cost.** Up to 80 chunks are in transit instead of 64, and up to 64 are read twice per loss.
 - **Test.** `HttpApiTest.readersOfALostSliceDoNotDelayOtherResults`.
 - **Rerun.** In the tester's script, the intact read took 0.03 s, and all 70 waiting requests succeeded.
+
+## Retest
+
+An independent tester (a model): The retest led to [K214](bug-K214-readers-hold-text-budget.md) and [K223](bug-K223-reads-resent-to-paused-node.md).

@@ -20,3 +20,7 @@
 - **Test.** `SliceBudgetTest`.
 - **Rerun.** No process exits. Without releases, 2 queries succeed and 34 are refused after 5 minutes. If each result is released, all 36
   succeed. The bound also holds across two restarts of all coordinators.
+
+## Retest
+
+An independent tester (a model): On 1bbe9eb6, the fix held for 8 large medians at 96 MiB, with kills of the leader and of drivers. The refusal after five minutes was not tried.

@@ -8,3 +8,7 @@
 - **Cost.** None.
 - **Test.** `HttpApiTest.requestsThatWaitForAChunkHoldNoBudgetForTheQueryText`.
 - **Rerun.** In the tester's script, the intact reads took at most 0.31 s.
+
+## Retest
+
+An independent tester (a model): On 1bbe9eb6, the intact reads took 0.03 s.

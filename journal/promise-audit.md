@@ -2,15 +2,18 @@
 
 ## Checks of the correctness fixes
 
-Independent testers (models) recorded clients' requests under faults, and compared the results with NumPy. The machine's load average was 30 to 127 on 32 cores.
+Independent testers (models) recorded clients' requests under faults, and compared the results with NumPy. The machine's load average was 30 to over 200 on 32 cores.
 Violations were attributed to bugs by their message and the fault that they overlapped.
 
 | Code | Faults | Requests | Results compared | Violations |
 |---|---|---|---|---|
 | d6359ce | 311 | 28,328 | 2,671 | 83: K14 (69), K62 (11), K5 (one wrong download), K6 and K113 |
 | 8d12971 | 114 | 9,352 | 1,393 | 30, all of K14: queries failed with an explicit error while the leader was cut off from the compute nodes |
+| 61d18a1 | 85 | 4,861 uploads, 804 deletions | 3,794 | No loss or wrong value |
+| 25a9bd1 | 149 | 8,821 uploads, 666 downloads | 5,407 queries | 3 failed downloads, of K170 |
+| c59ad42c | 20 | 702 uploads | 512 queries | None |
 
-Neither run lost an acknowledged tile. The second did not check that disks and memory are released. Most bugs were found by reading the code and
+No run lost an acknowledged tile. The second did not check that disks and memory are released. Most bugs were found by reading the code and
 trying unusual inputs, not by these runs: see the `bug-*.md` files.
 
 On 6cda89a, 41 of the 43 scripts for the bugs of lost data, K97 to K101 and ingest passed, and none showed its bug. The other two did not get to their check:

@@ -433,6 +433,35 @@ class HttpApiTest {
     assertTrue(chunkResponses.stream().noneMatch(CompletableFuture::isDone));
   }
 
+  @Test
+  void readsOfALostSliceAreNotResentToItsSilentHolder() {
+    cluster.ingestTiles(3);
+    TestQuery query = TestQuery.submit(cluster, "ada");
+    cluster.await(query.finish(1, query.writeSlice(0, compute), query.writeSlice(1)));
+    cluster.computeNodes.stream()
+        .filter(node -> !node.equals(compute))
+        .forEach(
+            node ->
+                node.chunkResponse.complete(
+                    ReadChunkResponse.newBuilder()
+                        .setChunk(ByteString.copyFromUtf8("chunk"))
+                        .build()));
+    List<CompletableFuture<HttpResponse>> responses = new ArrayList<>();
+    for (int index = 0; index < 80; index++) {
+      responses.add(requestFirstChunk(query));
+    }
+    compute.heartbeatDelayMillis = 1_000_000;
+    cluster.loop.runFor(4_000);
+    cluster.callLeader(
+        LeaderMethods.RECOVER_SLICE,
+        RecoverSliceRequest.newBuilder()
+            .setBlob(compute.results.iterator().next())
+            .addLackingAddresses(compute.getInfo().getAddress())
+            .build());
+    cluster.loop.runUntil(() -> responses.stream().allMatch(CompletableFuture::isDone), 2_000);
+    responses.forEach(response -> assertEquals(200, response.join().status()));
+  }
+
   private CompletableFuture<HttpResponse> requestFirstChunk(TestQuery query) {
     String path = getPath(query) + "/result.zarr/sst_max/c.0.0";
     return handlers.get(1).handle(HttpRequest.of("GET", path, headers, new byte[0]));

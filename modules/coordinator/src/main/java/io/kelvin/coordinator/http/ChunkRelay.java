@@ -42,10 +42,15 @@ final class ChunkRelay {
   private final ByteBudget permits = new ByteBudget(MAX_PENDING_COUNT);
   private final ByteBudget lostSlicePermits = new ByteBudget(MAX_LOST_SLICE_PENDING_COUNT);
 
-  /** Tries each of {@code servers}, of which there is at least one, in turn. */
+  /**
+   * Tries each server in turn.
+   *
+   * @param serverSupplier returns at least one; it is called after each wait for a permit, during
+   *     which a node can fail
+   */
   CompletableFuture<HttpResponse> fetchChunk(
       LeaderServices leader,
-      List<Node> servers,
+      Supplier<List<Node>> serverSupplier,
       long queryId,
       long planHash,
       SliceResult slice,
@@ -67,7 +72,8 @@ final class ChunkRelay {
     BooleanSupplier isSliceLost =
         () -> leader.queries().getRecovery().isSliceLost(queryId, planHash, slice.getSlice());
     Function<BooleanSupplier, CompletableFuture<ReadChunkResponse>> reader =
-        isAbandoned -> readFromAny(leader, servers, request, deadlineMillis, isAbandoned);
+        isAbandoned ->
+            readFromAny(leader, serverSupplier.get(), request, deadlineMillis, isAbandoned);
     return runWithPermit(permits, loop, () -> readUnlessLost(loop, reader, isSliceLost))
         .thenCompose(
             response ->

@@ -236,19 +236,24 @@ final class ResultRoutes {
     if (slice.getLength() == 0) {
       return CompletableFuture.completedFuture(ChunkResponses.createEmptyResponse(key, zeroChunk));
     }
-    NodeUrls.Downloads downloads = urls.createDownloads(call, record.getShape().getPlanHash());
-    downloads.checkRelays();
     return !ChunkResponses.allowsRedirect(call.request())
         ? relay.fetchChunk(
             call.leader(),
-            downloads.chooseServers(slice),
+            () -> createDownloads(call, record).chooseServers(slice),
             record.getSpec().getQueryId(),
             record.getShape().getPlanHash(),
             slice,
             key,
             zeroChunk)
         : CompletableFuture.completedFuture(
-            ChunkResponses.createRedirect(key, zeroChunk, downloads.createUrls(slice)));
+            ChunkResponses.createRedirect(
+                key, zeroChunk, createDownloads(call, record).createUrls(slice)));
+  }
+
+  private NodeUrls.Downloads createDownloads(ApiCall call, QueryRecord record) {
+    NodeUrls.Downloads downloads = urls.createDownloads(call, record.getShape().getPlanHash());
+    downloads.checkRelays();
+    return downloads;
   }
 
   private static HttpResponse getMetadataObject(ResultSchema schema, String queryId, String key) {
