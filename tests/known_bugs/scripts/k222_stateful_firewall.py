@@ -26,7 +26,7 @@ def isolate_coordinators(cluster: LocalCluster) -> None:
 def find_bug(cluster: LocalCluster) -> bool:
     isolate_coordinators(cluster)
     cluster.start_nodes()
-    cluster.generate_tiles("swath", 2, 64)
+    cluster.generate_tiles("swath", 2, 64, "--allow-plaintext")
     query_id = cluster.submit_query(COUNT_QUERY)
     require_condition(cluster.wait_for_query(query_id, 60)["state"] == "succeeded", "a query without a fault failed")
     if not is_control_run():
