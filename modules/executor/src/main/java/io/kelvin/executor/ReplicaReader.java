@@ -181,6 +181,9 @@ final class ReplicaReader {
     private boolean isResend;
     private boolean hasEnded;
 
+    /** Whether a stall of the replica fails this request. A resend has the original's value. */
+    private boolean hasAlternative = true;
+
     /** Per range, what to do with the response. Filled on the transport's thread. */
     private final List<Runnable> outcomes = new ArrayList<>();
 
@@ -204,9 +207,8 @@ final class ReplicaReader {
     void send() {
       ReadBlobsRequest.Builder message =
           ReadBlobsRequest.newBuilder().setKind(BlobKind.BLOB_KIND_TILE);
-      boolean hasAlternative = true;
       for (TileRange range : ranges) {
-        hasAlternative &= range.tile.usableReplicas.size() > 1;
+        hasAlternative &= isResend || range.tile.usableReplicas.size() > 1;
         message.addIds(range.tile.blobId).addOffsets(range.offset).addLengths(range.length);
       }
       reads.pendingRequestCount++;
@@ -314,6 +316,7 @@ final class ReplicaReader {
       reservedBytes = 0;
       Request copy = new Request(reads, replica);
       copy.isResend = true;
+      copy.hasAlternative = hasAlternative;
       unreadRanges.forEach(copy::addRange);
       copy.send();
     }

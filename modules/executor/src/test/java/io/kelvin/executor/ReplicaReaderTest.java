@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.kelvin.fakes.FakeLoop;
 import io.kelvin.fakes.FakeNetwork;
 import io.kelvin.format.TileIndex;
+import io.kelvin.protocol.BlobMethods;
 import io.kelvin.protocol.proto.NodeInfo;
 import io.kelvin.transport.Transport;
 import java.nio.ByteBuffer;
@@ -117,6 +118,24 @@ class ReplicaReaderTest {
     clock.runUntil(read::isDone, 5 * PROBE_TIMEOUT_MILLIS);
     read.resultNow();
     assertColumnsAreIntact(tiles);
+  }
+
+  @Test
+  void resendDoesNotDelayTheFailureIfBothReplicasStall() {
+    // The ping time decides whether the resend is due before the second stall is detected.
+    for (int pingMillis = 0; pingMillis < 100; pingMillis += 5) {
+      new ReplicaReaderTest().assertStalledReadFails(pingMillis);
+    }
+  }
+
+  /** Drops every read, while pings pass. */
+  private void assertStalledReadFails(int pingMillis) {
+    network.requestDelayMillis =
+        call -> call.method().equals(BlobMethods.READ_BLOBS) ? -1 : pingMillis;
+    TileRange range = new TileRange.Index(createTiles(1).getFirst(), INDEX.getIndexLength());
+    CompletableFuture<?> read = createReads(1).readRanges(List.of(range));
+    clock.runUntil(read::isDone, 5 * PROBE_TIMEOUT_MILLIS);
+    assertInstanceOf(ReplicaReader.UnreadableTilesException.class, read.exceptionNow());
   }
 
   @Test
