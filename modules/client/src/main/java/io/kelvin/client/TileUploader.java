@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Uploads encoded tiles of one dataset through the compute nodes. Thread-safe. */
@@ -33,7 +34,12 @@ public final class TileUploader {
   private static final int MAX_SERIES_COUNT = 20;
 
   /** The upload URLs, and the catalog version at which they were issued. */
-  private record Session(long baseVersion, List<String> urls, long creationNanos) {}
+  private record Session(
+      long baseVersion, List<String> urls, List<String> fallbackUrls, long creationNanos) {
+    List<String> listAllUrls() {
+      return Stream.concat(urls.stream(), fallbackUrls.stream()).toList();
+    }
+  }
 
   private final Coordinators coordinators;
   private final String datasetPath;
@@ -115,7 +121,11 @@ public final class TileUploader {
     Set<String> untrustedOrigins = new HashSet<>();
     long lastProgress = getProgress(session);
     while (true) {
-      List<String> urls = suspectHosts.filterUrls(session.urls());
+      List<String> urls =
+          suspectHosts.filterUrls(
+              session.urls().stream().allMatch(suspectHosts::isSuspect)
+                  ? session.listAllUrls()
+                  : session.urls());
       String url = urls.get(ThreadLocalRandom.current().nextInt(urls.size()));
       int timeoutMillis =
           TIMEOUT_FACTOR * retry.getAttemptTimeoutMillis() + tile.length / MIN_BYTES_PER_MILLI;
@@ -132,7 +142,9 @@ public final class TileUploader {
       }
       if (Retry.hasUntrustedCertificate(failure.getCause())) {
         untrustedOrigins.add(HttpCall.getOrigin(url));
-        if (session.urls().stream().map(HttpCall::getOrigin).allMatch(untrustedOrigins::contains)) {
+        if (session.listAllUrls().stream()
+            .map(HttpCall::getOrigin)
+            .allMatch(untrustedOrigins::contains)) {
           throw failure;
         }
       } else if (!isRetryable(failure)) {
@@ -273,6 +285,10 @@ public final class TileUploader {
     if (urls.isEmpty()) {
       throw new KelvinException(ErrorCode.INSUFFICIENT_NODES, "no compute node is live");
     }
-    return new Session(Json.getLong(reply, "base_version"), urls, System.nanoTime());
+    List<String> fallbackUrls =
+        Json.asList(reply.getOrDefault("fallback_urls", List.of()), "fallback_urls").stream()
+            .map(url -> Json.asString(url, "fallback_urls"))
+            .toList();
+    return new Session(Json.getLong(reply, "base_version"), urls, fallbackUrls, System.nanoTime());
   }
 }

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -213,6 +214,32 @@ class KelvinClientTest {
     assertTrue(
         uploads.get(0).uri().toString().contains("tile_id=a%26b&replace=false&base_version=5"));
     assertArrayEquals(tile, uploads.get(1).body());
+  }
+
+  @Test
+  void uploadUsesAFallbackUrlOnlyAfterTheOthersFail() throws IOException {
+    try (FakeServer fallback = new FakeServer()) {
+      server.addReplies(
+          "/v1/",
+          Reply.ofJson(
+              "base_version",
+              5,
+              "urls",
+              List.of(server.getUrl() + "/up?ticket=t"),
+              "fallback_urls",
+              List.of(fallback.getUrl() + "/up?ticket=t")));
+      Reply[] replies = new Reply[11];
+      Arrays.fill(replies, Reply.ofJson("version", 6));
+      replies[10] = Reply.ofError(ErrorCode.UNAVAILABLE);
+      server.addReplies("/up", replies);
+      fallback.addReplies("/up", Reply.ofJson("version", 7));
+      TileUploader uploader =
+          FakeServer.createClientWithLongTimeout(server.getUrl()).createUploader("d");
+      for (int uploadCount = 0; uploadCount < 10; uploadCount++) {
+        assertEquals(6L, uploader.uploadTile("a", new byte[1], "ff", false).get("version"));
+      }
+      assertEquals(7L, uploader.uploadTile("a", new byte[1], "ff", false).get("version"));
+    }
   }
 
   @Test

@@ -240,6 +240,44 @@ class HttpApiTest {
   }
 
   @Test
+  void nodeWithASlowLinkIsTheLastResortForUploads() {
+    FakeNode healthy = cluster.computeNodes.getFirst();
+    compute.isStorageLinkSlow = true;
+    cluster.loop.runFor(1_000);
+    Map<String, Object> session = getJson(200, "POST", "/v1/datasets/swath/uploads", "");
+    assertUrlNodes(session, "urls", healthy);
+    assertUrlNodes(session, "fallback_urls", compute);
+
+    healthy.freeDiskBytes = 0;
+    cluster.loop.runFor(1_000);
+    assertUrlNodes(getJson(200, "POST", "/v1/datasets/swath/uploads", ""), "urls", compute);
+  }
+
+  @Test
+  void nodeWithASlowLinkIsTheLastResortForDownloads() {
+    FakeNode healthy = cluster.computeNodes.getFirst();
+    compute.isStorageLinkSlow = true;
+    cluster.loop.runFor(1_000);
+    TestQuery query = submitQuery();
+    query.reportSlices(1, query.writeSlice(0, healthy, storage));
+    Map<String, Object> page =
+        getJson(200, "GET", getPath(query) + "/slices?wait_millis=20000", "");
+    assertUrlNodes(
+        Json.asObject(Json.getList(page, "slices").getFirst(), "slice"), "urls", healthy, compute);
+  }
+
+  private static void assertUrlNodes(
+      Map<String, Object> object, String key, FakeNode... expectedNodes) {
+    List<Object> urls = Json.getList(object, key);
+    assertEquals(expectedNodes.length, urls.size(), urls.toString());
+    for (int index = 0; index < urls.size(); index++) {
+      assertTrue(
+          urls.get(index).toString().startsWith("http://" + expectedNodes[index].id),
+          urls.toString());
+    }
+  }
+
+  @Test
   void slicesAreStreamedThroughACursor() {
     TestQuery query = submitQuery();
     String path = getPath(query) + "/slices?wait_millis=20000";

@@ -72,10 +72,16 @@ final class DatasetRoutes {
   private static CompletableFuture<HttpResponse> startUploads(ApiCall call, NodeUrls urls) {
     String dataset = Names.checkDatasetName(call.request().getPathParameter("name"));
     call.leader().replication().getIngest().checkCapacity();
+    NodeUrls.UploadUrls uploadUrls =
+        urls.createUploadUrls(call.leader(), dataset, call.getTokenId());
     Map<String, Object> body =
         Json.createObject(
-            "base_version", call.leader().term().getCatalog().getVersion(),
-            "urls", urls.createUploadUrls(call.leader(), dataset, call.getTokenId()));
+            "base_version",
+            call.leader().term().getCatalog().getVersion(),
+            "urls",
+            uploadUrls.urls(),
+            "fallback_urls",
+            uploadUrls.fallbackUrls());
     return CompletableFuture.completedFuture(HttpResponse.json(200, body));
   }
 

@@ -11,6 +11,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** Chooses the compute nodes through which clients upload tiles and download results. */
 final class NodeUrls {
@@ -23,7 +26,10 @@ final class NodeUrls {
     this.dataUrls = dataUrls;
   }
 
-  List<String> createUploadUrls(LeaderServices leader, String dataset, long tokenId) {
+  /** A client uses {@code fallbackUrls} only while every one of {@code urls} fails. */
+  record UploadUrls(List<String> urls, List<String> fallbackUrls) {}
+
+  UploadUrls createUploadUrls(LeaderServices leader, String dataset, long tokenId) {
     List<Node> relays = getRelays(leader);
     if (relays.isEmpty()) {
       throw createNoRelayError(leader.membership());
@@ -40,8 +46,18 @@ final class NodeUrls {
           "an upload passes through a compute node's disk, and all %d are full, such as that of %s"
               .formatted(relays.size(), relays.getFirst().getId()));
     }
+    Map<Boolean, List<Node>> nodesByIsFallback = partitionRelays(leader.membership(), withSpace);
+    return new UploadUrls(
+        createUploadUrls(
+            leader, nodesByIsFallback.getOrDefault(false, List.of()), dataset, tokenId),
+        createUploadUrls(
+            leader, nodesByIsFallback.getOrDefault(true, List.of()), dataset, tokenId));
+  }
+
+  private List<String> createUploadUrls(
+      LeaderServices leader, List<Node> relays, String dataset, long tokenId) {
     long epochMillis = leader.term().getLoop().getEpochMillis();
-    return withSpace.stream()
+    return relays.stream()
         .limit(MAX_UPLOAD_URL_COUNT)
         .map(
             node ->
@@ -61,6 +77,7 @@ final class NodeUrls {
     private final long tokenId;
     private final long epochMillis;
     private final List<Node> relays;
+    private final List<Node> fallbackRelays;
     private int nextRelayIndex;
 
     private Downloads(LeaderServices leader, long planHash, long tokenId) {
@@ -68,7 +85,9 @@ final class NodeUrls {
       this.planHash = planHash;
       this.tokenId = tokenId;
       epochMillis = leader.term().getLoop().getEpochMillis();
-      relays = getRelays(leader);
+      Map<Boolean, List<Node>> nodesByIsFallback = partitionRelays(membership, getRelays(leader));
+      relays = nodesByIsFallback.getOrDefault(false, List.of());
+      fallbackRelays = nodesByIsFallback.getOrDefault(true, List.of());
     }
 
     /** Fails unless there is a relay. A relay has a slice recomputed if it can read no copy. */
@@ -89,6 +108,11 @@ final class NodeUrls {
           count++) {
         Node relay = relays.get(nextRelayIndex++ % relays.size());
         if (!servers.contains(relay)) {
+          servers.add(relay);
+        }
+      }
+      for (Node relay : fallbackRelays) {
+        if (servers.size() < MAX_DOWNLOAD_URL_COUNT && !servers.contains(relay)) {
           servers.add(relay);
         }
       }
@@ -128,15 +152,21 @@ final class NodeUrls {
   private static List<Node> getRelays(LeaderServices leader) {
     Membership membership = leader.membership();
     List<Node> possible = membership.getNodes(node -> !node.isStorage() && node.isLiveOrPresumed());
-    List<String> degradedNodeIds = membership.getDegradedNodeIds();
     List<Node> healthy =
-        possible.stream()
-            .filter(node -> node.isSchedulable() && !membership.isLate(node))
-            .filter(node -> !degradedNodeIds.contains(node.getId()))
-            .toList();
+        possible.stream().filter(node -> node.isSchedulable() && !membership.isLate(node)).toList();
     List<Node> relays = new ArrayList<>(healthy.isEmpty() ? possible : healthy);
     Collections.shuffle(relays, leader.term().getRandom());
     return relays;
+  }
+
+  /** Maps true to the degraded nodes, unless all {@code relays} are, and false to the others. */
+  private static Map<Boolean, List<Node>> partitionRelays(
+      Membership membership, List<Node> relays) {
+    List<String> degradedNodeIds = membership.getDegradedNodeIds();
+    Predicate<Node> isDegraded = node -> degradedNodeIds.contains(node.getId());
+    boolean areAllDegraded = relays.stream().allMatch(isDegraded);
+    return relays.stream()
+        .collect(Collectors.partitioningBy(node -> !areAllDegraded && isDegraded.test(node)));
   }
 
   private static boolean isFull(Node node) {
