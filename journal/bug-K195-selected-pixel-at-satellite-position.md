@@ -11,3 +11,7 @@
 - **Tests.** `CoordinateChoiceTest.locatesSelectedPixelsByTheirProjection`, `prefersStatedPositionOfSelectedPixel`,
   `refusesSatellitePositionForPixelWithoutAxis`.
 - **Rerun.** The tester's cases pass.
+
+## Retest
+
+An independent tester (a model): On ea037afc, 12 selections matched pyproj. Further cases led to [K219](bug-K219-pixel-at-track-or-site.md).

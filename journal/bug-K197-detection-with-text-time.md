@@ -9,3 +9,7 @@
 - **Cost.** A station with such a date on its own dimension needs `--time`.
 - **Tests.** `TimeChoiceTest.refusesSinglePositionWithTextOrCalendarTimeBesideSeries`, `readsSeriesOfSingleStationWithName`.
 - **Rerun.** The tester's cases pass.
+
+## Retest
+
+An independent tester (a model): On ea037afc, the fix held in 17 cases.

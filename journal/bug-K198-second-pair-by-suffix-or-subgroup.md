@@ -10,3 +10,7 @@
   `lat2`.
 - **Tests.** `CoordinateChoiceTest.skipsMeasurementOfSecondPairBesidePlainOne`, `skipsMeasurementNearerToSecondPair`.
 - **Rerun.** The tester's cases pass.
+
+## Retest
+
+An independent tester (a model): On ea037afc, the retest led to [K221](bug-K221-variables-beside-second-pair.md).

@@ -11,3 +11,7 @@
 - **Tests.** `CoordinateChoiceTest.refusesRotatedAxesInAnyNotation`, `readsTruePositionOfPixelFromRotatedPoleGrid`,
   `refusesPrimeMeridianOfDefinition`.
 - **Rerun.** The tester's cases pass.
+
+## Retest
+
+An independent tester (a model): On ea037afc, the fix held in 14 cases.

@@ -12,3 +12,7 @@
 - **Cost.** None.
 - **Tests.** `CoordinateChoiceTest.doesNotRepeatSingleRecordAtItsSamples`, `keepsScalarThatListsPositionOfScene`.
 - **Rerun.** The tester's cases pass.
+
+## Retest
+
+An independent tester (a model): On ea037afc, the retest led to [K217](bug-K217-one-step-image-beside-track.md).

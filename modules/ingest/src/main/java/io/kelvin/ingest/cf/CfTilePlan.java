@@ -107,11 +107,16 @@ public final class CfTilePlan implements TilePlan {
     }
 
     if (options.lat() == null && requested.isEmpty() && !otherGeolocations.getAll().isEmpty()) {
+      List<SourceVariable> excluded = otherGeolocations.findSameShapeMeasurements();
       warnings.add(
           "used "
               + geolocation
               + "; the file also has "
-              + Failures.formatList(otherGeolocations.getAll()));
+              + Failures.formatList(otherGeolocations.getAll())
+              + (excluded.isEmpty()
+                  ? ""
+                  : "; skipped %s; give --variables to ingest them, and also %s if those are their positions"
+                      .formatted(Failures.formatList(excluded), geolocation)));
     }
     addDimensionWarnings(warnings);
     description = createDescription(container.format(), skipped, warnings);

@@ -39,6 +39,20 @@ record Geolocation(SourceVariable lat, SourceVariable lon, boolean isScalar) {
                         || lon.dimensions().contains(dimension)));
   }
 
+  /** Returns whether the pair has one position for each step of a time axis. */
+  boolean isOnTimeAxis(VariableCatalog catalog) {
+    return lat.dimensions().size() == 1
+        && !lat.dimensions().getFirst().isAnonymous()
+        && lat.dimensions().equals(lon.dimensions())
+        && catalog.getAll().stream()
+            .anyMatch(
+                time ->
+                    time.dimensions().equals(lat.dimensions())
+                        && (time.getName().equalsIgnoreCase("time")
+                            || (ProjectedGrid.isCoordinateVariable(time)
+                                && TimeUnits.isAbsolute(time))));
+  }
+
   /** Returns the flags that select this pair. */
   @Override
   public String toString() {

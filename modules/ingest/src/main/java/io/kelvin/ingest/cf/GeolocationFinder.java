@@ -82,7 +82,11 @@ final class GeolocationFinder {
     Optional<PixelSelection> selection = hasFlag ? Optional.empty() : PixelSelection.find(catalog);
     if (selection.isPresent()) {
       PixelSelection pixels = selection.get();
-      if (pairs.stream().anyMatch(pair -> pixels.isLocatedBy(pair, catalog))) {
+      if (pairs.stream()
+          .anyMatch(
+              pair ->
+                  pixels.isLocatedBy(pair, catalog)
+                      && !pixels.isRadarSite(pair, catalog, overrides))) {
         pairs = prefer(pairs, pair -> !pair.isPlatformPosition());
       } else if (requested.isEmpty() || pixels.hasAnyVariable(requested)) {
         return ProjectedGrid.create(catalog, List.of(pixels.x()), List.of(pixels.y()), overrides);
@@ -101,6 +105,8 @@ final class GeolocationFinder {
           "found no latitude and longitude; give --lat PATH and --lon PATH from the variables "
               + Failures.formatList(catalog.getAll()));
     }
+    List<Geolocation> plainScalars =
+        pairs.stream().filter(pair -> pair.isScalar() && pair.hasPlainNames()).toList();
     pairs = prefer(pairs, pair -> !pair.isScalar());
     pairs = prefer(pairs, pair -> pair.lat().getGroupPath().equals(pair.lon().getGroupPath()));
     List<Geolocation> allPairs = findAll();
@@ -140,7 +146,10 @@ final class GeolocationFinder {
       throw Failures.createInvalid(
           "the coordinates are ambiguous; give one of: " + Failures.formatList(pairs));
     }
-    Geolocation chosen = pairs.getFirst();
+    Geolocation chosen =
+        hasFlag || plainScalars.size() != 1
+            ? pairs.getFirst()
+            : chooseScalarOrTrack(plainScalars.getFirst(), pairs.getFirst(), requested);
     if (chosen.lat().equals(chosen.lon())) {
       throw Failures.createInvalid("--lat and --lon are both " + chosen.lat());
     }
@@ -179,6 +188,48 @@ final class GeolocationFinder {
               .formatted(chosen.lat(), chosen.lon(), chosen));
     }
     return chosen;
+  }
+
+  /**
+   * Chooses between {@code scalar}, such as a selected pixel's lat, and {@code preferred}, if that
+   * is a track such as sat_lat(time). Throws if the measurements do not state which locates them.
+   */
+  private Geolocation chooseScalarOrTrack(
+      Geolocation scalar, Geolocation preferred, List<SourceVariable> requested) {
+    if (preferred.isScalar()
+        || preferred.hasPlainNames()
+        || !preferred.lat().getGroupPath().equals(scalar.lat().getGroupPath())
+        || !preferred.isOnTimeAxis(catalog)) {
+      return preferred;
+    }
+    List<SourceVariable> measurements =
+        (requested.isEmpty() ? catalog.getAll() : requested)
+            .stream()
+                .filter(
+                    variable ->
+                        preferred.sharesDimension(variable)
+                            && !lats.contains(variable)
+                            && !lons.contains(variable)
+                            && !TimeNames.isLikelyTime(variable)
+                            && !TimeUnits.isAbsolute(variable)
+                            && !catalog.isBounds(variable))
+                .toList();
+    boolean usesScalar =
+        measurements.stream()
+            .anyMatch(
+                variable ->
+                    listsCoordinate(variable, scalar.lat()) || scalar.sharesDimension(variable));
+    boolean listsTrack =
+        measurements.stream().anyMatch(variable -> listsCoordinate(variable, preferred.lat()));
+    boolean isUnlistedPlatform = preferred.isPlatformPosition() && !listsTrack;
+    if (usesScalar && isUnlistedPlatform) {
+      return scalar;
+    } else if (usesScalar || (isUnlistedPlatform && !measurements.isEmpty())) {
+      throw Failures.createInvalid(
+          "the coordinates are ambiguous; give %s for a series at one position, or %s for readings along that track"
+              .formatted(scalar, preferred));
+    }
+    return preferred;
   }
 
   /** A regridded file may keep its rotated mapping beside axes that are declared as true ones. */

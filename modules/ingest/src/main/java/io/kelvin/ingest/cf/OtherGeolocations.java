@@ -24,6 +24,14 @@ final class OtherGeolocations {
       Pattern.compile(
           "err.*|unc.*|std.*|sigma|precision|corr.*|parallax|pc|raw|orig.*|min|max|mean|centroid|offset|(sub)?(sun|solar)|moon|lunar");
 
+  /** The qualifiers of a point on the chosen readings' line of sight, such as cloud_latitude. */
+  private static final Pattern LINE_OF_SIGHT_QUALIFIER =
+      Pattern.compile("cloud|surface|terrain|glint");
+
+  /** Quantities whose last digit is part of their name, and therefore no qualifier. */
+  private static final Pattern NUMBERED_QUANTITY =
+      Pattern.compile("x?(no2|so2|co2|o2|o3|ch4|nh3|hno3)|sigma0");
+
   /** A word such as lat2 or lonpm. Group 1 is its qualifier. */
   private static final Pattern SUFFIXED_COORDINATE =
       Pattern.compile("(?>latitude|lat|longitude|long|lon)(\\d.*|\\p{L}.+)");
@@ -65,6 +73,17 @@ final class OtherGeolocations {
         .max(Comparator.comparingInt(other -> variable.countSharedGroups(other.lat())));
   }
 
+  /** Returns the measurements that fit the chosen pair, but belong to another of its shape. */
+  List<SourceVariable> findSameShapeMeasurements() {
+    return catalog.findAll(
+        variable ->
+            isMeasurement(variable)
+                && space.bind(variable).hasAllAxes()
+                && findOwner(variable)
+                    .filter(owner -> hasSameShape(owner) && !owner.hasSameNames(chosen))
+                    .isPresent());
+  }
+
   /** A pair such as the satellite's own position is only a variable of the chosen readings. */
   private boolean locatesOtherReadings(Geolocation other, VariableCatalog catalog) {
     if (other.lat().equals(chosen.lat()) || (other.isScalar() && !chosen.isScalar())) {
@@ -90,6 +109,8 @@ final class OtherGeolocations {
             && !variable.getGroupPath().equals(chosen.lat().getGroupPath());
     if (ownsGroup(other) && (groupAdvantage > 0 || isBesideOther)) {
       return true;
+    } else if ((isTime(variable) || spansBothPairs(variable, other)) && sharesTimeAxis(other)) {
+      return false;
     } else if (listsChosen) {
       // xarray lists the position of a single record on each of its finer samples too.
       return space.dimensions().isEmpty()
@@ -102,6 +123,59 @@ final class OtherGeolocations {
     }
     return hasSameShape(other)
         && (listsOther ? followsListing : groupAdvantage >= 0 && isNamedAfter(variable, other));
+  }
+
+  /**
+   * Returns whether the chosen positions have a series along the time axis of {@code other}, as
+   * bt(time, site) is beside sat_lat(time). That axis then gives the time of both pairs.
+   */
+  private boolean sharesTimeAxis(Geolocation other) {
+    return (chosen.isScalar() || !chosen.lat().dimensions().isEmpty())
+        && !chosen.sharesDimension(other.lat())
+        && (other.isOnTimeAxis(catalog) || (!chosen.isScalar() && hasTimePerPosition(other)))
+        && !ownsGroup(other)
+        && (other.lat().getElementCount() == 1 || !hasOwnTime(other))
+        && catalog.getAll().stream()
+            .anyMatch(variable -> isMeasurement(variable) && spansBothPairs(variable, other));
+  }
+
+  /** Returns whether {@code other} has one named dimension, which a time of any name has too. */
+  private boolean hasTimePerPosition(Geolocation other) {
+    List<Dimension> dimensions = other.lat().dimensions();
+    return dimensions.size() == 1
+        && dimensions.equals(other.lon().dimensions())
+        && catalog.getAll().stream()
+            .anyMatch(
+                time ->
+                    isTime(time)
+                        && other.sharesDimension(time)
+                        && time.dimensions().equals(dimensions));
+  }
+
+  /** Returns whether the chosen pair has a time that lacks the dimension of {@code other}. */
+  private boolean hasOwnTime(Geolocation other) {
+    return catalog.getAll().stream()
+        .anyMatch(
+            time -> isTime(time) && chosen.sharesDimension(time) && !other.sharesDimension(time));
+  }
+
+  /** Is false for a variable that lists {@code other} in place of the chosen pair. */
+  private boolean spansBothPairs(SourceVariable variable, Geolocation other) {
+    return variable.dimensions().containsAll(other.lat().dimensions())
+        && (listsCoordinate(variable, chosen.lat()) || !listsCoordinate(variable, other.lat()))
+        && variable.dimensions().containsAll(chosen.lat().dimensions())
+        && variable.dimensions().containsAll(chosen.lon().dimensions());
+  }
+
+  private static boolean isTime(SourceVariable variable) {
+    return TimeNames.isLikelyTime(variable) || TimeUnits.isAbsolute(variable);
+  }
+
+  private boolean isMeasurement(SourceVariable variable) {
+    return !catalog.isBounds(variable)
+        && !TimeNames.isLikelyTime(variable)
+        && pairs.stream()
+            .noneMatch(pair -> pair.lat().equals(variable) || pair.lon().equals(variable));
   }
 
   /** Returns whether {@code other} locates the variables in and below its group. */
@@ -120,6 +194,9 @@ final class OtherGeolocations {
   /** Returns whether {@code other} and the chosen pair each are the nearer one to a measurement. */
   private boolean areSeparateSwaths(Geolocation other) {
     return !isAnnotation(other)
+        && (isNamedAfterGroup(other)
+            || getQualifiers(other, chosen).stream()
+                .noneMatch(LINE_OF_SIGHT_QUALIFIER.asMatchPredicate()))
         && hasMeasurement(chosen, variable -> isNearer(variable, chosen, other))
         && hasMeasurement(other, variable -> isNearer(variable, other, chosen));
   }
@@ -145,12 +222,8 @@ final class OtherGeolocations {
                 variable.dimensions().containsAll(pair.lat().dimensions())
                     && variable.dimensions().containsAll(pair.lon().dimensions())
                     && condition.test(variable)
-                    && !catalog.isBounds(variable)
-                    && !TimeNames.isLikelyTime(variable)
-                    && (pair.equals(chosen) || !listsCoordinate(variable, chosen.lat()))
-                    && pairs.stream()
-                        .noneMatch(
-                            any -> any.lat().equals(variable) || any.lon().equals(variable)));
+                    && isMeasurement(variable)
+                    && (pair.equals(chosen) || !listsCoordinate(variable, chosen.lat())));
   }
 
   /** For example, /PM/latitude_pm. */
@@ -177,7 +250,7 @@ final class OtherGeolocations {
     // An image of one row or pixel has dimensions of length 1, which are no part of the space.
     List<Dimension> imageDimensions = chosen.lat().dimensions();
     return (isImage || imageDimensions.size() > 1 || isPixelSelection(other))
-        && series.timeRank() == 1
+        && (series.timeRank() == 1 || (other.lat().getElementCount() == 1 && sharesTimeAxis(other)))
         && other.lat().dimensions().equals(other.lon().dimensions())
         && !space.bind(other.lat()).hasAnyAxis()
         && catalog.getAll().stream()
@@ -222,6 +295,7 @@ final class OtherGeolocations {
     Predicate<String> hasSuffix =
         word ->
             word.endsWith(qualifier)
+                && !NUMBERED_QUANTITY.matcher(word).matches()
                 && Character.isLetter(word.charAt(word.length() - qualifier.length() - 1));
     if (words.contains(qualifier)) {
       return true;

@@ -3,6 +3,8 @@ package io.kelvin.ingest.cf;
 import static io.kelvin.ingest.cf.VariableCatalog.prefer;
 
 import io.kelvin.ingest.source.Dimension;
+import io.kelvin.ingest.source.NumericArray;
+import io.kelvin.ingest.source.Overrides;
 import io.kelvin.ingest.source.SourceVariable;
 import java.util.Collections;
 import java.util.List;
@@ -16,6 +18,9 @@ import java.util.regex.Pattern;
 record PixelSelection(SourceVariable x, SourceVariable y) {
   /** Marks a point of the whole image, such as GOES's {@code x_image}, which is its centre. */
   private static final Pattern IMAGE_POINT_WORD = Pattern.compile("image|origin|corner|min|max");
+
+  /** Covers the rounding of a float32 longitude. */
+  private static final double ORIGIN_TOLERANCE_DEGREES = 1e-4;
 
   static Optional<PixelSelection> find(VariableCatalog catalog) {
     List<SourceVariable> xs = findCoordinates(catalog, "x");
@@ -57,6 +62,40 @@ record PixelSelection(SourceVariable x, SourceVariable y) {
             || pair.lat().equals(y)
             || pair.sharesDimension(x)
             || pair.sharesDimension(y));
+  }
+
+  /**
+   * Returns whether {@code pair} is a radar's site: by its name, or because it equals the origin of
+   * the projection while x or y is not 0.
+   */
+  boolean isRadarSite(Geolocation pair, VariableCatalog catalog, Overrides overrides) {
+    if (!pair.isScalar() || pair.sharesDimension(x) || pair.sharesDimension(y)) {
+      return false;
+    } else if (VariableCatalog.splitWords(pair.lat().getName()).contains("radar")) {
+      return true;
+    }
+    return catalog.findGridMappings().stream()
+            .anyMatch(
+                mapping ->
+                    equalsOrigin(pair.lat(), mapping, "latitude_of_projection_origin", overrides)
+                        && equalsOrigin(
+                            pair.lon(), mapping, "longitude_of_projection_origin", overrides))
+        && (readScalar(x, overrides) != 0 || readScalar(y, overrides) != 0);
+  }
+
+  private static boolean equalsOrigin(
+      SourceVariable coordinate, GridMapping mapping, String attribute, Overrides overrides) {
+    NumericArray origin = mapping.attributes().getNumbers(attribute);
+    return origin != null
+        && origin.getLength() == 1
+        && Math.abs(
+                Math.IEEEremainder(
+                    readScalar(coordinate, overrides) - origin.getNumber(0).doubleValue(), 360))
+            < ORIGIN_TOLERANCE_DEGREES;
+  }
+
+  private static double readScalar(SourceVariable variable, Overrides overrides) {
+    return ColumnReader.create(variable, overrides, true).read().decodeValues()[0];
   }
 
   /** Returns whether one of {@code variables} has the dimensions of the pixels. */

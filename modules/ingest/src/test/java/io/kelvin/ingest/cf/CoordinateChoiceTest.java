@@ -154,6 +154,111 @@ class CoordinateChoiceTest {
     assertEquals(50, decode(file.read("--variables", "second"), "lat")[0]);
   }
 
+  /** Returns a series with a track, whose first time is three hours after its start attribute. */
+  private static MemoryFile createTrackSeries(
+      String prefix, int stepCount, String pixels, String coordinates) {
+    String steps = "time=" + stepCount;
+    return MemoryFile.createWithStartTime()
+        .add("/time", steps)
+        .set("units", "hours since 2026-01-01 03:00:00")
+        .add("/" + prefix + "_lat", steps)
+        .add("/" + prefix + "_lon", steps)
+        .add("/lat", pixels, 10, 10, 10, 10)
+        .add("/lon", pixels)
+        .add("/bt", steps + " " + pixels)
+        .set("coordinates", coordinates);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, y=2 x=2, 4, true", "1, site=2, 2, false", "3, site=2, 6, false"})
+  void sharesTimeAxisWithTrack(int stepCount, String pixels, int readingCount, boolean hasVmax) {
+    for (String coordinates : List.of("", "lat lon")) {
+      MemoryFile file =
+          createTrackSeries("storm", stepCount, pixels, coordinates)
+              .add("/vmax", "time=" + stepCount)
+              .set("coordinates", "storm_lat storm_lon");
+      for (TileData tile : List.of(file.read(), file.read("--variables", "bt"))) {
+        assertEquals(readingCount, decode(tile, "bt").length);
+        assertEquals(10, decode(tile, "lat")[0]);
+        assertEquals("2026-01-01T03:00:00Z", formatTimes(tile).getFirst());
+      }
+      assertEquals(hasVmax, getVariableNames(file.read()).contains("vmax"));
+    }
+  }
+
+  @Test
+  void sharesAuxiliaryTimeWithTrack() {
+    MemoryFile file =
+        MemoryFile.createPoints(2)
+            .add("/scan_time", "scan=3")
+            .set("units", "hours since 2026-01-01 03:00:00")
+            .add("/sat_lat", "scan=3")
+            .add("/sat_lon", "scan=3")
+            .add("/bt", "scan=3 n=2");
+    assertEquals(6, decode(file.read(), "bt").length);
+    assertEquals("2026-01-01T05:00:00Z", formatTimes(file.read()).getLast());
+  }
+
+  @Test
+  void prefersListedScalarToSatelliteTrack() {
+    TileData tile = createTrackSeries("sat", 3, "", "lat lon").read();
+    assertArrayEquals(new double[] {10, 10, 10}, decode(tile, "lat"));
+    assertArrayEquals(new double[] {0, 1, 2}, decode(tile, "bt"));
+    tile = createTrackSeries("sat", 3, "", "sat_lat sat_lon").read();
+    assertArrayEquals(new double[] {0, 1, 2}, decode(tile, "lat"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"sat, ''", "sat, lat lon sat_lat sat_lon", "storm, lat lon"})
+  void refusesAmbiguousScalarBesideTrack(String prefix, String coordinates) {
+    MemoryFile file = createTrackSeries(prefix, 3, "", coordinates);
+    assertRefused(file::read, "--lat /lat", "--lat /" + prefix + "_lat");
+    TileData tile = file.read("--lat", "/lat", "--lon", "/lon");
+    assertArrayEquals(new double[] {10, 10, 10}, decode(tile, "lat"));
+    assertArrayEquals(new double[] {0, 1, 2}, decode(tile, "bt"));
+    assertArrayEquals(new double[] {0, 1, 2}, decode(file.read("--lat", prefix + "_lat"), "lat"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', 50", "radar_, 49"})
+  void doesNotLocatePixelAtRadarSite(String prefix, double siteLatitude) {
+    MemoryFile file =
+        MemoryFile.createWithStartTime()
+            .add("/crs", "")
+            .set("grid_mapping_name", "azimuthal_equidistant")
+            .set("latitude_of_projection_origin", FLOAT64, 50)
+            .set("longitude_of_projection_origin", FLOAT64, 10)
+            .add("/x", "", 0)
+            .set("units", "m")
+            .add("/y", "", 200_000)
+            .set("units", "m")
+            .add("/" + prefix + "latitude", "", siteLatitude)
+            .add("/" + prefix + "longitude", "", 10)
+            .add("/dbz", "")
+            .set("grid_mapping", "crs")
+            .set("coordinates", prefix + "latitude " + prefix + "longitude");
+    assertArrayEquals(new double[] {51.8}, decode(file.read(), "lat"), 0.01);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"/SUPPORT/cloud_%s, /SUPPORT/, psurf", "/%s_2, /, no2", "/%s0, /, sigma0"})
+  void keepsVariableUnrelatedToSecondPair(String template, String group, String name) {
+    MemoryFile file =
+        MemoryFile.createPoints(2)
+            .add("/first", "n=2")
+            .add(template.formatted("latitude"), "n=2", 50, 50)
+            .add(template.formatted("longitude"), "n=2")
+            .add(group + name, "n=2");
+    assertTrue(getVariableNames(file.read()).contains(name));
+  }
+
+  @Test
+  void namesSkippedMeasurementOfSecondPairInWarning() {
+    MemoryFile file =
+        MemoryFile.createPoints(2).add("/lat2", "n=2").add("/lon2", "n=2").add("/sm2", "n=2");
+    assertTrue(file.describe().warnings().getFirst().contains("skipped /sm2; give --variables"));
+  }
+
   @Test
   void keepsVariableWhoseNumberOnlyEndsWithQualifier() {
     MemoryFile file =
