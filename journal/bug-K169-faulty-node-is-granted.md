@@ -15,3 +15,5 @@
 ## Retest
 
 An independent tester (a model): Reviewed 6a090f4: the scenario is as strict in form, but passes with this fix's handling of readers disabled. `FaultyNodeTest` fails then.
+
+An independent tester (a model): On bdb5c62f, 33 percentile queries under faults of spills or reads gave the same bits.

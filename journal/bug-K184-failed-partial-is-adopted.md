@@ -10,4 +10,4 @@
 
 ## Retest
 
-None.
+An independent tester (a model): On bdb5c62f, 33 percentile queries under faults gave the same bits; that this path ran was not confirmed.

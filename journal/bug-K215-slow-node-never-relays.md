@@ -11,3 +11,7 @@
 - **Tests.** `HttpApiTest.nodeWithASlowLinkIsTheLastResortForUploads` and `nodeWithASlowLinkIsTheLastResortForDownloads`, and
   `KelvinClientTest.uploadUsesAFallbackUrlOnlyAfterTheOthersFail`. In the tester's script, the ingest took 1 s beside the full disk, and 6 s
   beside the unreachable node.
+
+## Retest
+
+An independent tester (a model): On bdb5c62f, the fix held for a slow link beside a full disk or a cut from the client: 8 ingests and 8 exact queries.

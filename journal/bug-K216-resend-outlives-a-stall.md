@@ -12,3 +12,7 @@
   after 27 s, as before the regression.
 - **Not changed.** By the code, a request that has no alternative when it is first sent, such as one for a tile with one replica, still has no
   timeout while that thread is blocked. This has not been reproduced.
+
+## Retest
+
+An independent tester (a model): On bdb5c62f, a query under hung reads was exact after 28 s.

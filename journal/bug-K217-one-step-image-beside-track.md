@@ -8,3 +8,7 @@
 - **Cost.** None.
 - **Tests.** `CoordinateChoiceTest.sharesTimeAxisWithTrack`.
 - **Rerun.** The tester's cases pass.
+
+## Retest
+
+An independent tester (a model): On bdb5c62f, the 5 original cases passed.

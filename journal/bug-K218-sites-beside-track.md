@@ -8,3 +8,7 @@
 - **Cost.** Variables of the track alone, such as `vmax(time)`, are still skipped. d6359ce repeated them at each site, so the hash differs from its.
 - **Tests.** `CoordinateChoiceTest.sharesTimeAxisWithTrack`, `sharesAuxiliaryTimeWithTrack`.
 - **Rerun.** The tester's cases pass.
+
+## Retest
+
+An independent tester (a model): On bdb5c62f, the original cases passed; a variant is [K225](bug-K225-row-beside-track.md).

@@ -11,3 +11,7 @@
 - **Cost.** A true track with a qualified name needs `--lat` if its measurements also list a scalar `lat`, or if it is a platform's and they list neither.
 - **Tests.** `CoordinateChoiceTest.prefersListedScalarToSatelliteTrack`, `refusesAmbiguousScalarBesideTrack`, `doesNotLocatePixelAtRadarSite`.
 - **Rerun.** The tester's cases pass.
+
+## Retest
+
+An independent tester (a model): On bdb5c62f, the original cases passed; variants are [K224](bug-K224-pixel-at-listed-scalar.md) and [K226](bug-K226-pixel-at-track.md).

@@ -9,3 +9,7 @@
 - **Cost.** A number that has another pressure or wavelength than in earlier files is a `conflict`, where the first fix renamed it.
 - **Tests.** `test_numbered_level_must_keep_its_pressure`, `test_level_keeps_its_name_however_files_state_it`.
 - **Rerun.** The tester's series of bands are accepted, and the numbered levels with swapped pressures are refused.
+
+## Retest
+
+An independent tester (a model): On bdb5c62f, 9 series led to [K227](bug-K227-dotted-labels-and-scene-ids.md).

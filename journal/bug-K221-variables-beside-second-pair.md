@@ -11,3 +11,7 @@
 - **Cost.** A `no2` that does lie at `lat2` gets the chosen pair, as in d6359ce, unless it lists `lat2` in `coordinates`.
 - **Tests.** `CoordinateChoiceTest.keepsVariableUnrelatedToSecondPair`, `namesSkippedMeasurementOfSecondPairInWarning`.
 - **Rerun.** The tester's cases pass.
+
+## Retest
+
+An independent tester (a model): On bdb5c62f, the 3 original cases passed.

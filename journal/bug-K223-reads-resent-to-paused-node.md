@@ -7,3 +7,7 @@
 - **Cost.** None.
 - **Test.** `HttpApiTest.readsOfALostSliceAreNotResentToItsSilentHolder`.
 - **Rerun.** In the tester's script, all 64 reads gave the right bytes after 20 to 25 s.
+
+## Retest
+
+An independent tester (a model): On bdb5c62f, 200 reads after a pause were right within 40 s.

@@ -12,6 +12,7 @@ Violations were attributed to bugs by their message and the fault that they over
 | 61d18a1 | 85 | 4,861 uploads, 804 deletions | 3,794 | No loss or wrong value |
 | 25a9bd1 | 149 | 8,821 uploads, 666 downloads | 5,407 queries | 3 failed downloads, of K170 |
 | c59ad42c | 20 | 702 uploads | 512 queries | None |
+| bdb5c62f | 22 | 658 uploads, 60 downloads | 451 queries | None |
 
 No run lost an acknowledged tile. The second did not check that disks and memory are released. Most bugs were found by reading the code and
 trying unusual inputs, not by these runs: see the `bug-*.md` files.

@@ -114,10 +114,11 @@ def test_level_keeps_its_name_however_files_state_it(client: kelvin.Client, tmp_
         coordinates_by_kind: dict[str, dict[str, Any]] = {
             "per_file": {
                 "level": np.searchsorted([0, 500, 850], levels),
+                "scene": ("level", [f"scene_{day}"] * 3),
                 "source": ("level", [f"{day}_{level}.tif" for level in levels]),
                 "acquired": ("level", np.datetime64(f"2026-01-0{day}", "ns") + np.array(levels, "m8[s]")),
             },
-            "text": {"label": ("level", [f"L{level}" for level in levels])},
+            "text": {"label": ("level", [f"t.L{level}" for level in levels])},
             "repeated": {"level": np.minimum(levels, 850), "top": ("level", np.maximum(levels, 850))},
             "units": {"level": ("level", np.multiply(levels, scale), {"units": units})},
         }

@@ -38,14 +38,17 @@ public final class RemoteQuery {
 
   /** Like {@link #cancel}, but gives up soon and returns whether it succeeded. */
   public boolean tryCancel() {
+    return tryDelete(coordinators.createRetry(CANCEL_TIMEOUT_MILLIS));
+  }
+
+  /** Like {@link #tryCancel}, but with the whole retry timeout, which outlasts a restart. */
+  public boolean tryRelease() {
+    return tryDelete(coordinators.createRetry());
+  }
+
+  private boolean tryDelete(Retry retry) {
     try {
-      coordinators.send(
-          "DELETE",
-          path,
-          null,
-          0,
-          coordinators.createRetry(CANCEL_TIMEOUT_MILLIS),
-          HttpReply::readAllBytes);
+      coordinators.send("DELETE", path, null, 0, retry, HttpReply::readAllBytes);
       return true;
     } catch (KelvinException failure) {
       return false;

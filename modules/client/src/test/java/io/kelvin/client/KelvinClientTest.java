@@ -19,8 +19,10 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -61,6 +63,18 @@ class KelvinClientTest {
         server.requests.get(1).headers().getFirst("Idempotency-Key"));
     assertEquals("DELETE", server.requests.getLast().method());
     assertEquals("/v1/queries/q", server.requests.getLast().uri().toString());
+  }
+
+  @Test
+  void releaseOutlastsTheTimeoutOfACancellation() {
+    server.addReplies("/", Reply.ofJson("query_id", "q"), Reply.ofError(ErrorCode.UNAVAILABLE));
+    RemoteQuery query = createClient(120_000, server.getUrl()).submitQuery("{}");
+    CompletableFuture<Boolean> isReleased = CompletableFuture.supplyAsync(query::tryRelease);
+    assertThrows(
+        TimeoutException.class,
+        () -> isReleased.get(RemoteQuery.CANCEL_TIMEOUT_MILLIS + 2000, TimeUnit.MILLISECONDS));
+    server.addReplies("/v1/queries/q", Reply.ofJson("query_id", "q"));
+    assertTrue(isReleased.join());
   }
 
   @Test

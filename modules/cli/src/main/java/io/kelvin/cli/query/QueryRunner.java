@@ -64,7 +64,7 @@ public final class QueryRunner {
         throw failure;
       }
       long endNanos = System.nanoTime();
-      if (!keepResult && !query.tryCancel()) {
+      if (!keepResult && !query.tryRelease()) {
         terminal.printNote("warning: the result could not be released; it will expire");
       }
       Map<String, Object> status = download.status();

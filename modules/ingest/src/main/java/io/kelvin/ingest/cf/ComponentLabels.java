@@ -34,9 +34,12 @@ final class ComponentLabels {
 
   private static final Pattern INTEGER = Pattern.compile("-?\\d+");
 
+  private static final Pattern QUANTITY = Pattern.compile("-?[\\d.]+( \\w+)?");
+
   /** Like a time, these differ from file to file for one component. */
   private static final Pattern FILE_NAME_OR_DATE =
-      Pattern.compile("\\.\\p{Alpha}\\w{1,4}$|\\d{4}-\\d\\d-\\d\\d");
+      Pattern.compile(
+          "(?i)\\.(g?tiff?|jp2|nc4?|h5|he5|hdf5?|img|dat|bin|vrt|png|gri?b2?)$|\\d{4}-\\d\\d-\\d\\d");
 
   private static final long MAX_TEXT_BYTES = 1 << 18;
 
@@ -89,7 +92,7 @@ final class ComponentLabels {
                 Stream.of(own),
                 listAuxiliaryPaths(variable)
                     .map(path -> getLabels(path, dimension))
-                    .filter(labels -> labels.stream().noneMatch(FILE_NAME_OR_DATE.asPredicate())))
+                    .filter(labels -> !describesFile(labels)))
             .filter(labels -> labels.stream().anyMatch(label -> !label.isEmpty()))
             .distinct()
             .toList();
@@ -109,6 +112,14 @@ final class ComponentLabels {
       combined.add(count == 1 ? label.toString() : label + "#" + count);
     }
     return combined;
+  }
+
+  /** A text that all indices share, such as a scene's id, is no property of a component either. */
+  private static boolean describesFile(List<String> labels) {
+    return labels.stream().anyMatch(FILE_NAME_OR_DATE.asPredicate())
+        || (labels.size() > 1
+            && Set.copyOf(labels).size() == 1
+            && !QUANTITY.matcher(labels.getFirst()).matches());
   }
 
   private static boolean areDistinct(List<String> labels) {

@@ -39,7 +39,10 @@ record Geolocation(SourceVariable lat, SourceVariable lon, boolean isScalar) {
                         || lon.dimensions().contains(dimension)));
   }
 
-  /** Returns whether the pair has one position for each step of a time axis. */
+  /**
+   * Returns whether the pair has one position for each step of a time axis, which beside a
+   * platform's track can have any name.
+   */
   boolean isOnTimeAxis(VariableCatalog catalog) {
     return lat.dimensions().size() == 1
         && !lat.dimensions().getFirst().isAnonymous()
@@ -49,7 +52,7 @@ record Geolocation(SourceVariable lat, SourceVariable lon, boolean isScalar) {
                 time ->
                     time.dimensions().equals(lat.dimensions())
                         && (time.getName().equalsIgnoreCase("time")
-                            || (ProjectedGrid.isCoordinateVariable(time)
+                            || ((ProjectedGrid.isCoordinateVariable(time) || isPlatformPosition())
                                 && TimeUnits.isAbsolute(time))));
   }
 

@@ -13,9 +13,11 @@ import io.kelvin.ingest.source.Overrides;
 import io.kelvin.ingest.source.SourceVariable;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /** Finds the latitude and longitude pairs of a file, and chooses one or reports the ambiguity. */
@@ -107,6 +109,11 @@ final class GeolocationFinder {
     }
     List<Geolocation> plainScalars =
         pairs.stream().filter(pair -> pair.isScalar() && pair.hasPlainNames()).toList();
+    if (requested.isEmpty()
+        && pairs.stream()
+            .allMatch(pair -> pair.lat().getElementCount() * pair.lon().getElementCount() == 1)) {
+      pairs = prefer(pairs, this::isSinglePixelImage);
+    }
     pairs = prefer(pairs, pair -> !pair.isScalar());
     pairs = prefer(pairs, pair -> pair.lat().getGroupPath().equals(pair.lon().getGroupPath()));
     List<Geolocation> allPairs = findAll();
@@ -188,6 +195,22 @@ final class GeolocationFinder {
               .formatted(chosen.lat(), chosen.lon(), chosen));
     }
     return chosen;
+  }
+
+  /** Returns whether {@code pair} is the plain one of a measurement with one row and one column. */
+  private boolean isSinglePixelImage(Geolocation pair) {
+    Set<Dimension> dimensions = new HashSet<>(pair.lat().dimensions());
+    dimensions.addAll(pair.lon().dimensions());
+    return pair.hasPlainNames()
+        && dimensions.size() == 2
+        && catalog.getAll().stream()
+            .anyMatch(
+                variable ->
+                    variable.dimensions().containsAll(dimensions)
+                        && !lats.contains(variable)
+                        && !lons.contains(variable)
+                        && (listsCoordinate(variable, pair.lat())
+                            || lats.stream().noneMatch(lat -> listsCoordinate(variable, lat))));
   }
 
   /**

@@ -155,6 +155,35 @@ class CoordinateChoiceTest {
   }
 
   /** Returns a series with a track, whose first time is three hours after its start attribute. */
+  @Test
+  void prefersSinglePixelImageToListedScalar() {
+    MemoryFile file =
+        MemoryFile.createWithStartTime()
+            .add("/storm_lat", "", 3)
+            .add("/storm_lon", "", 3)
+            .add("/vmax", "", 50)
+            .set("coordinates", "storm_lat storm_lon")
+            .add("/lat", "lat=1", 11)
+            .add("/lon", "lon=1", 21)
+            .add("/bt", "lat=1 lon=1", 280);
+    assertArrayEquals(new double[] {11}, decode(file.read(), "lat"));
+  }
+
+  @Test
+  void prefersListedScalarToSatelliteTrackWithAuxiliaryTime() {
+    MemoryFile file =
+        MemoryFile.createWithStartTime()
+            .add("/obs_time", "t=3")
+            .set("units", "hours since 2026-01-01")
+            .add("/sat_lat", "t=3")
+            .add("/sat_lon", "t=3")
+            .add("/lat", "", 10)
+            .add("/lon", "", 20)
+            .add("/bt", "t=3")
+            .set("coordinates", "lat lon obs_time");
+    assertArrayEquals(new double[] {10, 10, 10}, decode(file.read(), "lat"));
+  }
+
   private static MemoryFile createTrackSeries(
       String prefix, int stepCount, String pixels, String coordinates) {
     String steps = "time=" + stepCount;
