@@ -1,7 +1,13 @@
-# K39: simulation liveness (open)
+# K39: simulation liveness
 
 - **Found by** the project's own measurements.
-- **How it shows.** About one simulation seed in 10,000 once failed on liveness; a run of 100,000 has not been repeated.
-- **Cause.** Not established. Seeds 0 to 6,399 and 100,000 to 119,999 passed at 131f30e.
-- **Fix.** None has been tried.
-- **Test.** None: no failing seed is known.
+- **How it showed.** About one simulation seed in 10,000 once failed on liveness, and a run of 100,000 had not been repeated.
+- **Cause.** Not established, and it did not recur.
+- **Runs.** Seeds 0 to 99,999 ran twice. Each run had one failure, an explicit error within the tolerated faults, and none on liveness.
+
+  | Commit | Faults | Failing seed | Bug |
+  |---|---|---|---|
+  | c59ad42c | 473,083 | 46168 | K213; the seed passes with that fix applied to the commit |
+  | bdb5c62f | 475,169 | 73524 | [K229](bug-K229-lost-inventory-request.md) |
+
+- **Test.** `SimulationTest`, with `-Dkelvin.seed_count=100000`.
