@@ -6,8 +6,6 @@
 - **Fix.** A pair with the qualifier `cloud`, `surface`, `terrain` or `glint` does not own a group by proximity. The digit of common gases and of
   `sigma0` is no qualifier. The warning names the skipped measurements and the options that ingest them.
 - **Failed attempts.** None.
-- **Remains.** `T2` beside `lat2`, and `psurf` in the group of `model_latitude`, have the layout of K198's second swaths and are skipped like them.
-  A refusal would also reject those files. `tests/known_bugs/scripts/k221_variable_beside_second_pair.py` shows it.
 - **Cost.** A `no2` that does lie at `lat2` gets the chosen pair, as in d6359ce, unless it lists `lat2` in `coordinates`.
 - **Tests.** `CoordinateChoiceTest.keepsVariableUnrelatedToSecondPair`, `namesSkippedMeasurementOfSecondPairInWarning`.
 - **Rerun.** The tester's cases pass.
@@ -15,3 +13,11 @@
 ## Retest
 
 An independent tester (a model): On bdb5c62f, the 3 original cases passed.
+
+## Second fix
+
+- **Cause.** `T2` beside `lat2`, and `psurf` in the group of `model_latitude`, have the layout of K198's second swaths, and were skipped like them.
+- **Fix.** If only a name or a group ties a measurement to a second pair, and the plain pair is in its scope, the file is refused. `--lat` and `--variables` settle it.
+  With `--lat` alone the variable is skipped, now with the warning.
+- **Cost.** K198's true second swaths of these layouts need `--lat` too, unless they list their pair in `coordinates`.
+- **Test.** `CoordinateChoiceTest.refusesMeasurementThatOnlyResemblesSecondPair`. It took over six cases of K198's tests that expected the guess, and asserts their results with `--lat` and with `coordinates`.

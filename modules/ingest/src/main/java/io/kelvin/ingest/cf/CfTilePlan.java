@@ -106,8 +106,10 @@ public final class CfTilePlan implements TilePlan {
                   false));
     }
 
-    if (options.lat() == null && requested.isEmpty() && !otherGeolocations.getAll().isEmpty()) {
-      List<SourceVariable> excluded = otherGeolocations.findSameShapeMeasurements();
+    List<SourceVariable> excluded = otherGeolocations.findSameShapeMeasurements();
+    if (requested.isEmpty()
+        && !otherGeolocations.getAll().isEmpty()
+        && (options.lat() == null || !excluded.isEmpty())) {
       warnings.add(
           "used "
               + geolocation

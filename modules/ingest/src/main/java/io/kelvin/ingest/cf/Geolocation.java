@@ -1,6 +1,11 @@
 package io.kelvin.ingest.cf;
 
+import io.kelvin.ingest.source.Dimension;
 import io.kelvin.ingest.source.SourceVariable;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * A latitude variable and the longitude variable that goes with it.
@@ -9,6 +14,9 @@ import io.kelvin.ingest.source.SourceVariable;
  *     that happens to have one element
  */
 record Geolocation(SourceVariable lat, SourceVariable lon, boolean isScalar) {
+  private static final Pattern SCENE_POSITION_WORD =
+      Pattern.compile("view|fov|scene|cent(er|re)|origin|extent");
+
   /** Returns whether the names have no qualifier, unlike {@code satellite_latitude}. */
   boolean hasPlainNames() {
     String name = VariableCatalog.getLowerCaseName(lat);
@@ -39,21 +47,30 @@ record Geolocation(SourceVariable lat, SourceVariable lon, boolean isScalar) {
                         || lon.dimensions().contains(dimension)));
   }
 
-  /**
-   * Returns whether the pair has one position for each step of a time axis, which beside a
-   * platform's track can have any name.
-   */
-  boolean isOnTimeAxis(VariableCatalog catalog) {
-    return lat.dimensions().size() == 1
-        && !lat.dimensions().getFirst().isAnonymous()
-        && lat.dimensions().equals(lon.dimensions())
-        && catalog.getAll().stream()
-            .anyMatch(
-                time ->
-                    time.dimensions().equals(lat.dimensions())
-                        && (time.getName().equalsIgnoreCase("time")
-                            || ((ProjectedGrid.isCoordinateVariable(time) || isPlatformPosition())
-                                && TimeUnits.isAbsolute(time))));
+  /** Returns whether the names denote a whole scene, as GLM's {@code lat_field_of_view} does. */
+  boolean isScenePosition() {
+    return VariableCatalog.splitWords(lat.getName()).stream()
+        .anyMatch(SCENE_POSITION_WORD.asMatchPredicate());
+  }
+
+  boolean hasSinglePosition() {
+    return lat.getElementCount() == 1 && lon.getElementCount() == 1;
+  }
+
+  /** Returns a new set of the dimensions of both variables, including those of length 1. */
+  Set<Dimension> getDimensions() {
+    Set<Dimension> dimensions = new HashSet<>(lat.dimensions());
+    dimensions.addAll(lon.dimensions());
+    return dimensions;
+  }
+
+  /** Returns whether lat or lon is the coordinate variable of a dimension of {@code variable}. */
+  boolean isAxisOf(SourceVariable variable) {
+    return Stream.of(lat, lon)
+        .anyMatch(
+            axis ->
+                ProjectedGrid.isCoordinateVariable(axis)
+                    && variable.dimensions().containsAll(axis.dimensions()));
   }
 
   /** Returns the flags that select this pair. */

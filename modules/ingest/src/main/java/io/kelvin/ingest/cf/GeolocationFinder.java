@@ -13,7 +13,6 @@ import io.kelvin.ingest.source.Overrides;
 import io.kelvin.ingest.source.SourceVariable;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -51,10 +50,6 @@ final class GeolocationFinder {
   private static final Pattern SCALAR_DIMENSION =
       Pattern.compile("(?i)|one|.*(scalar|single|phony|fake).*|n?(dim)?_?\\d+");
 
-  /** Marks the position of a whole scene, such as GLM's {@code lat_field_of_view}. */
-  private static final Pattern SCENE_POSITION_WORD =
-      Pattern.compile("view|fov|scene|cent(er|re)|origin|extent");
-
   private final VariableCatalog catalog;
   private final List<SourceVariable> lats;
   private final List<SourceVariable> lons;
@@ -81,17 +76,27 @@ final class GeolocationFinder {
         options.lon() == null ? lons : List.of(catalog.resolve("--lon", options.lon()));
     List<Geolocation> pairs = findPairs(latChoices, lonChoices);
     boolean hasFlag = options.lat() != null || options.lon() != null;
-    Optional<PixelSelection> selection = hasFlag ? Optional.empty() : PixelSelection.find(catalog);
-    if (selection.isPresent()) {
+    Optional<PixelSelection> selection = PixelSelection.find(catalog);
+    if (selection.isPresent() && selection.get().isNamedBy(options, catalog)) {
+      return selection.get().computePositions(catalog, overrides);
+    } else if (selection.isPresent() && !hasFlag) {
       PixelSelection pixels = selection.get();
-      if (pairs.stream()
-          .anyMatch(
-              pair ->
-                  pixels.isLocatedBy(pair, catalog)
-                      && !pixels.isRadarSite(pair, catalog, overrides))) {
-        pairs = prefer(pairs, pair -> !pair.isPlatformPosition());
+      List<Geolocation> stated =
+          pairs.stream()
+              .filter(
+                  pair ->
+                      pixels.isLocatedBy(pair, catalog)
+                          && !pixels.isRadarSite(pair, catalog, overrides))
+              .toList();
+      if (!stated.isEmpty()) {
+        List<Geolocation> consistent = pixels.selectConsistentPairs(stated, catalog, overrides);
+        pairs =
+            prefer(
+                pairs,
+                pair ->
+                    !pair.isPlatformPosition() && (!pair.isScalar() || consistent.contains(pair)));
       } else if (requested.isEmpty() || pixels.hasAnyVariable(requested)) {
-        return ProjectedGrid.create(catalog, List.of(pixels.x()), List.of(pixels.y()), overrides);
+        return pixels.computePositions(catalog, overrides);
       }
     } else if (!hasFlag
         && (pairs.stream().allMatch(Geolocation::isScalar)
@@ -107,19 +112,19 @@ final class GeolocationFinder {
           "found no latitude and longitude; give --lat PATH and --lon PATH from the variables "
               + Failures.formatList(catalog.getAll()));
     }
-    List<Geolocation> plainScalars =
-        pairs.stream().filter(pair -> pair.isScalar() && pair.hasPlainNames()).toList();
-    if (requested.isEmpty()
-        && pairs.stream()
-            .allMatch(pair -> pair.lat().getElementCount() * pair.lon().getElementCount() == 1)) {
-      pairs = prefer(pairs, this::isSinglePixelImage);
+    List<Geolocation> alternatives = pairs;
+    List<SourceVariable> measurements =
+        (requested.isEmpty() ? catalog.getAll() : requested)
+            .stream().filter(this::isMeasurement).toList();
+    if (pairs.stream().allMatch(Geolocation::hasSinglePosition)) {
+      pairs = prefer(pairs, pair -> hasOwnMeasurement(pair, measurements));
     }
     pairs = prefer(pairs, pair -> !pair.isScalar());
     pairs = prefer(pairs, pair -> pair.lat().getGroupPath().equals(pair.lon().getGroupPath()));
     List<Geolocation> allPairs = findAll();
     for (SourceVariable variable : requested) {
       pairs = prefer(pairs, pair -> variable.dimensions().containsAll(pair.lat().dimensions()));
-      pairs = prefer(pairs, pair -> listsCoordinate(variable, pair.lat()));
+      pairs = prefer(pairs, pair -> isStatedBy(variable, pair));
       pairs =
           prefer(
               pairs,
@@ -154,9 +159,10 @@ final class GeolocationFinder {
           "the coordinates are ambiguous; give one of: " + Failures.formatList(pairs));
     }
     Geolocation chosen =
-        hasFlag || plainScalars.size() != 1
+        hasFlag || alternatives.size() == 1
             ? pairs.getFirst()
-            : chooseScalarOrTrack(plainScalars.getFirst(), pairs.getFirst(), requested);
+            : new PositionAmbiguity(catalog, pairs.getFirst(), alternatives, measurements)
+                .resolvePair();
     if (chosen.lat().equals(chosen.lon())) {
       throw Failures.createInvalid("--lat and --lon are both " + chosen.lat());
     }
@@ -197,62 +203,46 @@ final class GeolocationFinder {
     return chosen;
   }
 
-  /** Returns whether {@code pair} is the plain one of a measurement with one row and one column. */
-  private boolean isSinglePixelImage(Geolocation pair) {
-    Set<Dimension> dimensions = new HashSet<>(pair.lat().dimensions());
-    dimensions.addAll(pair.lon().dimensions());
-    return pair.hasPlainNames()
-        && dimensions.size() == 2
-        && catalog.getAll().stream()
-            .anyMatch(
-                variable ->
-                    variable.dimensions().containsAll(dimensions)
-                        && !lats.contains(variable)
-                        && !lons.contains(variable)
-                        && (listsCoordinate(variable, pair.lat())
-                            || lats.stream().noneMatch(lat -> listsCoordinate(variable, lat))));
+  /**
+   * Returns whether {@code variable} lists {@code pair}, or has it as coordinate variables and
+   * lists no other latitude on those dimensions.
+   */
+  private boolean isStatedBy(SourceVariable variable, Geolocation pair) {
+    List<SourceVariable> listed =
+        lats.stream().filter(lat -> listsCoordinate(variable, lat)).toList();
+    return listsCoordinate(variable, pair.lat())
+        || (pair.isAxisOf(variable)
+            && !listed.isEmpty()
+            && listed.stream().noneMatch(pair::sharesDimension));
+  }
+
+  private boolean isMeasurement(SourceVariable variable) {
+    return !lats.contains(variable)
+        && !lons.contains(variable)
+        && !catalog.isTime(variable)
+        && !catalog.isBounds(variable)
+        && !ProjectedGrid.isCoordinateVariable(variable);
   }
 
   /**
-   * Chooses between {@code scalar}, such as a selected pixel's lat, and {@code preferred}, if that
-   * is a track such as sat_lat(time). Throws if the measurements do not state which locates them.
+   * Returns whether {@code pair} is plain and has a dimension that no other pair has, and one of
+   * {@code measurements} has that dimension and lists no other pair instead.
    */
-  private Geolocation chooseScalarOrTrack(
-      Geolocation scalar, Geolocation preferred, List<SourceVariable> requested) {
-    if (preferred.isScalar()
-        || preferred.hasPlainNames()
-        || !preferred.lat().getGroupPath().equals(scalar.lat().getGroupPath())
-        || !preferred.isOnTimeAxis(catalog)) {
-      return preferred;
-    }
-    List<SourceVariable> measurements =
-        (requested.isEmpty() ? catalog.getAll() : requested)
-            .stream()
-                .filter(
-                    variable ->
-                        preferred.sharesDimension(variable)
-                            && !lats.contains(variable)
-                            && !lons.contains(variable)
-                            && !TimeNames.isLikelyTime(variable)
-                            && !TimeUnits.isAbsolute(variable)
-                            && !catalog.isBounds(variable))
-                .toList();
-    boolean usesScalar =
-        measurements.stream()
+  private boolean hasOwnMeasurement(Geolocation pair, List<SourceVariable> measurements) {
+    Set<Dimension> dimensions = pair.getDimensions();
+    lats.stream()
+        .filter(lat -> !lat.equals(pair.lat()))
+        .forEach(lat -> lat.dimensions().forEach(dimensions::remove));
+    return pair.hasPlainNames()
+        && dimensions.stream()
+            .anyMatch(dimension -> !SCALAR_DIMENSION.matcher(dimension.name()).matches())
+        && measurements.stream()
             .anyMatch(
                 variable ->
-                    listsCoordinate(variable, scalar.lat()) || scalar.sharesDimension(variable));
-    boolean listsTrack =
-        measurements.stream().anyMatch(variable -> listsCoordinate(variable, preferred.lat()));
-    boolean isUnlistedPlatform = preferred.isPlatformPosition() && !listsTrack;
-    if (usesScalar && isUnlistedPlatform) {
-      return scalar;
-    } else if (usesScalar || (isUnlistedPlatform && !measurements.isEmpty())) {
-      throw Failures.createInvalid(
-          "the coordinates are ambiguous; give %s for a series at one position, or %s for readings along that track"
-              .formatted(scalar, preferred));
-    }
-    return preferred;
+                    variable.dimensions().containsAll(dimensions)
+                        && (listsCoordinate(variable, pair.lat())
+                            || pair.isAxisOf(variable)
+                            || lats.stream().noneMatch(lat -> listsCoordinate(variable, lat))));
   }
 
   /** A regridded file may keep its rotated mapping beside axes that are declared as true ones. */
@@ -387,9 +377,7 @@ final class GeolocationFinder {
    * coordinates, as one 1 Hz record of an altimeter has beside its 20 Hz samples.
    */
   private boolean isSingleRecord(Geolocation pair, List<Dimension> otherDimensions) {
-    if (pair.isPlatformPosition()
-        || VariableCatalog.splitWords(pair.lat().getName()).stream()
-            .anyMatch(SCENE_POSITION_WORD.asMatchPredicate())) {
+    if (pair.isPlatformPosition() || pair.isScenePosition()) {
       return false;
     }
     List<SourceVariable> measurements =

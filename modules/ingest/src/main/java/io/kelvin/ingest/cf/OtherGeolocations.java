@@ -84,6 +84,30 @@ final class OtherGeolocations {
                     .isPresent());
   }
 
+  /**
+   * Returns the owner of {@code variable} if only a similar name or a nearer group indicates it,
+   * while the chosen pair has the same shape and is in the variable's group or above it.
+   */
+  Optional<Geolocation> findUnstatedOwner(SourceVariable variable) {
+    if (!variable.getGroupPath().startsWith(chosen.lat().getGroupPath())
+        || !space.bind(variable).hasAllAxes()) {
+      return Optional.empty();
+    }
+    return findOwner(variable)
+        .filter(
+            owner ->
+                hasSameShape(owner)
+                    && !listsCoordinate(variable, owner.lat())
+                    && !owner.hasPlainNames()
+                    && !isNamedAfterGroup(owner));
+  }
+
+  /** Returns whether the name of {@code pair} has a word such as error, corrected or max. */
+  static boolean hasAnnotationName(Geolocation pair) {
+    return splitCoordinateName(pair.lat()).stream()
+        .anyMatch(ANNOTATION_QUALIFIER.asMatchPredicate());
+  }
+
   /** A pair such as the satellite's own position is only a variable of the chosen readings. */
   private boolean locatesOtherReadings(Geolocation other, VariableCatalog catalog) {
     if (other.lat().equals(chosen.lat()) || (other.isScalar() && !chosen.isScalar())) {
@@ -109,7 +133,12 @@ final class OtherGeolocations {
             && !variable.getGroupPath().equals(chosen.lat().getGroupPath());
     if (ownsGroup(other) && (groupAdvantage > 0 || isBesideOther)) {
       return true;
-    } else if ((isTime(variable) || spansBothPairs(variable, other)) && sharesTimeAxis(other)) {
+    } else if ((catalog.isTime(variable) || spansBothPairs(variable, other))
+        && sharesTimeAxis(other)) {
+      return false;
+    } else if (other.getDimensions().isEmpty()
+        && (chosen.isAxisOf(variable) || (catalog.isTime(variable) && !hasOwnTime(other)))) {
+      // xarray lists a scalar position on every variable, and omits coordinate variables.
       return false;
     } else if (listsChosen) {
       // xarray lists the position of a single record on each of its finer samples too.
@@ -130,9 +159,10 @@ final class OtherGeolocations {
    * bt(time, site) is beside sat_lat(time). That axis then gives the time of both pairs.
    */
   private boolean sharesTimeAxis(Geolocation other) {
-    return (chosen.isScalar() || !chosen.lat().dimensions().isEmpty())
+    return (chosen.isScalar() || !chosen.getDimensions().isEmpty())
         && !chosen.sharesDimension(other.lat())
-        && (other.isOnTimeAxis(catalog) || (!chosen.isScalar() && hasTimePerPosition(other)))
+        && hasTimePerPosition(other)
+        && !isRecordOfSamples(other)
         && !ownsGroup(other)
         && (other.lat().getElementCount() == 1 || !hasOwnTime(other))
         && catalog.getAll().stream()
@@ -144,31 +174,43 @@ final class OtherGeolocations {
     List<Dimension> dimensions = other.lat().dimensions();
     return dimensions.size() == 1
         && dimensions.equals(other.lon().dimensions())
+        && catalog.getTimes().stream()
+            .anyMatch(time -> other.sharesDimension(time) && time.dimensions().equals(dimensions));
+  }
+
+  /**
+   * Returns whether the chosen scalar has a variable named time, and no measurement along {@code
+   * other} lists only that scalar, as with one record beside its finer samples.
+   */
+  private boolean isRecordOfSamples(Geolocation other) {
+    return chosen.isScalar()
+        && catalog
+            .findSibling(chosen.lat(), "time")
+            .filter(time -> time.dimensions().equals(chosen.lat().dimensions()))
+            .isPresent()
         && catalog.getAll().stream()
-            .anyMatch(
-                time ->
-                    isTime(time)
-                        && other.sharesDimension(time)
-                        && time.dimensions().equals(dimensions));
+            .noneMatch(
+                variable ->
+                    isMeasurement(variable)
+                        && other.sharesDimension(variable)
+                        && listsCoordinate(variable, chosen.lat())
+                        && !listsCoordinate(variable, other.lat()));
   }
 
   /** Returns whether the chosen pair has a time that lacks the dimension of {@code other}. */
   private boolean hasOwnTime(Geolocation other) {
-    return catalog.getAll().stream()
-        .anyMatch(
-            time -> isTime(time) && chosen.sharesDimension(time) && !other.sharesDimension(time));
+    return catalog.getTimes().stream()
+        .anyMatch(time -> chosen.sharesDimension(time) && !other.sharesDimension(time));
   }
 
   /** Is false for a variable that lists {@code other} in place of the chosen pair. */
   private boolean spansBothPairs(SourceVariable variable, Geolocation other) {
     return variable.dimensions().containsAll(other.lat().dimensions())
-        && (listsCoordinate(variable, chosen.lat()) || !listsCoordinate(variable, other.lat()))
+        && (listsCoordinate(variable, chosen.lat())
+            || chosen.isAxisOf(variable)
+            || !listsCoordinate(variable, other.lat()))
         && variable.dimensions().containsAll(chosen.lat().dimensions())
         && variable.dimensions().containsAll(chosen.lon().dimensions());
-  }
-
-  private static boolean isTime(SourceVariable variable) {
-    return TimeNames.isLikelyTime(variable) || TimeUnits.isAbsolute(variable);
   }
 
   private boolean isMeasurement(SourceVariable variable) {

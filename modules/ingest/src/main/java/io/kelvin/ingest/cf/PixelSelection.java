@@ -2,10 +2,14 @@ package io.kelvin.ingest.cf;
 
 import static io.kelvin.ingest.cf.VariableCatalog.prefer;
 
+import io.kelvin.core.KelvinException;
+import io.kelvin.ingest.IngestOptions;
 import io.kelvin.ingest.source.Dimension;
+import io.kelvin.ingest.source.Failures;
 import io.kelvin.ingest.source.NumericArray;
 import io.kelvin.ingest.source.Overrides;
 import io.kelvin.ingest.source.SourceVariable;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -21,6 +25,9 @@ record PixelSelection(SourceVariable x, SourceVariable y) {
 
   /** Covers the rounding of a float32 longitude. */
   private static final double ORIGIN_TOLERANCE_DEGREES = 1e-4;
+
+  /** Degrees of arc. Covers a datum shift, and a position that was rounded to two decimals. */
+  private static final double POSITION_TOLERANCE_DEGREES = 0.01;
 
   static Optional<PixelSelection> find(VariableCatalog catalog) {
     List<SourceVariable> xs = findCoordinates(catalog, "x");
@@ -62,6 +69,73 @@ record PixelSelection(SourceVariable x, SourceVariable y) {
             || pair.lat().equals(y)
             || pair.sharesDimension(x)
             || pair.sharesDimension(y));
+  }
+
+  Geolocation computePositions(VariableCatalog catalog, Overrides overrides) {
+    return ProjectedGrid.create(catalog, List.of(x), List.of(y), overrides);
+  }
+
+  /** Returns whether {@code --lat} or {@code --lon} is given, and they name y and x. */
+  boolean isNamedBy(IngestOptions options, VariableCatalog catalog) {
+    return (options.lat() != null || options.lon() != null)
+        && !GeolocationFinder.isLongitude(x)
+        && !x.getUnits().matches("(?i)deg.*")
+        && (options.lat() == null || catalog.resolve("--lat", options.lat()).equals(y))
+        && (options.lon() == null || catalog.resolve("--lon", options.lon()).equals(x));
+  }
+
+  /**
+   * Returns the {@code stated} pairs that the projection does not contradict, or throws if there is
+   * none. A coordinates attribute is no evidence, since xarray lists a site on every variable too.
+   */
+  List<Geolocation> selectConsistentPairs(
+      List<Geolocation> stated, VariableCatalog catalog, Overrides overrides) {
+    if (x.getElementCount() != 1 || y.getElementCount() != 1) {
+      return stated;
+    }
+    double lat;
+    double lon;
+    try {
+      Geolocation computed = computePositions(catalog, overrides);
+      lat = readScalar(computed.lat(), overrides);
+      lon = readScalar(computed.lon(), overrides);
+    } catch (KelvinException _) {
+      // An unsupported or incomplete grid mapping gives no second position.
+      return stated;
+    }
+    List<Geolocation> consistent =
+        stated.stream()
+            .filter(
+                pair ->
+                    pair.sharesDimension(x)
+                        || pair.sharesDimension(y)
+                        || isAtPosition(pair, lat, lon, overrides))
+            .toList();
+    if (consistent.isEmpty()) {
+      throw Failures.createInvalid(
+          "the coordinates are ambiguous; give %s for the position that the grid mapping defines (latitude %s, longitude %s), or a stored pair, which differs from it: %s"
+              .formatted(
+                  new Geolocation(y, x, true),
+                  (float) lat,
+                  (float) lon,
+                  Failures.formatList(stated)));
+    }
+    return consistent;
+  }
+
+  /** Returns whether each value of {@code pair} is missing, or within the tolerance. */
+  private static boolean isAtPosition(
+      Geolocation pair, double lat, double lon, Overrides overrides) {
+    double lonTolerance = POSITION_TOLERANCE_DEGREES / Math.cos(Math.toRadians(lat));
+    return equalsAngle(pair.lat(), lat, POSITION_TOLERANCE_DEGREES, overrides)
+        && equalsAngle(pair.lon(), lon, lonTolerance, overrides);
+  }
+
+  private static boolean equalsAngle(
+      SourceVariable coordinate, double expected, double tolerance, Overrides overrides) {
+    return Arrays.stream(ColumnReader.create(coordinate, overrides, true).read().decodeValues())
+        .filter(value -> !Double.isNaN(value))
+        .allMatch(value -> Math.abs(Math.IEEEremainder(value - expected, 360)) <= tolerance);
   }
 
   /**

@@ -263,7 +263,36 @@ final class TimeFinder {
   private boolean isReadingTime(SourceVariable time) {
     return TimeNames.isLikelyTime(time)
         && isCandidate(time)
-        && (TimeNames.isDeclaredTime(time) || time.getElementCount() > 1);
+        && (TimeNames.isDeclaredTime(time)
+            || time.getElementCount() > 1
+            || isTextOfSingleStep(time));
+  }
+
+  /**
+   * Returns whether {@code time} is a valid text that is listed, or has a dimension of readings.
+   */
+  private boolean isTextOfSingleStep(SourceVariable time) {
+    if (!TextTimes.isText(time) || time.getElementCount() != 1) {
+      return false;
+    }
+    boolean hasStepDimension =
+        time.dimensions().stream().anyMatch(dimension -> !dimension.isAnonymous())
+            && catalog.getAll().stream()
+                .anyMatch(
+                    variable ->
+                        variable.dimensions().containsAll(time.dimensions())
+                            && space.bind(variable).hasAllAxes());
+    return (hasStepDimension || catalog.isListedAsCoordinate(time))
+        && !Double.isNaN(parseSingleText(time));
+  }
+
+  /** Returns the Unix milliseconds of the only element of {@code text}, or NaN if it is no time. */
+  private double parseSingleText(SourceVariable text) {
+    try {
+      return decoder.apply(text)[0];
+    } catch (KelvinException _) {
+      return Double.NaN;
+    }
   }
 
   private Optional<SourceVariable> findScanTime() {
@@ -515,10 +544,31 @@ final class TimeFinder {
               "time variable %s has the dimensions %s and the coordinates have %s, but no variable has both%s"
                   .formatted(time, time.dimensions(), space.dimensions(), hint));
     }
-    return TimeRule.ofConstant(
+    FileTime start =
         findFileTime()
             .orElseThrow(
-                () -> Failures.createInvalid("found no time in variables or attributes" + hint)));
+                () -> Failures.createInvalid("found no time in variables or attributes" + hint));
+    checkNoOtherTextTime(start);
+    return TimeRule.ofConstant(start);
+  }
+
+  /**
+   * Throws if a scalar text beside the coordinates, such as time_utc, differs from {@code start}.
+   * It may be the time of a selected step, or that of the file's production.
+   */
+  private void checkNoOtherTextTime(FileTime start) {
+    for (SourceVariable time : textTimes) {
+      if (time.getElementCount() == 1
+          && TimeNames.isLikelyTime(time)
+          && !VariableCatalog.splitWords(time.getName()).contains("start")
+          && time.getGroupPath().equals(space.geolocation().lat().getGroupPath())
+          && isCandidate(time)
+          && Math.abs(parseSingleText(time) - start.instant().toEpochMilli()) >= 1000) {
+        throw Failures.createInvalid(
+            "the time is ambiguous: %s differs from %s; give --time %1$s or --time %s"
+                .formatted(time, start, start.instant()));
+      }
+    }
   }
 
   private Optional<FileTime> findFileTime() {
@@ -589,7 +639,7 @@ final class TimeFinder {
     return variable.getName().equalsIgnoreCase("time");
   }
 
-  private static boolean isTimeOfDay(SourceVariable variable) {
+  static boolean isTimeOfDay(SourceVariable variable) {
     return variable
         .getUnits()
         .toLowerCase(Locale.ROOT)

@@ -6,16 +6,20 @@ import io.kelvin.ingest.source.Dimension;
 import io.kelvin.ingest.source.Failures;
 import io.kelvin.ingest.source.SourceVariable;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Look-ups among the variables of a file, and the steps that narrow a list of candidates. */
 final class VariableCatalog {
@@ -24,6 +28,7 @@ final class VariableCatalog {
 
   private final Container container;
   private final Set<String> boundsNames = new HashSet<>();
+  private @Nullable Map<String, SourceVariable> timesByPath;
 
   VariableCatalog(Container container) {
     this.container = container;
@@ -139,6 +144,37 @@ final class VariableCatalog {
     return boundsNames.contains(variable.getName())
         || name.endsWith("_bnds")
         || name.endsWith("_bounds");
+  }
+
+  /** Returns the variables that hold times as numbers, text or calendar fields. */
+  Collection<SourceVariable> getTimes() {
+    return getTimesByPath().values();
+  }
+
+  boolean isTime(SourceVariable variable) {
+    return getTimesByPath().containsKey(variable.path());
+  }
+
+  private Map<String, SourceVariable> getTimesByPath() {
+    if (timesByPath == null) {
+      Map<String, SourceVariable> times = new HashMap<>();
+      for (SourceVariable variable : getAll()) {
+        if (TimeNames.isLikelyTime(variable)
+            || TimeUnits.isAbsolute(variable)
+            || TimeFinder.isTimeOfDay(variable)) {
+          times.put(variable.path(), variable);
+        }
+        if (getLowerCaseName(variable).equals("year")) {
+          CalendarFields.createRule(this, variable)
+              .ifPresent(rule -> rule.inputs().forEach(field -> times.put(field.path(), field)));
+        }
+      }
+      TextTimes.createVariables(container).stream()
+          .filter(TimeNames::isLikelyTime)
+          .forEach(text -> times.put(text.path(), text));
+      timesByPath = times;
+    }
+    return timesByPath;
   }
 
   /** Returns whether the CF coordinates attribute of {@code variable} lists {@code coordinate}. */

@@ -112,12 +112,7 @@ class CoordinateChoiceTest {
   @CsvSource({
     "/Ascending/, /Descending/, _d, second_d",
     "/day/, /night/, _nav, second",
-    "/, /PM/, _pm, second",
-    "/, /, _pm, second_pm",
-    "/, /, 2, second2",
-    "/, /, 2, second2_error",
-    "/, /, _2, second2",
-    "/, /night/, _nav, second"
+    "/, /PM/, _pm, second"
   })
   void skipsMeasurementOfSecondPairBesidePlainOne(
       String firstGroup, String secondGroup, String suffix, String name) {
@@ -137,8 +132,7 @@ class CoordinateChoiceTest {
   @CsvSource({
     "/A/geo/, /A/data/, /D/geo/, /D/data/",
     "/A/geo/, /A/, /D/geo/, /D/",
-    "/A/, /A/data/, /D/, /D/data/",
-    "/, /data/, /D/geo/, /D/data/"
+    "/A/, /A/data/, /D/, /D/data/"
   })
   void skipsMeasurementNearerToSecondPair(
       String firstPairGroup, String firstGroup, String secondPairGroup, String secondGroup) {
@@ -154,7 +148,43 @@ class CoordinateChoiceTest {
     assertEquals(50, decode(file.read("--variables", "second"), "lat")[0]);
   }
 
-  /** Returns a series with a track, whose first time is three hours after its start attribute. */
+  @ParameterizedTest
+  @CsvSource({
+    "/first, /%s_pm, /second_pm",
+    "/first, /%s2, /second2",
+    "/first, /%s2, /second2_error",
+    "/first, /%s_2, /second2",
+    "/first, /night/%s_nav, /night/second",
+    "/data/first, /D/geo/%.3s_nav, /D/data/second",
+    "/first, /%.3s2, /T2",
+    "/first, /SUPPORT/model_%s, /SUPPORT/psurf"
+  })
+  void refusesMeasurementThatOnlyResemblesSecondPair(String first, String template, String path) {
+    String secondLat = template.formatted("latitude");
+    String name = VariableCatalog.getLastSegment(path);
+    MemoryFile file =
+        MemoryFile.createWithStartTime()
+            .add("/latitude", "n=2", 10, 10)
+            .add("/longitude", "n=2")
+            .add(first, "n=2")
+            .add(secondLat, "n=2", 50, 50)
+            .add(template.formatted("longitude"), "n=2")
+            .add(path, "n=2");
+    assertRefused(file::read, path, "--lat /latitude ", "--lat " + secondLat, "--variables");
+    assertRefused(() -> file.read("--variables", name), "--lat /latitude ", "--lat " + secondLat);
+    assertEquals(10, decode(file.read("--variables", "first"), "lat")[0]);
+    assertEquals(List.of("first"), getVariableNames(file.read("--lat", "/latitude")));
+    assertEquals(50, decode(file.read("--lat", secondLat, "--variables", name), "lat")[0]);
+    TileData both = file.read("--lat", "/latitude", "--variables", "first", "--variables", name);
+    assertEquals(List.of("first", name), getVariableNames(both));
+    assertEquals(10, decode(both, "lat")[0]);
+
+    file.set("coordinates", secondLat + " " + template.formatted("longitude"));
+    file.add(first + "_flag", "n=2");
+    assertEquals(List.of("first", "first_flag"), getVariableNames(file.read()));
+    assertEquals(50, decode(file.read("--variables", name), "lat")[0]);
+  }
+
   @Test
   void prefersSinglePixelImageToListedScalar() {
     MemoryFile file =
@@ -184,6 +214,7 @@ class CoordinateChoiceTest {
     assertArrayEquals(new double[] {10, 10, 10}, decode(file.read(), "lat"));
   }
 
+  /** Returns a series with a track, whose first time is three hours after its start attribute. */
   private static MemoryFile createTrackSeries(
       String prefix, int stepCount, String pixels, String coordinates) {
     String steps = "time=" + stepCount;
@@ -285,6 +316,12 @@ class CoordinateChoiceTest {
   void namesSkippedMeasurementOfSecondPairInWarning() {
     MemoryFile file =
         MemoryFile.createPoints(2).add("/lat2", "n=2").add("/lon2", "n=2").add("/sm2", "n=2");
+    assertTrue(
+        file.describe("--lat", "/lat")
+            .warnings()
+            .getFirst()
+            .contains("skipped /sm2; give --variables"));
+    file.set("coordinates", "lat2 lon2").add("/sm", "n=2").set("coordinates", "lat lon");
     assertTrue(file.describe().warnings().getFirst().contains("skipped /sm2; give --variables"));
   }
 
@@ -338,17 +375,53 @@ class CoordinateChoiceTest {
     }
   }
 
+  /** The projection puts the pixel at 35.8267 N, 4.0984 E. */
+  private static MemoryFile createPixelWithPosition(double lat, double lon) {
+    return createPixelSeries("", "t=3")
+        .add("/x", "", 0.01)
+        .set("units", "rad")
+        .add("/lat", "", lat)
+        .add("/lon", "", lon)
+        .add("/CMI", "t=3");
+  }
+
   @Test
   void prefersStatedPositionOfSelectedPixel() {
+    MemoryFile file = createPixelWithPosition(35.83, 4.1);
+    assertArrayEquals(new double[] {35.83, 35.83, 35.83}, decode(file.read(), "lat"));
+    assertArrayEquals(new double[] {0, 1, 2}, decode(file.read(), "CMI"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"35, 4, ''", "35, 4, lat lon", "35.83, 4.2, ''"})
+  void refusesStatedPositionThatProjectionContradicts(double lat, double lon, String coordinates) {
+    MemoryFile file = createPixelWithPosition(lat, lon).set("coordinates", coordinates);
+    assertRefused(file::read, "--lat /y --lon /x", "--lat /lat --lon /lon");
+    TileData stated = file.read("--lat", "/lat", "--lon", "/lon");
+    assertArrayEquals(new double[] {lat, lat, lat}, decode(stated, "lat"));
+    TileData computed = file.read("--lat", "/y", "--lon", "/x");
+    assertArrayEquals(new double[] {35.8267, 35.8267, 35.8267}, decode(computed, "lat"), 1e-4);
+    for (TileData tile : List.of(stated, computed)) {
+      assertArrayEquals(new double[] {0, 1, 2}, decode(tile, "CMI"));
+      assertEquals("2020-01-01T00:00:02Z", formatTimes(tile).getLast());
+    }
+  }
+
+  @Test
+  void refusesListedTrackBesideProjectedPixel() {
     MemoryFile file =
-        createPixelSeries("", "t=3")
+        createPixelSeries("", "")
             .add("/x", "", 0.01)
             .set("units", "rad")
-            .add("/lat", "", 35)
-            .add("/lon", "", 4)
+            .add("/storm_lat", "t=3")
+            .add("/storm_lon", "t=3")
+            .add("/vmax", "t=3")
+            .set("coordinates", "storm_lat storm_lon")
             .add("/CMI", "t=3");
-    assertArrayEquals(new double[] {35, 35, 35}, decode(file.read(), "lat"));
-    assertArrayEquals(new double[] {0, 1, 2}, decode(file.read(), "CMI"));
+    assertRefused(file::read, "--lat /y --lon /x", "--lat /storm_lat");
+    TileData tile = file.read("--lat", "y");
+    assertEquals(35.8267, decode(tile, "lat")[2], 1e-4);
+    assertArrayEquals(new double[] {0, 1, 2}, decode(tile, "CMI"));
   }
 
   @Test
