@@ -144,6 +144,27 @@ def test_numbered_level_must_keep_its_pressure(client: kelvin.Client, tmp_path: 
     assert [query_sum(client, dataset, f"t_{index}").item() for index in range(3)] == [12 * 500, 6 * 850, 12 * 1000]
 
 
+def test_text_that_all_bands_share_identifies_them(client: kelvin.Client, tmp_path: Path) -> None:
+    for day, polarization in [(1, "V"), (2, "V"), (3, "H")]:
+        coordinates = {"frequency": ("band", [19, 37]), "polarization": ("band", [polarization] * 2)}
+        factors = xr.DataArray([1, 2], dims="band", coords=coordinates)
+        write_file(create_grid(day, s=1) * factors, tmp_path / f"{day}.nc")
+    client.ingest("polarizations", [tmp_path / "1.nc", tmp_path / "2.nc"])
+    with pytest.raises(kelvin.IngestError, match=r"s\[19;H\] would be named s_0, which is s\[19;V\]"):
+        client.ingest("polarizations", tmp_path / "3.nc")
+    assert query_sum(client, "polarizations", "s_0").item() == 12
+
+
+def test_names_with_one_identifier_are_a_conflict(client: kelvin.Client, tmp_path: Path) -> None:
+    client.ingest("identifiers", write_file(create_grid(1, value=1).rename(value="a+b"), tmp_path / "1.nc"))
+    difference = write_file(create_grid(2, value=100).rename(value="a-b"), tmp_path / "2.nc")
+    with pytest.raises(kelvin.IngestError, match=r"a-b would be named a_b, which is a\+b.*--assume-same-groups"):
+        client.ingest("identifiers", difference)
+    assert query_sum(client, "identifiers", "a_b").item() == 6
+    client.ingest("identifiers", difference, assume_same_groups=True)
+    assert query_sum(client, "identifiers", "a_b").item() == 606
+
+
 def test_files_may_share_a_land_mask(client: kelvin.Client, tmp_path: Path) -> None:
     mask = (("lat", "lon"), np.eye(2, 3))
     for name in ("tas", "pr"):

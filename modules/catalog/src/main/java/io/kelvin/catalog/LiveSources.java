@@ -65,7 +65,9 @@ final class LiveSources {
       List<VariableSource> rivals = new ArrayList<>();
       rivals.add(toMessage(namesBySource.getOrDefault(source, name), source));
       for (String other : getCounts(name).keySet()) {
-        if (Sources.haveOtherGroups(source, other) || Sources.haveOtherLabels(source, other)) {
+        if (Sources.haveOtherGroups(source, other)
+            || Sources.haveOtherLabels(source, other)
+            || Sources.haveCollidingNames(source, other)) {
           rivals.add(toMessage(name, other));
         }
       }

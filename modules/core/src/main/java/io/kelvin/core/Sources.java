@@ -21,6 +21,23 @@ public final class Sources {
     return areStatedAndDifferent(getLabel(first), getLabel(second));
   }
 
+  /** Returns whether the names differ but give the same identifier, as a+b and a-b do. */
+  public static boolean haveCollidingNames(String first, String second) {
+    String firstName = getName(first);
+    String secondName = getName(second);
+    return !firstName.equals(secondName)
+        && toIdentifier(firstName).equals(toIdentifier(secondName));
+  }
+
+  private static String toIdentifier(String name) {
+    return name.replaceAll("[^\\p{L}\\p{Nd}_]", "_");
+  }
+
+  private static String getName(String source) {
+    String name = source.substring(getGroup(source).length());
+    return name.substring(0, name.length() - getLabel(name).length());
+  }
+
   private static boolean areStatedAndDifferent(String first, String second) {
     return !first.isEmpty() && !second.isEmpty() && !first.equals(second);
   }

@@ -152,13 +152,14 @@ public final class GroupedNames {
     }
   }
 
-  /** Throws if {@code name} denotes another level of the variable in the dataset. */
+  /** Throws if {@code name} denotes another level, or a colliding name, in the dataset. */
   private static void checkLabel(String name, String source, Map<String, List<String>> stored) {
     for (String other : stored.getOrDefault(name, List.of())) {
-      if (Sources.haveOtherLabels(source, other) && !Sources.haveOtherGroups(source, other)) {
+      if ((Sources.haveOtherLabels(source, other) || Sources.haveCollidingNames(source, other))
+          && !Sources.haveOtherGroups(source, other)) {
         throw new KelvinException(
             ErrorCode.CONFLICT,
-            "variable %s would be named %s, which is %s in other tiles; use another dataset, or give --assume-same-groups if equal names denote the same level or band"
+            "variable %s would be named %s, which is %s in other tiles; use another dataset, or give --assume-same-groups if equal names denote the same quantity, level or band"
                 .formatted(source, name, other));
       }
     }

@@ -34,7 +34,8 @@ final class ComponentLabels {
 
   private static final Pattern INTEGER = Pattern.compile("-?\\d+");
 
-  private static final Pattern QUANTITY = Pattern.compile("-?[\\d.]+( \\w+)?");
+  private static final Pattern FILE_ID_NAME =
+      Pattern.compile("(?i)id|(scene|granule|file)_?(id|name)?");
 
   /** Like a time, these differ from file to file for one component. */
   private static final Pattern FILE_NAME_OR_DATE =
@@ -91,8 +92,8 @@ final class ComponentLabels {
         Stream.concat(
                 Stream.of(own),
                 listAuxiliaryPaths(variable)
-                    .map(path -> getLabels(path, dimension))
-                    .filter(labels -> !describesFile(labels)))
+                    .filter(path -> !describesFile(path, getLabels(path, dimension)))
+                    .map(path -> getLabels(path, dimension)))
             .filter(labels -> labels.stream().anyMatch(label -> !label.isEmpty()))
             .distinct()
             .toList();
@@ -114,12 +115,11 @@ final class ComponentLabels {
     return combined;
   }
 
-  /** A text that all indices share, such as a scene's id, is no property of a component either. */
-  private static boolean describesFile(List<String> labels) {
+  /** A scene's id that all indices share is no property of a component, unlike a polarization. */
+  private static boolean describesFile(String path, List<String> labels) {
     return labels.stream().anyMatch(FILE_NAME_OR_DATE.asPredicate())
-        || (labels.size() > 1
-            && Set.copyOf(labels).size() == 1
-            && !QUANTITY.matcher(labels.getFirst()).matches());
+        || (Set.copyOf(labels).size() == 1
+            && FILE_ID_NAME.matcher(VariableCatalog.getLastSegment(path)).matches());
   }
 
   private static boolean areDistinct(List<String> labels) {
