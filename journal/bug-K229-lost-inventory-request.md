@@ -1,8 +1,14 @@
-# K229: a lost inventory request fails a query whose tile has recovered (open)
+# K229: a lost inventory request fails a query whose tile has recovered
 
 - **Found by** the simulation: seed 73524 on bdb5c62f.
-- **How it shows.** One replica's disk is wiped, and the other's fails for 376 ms. That node verifies its copy again and reports it, but a partition
-  drops the leader's request for its inventory. The query fails with `data_unavailable` at 35 s, and the replica is recorded at 41 s. No tile is lost.
-- **Cause.** The request times out after 30 s, as long as a query waits for a tile. `Inventory` replaces a stalled listing only if it is requested again.
-- **Fix.** None has been tried. Resending a requested listing once after `STALL_MILLIS` would cover this seed.
-- **Test.** `SimulationTest#promises*` with `-Dkelvin.first_seed=73524 -Dkelvin.seed_count=1`, on that commit. CI has no test of it.
+- **How it showed.** One replica's disk was wiped, and the other's failed for 376 ms. That node verified its copy again and reported it, but a partition
+  dropped the leader's request for its inventory. The query failed with `data_unavailable` at 35 s, and the replica was recorded at 41 s. No tile was lost.
+- **Cause.** The request times out after 30 s, as long as a query waits for a tile. `Inventory` replaced a stalled listing only if it was requested again.
+  A lost request also kept a restarted node `starting` for 30 s.
+- **Fix.** While any tile is unavailable, `BlobClient` resends an unanswered request for a page of an inventory every 5 s. The original stays pending,
+  and the first response counts, so a slow disk still completes its listing. The duplicates have the original's fence.
+- **Cost.** A disk that is slow or hangs while a tile is unavailable gets up to five duplicates of a request. Once an original is answered before
+  its duplicates, the rest of that listing is not resent.
+- **Tests.** `DiskFailureTest.lostListingRequestDoesNotDelayARecoveredLastCopy`, and in `RepairProgressTest`
+  `lostListingRequestsDoNotDelayARestartOfAllStorageNodes` and `slowListingResendsOnlyItsFirstPageRequest`.
+- **Rerun.** Seed 73524 loses the same request, resends it at 15 s, and the query succeeds at 15.6 s.

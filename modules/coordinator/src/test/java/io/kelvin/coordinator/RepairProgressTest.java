@@ -4,14 +4,19 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.protobuf.ByteString;
 import io.kelvin.coordinator.membership.Node;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
+import io.kelvin.fakes.FakeNetwork;
 import io.kelvin.protocol.BlobMethods;
 import io.kelvin.protocol.LeaderMethods;
 import io.kelvin.protocol.QueryIds;
+import io.kelvin.protocol.proto.BlobKind;
 import io.kelvin.protocol.proto.FinishQueryRequest;
+import io.kelvin.protocol.proto.ListBlobsRequest;
 import io.kelvin.protocol.proto.TileRecord;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -56,6 +61,39 @@ class RepairProgressTest {
     cluster.loop.runFor(15_000);
     assertEquals(Node.State.STARTING, cluster.getState(node));
     assertEquals(0, cluster.storageNodes.stream().mapToInt(other -> other.copyCount).sum());
+  }
+
+  @Test
+  void lostListingRequestsDoNotDelayARestartOfAllStorageNodes() {
+    TestCluster cluster = createCluster(2, 2);
+    cluster.network.requestDelayMillis = call -> isTileListing(call) ? -1 : 1;
+    cluster.storageNodes.forEach(FakeNode::start);
+    cluster.loop.runFor(1_000);
+    cluster.network.requestDelayMillis = _ -> 1;
+    cluster.loop.runFor(5_000);
+    cluster.storageNodes.forEach(node -> assertEquals(Node.State.LIVE, cluster.getState(node)));
+  }
+
+  @Test
+  void slowListingResendsOnlyItsFirstPageRequest() {
+    TestCluster cluster = createCluster(2, 2);
+    FakeNode node = cluster.storageNodes.getFirst();
+    List<ByteString> laterCursors = new ArrayList<>();
+    cluster.network.requestDelayMillis =
+        call -> {
+          if (!(call.request() instanceof ListBlobsRequest request) || !isTileListing(call)) {
+            return 1;
+          }
+          if (call.to().startsWith(node.id) && !request.getCursor().isEmpty()) {
+            laterCursors.add(request.getCursor());
+          }
+          return 20_000;
+        };
+    cluster.storageNodes.forEach(FakeNode::start);
+    cluster.loop.runUntil(() -> cluster.getState(node) == Node.State.STARTING, 1_000);
+    cluster.loop.runUntil(() -> cluster.getState(node) == Node.State.LIVE, 600_000);
+    assertTrue(laterCursors.size() > 1);
+    assertEquals(laterCursors.stream().distinct().toList(), laterCursors);
   }
 
   @Test
@@ -332,6 +370,11 @@ class RepairProgressTest {
         assertThrows(
             KelvinException.class, () -> cluster.getLeader().replication().checkDrainable(member));
     assertEquals(ErrorCode.REFUSED, error.getCode());
+  }
+
+  private static boolean isTileListing(FakeNetwork.Call call) {
+    return call.request() instanceof ListBlobsRequest request
+        && request.getKind() == BlobKind.BLOB_KIND_TILE;
   }
 
   private static TestCluster createCluster(int storageCount, int replicaCount) {

@@ -19,6 +19,7 @@ import io.kelvin.protocol.proto.ListBlobsResponse;
 import io.kelvin.protocol.proto.NodeInfo;
 import io.kelvin.protocol.proto.StatBlobResponse;
 import io.kelvin.protocol.proto.TileRecord;
+import io.kelvin.transport.EventLoop;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -27,6 +28,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -34,6 +36,7 @@ import java.util.function.Predicate;
 final class BlobClient {
   private static final long TIMEOUT_MILLIS = 30_000;
   private static final long STAT_TIMEOUT_MILLIS = 3_000;
+  private static final long RESEND_INTERVAL_MILLIS = 5_000;
   private static final long MIN_COPY_BYTES_PER_MILLI = 1_000;
   private static final int MAX_DELETION_RETRY_COUNT = 8;
 
@@ -47,7 +50,18 @@ final class BlobClient {
   /** Passes each page of the incarnation's blobs to {@code pageHandler}, one at a time. */
   CompletableFuture<Void> listBlobs(
       NodeInfo node, BlobKind kind, Function<ListBlobsResponse, CompletableFuture<?>> pageHandler) {
-    return listPages(node, kind, ByteString.EMPTY, pageHandler);
+    return listPages(node, kind, ByteString.EMPTY, () -> false, pageHandler);
+  }
+
+  /**
+   * Like {@link #listBlobs}, but resends an unanswered request every {@link
+   * #RESEND_INTERVAL_MILLIS} while {@code isUrgent} is true.
+   */
+  CompletableFuture<Void> listTiles(
+      NodeInfo node,
+      BooleanSupplier isUrgent,
+      Function<ListBlobsResponse, CompletableFuture<?>> pageHandler) {
+    return listPages(node, BlobKind.BLOB_KIND_TILE, ByteString.EMPTY, isUrgent, pageHandler);
   }
 
   CompletableFuture<BlobCopy> copyBlob(BlobId blob, long length, List<Node> sources, Node target) {
@@ -191,6 +205,7 @@ final class BlobClient {
       NodeInfo node,
       BlobKind kind,
       ByteString cursor,
+      BooleanSupplier isUrgent,
       Function<ListBlobsResponse, CompletableFuture<?>> pageHandler) {
     ListBlobsRequest request =
         ListBlobsRequest.newBuilder()
@@ -199,12 +214,68 @@ final class BlobClient {
             .setKind(kind)
             .setCursor(cursor)
             .build();
-    return term.call(node.getAddress(), BlobMethods.LIST_BLOBS, request, TIMEOUT_MILLIS)
+    PageCall call = new PageCall(node.getAddress(), request, isUrgent);
+    return call.sendRequest()
         .thenCompose(page -> pageHandler.apply(page).thenApply(_ -> page.getNextCursor()))
         .thenCompose(
             next ->
                 next.isEmpty()
                     ? CompletableFuture.completedFuture(null)
-                    : listPages(node, kind, next, pageHandler));
+                    : listPages(
+                        node, kind, next, call.isNodeSlow ? () -> false : isUrgent, pageHandler));
+  }
+
+  /**
+   * The request for one page, and its duplicates. The first response to any of them completes the
+   * call, and only a failure of the original request fails it.
+   */
+  private final class PageCall {
+    private final String address;
+    private final ListBlobsRequest request;
+    private final BooleanSupplier isUrgent;
+    private final CompletableFuture<ListBlobsResponse> response = new CompletableFuture<>();
+    private EventLoop.Timer resendTimer = () -> {};
+    private boolean hasResent;
+
+    /** Whether the original request was answered first, so that resending only added load. */
+    private boolean isNodeSlow;
+
+    PageCall(String address, ListBlobsRequest request, BooleanSupplier isUrgent) {
+      this.address = address;
+      this.request = request;
+      this.isUrgent = isUrgent;
+    }
+
+    CompletableFuture<ListBlobsResponse> sendRequest() {
+      scheduleResend();
+      term.call(address, BlobMethods.LIST_BLOBS, request, TIMEOUT_MILLIS)
+          .whenComplete(
+              (page, failure) -> {
+                resendTimer.cancel();
+                if (failure == null) {
+                  isNodeSlow = hasResent && !response.isDone();
+                  response.complete(page);
+                } else {
+                  response.completeExceptionally(failure);
+                }
+              });
+      return response;
+    }
+
+    private void scheduleResend() {
+      resendTimer = term.getLoop().schedule(RESEND_INTERVAL_MILLIS, this::resendRequest);
+    }
+
+    private void resendRequest() {
+      if (response.isDone() || term.hasEnded()) {
+        return;
+      }
+      scheduleResend();
+      if (isUrgent.getAsBoolean()) {
+        hasResent = true;
+        term.call(address, BlobMethods.LIST_BLOBS, request, TIMEOUT_MILLIS)
+            .thenAccept(response::complete);
+      }
+    }
   }
 }

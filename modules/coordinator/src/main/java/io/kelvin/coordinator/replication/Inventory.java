@@ -215,9 +215,14 @@ final class Inventory {
               _ -> {
                 expectedIds = ids.build().sorted().distinct().toArray();
                 pageRequestMillis = term.getMillis();
-                return blobs.listBlobs(info, BlobKind.BLOB_KIND_TILE, this::comparePage);
+                return blobs.listTiles(info, this::isUrgent, this::comparePage);
               })
           .thenCompose(_ -> removeMissingReplicas());
+    }
+
+    /** A query waits for an unavailable tile no longer than a lost request takes to time out. */
+    private boolean isUrgent() {
+      return running.get(node) == this && replicaSets.countUnavailableTiles() > 0;
     }
 
     private CompletableFuture<?> comparePage(ListBlobsResponse page) {

@@ -7,14 +7,18 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.kelvin.coordinator.leader.LeaderServices;
 import io.kelvin.protocol.BlobMethods;
 import io.kelvin.protocol.proto.BlobKind;
+import io.kelvin.protocol.proto.ListBlobsRequest;
 import io.kelvin.protocol.proto.TileRecord;
 import io.kelvin.storage.BlobKey;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Directed faults of storage nodes' disks, on four nodes with two replicas. */
 class DiskFailureTest {
@@ -114,6 +118,40 @@ class DiskFailureTest {
     cluster.network.responseDelayMillis = delayMillis;
     keys.forEach(node.disk::removeReadError);
     cluster.clock.runUntil(() -> countUnavailableTiles() == 0, 10_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {100, 12_000})
+  void lostListingRequestDoesNotDelayARecoveredLastCopy(long lossMillis) {
+    SimulatedDataNode wipedNode = cluster.storageNodes.getLast();
+    BlobKey key =
+        cluster.getRetainedTiles().stream()
+            .filter(tile -> cluster.getReplicas(tile).containsAll(List.of(node, wipedNode)))
+            .map(SimulatedCluster::getKey)
+            .findFirst()
+            .orElseThrow();
+    new Faults(cluster).replaceDisk(wipedNode, false).run();
+    node.disk.addReadError(key);
+    cluster.clock.runFor(20_000);
+    var delayMillis = cluster.network.requestDelayMillis;
+    AtomicBoolean isRequestLost = new AtomicBoolean();
+    cluster.network.requestDelayMillis =
+        call -> {
+          if (call.to().equals(node.id)
+              && call.request() instanceof ListBlobsRequest request
+              && request.getKind() == BlobKind.BLOB_KIND_TILE) {
+            isRequestLost.set(true);
+            return -1;
+          }
+          return delayMillis.applyAsLong(call);
+        };
+    node.disk.removeReadError(key);
+    cluster.clock.runUntil(isRequestLost::get, 10_000);
+    cluster.clock.runFor(lossMillis);
+    assertEquals(1, countUnavailableTiles());
+    cluster.network.requestDelayMillis = delayMillis;
+    cluster.clock.runUntil(() -> countUnavailableTiles() == 0, 6_000);
+    waitForCleanup();
   }
 
   @Test
