@@ -19,7 +19,9 @@
   later if other uploads end meanwhile.
 - **Tests.** `WriteAdmissionTest`, `KelvinClientTest.uploadInAQueueWithoutProgressFailsAfterTheRetryTimeout`, and the last two of `ConnectionLimitsTest`.
   The client's longer wait has no test of its own.
-- **Open.** The leader's load is not bounded, and a saturated network link looks like a slow sender. Neither has a test, and the run with 200 commands has not been repeated.
+- **Open.** The leader's load is not bounded, and a saturated network link looks like a slow sender. `WriteAdmissionTest.writersWaitForASaturatedLink`
+  shows the latter in virtual time, and is expected to fail: at 2 MiB/s, admissions expire and 12 of 24 writes of 4 MiB time out. The leader's load has
+  no test, and the run with 200 commands has not been repeated.
 
 Each case ran once, on two storage nodes and compute nodes of 128 MiB. The host had 32 cores and a load average of 100 to 220.
 

@@ -26,4 +26,5 @@ is only its likely explanation. Start a test that pauses nodes from a shell that
   because a node had been unreachable for 30 s. The leaders logged 23 deaths, and the drivers 759 evictions.
 - **Cause.** A node that gets no CPU for seconds looks like a paused one. The timeouts grow with the nodes on a host, not with its other load.
 - **Fix.** None has been tried. Longer timeouts would delay the recovery from every real failure.
-- **Test.** None: the case takes over five minutes and 51 processes.
+- **Test.** `StarvedHostTest`, which is expected to fail. In the simulation, each storage and compute node runs for 50 ms between pauses of up to 20 s. Only false
+  deaths and explicit errors are expected; a wrong result or a lost tile fails the test.

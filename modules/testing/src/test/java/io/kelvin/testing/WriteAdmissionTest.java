@@ -14,8 +14,11 @@ import io.kelvin.protocol.BlobMethods;
 import io.kelvin.protocol.BlobWriter;
 import io.kelvin.protocol.proto.AdmitBlobRequest;
 import io.kelvin.protocol.proto.BlobCopy;
+import io.kelvin.protocol.proto.BlobKind;
 import io.kelvin.storage.BlobContext;
+import io.kelvin.storage.BlobKey;
 import io.kelvin.storage.BlobService;
+import io.kelvin.storage.BlobStore;
 import io.kelvin.transport.Transport;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -33,6 +36,8 @@ class WriteAdmissionTest {
   private final FakeLoop loop = new FakeLoop();
   private final FakeNetwork network = new FakeNetwork(loop);
   private final Transport sender = network.connect("compute:1", loop);
+  private final MemoryBlobStore store = new MemoryBlobStore(Long.MAX_VALUE);
+  private long linkIdleMillis;
   private long operationMillis = 250;
   private long diskIdleMillis = Long.MIN_VALUE;
 
@@ -42,7 +47,7 @@ class WriteAdmissionTest {
     BlobService _ =
         new BlobService(
             new BlobContext(
-                new MemoryBlobStore(Long.MAX_VALUE),
+                store,
                 transport,
                 new LeaderClient(transport, loop, List.of("leader:1")),
                 loop,
@@ -81,6 +86,43 @@ class WriteAdmissionTest {
     CompletableFuture<BlobCopy> write = startWrites(9, 1).getFirst();
     assertTrue(loop.runUntil(write::isDone, 7_000) > 4_000);
     assertEquals("storage", write.resultNow().getNodeId());
+  }
+
+  @Test
+  void writersWaitForASaturatedLink() {
+    operationMillis = 1;
+    // The pieces, of 1 MiB each, share a link of 2 MiB/s.
+    network.requestDelayMillis =
+        call -> {
+          if (!call.method().equals(BlobMethods.PUT_BLOB)) {
+            return 1;
+          }
+          linkIdleMillis = Math.max(linkIdleMillis, loop.getMillis()) + 500;
+          return linkIdleMillis - loop.getMillis();
+        };
+    assertEquals(0, countWriteTimeouts(1, 8));
+    int timeoutCount = countWriteTimeouts(9, 24);
+    KnownBugs.expectFailure(
+        "K38", timeoutCount > 0, timeoutCount + " of 24 writes timed out on a saturated link");
+  }
+
+  /** Runs concurrent writes, each of which must either time out or store a durable, intact tile. */
+  private int countWriteTimeouts(int firstBlobId, int count) {
+    List<CompletableFuture<BlobCopy>> writes = startWrites(firstBlobId, count);
+    loop.runUntil(() -> writes.stream().allMatch(CompletableFuture::isDone), 120_000);
+    int timeoutCount = 0;
+    MemoryBlobStore durableBlobs = store.copyDurableBlobs();
+    for (int index = 0; index < count; index++) {
+      CompletableFuture<BlobCopy> write = writes.get(index);
+      if (write.isCompletedExceptionally()) {
+        assertEquals(ErrorCode.TIMEOUT, KelvinException.from(write.exceptionNow()).getCode());
+        timeoutCount++;
+      } else {
+        BlobKey key = new BlobKey(BlobKind.BLOB_KIND_TILE, firstBlobId + index, 0);
+        assertEquals(BlobStore.Condition.INTACT, durableBlobs.verify(key));
+      }
+    }
+    return timeoutCount;
   }
 
   private List<CompletableFuture<BlobCopy>> startWrites(int firstBlobId, int count) {
