@@ -53,3 +53,42 @@ def test_legacy_tile_is_compared_by_reading_it(
         assert [tile["tile_id"] for tile in client.list_tiles("levels")] == ["high.nc", "revised.nc"]
         # The release had dropped these units. They return once the leader has read the tiles' indexes.
         assert wait_until(lambda: client.describe_dataset("spellings")["variables"][-1]["units"] == "K", 60)
+
+
+def write_pressure_levels(path: Path, day: int, levels: list[float]) -> Path:
+    """Each value of t equals its level."""
+    granule = xr.load_dataset(write_granule(path), decode_times=False)
+    granule["t"] = ("level", "reading"), [[level] * 3 for level in levels]
+    granule = granule.assign_coords(level=("level", levels, {"units": "hPa"}), time=((), day, granule.time.attrs))
+    granule.drop_vars("sst").to_netcdf(path)
+    return path
+
+
+@pytest.mark.filterwarnings("ignore:.*is named")
+def test_rerun_finds_legacy_tile_with_another_level_order(
+    cluster: LocalCluster, release_data: ReleaseData, tmp_path: Path
+) -> None:
+    paths = [
+        write_pressure_levels(tmp_path / f"{day}.nc", day, levels)
+        for day, levels in enumerate([[500.0, 850.0], [500.0, 850.0], [850.0, 500.0]])
+    ]
+    release_cluster = dataclasses.replace(cluster, command=release_data.cluster.command)
+    with release_cluster.run_nodes():
+        release_cluster.run_command("ingest", "pressures", *paths)
+    with cluster.run_nodes() as client:
+        versions = {tile["tile_id"]: tile["version"] for tile in client.list_tiles("pressures")}
+        for path in paths[:2]:
+            assert client.ingest("pressures", path)[0].version == versions[path.name]
+        with pytest.raises(kelvin.IngestError, match="already has different content"):
+            client.ingest("pressures", paths[2])
+    with cluster.run_nodes() as client:
+        client.ingest("pressures", paths[2], replace=True)
+        result = client.query(
+            {
+                "dataset": "pressures",
+                "bbox": [0, 0, 4, 4],
+                "grid": {"width": 1, "height": 1},
+                "aggregates": {f"sum_{index}": {"op": "sum", "value": f"t_{index}"} for index in range(2)},
+            }
+        )
+        assert [result.sum_0.item(), result.sum_1.item()] == [9 * 500, 9 * 850]

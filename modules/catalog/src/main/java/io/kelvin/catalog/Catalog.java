@@ -10,6 +10,7 @@ import io.kelvin.protocol.proto.ListTilesRequest;
 import io.kelvin.protocol.proto.NodeRecord;
 import io.kelvin.protocol.proto.QueryRecord;
 import io.kelvin.protocol.proto.QuerySpec;
+import io.kelvin.protocol.proto.RecordSources;
 import io.kelvin.protocol.proto.RequestReply;
 import io.kelvin.protocol.proto.TilePage;
 import io.kelvin.protocol.proto.TileRecord;
@@ -79,6 +80,9 @@ public interface Catalog {
    * dataset} to {@code request_id}.
    */
   Optional<TileRecord> findAcknowledgement(CommitTile command);
+
+  /** Returns whether {@code command} would either change the catalog or be rejected. */
+  boolean hasUnrecordedSources(RecordSources command);
 
   /**
    * Returns the live tiles that have no hash of their positions, or of a coordinate of {@code

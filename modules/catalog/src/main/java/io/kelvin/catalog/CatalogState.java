@@ -18,6 +18,7 @@ import io.kelvin.protocol.proto.ListTilesRequest;
 import io.kelvin.protocol.proto.NodeRecord;
 import io.kelvin.protocol.proto.QueryRecord;
 import io.kelvin.protocol.proto.QuerySpec;
+import io.kelvin.protocol.proto.RecordSources;
 import io.kelvin.protocol.proto.RequestReply;
 import io.kelvin.protocol.proto.ReserveBlobRange;
 import io.kelvin.protocol.proto.TilePage;
@@ -81,6 +82,7 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
       case COMMIT_TILE -> result.setTile(tiles.commitTile(command.getCommitTile(), retentionTime));
       case DELETE_TILE -> result.setTile(tiles.deleteTile(command.getDeleteTile(), retentionTime));
       case CLASSIFY_TILES -> tiles.classifyTiles(command.getClassifyTiles());
+      case RECORD_SOURCES -> tiles.recordSources(command.getRecordSources());
       case ADD_REPLICAS -> result.addAllChangedBlobIds(tiles.addReplicas(command.getAddReplicas()));
       case REMOVE_REPLICAS ->
           result.addAllChangedBlobIds(tiles.removeReplicas(command.getRemoveReplicas()));
@@ -240,6 +242,11 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
     return Optional.ofNullable(tables.tiles.findLatest(dataset, tileId))
         .filter(Tile::isLive)
         .map(tables.tiles::toRecord);
+  }
+
+  @Override
+  public boolean hasUnrecordedSources(RecordSources command) {
+    return tables.tileCommands.hasUnrecordedSources(command);
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.kelvin.core.CoarseCoordinates;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Expression;
 import io.kelvin.core.Json;
+import io.kelvin.core.Sources;
 import io.kelvin.core.VariableStats;
 import io.kelvin.protocol.PackedBox;
 import io.kelvin.protocol.StatsMessages;
@@ -16,6 +17,7 @@ import io.kelvin.protocol.proto.StoredSchema;
 import io.kelvin.protocol.proto.StoredVariable;
 import io.kelvin.protocol.proto.TileSection;
 import io.kelvin.protocol.proto.VariableInfo;
+import io.kelvin.protocol.proto.VariableSource;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -69,6 +71,9 @@ final class DatasetSummary {
   private final LegacyClassTable legacyClasses = new LegacyClassTable();
   private final LiveSources sources = new LiveSources();
 
+  /** By tile id, the schemas that {@link #recordSources} gave to live legacy tiles. */
+  private final Map<String, Integer> legacySourceSchemaIds = new TreeMap<>();
+
   DatasetSummary(String name) {
     totals = DatasetRecord.newBuilder().setName(name);
   }
@@ -91,6 +96,7 @@ final class DatasetSummary {
             period ->
                 exceedsUint32.setValue(period.getFirstVersion(), period.getExceedsUint32(), 0));
     stored.getLegacyClassesList().forEach(legacyClasses::load);
+    legacySourceSchemaIds.putAll(stored.getLegacySourceSchemaIdsMap());
     for (StoredSchema storedSchema : stored.getSchemasList()) {
       TileSchema schema = TileSchema.load(storedSchema);
       sources.addTiles(internSchema(schema), schema, storedSchema.getLiveTileCount());
@@ -119,7 +125,37 @@ final class DatasetSummary {
 
   void checkSources(CommitTile tile, List<TileDetails> endedTiles) {
     sources.checkSources(
-        tile.getMetadata().getSourcesList(), endedTiles.stream().map(this::getSchema).toList());
+        tile.getMetadata().getSourcesList(),
+        endedTiles.stream().map(ended -> schemas.get(getSourceSchemaId(ended))).toList());
+  }
+
+  /**
+   * Returns whether {@code tile} is a legacy tile without sources, and {@code uploadSources} give a
+   * name a group or label that no live tile records for it.
+   */
+  boolean hasUnrecordedSources(TileDetails tile, List<VariableSource> uploadSources) {
+    return tile.positionHash().isEmpty()
+        && schemas.get(getSourceSchemaId(tile)).sources().isEmpty()
+        && uploadSources.stream()
+            .anyMatch(
+                variable ->
+                    Sources.hasGroupOrLabel(variable.getSource()) && !sources.hasSource(variable));
+  }
+
+  /** Requires a live tile for which {@link #hasUnrecordedSources} is true. */
+  void recordSources(TileDetails tile, List<VariableSource> uploadSources) {
+    sources.checkSources(uploadSources, List.of());
+    TileSchema stored = getSchema(tile);
+    TileSchema schema =
+        new TileSchema(
+            stored.variableNames(), List.copyOf(uploadSources), stored.coordinateNames());
+    int schemaId = internSchema(schema);
+    legacySourceSchemaIds.put(tile.tileId(), schemaId);
+    sources.addTiles(schemaId, schema, 1);
+  }
+
+  private int getSourceSchemaId(TileDetails liveTile) {
+    return legacySourceSchemaIds.getOrDefault(liveTile.tileId(), liveTile.schemaId());
   }
 
   /**
@@ -245,7 +281,9 @@ final class DatasetSummary {
   /** Removes a live tile. A replacement with the same version must have been added before. */
   void removeTile(TileDetails tile, long version, long endVersion, long oldestVersion) {
     List<Integer> legacyClassIds = legacyClasses.removeTile(version);
-    sources.addTiles(tile.schemaId(), getSchema(tile), -1);
+    int sourceSchemaId = getSourceSchemaId(tile);
+    sources.addTiles(sourceSchemaId, schemas.get(sourceSchemaId), -1);
+    legacySourceSchemaIds.remove(tile.tileId());
     addToTotals(-1, -tile.readingCount(), -tile.length());
     recordReadingCount(endVersion, oldestVersion);
     List<String> names = getVariableNames(tile);
@@ -396,6 +434,6 @@ final class DatasetSummary {
     for (int id = 0; id < schemas.size(); id++) {
       stored.addSchemas(schemas.get(id).save().setLiveTileCount(sources.getTileCount(id)));
     }
-    return stored;
+    return stored.putAllLegacySourceSchemaIds(legacySourceSchemaIds);
   }
 }

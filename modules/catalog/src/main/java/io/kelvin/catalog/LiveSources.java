@@ -44,6 +44,10 @@ final class LiveSources {
     }
   }
 
+  boolean hasSource(VariableSource variable) {
+    return getCounts(variable.getName()).containsKey(variable.getSource());
+  }
+
   List<VariableSource> listSources() {
     List<VariableSource> sources = new ArrayList<>();
     tileCountsByNameAndSource.forEach(

@@ -12,6 +12,7 @@ import io.kelvin.protocol.proto.CommandResult;
 import io.kelvin.protocol.proto.CommitTile;
 import io.kelvin.protocol.proto.DeleteTile;
 import io.kelvin.protocol.proto.NodeRecord;
+import io.kelvin.protocol.proto.RecordSources;
 import io.kelvin.protocol.proto.RemoveReplicas;
 import io.kelvin.protocol.proto.TileRecord;
 import io.kelvin.protocol.proto.TileSection;
@@ -283,6 +284,34 @@ final class TileCommands {
         history.getOldestVersion(),
         Hashes.hashRequestId(delete.getRequestId()));
     return tiles.toRecord(latest);
+  }
+
+  boolean hasUnrecordedSources(RecordSources command) {
+    Tile tile = tiles.findByBlobId(command.getBlobId());
+    return tile != null
+        && tile.isLive()
+        && tile.getSummary().hasUnrecordedSources(tile.getDetails(), command.getSourcesList());
+  }
+
+  void recordSources(RecordSources command) {
+    Tile tile = tiles.findByBlobId(command.getBlobId());
+    if (tile == null || !hasUnrecordedSources(command)) {
+      return;
+    }
+    DatasetSummary summary = tile.getSummary();
+    TileDetails details = tile.getDetails();
+    try {
+      validateMetadata(
+          UploadMetadata.newBuilder().addAllSources(command.getSourcesList()).build(),
+          Set.copyOf(summary.getSchema(details).variableNames()));
+    } catch (IllegalArgumentException e) {
+      throw Rejections.create(
+          ErrorCode.INVALID_INPUT,
+          "%s has invalid metadata: %s",
+          describeTile(summary.getName(), details.tileId()),
+          String.valueOf(e.getMessage()));
+    }
+    summary.recordSources(details, command.getSourcesList());
   }
 
   void classifyTiles(ClassifyTiles command) {

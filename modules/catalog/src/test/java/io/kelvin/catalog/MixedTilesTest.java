@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.kelvin.core.CoordinateHashes;
 import io.kelvin.core.ErrorCode;
+import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.CommitTile;
 import io.kelvin.protocol.proto.ComputedPositionHash;
 import io.kelvin.protocol.proto.TileRecord;
@@ -160,6 +161,30 @@ class MixedTilesTest {
         catalog.state.findDataset(TestCatalog.DATASET).orElseThrow().getSourcesList().stream()
             .map(source -> source.getName() + " " + source.getSource())
             .toList());
+  }
+
+  @Test
+  void legacyTileKeepsRecordedSourcesUntilItEnds() throws IOException {
+    TileRecord first = catalog.commitTile(createCommit("a", 1, "K").clearPositionHash());
+    TileRecord second = catalog.commitTile(createCommit("b", 2, "K").clearPositionHash());
+    recordSource(first, "sst", "sst[500]");
+    catalog.reloadState();
+    recordSource(second, "sst", "sst[500]");
+    catalog.assertRejected(ErrorCode.CONFLICT, () -> recordSource(second, "sst", "sst[850]"));
+    catalog.assertRejected(ErrorCode.INVALID_INPUT, () -> recordSource(second, "t", "t[850]"));
+    assertConflict(createSourceCommit("c", "sst", "sst[850]").setKeepBoth(true));
+    catalog.deleteTile("a", "");
+    recordSource(first, "sst", "sst[500]");
+    recordSource(second, "sst", "sst[850]");
+    catalog.commitTile(
+        createSourceCommit("b", "sst", "sst[250]")
+            .setContentHash("01")
+            .setReplace(true)
+            .setKeepBoth(true));
+    catalog.reloadState();
+    assertConflict(createSourceCommit("c", "sst", "sst[850]"));
+    catalog.deleteTile("b", "");
+    catalog.commitTile(createSourceCommit("c", "sst", "sst[100]"));
   }
 
   @Test
@@ -338,6 +363,17 @@ class MixedTilesTest {
     CommitTile.Builder commit = createCommit(tileId, positionHash, "degC");
     commit.getMetadataBuilder().addRelabelledNames("sst");
     return commit.setContentHash("01").setReplace(true);
+  }
+
+  private void recordSource(TileRecord tile, String name, String source) {
+    Command.Builder command = Command.newBuilder();
+    command
+        .getRecordSourcesBuilder()
+        .setBlobId(tile.getBlobId())
+        .addSourcesBuilder()
+        .setName(name)
+        .setSource(source);
+    catalog.apply(command);
   }
 
   private void assertConflict(CommitTile.Builder commit) {

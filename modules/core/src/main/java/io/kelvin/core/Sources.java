@@ -11,6 +11,10 @@ public final class Sources {
     return path + "[" + label.replace('/', '_').replace('[', '_') + "]";
   }
 
+  public static boolean hasGroupOrLabel(String source) {
+    return !getGroup(source).isEmpty() || !getLabel(source).isEmpty();
+  }
+
   /** Returns whether both state a group, and these differ. */
   public static boolean haveOtherGroups(String first, String second) {
     return areStatedAndDifferent(getGroup(first), getGroup(second));

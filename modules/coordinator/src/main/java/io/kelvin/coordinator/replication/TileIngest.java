@@ -16,6 +16,7 @@ import io.kelvin.protocol.proto.CommitUploadRequest;
 import io.kelvin.protocol.proto.FindUnhashedTilesResponse;
 import io.kelvin.protocol.proto.PlaceTileRequest;
 import io.kelvin.protocol.proto.PlaceTileResponse;
+import io.kelvin.protocol.proto.RecordSources;
 import io.kelvin.protocol.proto.TileAcknowledgement;
 import io.kelvin.protocol.proto.TileRecord;
 import io.kelvin.protocol.proto.TileUpload;
@@ -89,7 +90,25 @@ public final class TileIngest {
         .thenApply(_ -> term.getCatalog().findAcknowledgement(commit))
         .thenCompose(
             known ->
-                known.isEmpty() ? chooseTargets(request) : placeKnownTile(request, known.get()));
+                known.isEmpty()
+                    ? chooseTargets(request)
+                    : recordSources(upload, known.get())
+                        .thenCompose(_ -> placeKnownTile(request, known.get())));
+  }
+
+  /**
+   * Earlier releases recorded no sources, so only repeated uploads can show that a name denotes
+   * different levels or groups in their tiles. Fails with CONFLICT in that case.
+   */
+  private CompletableFuture<?> recordSources(TileUpload upload, TileRecord tile) {
+    RecordSources command =
+        RecordSources.newBuilder()
+            .setBlobId(tile.getBlobId())
+            .addAllSources(upload.getMetadata().getSourcesList())
+            .build();
+    return term.getCatalog().hasUnrecordedSources(command)
+        ? term.submit(Command.newBuilder().setRecordSources(command))
+        : CompletableFuture.completedFuture(null);
   }
 
   public CompletableFuture<TileAcknowledgement> commitUpload(CommitUploadRequest request) {
