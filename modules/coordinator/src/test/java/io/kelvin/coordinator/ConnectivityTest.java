@@ -2,9 +2,12 @@ package io.kelvin.coordinator;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import io.kelvin.core.ErrorCode;
 import io.kelvin.fakes.FakeNetwork;
 import io.kelvin.protocol.BlobMethods;
+import io.kelvin.protocol.DriverMethods;
 import io.kelvin.protocol.proto.HeartbeatRequest;
+import io.kelvin.protocol.proto.ReadChunkRequest;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
@@ -123,6 +126,45 @@ class ConnectivityTest {
     cluster.computeNodes.forEach(node -> node.heartbeatDelayMillis = 1_000_000);
     cluster.loop.runFor(60_000);
     assertEquals(1, getTermNumber());
+  }
+
+  @Test
+  void leaderThatCannotOpenBulkConnectionsResigns() {
+    cluster.network.isRejected = call -> call.method().isBulk() && call.from().equals("c0:1");
+    failRelayedRead();
+    cluster.loop.runUntil(() -> getTermNumber() == 2, 3_000);
+    cluster.loop.runFor(60_000);
+    assertEquals(2, getTermNumber());
+  }
+
+  @Test
+  void bulkConnectionsThatNoCoordinatorCanOpenCauseNoElection() {
+    cluster.network.isRejected = call -> call.method().isBulk();
+    failRelayedRead();
+    cluster.loop.runFor(60_000);
+    assertEquals(1, getTermNumber());
+  }
+
+  @Test
+  void busyBulkConnectionsCauseNoElection() {
+    cluster.network.isRejected = call -> call.method().equals(DriverMethods.READ_CHUNK);
+    blockCalls(call -> call.method().equals(BlobMethods.ECHO) && call.from().equals("c0:1"));
+    for (int index = 0; index < 60; index++) {
+      failRelayedRead();
+      cluster.loop.runFor(1_000);
+    }
+    assertEquals(1, getTermNumber());
+  }
+
+  private void failRelayedRead() {
+    String address = cluster.computeNodes.getFirst().getInfo().getAddress();
+    cluster.awaitFailure(
+        ErrorCode.UNAVAILABLE,
+        cluster
+            .getLeader()
+            .term()
+            .callRelay(
+                address, DriverMethods.READ_CHUNK, ReadChunkRequest.getDefaultInstance(), 1_000));
   }
 
   private void cutLinks(List<String> coordinatorAddresses, List<FakeNode> nodes) {

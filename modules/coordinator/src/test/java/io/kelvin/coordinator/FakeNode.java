@@ -141,6 +141,7 @@ final class FakeNode {
     serve(transport, BlobMethods.STAT_BLOB, this::statBlob);
     serve(transport, BlobMethods.CONFIRM_BLOB, this::confirmBlob);
     serve(transport, BlobMethods.PING, request -> request);
+    serve(transport, BlobMethods.ECHO, request -> request);
     transport.register(
         BlobMethods.PING_BACK, cluster.loop, request -> PeerProber.pingCaller(transport, request));
     serve(transport, BlobMethods.RECORD_POSITION, this::recordPosition);

@@ -2,6 +2,7 @@ package io.kelvin.protocol;
 
 import com.google.protobuf.MessageLite;
 import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.proto.EchoMessage;
 import io.kelvin.protocol.proto.Empty;
 import io.kelvin.protocol.proto.PingBackRequest;
 import io.kelvin.transport.EventLoop;
@@ -41,8 +42,13 @@ public record PeerProber(Transport transport, EventLoop loop) {
     return sendProbe(address, BlobMethods.PING_BACK, request, timeoutMillis);
   }
 
+  /** Like {@link #probePeer}, on the bulk connection, which it opens if necessary. */
+  public CompletableFuture<Boolean> probeBulkConnection(String address, long timeoutMillis) {
+    return sendProbe(address, BlobMethods.ECHO, EchoMessage.getDefaultInstance(), timeoutMillis);
+  }
+
   private <Q extends MessageLite> CompletableFuture<Boolean> sendProbe(
-      String address, Method<Q, Empty> method, Q request, long timeoutMillis) {
+      String address, Method<Q, ?> method, Q request, long timeoutMillis) {
     long startMillis = loop.getMillis();
     return transport
         .call(address, method, request, timeoutMillis)

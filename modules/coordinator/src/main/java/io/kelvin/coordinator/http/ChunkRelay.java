@@ -155,7 +155,7 @@ final class ChunkRelay {
     CompletableFuture<ReadChunkResponse> response =
         leader
             .term()
-            .call(
+            .callRelay(
                 servers.getFirst().getAddress(),
                 DriverMethods.READ_CHUNK,
                 request,

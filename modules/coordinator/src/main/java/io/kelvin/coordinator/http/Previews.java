@@ -50,7 +50,7 @@ final class Previews {
         .forEach(slice -> request.addSlices(locateSlice(leader, slice)));
     return leader
         .term()
-        .call(
+        .callRelay(
             leader.queries().chooseComputeNode().getAddress(),
             DriverMethods.PREVIEW_RESULT,
             request.build(),

@@ -15,6 +15,7 @@ import io.kelvin.transport.Method;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -35,6 +36,12 @@ final class ConnectivityMonitor {
   /** After this many consecutive failed pings, a node is unreachable despite its heartbeats. */
   private static final int MAX_FAILED_PING_COUNT = 3;
 
+  /** Exceeds the transport's connect timeout, so that only a busy connection times out. */
+  private static final long BULK_PROBE_TIMEOUT_MILLIS = 10_000;
+
+  /** After this many consecutive failed bulk connections, a node is unreachable despite pings. */
+  private static final int MAX_FAILED_CONNECT_COUNT = 2;
+
   /** Returns those of the nodes that the receiver reaches. */
   private static final Method<NodeAddresses, NodeAddresses> PING_NODES =
       new Method<>(223, "ping_nodes", NodeAddresses.parser(), NodeAddresses.parser());
@@ -43,6 +50,9 @@ final class ConnectivityMonitor {
   private final LeaderTerm term;
   private final Membership membership;
   private final Map<Node, Integer> failedPingCounts = new HashMap<>();
+  private final Map<Node, Integer> failedConnectCounts = new HashMap<>();
+  private final Set<Node> pendingBulkProbeNodes = new HashSet<>();
+  private long lastRelayFailureCount;
   private long nextCheckMillis;
 
   private ConnectivityMonitor(LeaderTerm.Environment environment, LeaderServices leader) {
@@ -110,6 +120,34 @@ final class ConnectivityMonitor {
                 }
               });
     }
+    probeBulkConnections(prober, nodes.stream().filter(node -> !node.isStorage()).toList());
+  }
+
+  /**
+   * Pings use an open connection, and so pass a firewall that blocks new ones. These probes start
+   * when a relayed read fails, and are repeated for each node whose connection fails.
+   */
+  private void probeBulkConnections(PeerProber prober, List<Node> nodes) {
+    boolean hasRelayFailed = term.getRelayFailureCount() != lastRelayFailureCount;
+    lastRelayFailureCount = term.getRelayFailureCount();
+    failedConnectCounts.keySet().retainAll(nodes);
+    for (Node node : nodes) {
+      if ((hasRelayFailed || failedConnectCounts.containsKey(node))
+          && pendingBulkProbeNodes.add(node)) {
+        prober
+            .probeBulkConnection(node.getAddress(), BULK_PROBE_TIMEOUT_MILLIS)
+            .whenComplete(
+                (_, failure) -> {
+                  pendingBulkProbeNodes.remove(node);
+                  if (failure != null
+                      && KelvinException.from(failure).getCode() == ErrorCode.UNAVAILABLE) {
+                    failedConnectCounts.merge(node, 1, Integer::sum);
+                  } else {
+                    failedConnectCounts.remove(node);
+                  }
+                });
+      }
+    }
   }
 
   private void checkConnectivity() {
@@ -125,6 +163,10 @@ final class ConnectivityMonitor {
     List<List<Node>> samples = roles.stream().map(ConnectivityMonitor::drawSample).toList();
     NodeAddresses.Builder addresses = NodeAddresses.newBuilder();
     samples.forEach(nodes -> nodes.forEach(node -> addresses.addAddresses(node.getAddress())));
+    samples.stream()
+        .flatMap(List::stream)
+        .filter(this::isBulkConnectionBlocked)
+        .forEach(node -> addresses.addBulkAddresses(node.getAddress()));
     List<RaftMember> followers = new ArrayList<>(environment.log().getMembers());
     followers.remove(leader);
     for (RaftMember follower : followers) {
@@ -171,7 +213,12 @@ final class ConnectivityMonitor {
   }
 
   private boolean isUnreachable(Node node) {
-    return failedPingCounts.getOrDefault(node, 0) >= MAX_FAILED_PING_COUNT;
+    return failedPingCounts.getOrDefault(node, 0) >= MAX_FAILED_PING_COUNT
+        || isBulkConnectionBlocked(node);
+  }
+
+  private boolean isBulkConnectionBlocked(Node node) {
+    return failedConnectCounts.getOrDefault(node, 0) >= MAX_FAILED_CONNECT_COUNT;
   }
 
   private boolean isCutOff(Node node) {
@@ -240,6 +287,11 @@ final class ConnectivityMonitor {
                         prober
                             .probeBothDirections(
                                 address, nodes.getCallbackAddress(), PING_TIMEOUT_MILLIS)
+                            .thenCombine(
+                                nodes.getBulkAddressesList().contains(address)
+                                    ? prober.probeBulkConnection(address, PING_TIMEOUT_MILLIS)
+                                    : CompletableFuture.completedFuture(true),
+                                Boolean::logicalAnd)
                             .thenAccept(
                                 hasAnswered -> {
                                   if (hasAnswered || includesUnknown) {
@@ -247,6 +299,11 @@ final class ConnectivityMonitor {
                                   }
                                 }))
                 .toArray(CompletableFuture<?>[]::new))
-        .handle((_, _) -> NodeAddresses.newBuilder().addAllAddresses(reached).build());
+        .handle(
+            (_, _) ->
+                NodeAddresses.newBuilder()
+                    .addAllAddresses(reached)
+                    .addAllBulkAddresses(nodes.getBulkAddressesList())
+                    .build());
   }
 }

@@ -41,6 +41,7 @@ public final class LeaderTerm {
   private final long runningTimeOffsetMillis;
   private long fenceSequence;
   private long nextBlobId;
+  private long relayFailureCount;
   private boolean hasEnded;
   private @Nullable String haltReason;
 
@@ -160,6 +161,24 @@ public final class LeaderTerm {
         .transport()
         .call(address, method, request, timeoutMillis)
         .whenCompleteAsync((response, failure) -> checkNotEnded(), getLoop());
+  }
+
+  /** Like {@link #call}, for result data that a compute node sends over the bulk connection. */
+  public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callRelay(
+      String address, Method<Q, R> method, Q request, long timeoutMillis) {
+    return call(address, method, request, timeoutMillis)
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null
+                  && KelvinException.from(failure).getCode() == ErrorCode.UNAVAILABLE) {
+                relayFailureCount++;
+              }
+            });
+  }
+
+  /** Returns how often {@link #callRelay} has failed with UNAVAILABLE. */
+  public long getRelayFailureCount() {
+    return relayFailureCount;
   }
 
   /**
