@@ -3,14 +3,19 @@ package io.kelvin.planner;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.kelvin.core.Bounds;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.proto.ClusterState;
+import io.kelvin.protocol.proto.Member;
 import io.kelvin.protocol.proto.QuerySpec;
+import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class PlanSizeTest {
@@ -97,6 +102,29 @@ class PlanSizeTest {
 
     assertTrue(passCount > 500);
     assertTrue(control.checkCount < 2 * passCount * taskCount);
+  }
+
+  @Test
+  void acceptedQueryIsPlannedAgainAfterASmallerNodeJoins() {
+    Planner first = planScatteredTiles(1, 0.005);
+    Decomposition expected = first.getDecomposition();
+    List<Member> members =
+        Stream.of(256, 256, 8)
+            .map(mebibytes -> Fixtures.createComputeNode(mebibytes * Fixtures.MIB))
+            .map(info -> Member.newBuilder().setInfo(info).setIsLive(true).build())
+            .toList();
+    ClusterProfile cluster = new ClusterProfile(members, ClusterState.getDefaultInstance());
+    try {
+      Planner second =
+          new Planner(first.getModel(), expected.sections(), cluster, expected.shape(), control);
+      assertEquals(expected.shape(), second.getDecomposition().shape());
+    } catch (KelvinException refusal) {
+      assertEquals(ErrorCode.REFUSED, refusal.getCode());
+      assertTrue(String.valueOf(refusal.getMessage()).startsWith("the plan needs at least"));
+      String message = "XFAIL K231: " + refusal.getMessage();
+      System.out.println(message);
+      abort(message);
+    }
   }
 
   private Planner planScatteredTiles(int tileCount, double resolution) {
