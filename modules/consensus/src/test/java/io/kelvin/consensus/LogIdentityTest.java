@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import com.google.protobuf.StringValue;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
+import io.kelvin.transport.ChecksummedLine;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -193,6 +194,20 @@ class LogIdentityTest {
       TestGroup.sleepMillis(20);
     }
     assertEquals(List.of("stray"), group.getMember("b").getValues().stream().distinct().toList());
+  }
+
+  @Test
+  void fileOfVersion1IsUpgradedBeforeTheLogIsOpened(@TempDir Path raftDirectory)
+      throws IOException {
+    Path logDirectory = raftDirectory.resolve(RatisSettings.GROUP_ID.getUuid() + "/current");
+    Files.createFile(Files.createDirectories(logDirectory).resolve("log_inprogress_0"));
+    Path file = raftDirectory.resolve("log-identity");
+    ChecksummedLine.writeLine(file, "kelvin-log 1 new 00000000000000ab");
+    for (int startCount = 0; startCount < 2; startCount++) {
+      assertEquals(0xab, new LogIdentity(raftDirectory).getId().getGenerationId());
+      assertEquals(
+          "kelvin-log 2 new 00000000000000ab", ChecksummedLine.readLine(file).orElseThrow());
+    }
   }
 
   @Test
