@@ -70,6 +70,8 @@ def test_query_returns_exact_grid(client: kelvin.Client) -> None:
 def test_empty_selection_warns(client: kelvin.Client) -> None:
     with pytest.warns(kelvin.EmptyResultWarning, match="selected no readings"):
         assert client.query(QUERY | {"bbox": [100, 0, 110, 10]})["count"].sum() == 0
+    with pytest.warns(kelvin.EmptyResultWarning, match="selected no readings"):
+        assert client.query(QUERY | {"where": "value == 5.5"})["count"].sum() == 0
     with warnings.catch_warnings():
         warnings.simplefilter("error", kelvin.EmptyResultWarning)
         client.query(QUERY)

@@ -107,7 +107,7 @@ def test_auxiliary_coordinate_identifies_a_level(client: kelvin.Client, tmp_path
 
 
 @pytest.mark.filterwarnings("ignore:.*is named")
-@pytest.mark.parametrize("kind", ["per_file", "text", "repeated", "units"])
+@pytest.mark.parametrize("kind", ["per_file", "text", "slash", "repeated", "units"])
 def test_level_keeps_its_name_however_files_state_it(client: kelvin.Client, tmp_path: Path, kind: str) -> None:
     for day, levels in [(1, [500, 850, 1000]), (2, [850, 1000, 500])]:
         scale, units = (1, "millibars") if day == 1 else (100, "Pa")
@@ -119,6 +119,7 @@ def test_level_keeps_its_name_however_files_state_it(client: kelvin.Client, tmp_
                 "acquired": ("level", np.datetime64(f"2026-01-0{day}", "ns") + np.array(levels, "m8[s]")),
             },
             "text": {"label": ("level", [f"t.L{level}" for level in levels])},
+            "slash": {"label": ("level", [{500: "a/b", 850: "a_b", 1000: "a%2Fb"}[level] for level in levels])},
             "repeated": {"level": np.minimum(levels, 850), "top": ("level", np.maximum(levels, 850))},
             "units": {"level": ("level", np.multiply(levels, scale), {"units": units})},
         }

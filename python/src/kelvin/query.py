@@ -64,8 +64,11 @@ class RemoteQuery:
         is_lazy = False
         try:
             download = self.download_slices(partial(ResultArrays, max_eager_bytes=max_eager_bytes), progress)
-            if download.status["slice_count"] == 0 and download.status["stats"].get("reading_count") == 0:
-                message = "the query selected no readings; compare its bbox, time and where with describe_dataset()"
+            if download.status["slice_count"] == 0:
+                message = (
+                    "the query selected no readings, or none that changes an empty cell;"
+                    " compare its bbox, time and where with describe_dataset()"
+                )
                 warnings.warn(message, EmptyResultWarning, stacklevel=2)
             result = download.sink
             is_lazy = not result.needs_chunks

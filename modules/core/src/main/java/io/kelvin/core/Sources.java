@@ -8,7 +8,7 @@ public final class Sources {
   private Sources() {}
 
   public static String addLabel(String path, String label) {
-    return path + "[" + label.replace('/', '_').replace('[', '_') + "]";
+    return path + "[" + label.replace("%", "%25").replace("/", "%2F").replace("[", "%5B") + "]";
   }
 
   public static boolean hasGroupOrLabel(String source) {
