@@ -11,3 +11,7 @@
 - **Cost.** A write to the page cache for responses beyond 8 MiB in flight on a node.
 - **Tests.** `ResultDownloadTest.clientThatStopsReadingBlocksNoOtherDownload`, `TileUploadTest.largeIndexHoldsTheBudgetUntilItsSilentClientIsDropped`.
 - **Rerun.** With the status 307 replaced by 302 in its set-up, the case passes: the preview took 0.13 s, and the chunk 0.02 s.
+
+## Retest
+
+An independent tester (a model): On 70b88443, with 600 unread responses, other reads took at most 0.18 s, and all 86 resumed responses were right. Stalled uploads were not tried.

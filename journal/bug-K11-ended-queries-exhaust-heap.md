@@ -17,3 +17,7 @@
 - **Tests.** `QueryRecordLimitTest`, `ResponseBudgetTest`.
 - **Rerun.** Coordinators of 256 MiB survive 400 cancelled queries with masks of 40,000 vertices. They refuse the 63rd retained one, and then
   survive 1,200 connections that request `/metadata` and read nothing.
+
+## Retest
+
+An independent tester (a model): On 70b88443, refusals worked at 128 and 256 MiB, and coordinators survived bursts of 300 reads. A burst of explanations led to K234.

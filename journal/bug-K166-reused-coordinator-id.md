@@ -7,3 +7,7 @@
 - **Cost.** None.
 - **Test.** `RatisLogTest.refusesAnAddressThatAFollowersConfigurationOverrides`.
 - **Rerun.** The tester's script passes.
+
+## Retest
+
+An independent tester (a model): On 70b88443, the fix held in 12 membership changes under load, each followed by two kills of the leader. Leads: a removed id is listed as `live` if a new one has its address, and replacing a majority at once prints an exception of Ratis.

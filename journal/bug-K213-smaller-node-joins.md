@@ -8,3 +8,7 @@
 - **Fix.** The leader lowers such a request to the nodes' capacity if one slice fits, as it does beside plans.
 - **Cost.** That query runs in more passes.
 - **Test.** `AdmissionTest.requestPlannedForLargerNodesIsLoweredIfOneSliceFits`.
+
+## Retest
+
+An independent tester (a model): On 70b88443, 8 results were recomputed to identical bytes after nodes of 32 and 8 MiB joined. A large plan led to K231. The original race was not forced.

@@ -6,3 +6,7 @@
 - **Fix.** Only the extensions of raster files count. A text that all indices share is no label.
 - **Cost.** Bands that list files with another extension are a `conflict` until `--assume-same-groups` is given.
 - **Test.** `test_level_keeps_its_name_however_files_state_it`.
+
+## Retest
+
+An independent tester (a model): On 70b88443, the original cases held in 14 series, which led to K242. Ids that differ by band and file are still a `conflict`.

@@ -9,3 +9,7 @@
   error at once. Both still give up soon, and the result then expires.
 - **Cost.** A command whose cluster is lost at that moment ends up to `--retry-timeout` later. Its output is already complete.
 - **Test.** `KelvinClientTest.releaseOutlastsTheTimeoutOfACancellation`.
+
+## Retest
+
+An independent tester (a model): On 70b88443, the fix held when the whole cluster was killed, stopped or paused before the release. SIGTERM during the outage leaves the result to expire.

@@ -14,3 +14,7 @@
   `test_query_with_a_wrong_estimate_does_not_end_node_after_node` in tests/operations.
   Its grid is 1/75°: with the reservation of K104, the plan for 1/80° exceeds the budget and is refused before it can exhaust a heap.
 - **Rerun.** On three real nodes, a query was still running in epoch 15, after its driver's node had been killed 14 times.
+
+## Retest
+
+An independent tester (a model): On 70b88443, the count was exact after 13 kills of the driver. Kills of executors led to K233.

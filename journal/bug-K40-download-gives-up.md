@@ -8,3 +8,7 @@
 - **Cost.** Slices that are lost during a recomputation can take further passes.
 - **Test.** `SliceRecoveryTest.readersWaitForASliceHoweverOftenItsNodeCrashes`, `PlannerTest.recomputationReservesOnlyForItsSlices`.
 - **Rerun.** It was known only from the code.
+
+## Retest
+
+An independent tester (a model): On 70b88443, 6 rounds of crashes and 14 of truncated packs gave no wrong value, and led to [K251](bug-K251-repeated-pack-loss.md).

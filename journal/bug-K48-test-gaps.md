@@ -17,3 +17,7 @@
 | Two writers of one tile | That scenario sends 120 pairs of concurrent puts, replaces and deletes with one `base_version`. The checker orders overlapping writes by version, and rejects two commits from one base |
 | Silent skips | With `CI` set, a test whose tool is missing fails |
 | Trimming during an inventory | `UnverifiedReplicaTest` |
+
+## Retest
+
+An independent tester (a model): On 70b88443, the checker's 45 tests and `exceed_timeouts` passed, and no test was weaker. Three skips were still silent in CI. That for GDAL's NetCDF driver now fails; those for a missing Git history and for a failed set-up of an open bug's script remain.

@@ -7,3 +7,7 @@
   `test_metrics_health_and_logs_follow_a_query` repeats its check only if the logs show that an election overlapped it.
 - **Second check.** Two independent testers (models) read the changed tests, and found none weakened without reason. Two cases of `RatisLogTest` are slightly
   looser: one no longer checks the results that a deposed leader never returned, and one waits for a follower to name the leader.
+
+## Retest
+
+An independent tester (a model): On 70b88443, by reading, the causes are addressed, and only the two cases of `RatisLogTest` are looser.

@@ -3,11 +3,16 @@ package io.kelvin.export;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.abort;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.kelvin.core.DataType;
+import io.kelvin.core.ResultArray;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -50,10 +55,42 @@ class ExternalToolsTest {
   @ParameterizedTest
   @ValueSource(strings = {"NETCDF:result.nc:peak", "ZARR:\"result.zarr\":/peak:0"})
   void gdalLocatesCellsInEpsg4326(String dataset) throws Exception {
-    assumeTrue(runTool("gdalinfo --formats").contains("netCDF -"), "GDAL lacks its NetCDF driver");
+    assumeTrue(
+        System.getenv("CI") != null || runTool("gdalinfo --formats").contains("netCDF -"),
+        "GDAL lacks its NetCDF driver");
     assertEquals("EPSG:4326", runTool("gdalsrsinfo -o epsg " + dataset));
     assertEquals(
         "2001", runTool("gdallocationinfo -valonly -b 1 -wgs84 " + dataset + " 171.5 -7.5"));
+  }
+
+  @Test
+  void cdoReadsAHistogramOfDurations() throws Exception {
+    Path zarr =
+        SampleResults.writeResult(
+            directory.resolve("hours"),
+            20,
+            10,
+            0,
+            List.of(
+                SampleResults.ARRAYS.get(0),
+                SampleResults.ARRAYS.get(1),
+                new ResultArray(
+                    "spread",
+                    DataType.UINT32,
+                    SampleResults.BIN_COUNT,
+                    Map.of("bin_units", "hours"))));
+    Exporter.export(zarr, directory.resolve("hours.nc"), null);
+    String output = runTool("cdo -s showname hours.nc");
+    assumeFalse(output.contains("skipped variable spread"), "XFAIL K252");
+    assertEquals("peak total spread", output);
+  }
+
+  @Test
+  void gdalLocatesCellsOfASingleColumn() throws Exception {
+    SampleResults.writeResult(directory.resolve("column"), 1, 10, 0);
+    String dataset = "ZARR:\"column/result.zarr\":/peak";
+    assumeTrue(runTool("gdalinfo " + dataset).contains("Pixel Size"), "XFAIL K253");
+    assertEquals("2000", runTool("gdallocationinfo -valonly -wgs84 " + dataset + " 171.5 -7.5"));
   }
 
   /** Returns the output and any warnings, with single spaces for white space. */

@@ -32,6 +32,13 @@ final class SampleResults {
 
   /** Writes a result over [170, -10, -170, 0]; a {@code stepCount} of 0 omits the time step. */
   static Path writeResult(Path directory, int width, int height, int stepCount) throws IOException {
+    return writeResult(directory, width, height, stepCount, ARRAYS);
+  }
+
+  /** Requires {@code arrays} to differ from {@link #ARRAYS} only in their attributes. */
+  static Path writeResult(
+      Path directory, int width, int height, int stepCount, List<ResultArray> arrays)
+      throws IOException {
     Query query =
         QueryParser.parse(
             """
@@ -47,7 +54,7 @@ final class SampleResults {
                     stepCount > 0 ? ", \"time_step\": \"P1D\"" : ""));
     BlockLayout layout =
         new BlockLayout(query.grid(), BLOCK_SIDE_LOG2, BLOCK_SIDE_LOG2, stepCount > 1 ? 2 : 1);
-    ResultSchema schema = new ResultSchema(query, layout, ARRAYS, 7);
+    ResultSchema schema = new ResultSchema(query, layout, arrays, 7);
     Path zarr = directory.resolve("result.zarr");
     for (Map.Entry<String, byte[]> object : schema.getMetadata().entrySet()) {
       Files.createDirectories(zarr.resolve(object.getKey()).getParent());
