@@ -9,3 +9,7 @@
 - **Cost.** Such files that were right need a flag, which changes their hash.
 - **Tests.** `CoordinateChoiceTest.refusesAxesOfRotatedPoleGrid`, `refusesWestwardLongitudeUntilScaleGivesItsDirection`.
 - **Rerun.** The tester's script exits 0.
+
+## Retest
+
+An independent tester (a model): On efe81a3a, the fix held.

@@ -9,3 +9,7 @@
 - **Cost.** Such variables are skipped unless `--variables` names them, so those tiles change their hash.
 - **Tests.** `CoordinateChoiceTest.skipsMeasurementOfSecondPairBesidePlainOne`, `keepsVariablesThatShareQualifierWithErrorsOfCoordinates`.
 - **Rerun.** The tester's script exits 0.
+
+## Retest
+
+An independent tester (a model): On efe81a3a, the fix held.

@@ -9,3 +9,7 @@
 - **Cost.** Such a station needs `--time time`, which changes its hash.
 - **Tests.** `TimeChoiceTest.refusesSinglePositionWithOwnTimeBesideSeries`.
 - **Rerun.** The tester's script exits 0.
+
+## Retest
+
+An independent tester (a model): On efe81a3a, the fix held.

@@ -7,3 +7,7 @@
 - **Cost.** None.
 - **Tests.** `CoordinateChoiceTest.locatesSeriesOfOnePixelOrLineByItsProjection`.
 - **Rerun.** The tester's script exits 0.
+
+## Retest
+
+An independent tester (a model): On efe81a3a, the fix held.

@@ -21,3 +21,5 @@ An independent tester (a model): On bdb5c62f, the original cases passed; variant
 - **Cost.** A position that is corrected for parallax, or rounded to one decimal, needs `--lat`. With an unsupported mapping nothing can be compared.
 - **Tests.** `CoordinateChoiceTest.refusesStatedPositionThatProjectionContradicts`, `refusesListedTrackBesideProjectedPixel`.
   `prefersStatedPositionOfSelectedPixel` had this bug's layout, with 35 N stored for a pixel at 35.83 N. It now stores 35.83 N, and its former file is a case of the first test.
+
+An independent tester (a model): On efe81a3a, the original file was refused, and a variant led to K248. The changed `prefersStatedPositionOfSelectedPixel` is right.

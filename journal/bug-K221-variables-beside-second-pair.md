@@ -21,3 +21,5 @@ An independent tester (a model): On bdb5c62f, the 3 original cases passed.
   With `--lat` alone the variable is skipped, now with the warning.
 - **Cost.** K198's true second swaths of these layouts need `--lat` too, unless they list their pair in `coordinates`.
 - **Test.** `CoordinateChoiceTest.refusesMeasurementThatOnlyResemblesSecondPair`. It took over six cases of K198's tests that expected the guess, and asserts their results with `--lat` and with `coordinates`.
+
+An independent tester (a model): On efe81a3a, the files were refused. The changed tests assert more than before, but add `first_flag`: without it, a file with both pairs in one group is refused even if its measurements list their coordinates.

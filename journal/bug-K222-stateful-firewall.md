@@ -13,3 +13,7 @@
 - **Cost.** Up to 16 echoes a second while relayed reads fail or connections stay blocked. `ping_nodes` has a new field.
 - **Tests.** In `ConnectivityTest`: `leaderThatCannotOpenBulkConnectionsResigns`, `bulkConnectionsThatNoCoordinatorCanOpenCauseNoElection` and
   `busyBulkConnectionsCauseNoElection`. On real processes, `tests/known_bugs/scripts/k222_stateful_firewall.py` passed with the fix, and was then removed.
+
+## Retest
+
+An independent tester (a model): On efe81a3a, reads recovered in 17 s with dropped packets, and in 3 s with resets. Lead: with one of three compute nodes blocked, 7 of 20 previews got 503.

@@ -15,3 +15,7 @@
   unless that had a certain name, so a pixel of one step got the start attribute.
 - **Fix.** Any dimension of the plain pair's own counts. The other layouts are checked, and the time is shared, as in [K226](bug-K226-pixel-at-track.md#second-fix), which has the cost.
 - **Test.** `PositionAmbiguityTest.ignoresSinglePositionThatAnotherVariableLists`.
+
+## Retest
+
+An independent tester (a model): On efe81a3a, the fix held.

@@ -7,3 +7,7 @@
 - **Failed attempts.** None.
 - **Cost.** None seen.
 - **Test.** `PositionAmbiguityTest.readsRowWithScalarLatitudeBesideTrack`.
+
+## Retest
+
+An independent tester (a model): On efe81a3a, the fix held.

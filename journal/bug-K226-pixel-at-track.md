@@ -21,3 +21,7 @@
 - **Cost.** 46 of the 1,525 that were right need `--lat`. So do some selections of one record from the real GLM and Jason files, in which xarray listed both pairs.
   The other right files keep their positions, times and variable names.
 - **Tests.** `PositionAmbiguityTest.refusesScalarBesideTrackWithAuxiliaryTime`, `refusesTrackThatOnlyOtherVariablesListBesidePlainOne`, `readsOwnPositionOrNamesOptionThatDoes`.
+
+## Retest
+
+An independent tester (a model): On efe81a3a, the original file was refused, where its former script required a correct read. Variants led to K260 and K261.

@@ -12,3 +12,7 @@
 - **Tests.** `DiskFailureTest.lostListingRequestDoesNotDelayARecoveredLastCopy`, and in `RepairProgressTest`
   `lostListingRequestsDoNotDelayARestartOfAllStorageNodes` and `slowListingResendsOnlyItsFirstPageRequest`.
 - **Rerun.** Seed 73524 loses the same request, resends it at 15 s, and the query succeeds at 15.6 s.
+
+## Retest
+
+An independent tester (a model): On efe81a3a, a query succeeded 2.5 s after inventory responses had been blocked for 12 s. The lost request itself was not reproduced.

@@ -10,3 +10,7 @@
 - **Cost.** A new command in the log and a new field in snapshots, for about one tile per dataset. If that tile is deleted and no other states its sources,
   the next upload decides again. In a rerun, a product that renamed a group or changed its levels now needs `--assume-same-groups`, as in a first ingest.
 - **Tests.** `test_rerun_finds_legacy_tile_with_another_level_order`, `MixedTilesTest.legacyTileKeepsRecordedSourcesUntilItEnds`.
+
+## Retest
+
+An independent tester (a model): On efe81a3a, recorded sources survived replay, snapshots, a restore and elections. The retest led to [K235](bug-K235-repeated-upload-skips-sources.md).

@@ -9,3 +9,7 @@
 - **Cost.** A return to 61d18a1 needs a restore, even if nothing was ingested. That build's error suggests removing `raft/`, which helps only with a restore.
 - **Test.** `LogIdentityTest.fileOfVersion1IsUpgradedBeforeTheLogIsOpened`.
 - **Rerun.** In the tester's script, 61d18a1 does not start, and all 48 readings remain.
+
+## Retest
+
+An independent tester (a model): On efe81a3a, both earlier releases refused an upgraded log, before and after a snapshot, and nothing was lost. A return by restore worked.

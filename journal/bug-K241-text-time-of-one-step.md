@@ -7,3 +7,7 @@
 - **Failed attempts.** None.
 - **Cost.** A file whose only times are a start attribute and a text such as `timestamp` with its production time needs `--time`.
 - **Tests.** `PositionAmbiguityTest.prefersTextTimeOfSingleStepToStartAttribute`, `refusesUnlistedTextTimeThatDiffersFromStartAttribute`.
+
+## Retest
+
+An independent tester (a model): On efe81a3a, the original case passed, and variants led to K245 to K247.

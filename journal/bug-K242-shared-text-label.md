@@ -7,3 +7,7 @@
 - **Failed attempts.** None.
 - **Cost.** A scene's id under another name needs `--assume-same-groups`, as ids that differ per band already do.
 - **Test.** `test_text_that_all_bands_share_identifies_them`.
+
+## Retest
+
+An independent tester (a model): On efe81a3a, the original case passed, and variants led to [K255](bug-K255-polarization-beside-frequency.md).

@@ -7,3 +7,7 @@
 - **Failed attempts.** None.
 - **Cost.** A product that renames `sst-1km` to `sst_1km` needs `--assume-same-groups`. Tiles of earlier releases record no sources, and are not compared.
 - **Test.** `test_names_with_one_identifier_are_a_conflict`.
+
+## Retest
+
+An independent tester (a model): On efe81a3a, the fix held, but `r[1]` and `r(1)` still mixed, because brackets were taken for a label. Whole sources are now compared too (`test_brackets_of_a_name_are_compared`).

@@ -166,6 +166,48 @@ def test_names_with_one_identifier_are_a_conflict(client: kelvin.Client, tmp_pat
     assert query_sum(client, "identifiers", "a_b").item() == 606
 
 
+@pytest.mark.parametrize("kind", ["fractions", "single", "scalar", "axis"])
+def test_polarization_always_identifies_a_band(client: kelvin.Client, tmp_path: Path, kind: str) -> None:
+    paths = []
+    for day, polarization in enumerate("VVH", 1):
+        bands = create_grid(day, bt=1).expand_dims(frequency=[19.35, 37])
+        bands = bands.assign_coords(polarization=("frequency", [polarization] * 2))
+        layouts = {
+            "fractions": bands,
+            "single": bands.isel(frequency=[0]),
+            "scalar": bands.isel(frequency=0),
+            "axis": create_grid(day, bt=1).expand_dims(band=[polarization]),
+        }
+        paths.append(write_file(layouts[kind], tmp_path / f"{day}.nc"))
+    assert len(client.ingest(f"polarized_{kind}", paths[:2])) == 2
+    with pytest.raises(kelvin.IngestError, match=r"H\] would be named bt"):
+        client.ingest(f"polarized_{kind}", paths[2])
+
+
+def test_brackets_of_a_name_are_compared(client: kelvin.Client, tmp_path: Path) -> None:
+    client.ingest("brackets", write_file(create_grid(1, r=1).rename(r="r[1]"), tmp_path / "1.nc"))
+    with pytest.raises(kelvin.IngestError, match="would be named r_1_"):
+        client.ingest("brackets", write_file(create_grid(2, r=2).rename(r="r(1)"), tmp_path / "2.nc"))
+
+
+@pytest.mark.filterwarnings("ignore:.*is named")
+@pytest.mark.parametrize("day_count", [1, 2])
+def test_corrected_level_coordinate_is_other_content(client: kelvin.Client, tmp_path: Path, day_count: int) -> None:
+    def write_levels(day: int, levels: list[int]) -> Path:
+        return write_file(
+            create_grid(day, t=1) * xr.DataArray([1, 100], coords={"level": levels}), tmp_path / f"{day}.nc"
+        )
+
+    dataset = f"corrected_{day_count}"
+    client.ingest(dataset, [write_levels(day + 1, [500, 850]) for day in range(day_count)])
+    corrected = write_levels(1, [850, 500])
+    with pytest.raises(kelvin.IngestError, match="different content"):
+        client.ingest(dataset, corrected)
+    replaced = client.ingest(dataset, corrected, replace=True)
+    assert client.ingest(dataset, corrected) == replaced
+    assert query_sum(client, dataset, "t_0").item() == 6 * (100 + day_count - 1)
+
+
 def test_files_may_share_a_land_mask(client: kelvin.Client, tmp_path: Path) -> None:
     mask = (("lat", "lon"), np.eye(2, 3))
     for name in ("tas", "pr"):

@@ -71,8 +71,8 @@ final class DatasetSummary {
   private final LegacyClassTable legacyClasses = new LegacyClassTable();
   private final LiveSources sources = new LiveSources();
 
-  /** By tile id, the schemas that {@link #recordSources} gave to live legacy tiles. */
-  private final Map<String, Integer> legacySourceSchemaIds = new TreeMap<>();
+  /** The one schema id that {@link #recordSources} gave to each of these live tiles. */
+  private final LegacyClassTable legacySourceSchemaIds = new LegacyClassTable();
 
   DatasetSummary(String name) {
     totals = DatasetRecord.newBuilder().setName(name);
@@ -96,7 +96,7 @@ final class DatasetSummary {
             period ->
                 exceedsUint32.setValue(period.getFirstVersion(), period.getExceedsUint32(), 0));
     stored.getLegacyClassesList().forEach(legacyClasses::load);
-    legacySourceSchemaIds.putAll(stored.getLegacySourceSchemaIdsMap());
+    stored.getLegacySourceSchemaIdsList().forEach(legacySourceSchemaIds::load);
     for (StoredSchema storedSchema : stored.getSchemasList()) {
       TileSchema schema = TileSchema.load(storedSchema);
       sources.addTiles(internSchema(schema), schema, storedSchema.getLiveTileCount());
@@ -123,39 +123,45 @@ final class DatasetSummary {
     return schemas.get(tile.schemaId());
   }
 
-  void checkSources(CommitTile tile, List<TileDetails> endedTiles) {
+  void checkSources(CommitTile tile, List<Tile> endedTiles) {
     sources.checkSources(
         tile.getMetadata().getSourcesList(),
-        endedTiles.stream().map(ended -> schemas.get(getSourceSchemaId(ended))).toList());
+        endedTiles.stream().map(this::getSourceSchema).toList());
   }
 
   /**
-   * Returns whether {@code tile} is a legacy tile without sources, and {@code uploadSources} give a
-   * name a group or label that no live tile records for it.
+   * Returns whether {@code uploadSources} give a name a group or label, and either {@code tile} has
+   * no sources or no live tile records that one.
    */
-  boolean hasUnrecordedSources(TileDetails tile, List<VariableSource> uploadSources) {
-    return tile.positionHash().isEmpty()
-        && schemas.get(getSourceSchemaId(tile)).sources().isEmpty()
-        && uploadSources.stream()
-            .anyMatch(
-                variable ->
-                    Sources.hasGroupOrLabel(variable.getSource()) && !sources.hasSource(variable));
+  boolean hasUnrecordedSources(Tile tile, List<VariableSource> uploadSources) {
+    boolean hasSources = !getSourceSchema(tile).sources().isEmpty();
+    return uploadSources.stream()
+        .filter(variable -> Sources.hasGroupOrLabel(variable.getSource()))
+        .anyMatch(variable -> !hasSources || !sources.hasSource(variable));
   }
 
-  /** Requires a live tile for which {@link #hasUnrecordedSources} is true. */
-  void recordSources(TileDetails tile, List<VariableSource> uploadSources) {
+  /**
+   * Rejects contradicting {@code uploadSources}, and gives others to the live {@code tile} if it
+   * has none.
+   */
+  void recordSources(Tile tile, List<VariableSource> uploadSources) {
     sources.checkSources(uploadSources, List.of());
-    TileSchema stored = getSchema(tile);
+    TileSchema stored = getSourceSchema(tile);
+    if (!stored.sources().isEmpty()) {
+      return;
+    }
     TileSchema schema =
         new TileSchema(
             stored.variableNames(), List.copyOf(uploadSources), stored.coordinateNames());
     int schemaId = internSchema(schema);
-    legacySourceSchemaIds.put(tile.tileId(), schemaId);
+    legacySourceSchemaIds.addTile(tile.getVersion(), List.of(schemaId));
     sources.addTiles(schemaId, schema, 1);
   }
 
-  private int getSourceSchemaId(TileDetails liveTile) {
-    return legacySourceSchemaIds.getOrDefault(liveTile.tileId(), liveTile.schemaId());
+  private TileSchema getSourceSchema(Tile liveTile) {
+    List<Integer> recordedIds = legacySourceSchemaIds.findIds(liveTile.getVersion());
+    return schemas.get(
+        recordedIds == null ? liveTile.getDetails().schemaId() : recordedIds.getFirst());
   }
 
   /**
@@ -281,9 +287,9 @@ final class DatasetSummary {
   /** Removes a live tile. A replacement with the same version must have been added before. */
   void removeTile(TileDetails tile, long version, long endVersion, long oldestVersion) {
     List<Integer> legacyClassIds = legacyClasses.removeTile(version);
-    int sourceSchemaId = getSourceSchemaId(tile);
+    List<Integer> recordedIds = legacySourceSchemaIds.removeTile(version);
+    int sourceSchemaId = recordedIds == null ? tile.schemaId() : recordedIds.getFirst();
     sources.addTiles(sourceSchemaId, schemas.get(sourceSchemaId), -1);
-    legacySourceSchemaIds.remove(tile.tileId());
     addToTotals(-1, -tile.readingCount(), -tile.length());
     recordReadingCount(endVersion, oldestVersion);
     List<String> names = getVariableNames(tile);
@@ -434,6 +440,6 @@ final class DatasetSummary {
     for (int id = 0; id < schemas.size(); id++) {
       stored.addSchemas(schemas.get(id).save().setLiveTileCount(sources.getTileCount(id)));
     }
-    return stored.putAllLegacySourceSchemaIds(legacySourceSchemaIds);
+    return stored.addAllLegacySourceSchemaIds(legacySourceSchemaIds.save());
   }
 }

@@ -17,6 +17,10 @@ final class LegacyClassTable {
     return classIdsByVersion.containsKey(version);
   }
 
+  @Nullable List<Integer> findIds(long version) {
+    return classIdsByVersion.get(version);
+  }
+
   void addTile(long version, List<Integer> classIds) {
     classIdsByVersion.put(
         version, distinctClassIds.computeIfAbsent(List.copyOf(classIds), ids -> ids));

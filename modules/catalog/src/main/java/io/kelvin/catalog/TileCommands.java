@@ -77,7 +77,7 @@ final class TileCommands {
     Dataset dataset = tiles.getDatasets().get(commit.getDataset());
     if (commit.hasPositionHash() && dataset != null) {
       List<TileDetails> endedDetails = endedTiles.stream().map(Tile::getDetails).toList();
-      dataset.summary().checkSources(commit, endedDetails);
+      dataset.summary().checkSources(commit, endedTiles);
       dataset.summary().checkUnits(commit, endedDetails);
     }
     long version = history.incrementVersion(timeMillis);
@@ -290,7 +290,7 @@ final class TileCommands {
     Tile tile = tiles.findByBlobId(command.getBlobId());
     return tile != null
         && tile.isLive()
-        && tile.getSummary().hasUnrecordedSources(tile.getDetails(), command.getSourcesList());
+        && tile.getSummary().hasUnrecordedSources(tile, command.getSourcesList());
   }
 
   void recordSources(RecordSources command) {
@@ -311,7 +311,7 @@ final class TileCommands {
           describeTile(summary.getName(), details.tileId()),
           String.valueOf(e.getMessage()));
     }
-    summary.recordSources(details, command.getSourcesList());
+    summary.recordSources(tile, command.getSourcesList());
   }
 
   void classifyTiles(ClassifyTiles command) {

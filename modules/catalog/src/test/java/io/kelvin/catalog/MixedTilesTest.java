@@ -169,7 +169,6 @@ class MixedTilesTest {
     TileRecord second = catalog.commitTile(createCommit("b", 2, "K").clearPositionHash());
     recordSource(first, "sst", "sst[500]");
     catalog.reloadState();
-    recordSource(second, "sst", "sst[500]");
     catalog.assertRejected(ErrorCode.CONFLICT, () -> recordSource(second, "sst", "sst[850]"));
     catalog.assertRejected(ErrorCode.INVALID_INPUT, () -> recordSource(second, "t", "t[850]"));
     assertConflict(createSourceCommit("c", "sst", "sst[850]").setKeepBoth(true));
@@ -185,6 +184,22 @@ class MixedTilesTest {
     assertConflict(createSourceCommit("c", "sst", "sst[850]"));
     catalog.deleteTile("b", "");
     catalog.commitTile(createSourceCommit("c", "sst", "sst[100]"));
+  }
+
+  @Test
+  void everyRepeatedUploadRecordsItsSources() throws IOException {
+    recordSource(catalog.commitTile(createCommit("a", 1, "K")), "sst", "sst[500]");
+    recordSource(catalog.commitTile(createCommit("b", 2, "K")), "sst", "sst[500]");
+    catalog.reloadState();
+    assertConflict(
+        createSourceCommit("a", "sst", "sst[850]")
+            .setContentHash("01")
+            .setReplace(true)
+            .setKeepBoth(true));
+    catalog.deleteTile("a", "");
+    assertConflict(createSourceCommit("c", "sst", "sst[850]"));
+    catalog.deleteTile("b", "");
+    catalog.commitTile(createSourceCommit("c", "sst", "sst[850]"));
   }
 
   @Test

@@ -27,8 +27,11 @@ public final class Sources {
 
   /** Returns whether the names differ but give the same identifier, as a+b and a-b do. */
   public static boolean haveCollidingNames(String first, String second) {
-    String firstName = getName(first);
-    String secondName = getName(second);
+    // Brackets can be a part of the name, as in r[1], instead of a label.
+    return areColliding(getName(first), getName(second)) || areColliding(first, second);
+  }
+
+  private static boolean areColliding(String firstName, String secondName) {
     return !firstName.equals(secondName)
         && toIdentifier(firstName).equals(toIdentifier(secondName));
   }

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.StringJoiner;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -42,6 +43,13 @@ final class ComponentLabels {
       Pattern.compile(
           "(?i)\\.(g?tiff?|jp2|nc4?|h5|he5|hdf5?|img|dat|bin|vrt|png|gri?b2?)$|\\d{4}-\\d\\d-\\d\\d");
 
+  /** Other single texts, such as a station's name, differ between the files of one quantity. */
+  private static final Pattern BAND_NAME =
+      Pattern.compile("(?i)(pol|polari[sz]ation|band|channel)s?(_?(id|name))?");
+
+  private static final Pattern POLARIZATION_PATH =
+      Pattern.compile("(?i).*[/_]pol(ari[sz]ations?)?");
+
   private static final long MAX_TEXT_BYTES = 1 << 18;
 
   private final Container container;
@@ -61,7 +69,7 @@ final class ComponentLabels {
     this.decoder = decoder;
   }
 
-  /** Returns nothing if no further dimension has a coordinate variable. */
+  /** Returns nothing if no further dimension has a coordinate variable, and no band is named. */
   Optional<String> findLabel(Binding binding, int component) {
     List<String> parts = new ArrayList<>();
     boolean hasCoordinate = false;
@@ -76,22 +84,52 @@ final class ComponentLabels {
       hasCoordinate |= !labels.isEmpty();
       parts.addFirst(labels.isEmpty() ? "#" + index : labels.get(index));
     }
+    hasCoordinate |=
+        parts.addAll(
+            chosenLabelsByPath.computeIfAbsent(
+                binding.variable().path(), _ -> readSingleBandLabels(binding.variable())));
     return hasCoordinate ? Optional.of(String.join(",", parts)) : Optional.empty();
+  }
+
+  /** Returns the texts that name the only band or polarization of {@code variable}. */
+  private List<String> readSingleBandLabels(SourceVariable variable) {
+    Map<String, String> textsByName = new TreeMap<>();
+    for (Unreadable object : container.unreadable()) {
+      String name = VariableCatalog.getLastSegment(object.path());
+      TextArray text = object.text();
+      if (text != null
+          && BAND_NAME.matcher(name).matches()
+          && text.dimensions().stream().allMatch(dimension -> dimension.length() == 1)
+          && text.getByteCount() <= MAX_TEXT_BYTES
+          && (VariableCatalog.listsCoordinatePath(variable, object.path())
+              || variable.dimensions().stream()
+                  .anyMatch(dimension -> dimension.name().equals(name)))
+          && variable
+              .path()
+              .startsWith(object.path().substring(0, object.path().length() - name.length()))) {
+        try {
+          textsByName.put(name, text.read().apply(0));
+        } catch (KelvinException _) {
+          // As in readLabels, an unreadable coordinate gives no label.
+        }
+      }
+    }
+    return textsByName.values().stream().filter(label -> !label.isEmpty()).toList();
   }
 
   /**
    * Integers without units may only number the indices of each file, so the listed coordinates
-   * count beside them, as they do beside repeated values.
+   * count beside them, as they do beside repeated values. A polarization always counts.
    */
   private List<String> chooseLabels(SourceVariable variable, Dimension dimension) {
     List<String> own = findLabels(variable.getGroupPath(), dimension);
-    if (areDistinct(own) && !own.stream().allMatch(INTEGER.asMatchPredicate())) {
-      return own;
-    }
+    boolean isOwnSufficient =
+        areDistinct(own) && !own.stream().allMatch(INTEGER.asMatchPredicate());
     List<List<String>> coordinates =
         Stream.concat(
                 Stream.of(own),
                 listAuxiliaryPaths(variable)
+                    .filter(path -> !isOwnSufficient || POLARIZATION_PATH.matcher(path).matches())
                     .filter(path -> !describesFile(path, getLabels(path, dimension)))
                     .map(path -> getLabels(path, dimension)))
             .filter(labels -> labels.stream().anyMatch(label -> !label.isEmpty()))

@@ -1,0 +1,9 @@
+# K255: polarizations were mixed beside a frequency, or in files of one band
+
+- **Found by** an independent tester (a model), in the retest of [K242](bug-K242-shared-text-label.md).
+- **How it showed.** Files of polarization V and H were averaged if `frequency` had units or fractions, or if each had one band.
+- **Cause.** Listed coordinates counted only where the dimension's own did not identify its indices, and a variable without components had no label.
+- **Fix.** A listed polarization always counts, as does a single text that is named for a band, channel or polarization.
+- **Rejected.** Counting every single text: a station's or scene's name differs between the files of one quantity.
+- **Cost.** A series whose one band changes its name needs `--assume-same-groups`.
+- **Test.** `test_polarization_always_identifies_a_band`. The tester's script passes.
