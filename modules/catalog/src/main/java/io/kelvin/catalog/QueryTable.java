@@ -1,5 +1,6 @@
 package io.kelvin.catalog;
 
+import com.google.protobuf.ByteString;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.protocol.proto.AcceptQuery;
 import io.kelvin.protocol.proto.AssignDriver;
@@ -12,6 +13,7 @@ import io.kelvin.protocol.proto.QueryRecord;
 import io.kelvin.protocol.proto.QuerySpec;
 import io.kelvin.protocol.proto.SliceResult;
 import io.kelvin.protocol.proto.StageSlices;
+import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -34,6 +36,7 @@ final class QueryTable {
   private static final int MAX_CLOCK_EPOCH = 3 << 29;
   private static final int MIN_SKIPPED_EPOCH_COUNT = 256;
   private static final int MAX_RANDOM_EPOCH_COUNT = 1 << 20;
+  private static final int TEXT_CHUNK_BYTES = 16 << 10;
 
   private record IdempotencyKey(String user, String key) {}
 
@@ -257,6 +260,9 @@ final class QueryTable {
 
   QueryRecord putQuery(QueryRecord query) {
     long queryId = query.getSpec().getQueryId();
+    if (!queries.containsKey(queryId)) {
+      query = query.toBuilder().setSpec(compactQueryJson(query.getSpec())).build();
+    }
     QueryRecord previous = queries.put(queryId, query);
     if (previous != null) {
       subtractUsage(previous);
@@ -271,6 +277,20 @@ final class QueryTable {
       queryIdsByKey.put(getIdempotencyKey(query), queryId);
     }
     return query;
+  }
+
+  /**
+   * Returns an equal spec whose text takes the heap that {@link QueryHistory#estimateHeapBytes}
+   * counts. A String can take twice that, and G1 rounds a large array up to whole regions. Read the
+   * text with {@link io.kelvin.protocol.QuerySpecs#decodeQueryJson}, which preserves this form.
+   */
+  private static QuerySpec compactQueryJson(QuerySpec spec) {
+    ByteBuffer text = spec.getQueryJsonBytes().asReadOnlyByteBuffer();
+    List<ByteString> chunks = new ArrayList<>();
+    while (text.hasRemaining()) {
+      chunks.add(ByteString.copyFrom(text, Math.min(text.remaining(), TEXT_CHUNK_BYTES)));
+    }
+    return spec.toBuilder().setQueryJsonBytes(ByteString.copyFrom(chunks)).build();
   }
 
   private QueryRecord putSlices(QueryRecord query, PlanShape shape, Iterable<SliceResult> slices) {
@@ -324,7 +344,7 @@ final class QueryTable {
   }
 
   private QueryHistory getHistory(QueryRecord query) {
-    return query.getSpec().getQueryJson().isEmpty() ? summaryHistory : completeHistory;
+    return query.getSpec().getQueryJsonBytes().isEmpty() ? summaryHistory : completeHistory;
   }
 
   private QueryRecord getQuery(long queryId) {

@@ -1,10 +1,12 @@
 package io.kelvin.catalog;
 
+import com.google.protobuf.ByteString;
 import io.kelvin.catalog.Dataset.NumberedSegment;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Grid;
 import io.kelvin.core.Json;
 import io.kelvin.core.QueryParser;
+import io.kelvin.protocol.QuerySpecs;
 import io.kelvin.protocol.proto.ListTilesRequest;
 import io.kelvin.protocol.proto.QuerySpec;
 import io.kelvin.protocol.proto.TilePage;
@@ -27,7 +29,7 @@ final class TileSelector {
   private static final int MAX_CACHED_SELECTION_COUNT = 64;
   private static final long MAX_CACHED_HANDLE_COUNT = 32 << 20;
 
-  private record SelectionKey(String queryJson, long snapshotVersion, long compactionCount) {}
+  private record SelectionKey(ByteString queryJson, long snapshotVersion, long compactionCount) {}
 
   private record Selection(Grid grid, int[] handles, int pageCount) {}
 
@@ -79,11 +81,12 @@ final class TileSelector {
       throw Rejections.create(
           ErrorCode.INVALID_QUERY, "snapshot_version %d is no longer retained", version);
     }
-    SelectionKey key = new SelectionKey(spec.getQueryJson(), version, tiles.getCompactionCount());
+    SelectionKey key =
+        new SelectionKey(spec.getQueryJsonBytes(), version, tiles.getCompactionCount());
     Selection selection = cache.get(key);
     if (selection == null) {
       // This runs on the event loop, so it parses neither the expressions nor the mask.
-      String json = spec.getQueryJson();
+      String json = QuerySpecs.decodeQueryJson(spec);
       selection =
           selectTiles(
               Json.getString(Json.parseObject(json), "dataset"),

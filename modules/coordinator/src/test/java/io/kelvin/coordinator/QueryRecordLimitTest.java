@@ -1,15 +1,25 @@
 package io.kelvin.coordinator;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.protobuf.ByteString;
+import io.kelvin.coordinator.query.QueryTable;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.core.Query;
 import io.kelvin.core.QueryParser;
+import io.kelvin.protocol.QuerySpecs;
 import io.kelvin.protocol.proto.QueryPhase;
 import io.kelvin.protocol.proto.QueryRecord;
+import io.kelvin.protocol.proto.QuerySpec;
+import java.lang.ref.WeakReference;
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -82,6 +92,52 @@ class QueryRecordLimitTest {
         assertThrows(KelvinException.class, () -> submitQuery(above, "ada", "above"));
     assertEquals(ErrorCode.REFUSED, error.getCode());
     assertTrue(error.getMessage().contains("1/32 of the leader's heap"), error.getMessage());
+  }
+
+  @Test
+  void textOutsideLatin1StaysUtf8InItsRecord() throws ReflectiveOperationException {
+    String mask =
+        """
+        "mask": {"type": "Feature", "properties": {"name": "Łódź"}, "geometry":
+          {"type": "Polygon", "coordinates": [[[1, 1], [5, 1], [5, 5], [1, 1]]]}},
+        """;
+    Query query = parseQuery(TestCluster.QUERY_JSON.replace("\"grid\"", mask + "\"grid\""));
+    QuerySpec spec = submitQuery(query, "ada", "k").getSpec();
+    Field storedText = QuerySpec.class.getDeclaredField("queryJson_");
+    storedText.setAccessible(true);
+    assertInstanceOf(ByteString.class, storedText.get(spec));
+
+    assertEquals(query.json(), QuerySpecs.parseQuery(spec).json());
+    assertInstanceOf(ByteString.class, storedText.get(spec));
+
+    QueryRecord ended = cluster.await(cluster.getLeader().queries().cancelQuery(spec.getQueryId()));
+    assertInstanceOf(ByteString.class, storedText.get(ended.getSpec()));
+  }
+
+  @Test
+  void longTextIsStoredInSmallArrays() {
+    long queryId = cancelQuery(MASKED_QUERY, "k");
+    QuerySpec spec = cluster.catalog.findQuery(queryId).orElseThrow().getSpec();
+    assertEquals(MASKED_QUERY.json(), QuerySpecs.parseQuery(spec).json());
+    assertTrue(
+        spec.getQueryJsonBytes().asReadOnlyByteBufferList().stream()
+            .allMatch(buffer -> buffer.capacity() <= 64 << 10));
+  }
+
+  @Test
+  void leaderDoesNotRetainAnEndedQuery() throws ReflectiveOperationException {
+    long queryId = TestQuery.submit(cluster, "ada").id;
+    Method findActiveQuery = QueryTable.class.getDeclaredMethod("findActiveQuery", long.class);
+    findActiveQuery.setAccessible(true);
+    WeakReference<Object> activeQuery =
+        new WeakReference<>(
+            findActiveQuery.invoke(cluster.getLeader().queries().getTable(), queryId));
+    assertNotNull(activeQuery.get());
+
+    cluster.await(cluster.getLeader().queries().cancelQuery(queryId));
+    cluster.loop.runFor(100);
+    System.gc();
+    assertNull(activeQuery.get());
   }
 
   private long countRecordBytes() {

@@ -9,9 +9,18 @@ import io.kelvin.protocol.proto.QuerySpec;
 public final class QuerySpecs {
   private QuerySpecs() {}
 
+  /**
+   * Returns the query's text, and leaves it as UTF-8 in {@code spec}. {@link
+   * QuerySpec#getQueryJson} would store a String there, which is twice as large if any character is
+   * outside Latin-1.
+   */
+  public static String decodeQueryJson(QuerySpec spec) {
+    return spec.getQueryJsonBytes().toStringUtf8();
+  }
+
   /** Parses the query with the meaning that it had when it was accepted. */
   public static Query parseQuery(QuerySpec spec) {
     return QueryParser.parse(
-        spec.getQueryJson(), LanguageVersion.fromNumber(spec.getLanguageVersion()));
+        decodeQueryJson(spec), LanguageVersion.fromNumber(spec.getLanguageVersion()));
   }
 }

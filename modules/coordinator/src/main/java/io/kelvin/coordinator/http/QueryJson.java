@@ -4,6 +4,7 @@ import io.kelvin.coordinator.admission.Admission;
 import io.kelvin.coordinator.query.QueryStatus;
 import io.kelvin.core.Json;
 import io.kelvin.protocol.QueryIds;
+import io.kelvin.protocol.QuerySpecs;
 import io.kelvin.protocol.proto.QueryRecord;
 import java.time.Instant;
 import java.util.LinkedHashMap;
@@ -46,7 +47,7 @@ final class QueryJson {
   /** Adds the query and its plan to {@link #describeStatus}. */
   static Map<String, Object> describeInFull(QueryStatus status) {
     Map<String, Object> json = describeStatus(status);
-    String queryJson = status.record().getSpec().getQueryJson();
+    String queryJson = QuerySpecs.decodeQueryJson(status.record().getSpec());
     json.put("query", queryJson.isEmpty() ? null : Json.parse(queryJson));
     json.put("plan", status.planJson().isEmpty() ? null : Json.parse(status.planJson()));
     return json;

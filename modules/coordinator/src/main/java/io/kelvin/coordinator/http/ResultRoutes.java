@@ -110,7 +110,7 @@ final class ResultRoutes {
     int textLength =
         term.getCatalog()
             .findQuery(QueryRoutes.getQueryId(call))
-            .map(record -> record.getSpec().getQueryJson().length())
+            .map(record -> record.getSpec().getQueryJsonBytes().size())
             .orElse(0);
     if (textLength <= MAX_UNCHARGED_TEXT_LENGTH) {
       return handler.apply(call);
@@ -307,7 +307,7 @@ final class ResultRoutes {
 
   private CompletableFuture<ResultSchema> getSchema(QuerySpec spec, PlanShape shape) {
     SchemaKey key =
-        new SchemaKey(spec.getQueryId(), shape.getPlanHash(), spec.getQueryJson().length());
+        new SchemaKey(spec.getQueryId(), shape.getPlanHash(), spec.getQueryJsonBytes().size());
     CompletableFuture<ResultSchema> schema = schemas.get(key);
     if (schema == null) {
       schema = CompletableFuture.supplyAsync(() -> createSchema(spec, shape), worker);

@@ -41,7 +41,7 @@ final class SliceMapRoute {
         call -> {
           QueryRecord record =
               call.leader().queries().getTable().getRecord(QueryRoutes.getQueryId(call));
-          if (record.getSpec().getQueryJson().isEmpty()) {
+          if (record.getSpec().getQueryJsonBytes().isEmpty()) {
             throw new KelvinException(
                 ErrorCode.CONFLICT,
                 "the query has ended, and its text and plan are no longer kept");

@@ -151,8 +151,10 @@ public final class QueryTable {
       recentResults.pollFirstEntry();
     }
 
-    endedSliceLogs.put(query.getId(), query.slices);
-    term.getLoop().schedule(ENDED_RETENTION_MILLIS, () -> endedSliceLogs.remove(query.getId()));
+    // The timer must not capture query, whose text is outside every budget from now on.
+    long queryId = query.getId();
+    endedSliceLogs.put(queryId, query.slices);
+    term.getLoop().schedule(ENDED_RETENTION_MILLIS, () -> endedSliceLogs.remove(queryId));
   }
 
   private CompletableFuture<?> awaitChange(long queryId, boolean includesSlices, long waitMillis) {
