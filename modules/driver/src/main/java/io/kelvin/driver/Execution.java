@@ -163,7 +163,7 @@ final class Execution implements Roster.Listener {
     String nodeId = participant.node.getNodeId();
     scope.logInfo("evicting " + nodeId + ": " + reason);
     stats.lostNodeCount++;
-    limits.recordEviction(nodeId, reason);
+    limits.recordEviction(participant.node, reason);
     linkFaults.removeLinks(participant);
     storageFaults.removeParticipant(participant);
     List<Integer> reclaimedTasks = dispatcher.reclaimTasks(participant);

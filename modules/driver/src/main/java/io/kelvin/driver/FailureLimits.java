@@ -3,6 +3,7 @@ package io.kelvin.driver;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.proto.AttemptReport;
+import io.kelvin.protocol.proto.NodeInfo;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -35,6 +36,7 @@ final class FailureLimits {
   private final Map<String, Streak> streaks = new HashMap<>();
   private final Set<String> restartedSubjects = new HashSet<>();
   private final Map<String, Integer> readerEvictionCounts = new HashMap<>();
+  private final Map<String, Long> evictedIncarnationsByNode = new HashMap<>();
   private final TreeSet<String> nodesLostWithoutProgress = new TreeSet<>();
   private int evictionsWithoutProgress;
 
@@ -113,10 +115,16 @@ final class FailureLimits {
     roster.evict(reader, reason);
   }
 
-  /** Throws if node after node has been evicted while no work has completed. */
-  void recordEviction(String nodeId, String reason) {
+  /**
+   * Throws if the same processes keep being evicted while no work completes. The first eviction of
+   * an incarnation is not counted, because only a second one shows that its process did not crash.
+   */
+  void recordEviction(NodeInfo node, String reason) {
+    String nodeId = node.getNodeId();
+    Long incarnation = node.getIncarnation();
+    boolean isRepeated = incarnation.equals(evictedIncarnationsByNode.put(nodeId, incarnation));
     nodesLostWithoutProgress.add(nodeId);
-    if (++evictionsWithoutProgress > maxEvictionsWithoutProgress) {
+    if (isRepeated && ++evictionsWithoutProgress > maxEvictionsWithoutProgress) {
       throw new KelvinException(
           ErrorCode.INSUFFICIENT_NODES,
           "no work completes on compute nodes %s; %s failed last: %s"
