@@ -116,6 +116,11 @@ final class FakeNode {
     return info;
   }
 
+  /** Takes effect at the next {@link #start}. */
+  void setMemoryBudgetBytes(long budgetBytes) {
+    info = info.toBuilder().setMemoryBudgetBytes(budgetBytes).build();
+  }
+
   boolean isRunning() {
     return isRunning;
   }

@@ -96,6 +96,22 @@ class QueryLifecycleTest {
   }
 
   @Test
+  void driverMovesToTheLargestNodeAfterTwoFailures() {
+    TestCluster mixed = new TestCluster(3, 40);
+    mixed.ingestTiles(1);
+    mixed.computeNodes.forEach(node -> node.areDriversStalled = true);
+    FakeNode largest = mixed.computeNodes.getLast();
+    largest.areDriversStalled = false;
+    largest.kill();
+    largest.setMemoryBudgetBytes(4 * FakeNode.MEMORY_BYTES);
+    largest.start();
+    mixed.loop.runFor(5_000);
+    TestQuery next = TestQuery.submit(mixed, "ada");
+    mixed.loop.runUntil(() -> largest.drivers.containsKey(next.id), 8_000);
+    assertEquals(3, next.getRecord().getEpoch());
+  }
+
+  @Test
   void driverOnARestartedNodeIsReplacedWithoutWaitingForSilence() {
     query.getDriverNode().start();
     cluster.loop.runUntil(() -> query.getRecord().getEpoch() == 2, 200);

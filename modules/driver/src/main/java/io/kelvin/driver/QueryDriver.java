@@ -9,6 +9,7 @@ import io.kelvin.protocol.LeaderMethods;
 import io.kelvin.protocol.proto.DescribeSlicesResponse;
 import io.kelvin.protocol.proto.FinishQueryRequest;
 import io.kelvin.protocol.proto.ListFinishedSlicesRequest;
+import io.kelvin.protocol.proto.NodeRole;
 import io.kelvin.protocol.proto.ReportProgressRequest;
 import io.kelvin.protocol.proto.SliceResult;
 import io.kelvin.protocol.proto.StartDriverRequest;
@@ -147,10 +148,13 @@ final class QueryDriver implements Execution.Listener {
             stop();
             return;
           }
-          if (!isTransient(failure)) {
+          boolean needsLargerNode =
+              failure.getCode() == ErrorCode.REFUSED && request.hasShape() && hasLargerNode();
+          if (!isTransient(failure) && !needsLargerNode) {
             throw failure;
           }
-          if (failure.getCode() == ErrorCode.TIMEOUT
+          if (needsLargerNode
+              || failure.getCode() == ErrorCode.TIMEOUT
               || running.getMillis() - startMillis > PLANNING_TIMEOUT_MILLIS) {
             // The fault may be this node's, so the leader is to try another.
             running.logInfo("giving up planning: " + failure.getMessage());
@@ -159,6 +163,12 @@ final class QueryDriver implements Execution.Listener {
             running.schedule(RETRY_DELAY_MILLIS, () -> awaitPlanning(step, onSuccess, startMillis));
           }
         });
+  }
+
+  private boolean hasLargerNode() {
+    long ownBytes = context.node().getMemoryBudgetBytes();
+    return members.getAvailable(NodeRole.NODE_ROLE_COMPUTE).stream()
+        .anyMatch(member -> member.getInfo().getMemoryBudgetBytes() > ownBytes);
   }
 
   private void acceptPlan(Planner planned) {

@@ -107,6 +107,9 @@ final class QueryPlanning {
     return planFirstWindow(
             earlierShape,
             (planner, control) -> {
+              if (earlierShape != null) {
+                planner.checkDriverBudget(new MemoryBudget(context.node().getMemoryBudgetBytes()));
+              }
               control.reserveBytes(planner.getDriverBytes());
               return planner;
             })

@@ -6,7 +6,10 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.kelvin.protocol.DriverMethods;
+import io.kelvin.protocol.proto.AttemptReport;
 import io.kelvin.protocol.proto.ExplainResponse;
+import io.kelvin.protocol.proto.QuerySpec;
+import io.kelvin.protocol.proto.StartDriverRequest;
 import io.kelvin.protocol.proto.StopDriverRequest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -41,6 +44,34 @@ class DriverServiceTest {
 
     cluster.heldJobs.remove().run();
     assertEquals(192 << 20, cluster.accumulators.getFreeBytes());
+  }
+
+  @Test
+  void nodeThatCannotHoldAnEarlierPlanFailsTheQueryOnlyIfNoNodeIsLarger() {
+    StubCluster original = new StubCluster(2, 1);
+    AttemptReport failure = AttemptReport.newBuilder().setErrorCode("invalid_query").build();
+    original.failureByNode.put("node-0", failure);
+    original.failureByNode.put("node-1", failure);
+    QuerySpec spec = createSpec(1, "ada", 0.003, "");
+    original.startDriver(spec);
+    original.loop.runUntil(() -> original.endsByQuery.containsKey(1L), 5_000);
+    assertTrue(original.endsByQuery.get(1L).hasShape());
+    StartDriverRequest request =
+        StartDriverRequest.newBuilder()
+            .setSpec(spec)
+            .setEpoch(2)
+            .setShape(original.endsByQuery.get(1L).getShape())
+            .build();
+
+    StubCluster mixed = new StubCluster(2, 1, 8 << 20);
+    StubCluster single = new StubCluster(1, 1, 8 << 20);
+    for (StubCluster cluster : List.of(mixed, single)) {
+      var _ = cluster.callDriverNode(DriverMethods.START_DRIVER, request);
+      cluster.loop.runFor(5_000);
+      assertEquals(192 << 20, cluster.accumulators.getFreeBytes());
+    }
+    assertFalse(mixed.endsByQuery.containsKey(1L));
+    assertEquals("refused", single.endsByQuery.get(1L).getErrorCode());
   }
 
   @Test

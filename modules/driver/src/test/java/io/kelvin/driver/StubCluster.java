@@ -143,9 +143,17 @@ final class StubCluster implements Leader {
 
   /** Each tile has 65,536 readings from the whole globe. */
   StubCluster(int nodeCount, int tileCount) {
+    this(nodeCount, tileCount, 256 << 20);
+  }
+
+  /** The driver's node has a budget of {@code driverNodeBytes}, and the others have 256 MiB. */
+  StubCluster(int nodeCount, int tileCount, long driverNodeBytes) {
     FakeNetwork network = new FakeNetwork(loop);
     client = network.connect("client", loop);
-    nodes = IntStream.range(0, nodeCount).mapToObj(StubCluster::createNode).toList();
+    nodes =
+        IntStream.range(0, nodeCount)
+            .mapToObj(index -> createNode(index, index == 0 ? driverNodeBytes : 256 << 20))
+            .toList();
     page = createPage(tileCount);
     for (NodeInfo node : nodes) {
       Transport transport = network.connect(node.getAddress(), loop);
@@ -262,14 +270,14 @@ final class StubCluster implements Leader {
     }
   }
 
-  private static NodeInfo createNode(int index) {
+  private static NodeInfo createNode(int index, long budgetBytes) {
     return NodeInfo.newBuilder()
         .setNodeId("node-" + index)
         .setAddress("node-" + index)
         .setHost("host-" + index)
         .setRole(NodeRole.NODE_ROLE_COMPUTE)
         .setCoreCount(1)
-        .setMemoryBudgetBytes(256 << 20)
+        .setMemoryBudgetBytes(budgetBytes)
         .build();
   }
 

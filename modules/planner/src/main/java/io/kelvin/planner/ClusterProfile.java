@@ -26,6 +26,9 @@ public final class ClusterProfile {
   /** That of the smallest compute node. */
   final MemoryBudget budget;
 
+  /** That of the largest compute node. */
+  final MemoryBudget largestBudget;
+
   /** The mean number of running queries per compute node. */
   final double load;
 
@@ -45,12 +48,15 @@ public final class ClusterProfile {
     storageNodeCount = Math.max(1, filterAvailable(members, NodeRole.NODE_ROLE_STORAGE).size());
     long coreCount = 0;
     long budgetBytes = Long.MAX_VALUE;
+    long largestBudgetBytes = 0;
     for (Member member : compute) {
       coreCount += member.getInfo().getCoreCount();
       budgetBytes = Math.min(budgetBytes, member.getInfo().getMemoryBudgetBytes());
+      largestBudgetBytes = Math.max(largestBudgetBytes, member.getInfo().getMemoryBudgetBytes());
     }
     coresPerNode = Math.max(1, (double) coreCount / computeNodeCount);
     budget = new MemoryBudget(budgetBytes);
+    largestBudget = new MemoryBudget(largestBudgetBytes);
     load = state.getQueriesPerNode();
     isMeasured = getMedian(compute, NodeSpeed::getNanosPerCostUnit, 0) > 0;
     initialRates = computeInitialRates(compute);

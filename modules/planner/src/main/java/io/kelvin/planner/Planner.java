@@ -2,6 +2,7 @@ package io.kelvin.planner;
 
 import io.kelvin.core.Strategy;
 import io.kelvin.planner.CostModel.Candidate;
+import io.kelvin.protocol.MemoryBudget;
 import io.kelvin.protocol.proto.PlanShape;
 import io.kelvin.protocol.proto.QueryObservation;
 import java.util.Arrays;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class Planner {
   private final QueryModel model;
   private final ClusterProfile cluster;
+  private final MemoryBudget planBudget;
   private final Decomposition decomposition;
   private final Candidate chosen;
   private final CostModel costModel;
@@ -32,6 +34,8 @@ public final class Planner {
       PlanningControl control) {
     this.model = model;
     this.cluster = cluster;
+    // A new plan must fit every node. One with a fixed shape must survive a smaller node's joining.
+    planBudget = earlierShape == null ? cluster.budget : cluster.largestBudget;
     PlanShape shape =
         earlierShape != null
             ? earlierShape
@@ -50,10 +54,13 @@ public final class Planner {
     }
     driverBytes =
         fixedBytes + PlanSize.estimateDriverBytes(model, decomposition, chosen.plan(), cluster);
-    // The driver's node must have room for one slice beside the plan.
+    checkDriverBudget(planBudget);
+  }
+
+  /** Throws REFUSED unless a node of {@code budget} has room for the plan and one slice. */
+  public void checkDriverBudget(MemoryBudget budget) {
     long floorBytes = chosen.plan().getFloorBytes(decomposition.getLargestSliceBytes());
-    PlanSize.checkBytes(
-        driverBytes + Math.max(0, floorBytes - cluster.budget.getUnlentBytes()), cluster.budget);
+    PlanSize.checkBytes(driverBytes + Math.max(0, floorBytes - budget.getUnlentBytes()), budget);
   }
 
   /**
@@ -70,7 +77,7 @@ public final class Planner {
   }
 
   private PlanningControl limitControl(PlanningControl control, long otherBytes) {
-    return control.mapBytes(bytes -> PlanSize.checkBytes(otherBytes + bytes, cluster.budget));
+    return control.mapBytes(bytes -> PlanSize.checkBytes(otherBytes + bytes, planBudget));
   }
 
   public QueryModel getModel() {

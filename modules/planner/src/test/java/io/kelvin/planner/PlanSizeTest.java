@@ -3,7 +3,6 @@ package io.kelvin.planner;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.kelvin.core.Bounds;
 import io.kelvin.core.ErrorCode;
@@ -114,17 +113,9 @@ class PlanSizeTest {
             .map(info -> Member.newBuilder().setInfo(info).setIsLive(true).build())
             .toList();
     ClusterProfile cluster = new ClusterProfile(members, ClusterState.getDefaultInstance());
-    try {
-      Planner second =
-          new Planner(first.getModel(), expected.sections(), cluster, expected.shape(), control);
-      assertEquals(expected.shape(), second.getDecomposition().shape());
-    } catch (KelvinException refusal) {
-      assertEquals(ErrorCode.REFUSED, refusal.getCode());
-      assertTrue(String.valueOf(refusal.getMessage()).startsWith("the plan needs at least"));
-      String message = "XFAIL K231: " + refusal.getMessage();
-      System.out.println(message);
-      abort(message);
-    }
+    Planner second =
+        new Planner(first.getModel(), expected.sections(), cluster, expected.shape(), control);
+    assertEquals(expected.shape(), second.getDecomposition().shape());
   }
 
   private Planner planScatteredTiles(int tileCount, double resolution) {

@@ -96,6 +96,9 @@ final class DriverSupervisor {
         Comparator.comparing((Node node) -> !node.isLive() || isSuspect(node))
             .thenComparingInt(node -> avoidedNodeIds.lastIndexOf(node.getId()))
             .thenComparing(node -> degradedNodeIds.contains(node.getId()))
+            // The earlier drivers may have stopped because their nodes cannot hold the plan.
+            .thenComparingLong(
+                node -> avoidedNodeIds.size() > 1 ? -node.getInfo().getMemoryBudgetBytes() : 0)
             .thenComparingDouble(
                 node ->
                     (driverCounts.getOrDefault(node.getId(), 0)
