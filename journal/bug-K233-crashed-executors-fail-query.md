@@ -10,4 +10,4 @@
 - **Cost.** A query that stalls every executor fails up to one eviction per compute node later. One that crashes its executors is retried for as long as they are restarted,
   as it is for drivers, unless they run out of heap: `MemoryFailures` then ends it.
 - **Test.** `FailureLimitsTest`, which also shows that evictions of live processes still end a query. It uses no cluster.
-- **Rerun.** The tester's query succeeds in its first epoch after the 12 kills.
+- **Rerun.** The tester's query succeeded in its first epoch after the 12 kills, in two runs. The script depends on timing: it also passed its one rerun without the fix.
