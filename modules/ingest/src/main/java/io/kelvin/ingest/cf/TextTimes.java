@@ -50,6 +50,15 @@ record TextTimes(TextArray text) implements ArrayStorage {
     return variable.storage() instanceof TextTimes;
   }
 
+  /** Returns the first string of {@code variable}, or "" if it is numeric. */
+  static String readFirstString(SourceVariable variable) {
+    return variable.storage() instanceof TextTimes times ? times.text.read().apply(0).strip() : "";
+  }
+
+  static boolean isPlaceholder(String value) {
+    return value.chars().noneMatch(character -> character >= '1' && character <= '8');
+  }
+
   @Override
   public void checkSupported() {
     text.storage().checkSupported();
@@ -69,7 +78,7 @@ record TextTimes(TextArray text) implements ArrayStorage {
 
   /** Placeholders such as "", "N/A", "0000-00-00" and "-9999" are missing. */
   private static double parseMillis(String value) {
-    if (value.chars().noneMatch(character -> character >= '1' && character <= '8')) {
+    if (isPlaceholder(value)) {
       return Double.NaN;
     }
     return (double)

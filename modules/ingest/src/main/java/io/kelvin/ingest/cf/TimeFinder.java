@@ -9,7 +9,11 @@ import io.kelvin.ingest.source.Container;
 import io.kelvin.ingest.source.Dimension;
 import io.kelvin.ingest.source.Failures;
 import io.kelvin.ingest.source.FileTime;
+import io.kelvin.ingest.source.Instants;
 import io.kelvin.ingest.source.SourceVariable;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.List;
@@ -27,6 +31,8 @@ final class TimeFinder {
   private static final String[] OFFSET_NAMES = {"sst_dtime", "delta_time"};
 
   private static final double MILLIS_PER_DAY = 86_400_000;
+
+  private static final String TIME_FLAG_HINT = "; give --time PATH or --time 2026-01-01T00:00:00Z";
 
   private final Container container;
   private final VariableCatalog catalog;
@@ -79,10 +85,15 @@ final class TimeFinder {
       }
     }
     if (absolute.isEmpty()) {
-      return findScanTime()
-          .or(this::findTextTime)
-          .map(TimeFinder::createAbsolute)
-          .orElseGet(this::createFromMetadata);
+      Optional<SourceVariable> time = findScanTime().or(this::findTextTime);
+      if (time.isEmpty()) {
+        return createFromMetadata();
+      }
+      TimeRule rule = createAbsolute(time.get());
+      if (time.get().getElementCount() == 1) {
+        checkNoFinerTime(rule);
+      }
+      return rule;
     }
     SourceVariable chosen = choose(absolute);
     TimeRule rule =
@@ -182,6 +193,14 @@ final class TimeFinder {
     if (!times.isEmpty()) {
       return createInPlaceOf(choose(times), fields.inputs());
     }
+    List<SourceVariable> instants =
+        fieldCount == 1 && !hasSeconds && absolute.isEmpty() ? findStepInstants() : List.of();
+    if (!instants.isEmpty()) {
+      checkNoReadingTime();
+      SourceVariable text = chooseStepInstant(instants);
+      checkTextRefinesFields(text, fields);
+      return createInPlaceOf(text, fields.inputs());
+    }
     if (!CalendarFields.hasClockField(fields, MILLIS_PER_DAY)) {
       for (SourceVariable time :
           findFitting(variable -> TimeNames.isLikelyTime(variable) || isTimeOfDay(variable))) {
@@ -191,6 +210,21 @@ final class TimeFinder {
       }
     }
     return fields;
+  }
+
+  /** Throws unless {@code text} differs from the single {@code fields} by less than their unit. */
+  private void checkTextRefinesFields(SourceVariable text, TimeRule fields) {
+    double unitMillis =
+        CalendarFields.hasClockField(fields, 60_000)
+            ? 60_000
+            : CalendarFields.hasClockField(fields, 3_600_000) ? 3_600_000 : MILLIS_PER_DAY;
+    double[] values =
+        fields.inputs().stream().mapToDouble(field -> decoder.apply(field)[0]).toArray();
+    if (Math.abs(parseSingleText(text) - fields.formula().applyAsDouble(values)) >= unitMillis) {
+      throw Failures.createInvalid(
+          "the time is ambiguous: %s differs from the calendar fields; give --time %1$s or --time %s"
+              .formatted(text, fields.inputs().getFirst()));
+    }
   }
 
   /**
@@ -263,16 +297,35 @@ final class TimeFinder {
   private boolean isReadingTime(SourceVariable time) {
     return TimeNames.isLikelyTime(time)
         && isCandidate(time)
-        && (TimeNames.isDeclaredTime(time)
-            || time.getElementCount() > 1
-            || isTextOfSingleStep(time));
+        && (TimeNames.isDeclaredTime(time) || time.getElementCount() > 1);
   }
 
-  /**
-   * Returns whether {@code time} is a valid text that is listed, or has a dimension of readings.
-   */
-  private boolean isTextOfSingleStep(SourceVariable time) {
-    if (!TextTimes.isText(time) || time.getElementCount() != 1) {
+  /** Returns the texts that state the date and the time of day of a single step. */
+  private List<SourceVariable> findStepInstants() {
+    return textTimes.stream()
+        .filter(
+            time ->
+                isTimeOfSingleStep(time)
+                    && !Double.isNaN(parseSingleText(time))
+                    && !Instants.isDateOnly(TextTimes.readFirstString(time)))
+        .toList();
+  }
+
+  /** Chooses among {@code instants}, and throws if an unusable time of the step may differ. */
+  private SourceVariable chooseStepInstant(List<SourceVariable> instants) {
+    SourceVariable chosen = choose(instants);
+    Instant instant = Instant.ofEpochMilli((long) parseSingleText(chosen));
+    for (SourceVariable time : createCatalogWithText().findAll(this::isTimeOfSingleStep)) {
+      if (!instants.contains(time)) {
+        checkAgreement(time, instant, chosen.toString());
+      }
+    }
+    return chosen;
+  }
+
+  /** Returns whether {@code time} has one element, and is listed or has a dimension of readings. */
+  private boolean isTimeOfSingleStep(SourceVariable time) {
+    if (time.getElementCount() != 1 || !TimeNames.isLikelyTime(time) || !isCandidate(time)) {
       return false;
     }
     boolean hasStepDimension =
@@ -282,8 +335,7 @@ final class TimeFinder {
                     variable ->
                         variable.dimensions().containsAll(time.dimensions())
                             && space.bind(variable).hasAllAxes());
-    return (hasStepDimension || catalog.isListedAsCoordinate(time))
-        && !Double.isNaN(parseSingleText(time));
+    return hasStepDimension || catalog.isListedAsCoordinate(time);
   }
 
   /** Returns the Unix milliseconds of the only element of {@code text}, or NaN if it is no time. */
@@ -531,9 +583,8 @@ final class TimeFinder {
         });
   }
 
-  /** An attribute gives the time only if no variable does, usable or not. */
-  private TimeRule createFromMetadata() {
-    String hint = "; give --time PATH or --time 2026-01-01T00:00:00Z";
+  /** Throws if a variable holds the readings' times. The caller has found no usable one. */
+  private void checkNoReadingTime() {
     List<SourceVariable> times =
         prefer(createCatalogWithText().findAll(this::isReadingTime), this::isFitting);
     if (!times.isEmpty()) {
@@ -542,33 +593,72 @@ final class TimeFinder {
           ? TimeUnits.createUnitsFailure(time)
           : Failures.createInvalid(
               "time variable %s has the dimensions %s and the coordinates have %s, but no variable has both%s"
-                  .formatted(time, time.dimensions(), space.dimensions(), hint));
+                  .formatted(time, time.dimensions(), space.dimensions(), TIME_FLAG_HINT));
+    }
+  }
+
+  /** The text of a single step, or else an attribute, applies only if no other variable does. */
+  private TimeRule createFromMetadata() {
+    checkNoReadingTime();
+    List<SourceVariable> instants = findStepInstants();
+    if (!instants.isEmpty()) {
+      return createAbsolute(chooseStepInstant(instants));
     }
     FileTime start =
         findFileTime()
             .orElseThrow(
-                () -> Failures.createInvalid("found no time in variables or attributes" + hint));
-    checkNoOtherTextTime(start);
+                () ->
+                    Failures.createInvalid(
+                        "found no time in variables or attributes" + TIME_FLAG_HINT));
+    for (SourceVariable time : createCatalogWithText().getAll()) {
+      if (isTimeOfSingleStep(time) || isPossibleStepTime(time)) {
+        checkAgreement(time, start.instant(), start.toString());
+      }
+    }
     return TimeRule.ofConstant(start);
   }
 
   /**
-   * Throws if a scalar text beside the coordinates, such as time_utc, differs from {@code start}.
-   * It may be the time of a selected step, or that of the file's production.
+   * Returns whether {@code time} is a scalar beside the coordinates, such as time_utc, and neither
+   * a duration nor a placeholder. It may be the time of a selected step, or of the file's
+   * production.
    */
-  private void checkNoOtherTextTime(FileTime start) {
-    for (SourceVariable time : textTimes) {
-      if (time.getElementCount() == 1
-          && TimeNames.isLikelyTime(time)
-          && !VariableCatalog.splitWords(time.getName()).contains("start")
-          && time.getGroupPath().equals(space.geolocation().lat().getGroupPath())
-          && isCandidate(time)
-          && Math.abs(parseSingleText(time) - start.instant().toEpochMilli()) >= 1000) {
-        throw Failures.createInvalid(
-            "the time is ambiguous: %s differs from %s; give --time %1$s or --time %s"
-                .formatted(time, start, start.instant()));
-      }
+  private boolean isPossibleStepTime(SourceVariable time) {
+    return time.getElementCount() == 1
+        && TimeNames.isLikelyTime(time)
+        && !VariableCatalog.splitWords(time.getName()).contains("start")
+        && time.getGroupPath().equals(space.geolocation().lat().getGroupPath())
+        && isCandidate(time)
+        && (TextTimes.isText(time)
+            ? !TextTimes.isPlaceholder(TextTimes.readFirstString(time))
+            : TimeUnits.parseDuration(time.getUnits()).isEmpty());
+  }
+
+  /**
+   * Throws unless the single {@code time} is a text that states {@code instant}, its UTC date or
+   * its time of day. {@code source} names the origin of {@code instant}.
+   */
+  private static void checkAgreement(SourceVariable time, Instant instant, String source) {
+    if (!TextTimes.isText(time)) {
+      throw TimeUnits.createUnitsFailure(time);
     }
+    String text = TextTimes.readFirstString(time);
+    Optional<Instant> parsed = Instants.parse(text);
+    boolean isDateOnly = Instants.isDateOnly(text);
+    long expectedMillis =
+        (isDateOnly ? instant.truncatedTo(ChronoUnit.DAYS) : instant).toEpochMilli();
+    if (parsed
+        .or(() -> Instants.parse(LocalDate.ofInstant(instant, ZoneOffset.UTC) + "T" + text))
+        .filter(stated -> Math.abs(stated.toEpochMilli() - expectedMillis) < 1000)
+        .isPresent()) {
+      return;
+    }
+    throw Failures.createInvalid(
+        parsed.isPresent() && !isDateOnly
+            ? "the time is ambiguous: %s differs from %s; give --time %1$s or --time %s"
+                .formatted(time, source, instant)
+            : "the time is ambiguous: %s is '%.80s', which is not an ISO 8601 date with a time of day; give --time with the readings' instant, or --time %s if %s applies"
+                .formatted(time, text, instant, source));
   }
 
   private Optional<FileTime> findFileTime() {

@@ -70,6 +70,15 @@ public final class Instants {
     }
   }
 
+  /** Returns whether {@code text} is a date without a time of day. */
+  public static boolean isDateOnly(String text) {
+    Matcher match = DATE_TIME.matcher(text.strip());
+    return parse(text).isPresent()
+        && match.matches()
+        && match.group("hour") == null
+        && match.group("compactHour") == null;
+  }
+
   /** Returns {@code instant} in Unix milliseconds, rounded half-even. */
   public static long roundToMillis(Instant instant) {
     return BigDecimal.valueOf(instant.getEpochSecond(), -3)
