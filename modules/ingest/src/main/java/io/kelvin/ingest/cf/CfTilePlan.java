@@ -86,6 +86,9 @@ public final class CfTilePlan implements TilePlan {
     VariableSelector selector =
         new VariableSelector(catalog, space, otherGeolocations, skipped, warnings);
     selections = selector.select(requested, coordinates, hasCoordinateFlag);
+    if (hasCoordinateFlag && options.time() == null && geolocation.hasSinglePosition()) {
+      checkNoStepsAsComponents(catalog, selections, finder.findAll());
+    }
     if (requested.isEmpty()) {
       UnlocatedMeasurements.check(catalog, space, otherGeolocations, warnings);
     }
@@ -132,6 +135,24 @@ public final class CfTilePlan implements TilePlan {
                   .hashCoordinates(container, catalog, inputs, decoder));
           return hashes;
         };
+  }
+
+  /** Throws if the time steps of one of {@code pairs} would become components of a variable. */
+  private static void checkNoStepsAsComponents(
+      VariableCatalog catalog, List<Selection> selections, List<Geolocation> pairs) {
+    for (SourceVariable time : catalog.findAll(TimeUnits::isAbsolute)) {
+      if (time.getElementCount() <= 1
+          || pairs.stream().noneMatch(pair -> pair.lat().dimensions().equals(time.dimensions()))) {
+        continue;
+      }
+      for (Selection selection : selections) {
+        if (selection.binding().getExtraDimensions().containsAll(time.dimensions())) {
+          throw Failures.createInvalid(
+              "the time is ambiguous: %s varies along %s; give --time %2$s for a reading per step, or --time with a single time for a component per step"
+                  .formatted(selection.binding().variable(), time));
+        }
+      }
+    }
   }
 
   @Override

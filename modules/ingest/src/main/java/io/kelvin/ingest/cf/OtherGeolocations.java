@@ -24,6 +24,8 @@ final class OtherGeolocations {
       Pattern.compile(
           "err.*|unc.*|std.*|sigma|precision|corr.*|parallax|pc|raw|orig.*|min|max|mean|centroid|offset|(sub)?(sun|solar)|moon|lunar");
 
+  private static final Pattern CORRECTION_QUALIFIER = Pattern.compile("corr.*|parallax|pc");
+
   /** The qualifiers of a point on the chosen readings' line of sight, such as cloud_latitude. */
   private static final Pattern LINE_OF_SIGHT_QUALIFIER =
       Pattern.compile("cloud|surface|terrain|glint");
@@ -108,6 +110,11 @@ final class OtherGeolocations {
         .anyMatch(ANNOTATION_QUALIFIER.asMatchPredicate());
   }
 
+  static boolean hasCorrectionName(Geolocation pair) {
+    return splitCoordinateName(pair.lat()).stream()
+        .anyMatch(CORRECTION_QUALIFIER.asMatchPredicate());
+  }
+
   /** A pair such as the satellite's own position is only a variable of the chosen readings. */
   private boolean locatesOtherReadings(Geolocation other, VariableCatalog catalog) {
     if (other.lat().equals(chosen.lat()) || (other.isScalar() && !chosen.isScalar())) {
@@ -179,11 +186,14 @@ final class OtherGeolocations {
   }
 
   /**
-   * Returns whether the chosen scalar has a variable named time, and no measurement along {@code
-   * other} lists only that scalar, as with one record beside its finer samples.
+   * Returns whether the chosen scalar has a measurement and a variable named time, and no
+   * measurement along {@code other} lists only that scalar, as with one record beside its finer
+   * samples.
    */
   private boolean isRecordOfSamples(Geolocation other) {
     return chosen.isScalar()
+        && !other.isPlatformPosition()
+        && hasMeasurement(chosen, variable -> !other.sharesDimension(variable))
         && catalog
             .findSibling(chosen.lat(), "time")
             .filter(time -> time.dimensions().equals(chosen.lat().dimensions()))
@@ -208,9 +218,20 @@ final class OtherGeolocations {
     return variable.dimensions().containsAll(other.lat().dimensions())
         && (listsCoordinate(variable, chosen.lat())
             || chosen.isAxisOf(variable)
+            || listsProjectionCoordinates(variable)
             || !listsCoordinate(variable, other.lat()))
         && variable.dimensions().containsAll(chosen.lat().dimensions())
         && variable.dimensions().containsAll(chosen.lon().dimensions());
+  }
+
+  /** A variable cannot list a computed pair, so it lists the x and y that define it. */
+  private boolean listsProjectionCoordinates(SourceVariable variable) {
+    return !catalog.getAll().contains(chosen.lat())
+        && PixelSelection.find(catalog)
+            .filter(
+                pixels ->
+                    listsCoordinate(variable, pixels.x()) || listsCoordinate(variable, pixels.y()))
+            .isPresent();
   }
 
   private boolean isMeasurement(SourceVariable variable) {

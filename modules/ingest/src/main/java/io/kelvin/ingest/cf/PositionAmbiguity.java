@@ -40,7 +40,9 @@ final class PositionAmbiguity {
   Geolocation resolvePair() {
     pairs.stream().filter(Geolocation::hasPlainNames).forEach(this::checkOwnersAreStated);
     List<Geolocation> alternatives =
-        pairs.stream().filter(pair -> !findAmbiguousMeasurements(pair).isEmpty()).toList();
+        prefer(
+            pairs.stream().filter(pair -> !findAmbiguousMeasurements(pair).isEmpty()).toList(),
+            pair -> !hasAuxiliaryName(pair));
     if (alternatives.isEmpty()) {
       return preferred;
     }
@@ -51,6 +53,7 @@ final class PositionAmbiguity {
             .filter(pair -> measurements.stream().anyMatch(variable -> statesPair(variable, pair)))
             .toList();
     if (stated.size() == 1
+        && !hasAuxiliaryName(stated.getFirst())
         && preferred.isPlatformPosition()
         && measurements.stream()
             .noneMatch(variable -> listsCoordinate(variable, preferred.lat()))) {
@@ -89,15 +92,14 @@ final class PositionAmbiguity {
     if (other.lat().equals(preferred.lat())
         || !(other.hasSinglePosition() || hasSameDimensions)
         || other.lat().equals(other.lon())
-        || other.isPlatformPosition()
-        || other.isScenePosition()
-        || OtherGeolocations.hasAnnotationName(other)) {
+        || other.isPlatformPosition()) {
       return List.of();
     }
     // Beside variables along the preferred pair, a scalar that states no position is metadata.
     return prefer(
             measurements, variable -> isAlongPreferred(variable) || statesPair(variable, other))
         .stream()
+        .filter(variable -> !hasAuxiliaryName(other) || listsPairBesideTrack(variable, other))
         .filter(variable -> otherGeolocations.findOwner(variable).isEmpty())
         .filter(
             variable ->
@@ -107,11 +109,26 @@ final class PositionAmbiguity {
         .toList();
   }
 
+  /** A name such as center_lat may denote either metadata or the position of a selected pixel. */
+  private static boolean hasAuxiliaryName(Geolocation pair) {
+    return pair.isScenePosition() || OtherGeolocations.hasAnnotationName(pair);
+  }
+
+  /**
+   * Returns whether {@code variable} lists {@code other}, and the preferred pair may be a track.
+   */
+  private boolean listsPairBesideTrack(SourceVariable variable, Geolocation other) {
+    return !preferred.hasPlainNames()
+        && isAlongPreferred(variable)
+        && listsCoordinate(variable, other.lat())
+        && (preferred.isPlatformPosition() || !listsCoordinate(variable, preferred.lat()));
+  }
+
   /** A pair that other variables list does not displace the plain one, unless it corrects it. */
   private boolean fitsPlainPair(SourceVariable variable, Geolocation other) {
     return other.hasPlainNames()
         && !preferred.hasPlainNames()
-        && !OtherGeolocations.hasAnnotationName(preferred)
+        && !OtherGeolocations.hasCorrectionName(preferred)
         && isInScope(variable, other)
         && variable.dimensions().containsAll(other.getDimensions())
         && !preferred.isAxisOf(variable)

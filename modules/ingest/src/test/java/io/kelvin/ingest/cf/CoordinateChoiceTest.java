@@ -635,4 +635,21 @@ class CoordinateChoiceTest {
             .set("long_name", "azimuth angle encoded as column");
     assertRefused(file::read, "--scale");
   }
+
+  @Test
+  void keepsSeriesThatListsProjectionCoordinatesAndTrack() {
+    MemoryFile file =
+        createPixelSeries("", "")
+            .add("/x", "", 0.01)
+            .set("units", "rad")
+            .add("/storm_lat", "t=3")
+            .add("/storm_lon", "t=3")
+            .add("/CMI", "t=3")
+            .set("coordinates", "x y storm_lat storm_lon");
+    for (TileData tile :
+        List.of(file.read("--lat", "y"), file.read("--lat", "y", "--variables", "CMI"))) {
+      assertArrayEquals(new double[] {0, 1, 2}, decode(tile, "CMI"));
+      assertEquals("2020-01-01T00:00:02Z", formatTimes(tile).getLast());
+    }
+  }
 }

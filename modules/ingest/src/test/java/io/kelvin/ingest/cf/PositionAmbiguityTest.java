@@ -150,4 +150,57 @@ class PositionAmbiguityTest {
         List.of(start),
         formatTimes(MemoryFile.createPoints(1).addText("/time_utc", "", start).read()));
   }
+
+  @ParameterizedTest
+  @CsvSource({"center_lat, center_lon, sat", "lat_pc, lon_pc, sat", "fov_lat, fov_lon, storm"})
+  void refusesTrackBesideListedPixelWithAuxiliaryName(String lat, String lon, String track) {
+    MemoryFile file =
+        new MemoryFile()
+            .add("/time", "time=3")
+            .set("units", "hours since 2026-01-01 03:00:00")
+            .add("/" + track + "_lat", "time=3")
+            .add("/" + track + "_lon", "time=3")
+            .add("/" + lat, "", 11)
+            .add("/" + lon, "", 21)
+            .add("/bt", "time=3")
+            .set("coordinates", lat + " " + lon);
+    assertRefused(file::read, "--lat /" + lat, "--lat /" + track);
+    new Selection("", "", "t=3").assertOwnPositionAndTime(file.read("--lat", lat, "--lon", lon));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"storm_centroid", "max_wind", "subsolar"})
+  void refusesAnnotationThatOnlyOtherVariablesList(String prefix) {
+    MemoryFile file =
+        MemoryFile.createPoints(2)
+            .add("/" + prefix + "_lat", "n=2", 50, 50)
+            .add("/" + prefix + "_lon", "n=2")
+            .add("/bt", "n=2")
+            .add("/vmax", "n=2")
+            .set("coordinates", prefix + "_lat " + prefix + "_lon");
+    assertRefused(file::read, "/bt", "--lat /lat", "--lat /" + prefix);
+    assertArrayEquals(new double[] {0, 1}, decode(file.read("--lat", "/lat"), "bt"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"sat", "storm"})
+  void keepsSeriesOfPixelBesideReferenceTime(String track) {
+    Selection selection = new Selection("", "", "t=3");
+    String coordinates = "lat lon %s_lat %1$s_lon".formatted(track);
+    MemoryFile file =
+        new MemoryFile()
+            .add("/lat", "", 11)
+            .add("/lon", "", 21)
+            .add("/" + track + "_lat", "t=3")
+            .add("/" + track + "_lon", "t=3")
+            .add("/bt", "t=3")
+            .set("coordinates", coordinates)
+            .add("/time", "")
+            .set("units", "hours since 2026-01-01")
+            .add("/obs_time", "t=3", 3, 4, 5)
+            .set("units", "hours since 2026-01-01");
+    assertRefused(() -> file.read("--lat", "/lat"), "--time /obs_time");
+    selection.assertOwnPositionAndTime(file.read("--lat", "/lat", "--time", "/obs_time"));
+    selection.assertOwnPositionAndTime(file.set("standard_name", "time").read("--lat", "/lat"));
+  }
 }
