@@ -90,6 +90,13 @@ public final class CfTilePlan implements TilePlan {
       checkNoStepsAsComponents(catalog, selections, finder.findAll());
     }
     if (requested.isEmpty()) {
+      List<SourceVariable> series =
+          hasCoordinateFlag ? otherGeolocations.findAmbiguousSeries() : List.of();
+      if (!series.isEmpty()) {
+        throw Failures.createInvalid(
+            "the file does not state whether %s locates %s; give --variables with the variables at that pair, and --time with their time"
+                .formatted(geolocation, Failures.formatList(series)));
+      }
       UnlocatedMeasurements.check(catalog, space, otherGeolocations, warnings);
     }
 

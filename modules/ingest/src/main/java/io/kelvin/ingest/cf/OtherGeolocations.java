@@ -75,6 +75,23 @@ final class OtherGeolocations {
         .max(Comparator.comparingInt(other -> variable.countSharedGroups(other.lat())));
   }
 
+  /**
+   * Returns the measurements that may be the chosen scalar's series, or a record's finer samples.
+   */
+  List<SourceVariable> findAmbiguousSeries() {
+    return catalog.findAll(
+        variable ->
+            isMeasurement(variable)
+                && findOwner(variable)
+                    .filter(
+                        owner ->
+                            spansBothPairs(variable, owner)
+                                && hasTimePerPosition(owner)
+                                && !ownsGroup(owner)
+                                && isRecordOfSamples(owner))
+                    .isPresent());
+  }
+
   /** Returns the measurements that fit the chosen pair, but belong to another of its shape. */
   List<SourceVariable> findSameShapeMeasurements() {
     return catalog.findAll(

@@ -208,8 +208,22 @@ final class TimeFinder {
           throw TimeUnits.createUnitsFailure(time);
         }
       }
+      for (SourceVariable text : textTimes) {
+        if (fieldCount == 1 && isTimeOfSingleStep(text)) {
+          checkAgreement(
+              text,
+              Instant.ofEpochMilli((long) evaluateSingleTime(fields)),
+              "the midnight of " + fields.description());
+        }
+      }
     }
     return fields;
+  }
+
+  private double evaluateSingleTime(TimeRule rule) {
+    return rule.formula()
+        .applyAsDouble(
+            rule.inputs().stream().mapToDouble(input -> decoder.apply(input)[0]).toArray());
   }
 
   /** Throws unless {@code text} differs from the single {@code fields} by less than their unit. */
@@ -218,9 +232,7 @@ final class TimeFinder {
         CalendarFields.hasClockField(fields, 60_000)
             ? 60_000
             : CalendarFields.hasClockField(fields, 3_600_000) ? 3_600_000 : MILLIS_PER_DAY;
-    double[] values =
-        fields.inputs().stream().mapToDouble(field -> decoder.apply(field)[0]).toArray();
-    if (Math.abs(parseSingleText(text) - fields.formula().applyAsDouble(values)) >= unitMillis) {
+    if (Math.abs(parseSingleText(text) - evaluateSingleTime(fields)) >= unitMillis) {
       throw Failures.createInvalid(
           "the time is ambiguous: %s differs from the calendar fields; give --time %1$s or --time %s"
               .formatted(text, fields.inputs().getFirst()));
@@ -315,8 +327,10 @@ final class TimeFinder {
   private SourceVariable chooseStepInstant(List<SourceVariable> instants) {
     SourceVariable chosen = choose(instants);
     Instant instant = Instant.ofEpochMilli((long) parseSingleText(chosen));
-    for (SourceVariable time : createCatalogWithText().findAll(this::isTimeOfSingleStep)) {
-      if (!instants.contains(time)) {
+    for (SourceVariable time : createCatalogWithText().getAll()) {
+      // A text such as start_time is checked like a start attribute.
+      if ((isTimeOfSingleStep(time) && !instants.contains(time))
+          || (hasStartName(chosen) && isPossibleStepTime(time))) {
         checkAgreement(time, instant, chosen.toString());
       }
     }
@@ -626,12 +640,13 @@ final class TimeFinder {
   private boolean isPossibleStepTime(SourceVariable time) {
     return time.getElementCount() == 1
         && TimeNames.isLikelyTime(time)
-        && !VariableCatalog.splitWords(time.getName()).contains("start")
+        && !hasStartName(time)
         && time.getGroupPath().equals(space.geolocation().lat().getGroupPath())
         && isCandidate(time)
         && (TextTimes.isText(time)
             ? !TextTimes.isPlaceholder(TextTimes.readFirstString(time))
-            : TimeUnits.parseDuration(time.getUnits()).isEmpty());
+            : TimeUnits.parseDuration(time.getUnits()).isEmpty()
+                || VariableCatalog.splitWords(time.getName()).contains("offset"));
   }
 
   /**
@@ -723,6 +738,10 @@ final class TimeFinder {
                         && pair.sharesDimension(value)
                         && (TimeNames.isDeclaredTime(value) || catalog.isListedAsCoordinate(value)))
         : !values.isEmpty();
+  }
+
+  private static boolean hasStartName(SourceVariable time) {
+    return VariableCatalog.splitWords(time.getName()).contains("start");
   }
 
   private static boolean isNamedTime(SourceVariable variable) {

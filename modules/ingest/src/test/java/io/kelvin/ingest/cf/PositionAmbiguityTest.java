@@ -202,5 +202,13 @@ class PositionAmbiguityTest {
     assertRefused(() -> file.read("--lat", "/lat"), "--time /obs_time");
     selection.assertOwnPositionAndTime(file.read("--lat", "/lat", "--time", "/obs_time"));
     selection.assertOwnPositionAndTime(file.set("standard_name", "time").read("--lat", "/lat"));
+    file.add("/crs", "");
+    if (track.equals("sat")) {
+      selection.assertOwnPositionAndTime(file.read("--lat", "/lat"));
+    } else {
+      assertRefused(() -> file.read("--lat", "/lat"), "/bt", "--variables", "--time");
+    }
+    selection.assertOwnPositionAndTime(
+        file.read("--lat", "/lat", "--variables", "bt", "--time", "obs_time"));
   }
 }

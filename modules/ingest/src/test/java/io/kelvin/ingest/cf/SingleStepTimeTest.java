@@ -55,6 +55,21 @@ class SingleStepTimeTest {
   }
 
   @Test
+  void refusesStartTextBesideTimeOfStep() {
+    MemoryFile text = createFile("", "start_time").addText("/start_time", "", START);
+    assertRefused(text.addText("/time_utc", "", "2020-01-01T18:00:00Z")::read, "--time /time_utc");
+    MemoryFile offset = createFile("", "start_time").addText("/start_time", "", START);
+    assertRefused(offset.add("/time_offset", "", 60).set("units", "s")::read, "/time_offset");
+  }
+
+  @Test
+  void refusesDateFieldsBesideTextTimeOfDay() {
+    MemoryFile file =
+        createFile("", "utc_time").add("/year", "", 2020).add("/month", "", 1).add("/day", "", 1);
+    assertRefused(file.addText("/utc_time", "", "15:05:00")::read, "/utc_time", "--time");
+  }
+
+  @Test
   void replacesCalendarFieldsOnlyByTextThatRefinesThem() {
     assertEquals(
         "2020-01-01T16:07:00Z", formatTimes(createFileWithFields("2020-01-01").read()).getFirst());
