@@ -86,7 +86,17 @@ public final class CfTilePlan implements TilePlan {
     VariableSelector selector =
         new VariableSelector(catalog, space, otherGeolocations, skipped, warnings);
     selections = selector.select(requested, coordinates, hasCoordinateFlag);
+    if (hasCoordinateFlag && options.time() == null && geolocation.hasSinglePosition()) {
+      checkNoStepsAsComponents(catalog, selections, finder.findAll());
+    }
     if (requested.isEmpty()) {
+      List<SourceVariable> series =
+          hasCoordinateFlag ? otherGeolocations.findAmbiguousSeries() : List.of();
+      if (!series.isEmpty()) {
+        throw Failures.createInvalid(
+            "the file does not state whether %s locates %s; give --variables with the variables at that pair, and --time with their time"
+                .formatted(geolocation, Failures.formatList(series)));
+      }
       UnlocatedMeasurements.check(catalog, space, otherGeolocations, warnings);
     }
 
@@ -132,6 +142,24 @@ public final class CfTilePlan implements TilePlan {
                   .hashCoordinates(container, catalog, inputs, decoder));
           return hashes;
         };
+  }
+
+  /** Throws if the time steps of one of {@code pairs} would become components of a variable. */
+  private static void checkNoStepsAsComponents(
+      VariableCatalog catalog, List<Selection> selections, List<Geolocation> pairs) {
+    for (SourceVariable time : catalog.findAll(TimeUnits::isAbsolute)) {
+      if (time.getElementCount() <= 1
+          || pairs.stream().noneMatch(pair -> pair.lat().dimensions().equals(time.dimensions()))) {
+        continue;
+      }
+      for (Selection selection : selections) {
+        if (selection.binding().getExtraDimensions().containsAll(time.dimensions())) {
+          throw Failures.createInvalid(
+              "the time is ambiguous: %s varies along %s; give --time %2$s for a reading per step, or --time with a single time for a component per step"
+                  .formatted(selection.binding().variable(), time));
+        }
+      }
+    }
   }
 
   @Override
