@@ -11,3 +11,10 @@
 - **Tests.** `MixedTilesTest.everyRepeatedUploadRecordsItsSources`, `test_corrected_level_coordinate_is_other_content`. The step of
   `legacyTileKeepsRecordedSourcesUntilItEnds` that relied on a second tile's sources being dropped moved to the former, with the opposite expectation.
 - **Rerun.** The tester's three scripts pass, with 61d18a1 as the earlier release.
+
+## Retest
+
+An independent tester (a model): On 8c01bc3c, the fix held after upgrades from both releases, through concurrent replacements, a leader's kill, replay and a restore.
+Two paths still skipped the check, and are fixed without a further retest: a file that gained a level coordinate (`repeatedUploadAddsLabelsToUnlabelledSources`),
+and an upload that restores a tile without replicas (`restoringUploadMustAgreeWithTheSources`). A catalog written by efe81a3a, which was never released,
+does not open correctly. Lead: concurrent identical uploads may skip the check.

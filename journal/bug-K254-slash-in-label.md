@@ -5,4 +5,8 @@
 - **Cause.** A source's label replaced `/` and `[` with `_`.
 - **Fix.** It percent-encodes those two and `%`.
 - **Cost.** None known.
-- **Test.** `test_level_keeps_its_name_however_files_state_it[slash]`. There was no independent retest.
+- **Test.** `test_level_keeps_its_name_however_files_state_it[slash]`.
+
+## Retest
+
+An independent tester (a model): On 8c01bc3c, the fix held, also for `%` and brackets.

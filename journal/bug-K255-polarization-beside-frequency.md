@@ -7,3 +7,9 @@
 - **Rejected.** Counting every single text: a station's or scene's name differs between the files of one quantity.
 - **Cost.** A series whose one band changes its name needs `--assume-same-groups`.
 - **Test.** `test_polarization_always_identifies_a_band`. The tester's script passes.
+
+## Retest
+
+An independent tester (a model): On 8c01bc3c, the original cases were conflicts. Files that share a mask, name a file as their band, or state one polarization in two layouts
+were falsely refused (`test_files_of_single_bands_are_accepted`), and `polarization(time)` and `polarization_name` still mixed. These are fixed, and the tester's
+scripts pass. [K256](bug-K256-label-of-two-dimensions.md) remains.

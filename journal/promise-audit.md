@@ -13,12 +13,22 @@ Violations were attributed to bugs by their message and the fault that they over
 | 25a9bd1 | 149 | 8,821 uploads, 666 downloads | 5,407 queries | 3 failed downloads, of K170 |
 | c59ad42c | 20 | 702 uploads | 512 queries | None |
 | bdb5c62f | 22 | 658 uploads, 60 downloads | 451 queries | None |
+| 70b88443 | 47 | 1,761 uploads, 425 deletions | 683 queries | None |
 
 No run lost an acknowledged tile. The second did not check that disks and memory are released. Most bugs were found by reading the code and
 trying unusual inputs, not by these runs: see the `bug-*.md` files.
 
-On 6cda89a, 41 of the 43 scripts for the bugs of lost data, K97 to K101 and ingest passed, and none showed its bug. The other two did not get to their check:
-in `clock-and-log/03` the nodes now refuse the empty catalog, and in `durability/02` with SIGKILL no signal happened to interrupt a write.
+On d850d5d5, 84 of the 95 scripts for the known bugs of d6359ce passed unchanged. The others:
+
+| Scripts | Outcome |
+|---|---|
+| `answers/04`, `history/09`, `outputs/03`, `outputs/06` | Their set-up ingests duplicates, which are now a `conflict`. They pass with `--keep-both` |
+| `limits/07` | It passes when it asks for a redirect, and expects 302 |
+| `clock-and-log/04` | Its set-up never finished filling the log. It passes when it allows 1,000 bytes per entry instead of 200 |
+| `clock-and-log/02` | Its cluster did not become healthy once, on a starved host; the logs were not kept, so the cause is unknown. A second run passed |
+| `ingest/cases` | 17 of 19 cases pass. Two ingest a GeoTIFF by its `DateTime` tag, which is now refused |
+| `clock-and-log/03`, `durability/02` with SIGKILL | They did not get to their check: the nodes now refuse the empty catalog, and no signal interrupted a write |
+| `clients/09` | It fails: `chunk()` without an argument makes one chunk. The manual says to call `chunk("auto")` |
 
 ## The audit of 2cc840d
 

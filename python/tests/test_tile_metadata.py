@@ -166,7 +166,7 @@ def test_names_with_one_identifier_are_a_conflict(client: kelvin.Client, tmp_pat
     assert query_sum(client, "identifiers", "a_b").item() == 606
 
 
-@pytest.mark.parametrize("kind", ["fractions", "single", "scalar", "axis"])
+@pytest.mark.parametrize("kind", ["fractions", "single", "scalar", "axis", "suffix", "rows"])
 def test_polarization_always_identifies_a_band(client: kelvin.Client, tmp_path: Path, kind: str) -> None:
     paths = []
     for day, polarization in enumerate("VVH", 1):
@@ -174,6 +174,8 @@ def test_polarization_always_identifies_a_band(client: kelvin.Client, tmp_path: 
         bands = bands.assign_coords(polarization=("frequency", [polarization] * 2))
         layouts = {
             "fractions": bands,
+            "suffix": bands.rename(polarization="polarization_name"),
+            "rows": bands.assign_coords(polarization=(("lat", "frequency"), np.full((2, 2), polarization))),
             "single": bands.isel(frequency=[0]),
             "scalar": bands.isel(frequency=0),
             "axis": create_grid(day, bt=1).expand_dims(band=[polarization]),
@@ -182,6 +184,31 @@ def test_polarization_always_identifies_a_band(client: kelvin.Client, tmp_path: 
     assert len(client.ingest(f"polarized_{kind}", paths[:2])) == 2
     with pytest.raises(kelvin.IngestError, match=r"H\] would be named bt"):
         client.ingest(f"polarized_{kind}", paths[2])
+
+
+def test_files_of_single_bands_are_accepted(client: kelvin.Client, tmp_path: Path) -> None:
+    bands = create_grid(bt=1).expand_dims(frequency=[19.35, 37])
+    granules = [
+        create_grid(red=1, land_mask=1).assign_coords(band="red"),
+        create_grid(nir=1, land_mask=1).assign_coords(band="nir"),
+        create_grid(blue=1).assign_coords(band="first.tif"),
+        create_grid(blue=1).assign_coords(band="second.tif"),
+        bands.assign_coords(polarization="V"),
+        bands.assign_coords(polarization=("frequency", ["V", "V"])),
+    ]
+    for day, granule in enumerate(granules, 1):
+        write_file(granule.assign_coords(time=create_grid(day).time), tmp_path / f"{day}.nc")
+    assert len(client.ingest("single_bands", tmp_path)) == len(granules)
+
+
+@pytest.mark.xfail(reason="K256: a label has one dimension", raises=pytest.fail.Exception, strict=True)
+def test_polarizations_of_two_dimensions_identify_bands(client: kelvin.Client, tmp_path: Path) -> None:
+    for day, polarizations in [(1, ["V", "H"]), (2, ["H", "V"])]:
+        bands = create_grid(day, bt=1).expand_dims(frequency=[19.35, 37]).expand_dims("time")
+        write_file(bands.assign_coords(polarization=(("time", "frequency"), [polarizations])), tmp_path / f"{day}.nc")
+    client.ingest("polarization_table", tmp_path / "1.nc")
+    with pytest.raises(kelvin.IngestError):
+        client.ingest("polarization_table", tmp_path / "2.nc")
 
 
 def test_brackets_of_a_name_are_compared(client: kelvin.Client, tmp_path: Path) -> None:

@@ -131,10 +131,12 @@ final class DatasetSummary {
 
   /**
    * Returns whether {@code uploadSources} give a name a group or label, and either {@code tile} has
-   * no sources or no live tile records that one.
+   * fewer of those or no live tile records that one.
    */
   boolean hasUnrecordedSources(Tile tile, List<VariableSource> uploadSources) {
-    boolean hasSources = !getSourceSchema(tile).sources().isEmpty();
+    boolean hasSources =
+        countQualifiedSources(getSourceSchema(tile).sources())
+            >= countQualifiedSources(uploadSources);
     return uploadSources.stream()
         .filter(variable -> Sources.hasGroupOrLabel(variable.getSource()))
         .anyMatch(variable -> !hasSources || !sources.hasSource(variable));
@@ -142,20 +144,28 @@ final class DatasetSummary {
 
   /**
    * Rejects contradicting {@code uploadSources}, and gives others to the live {@code tile} if it
-   * has none.
+   * has fewer groups or labels.
    */
   void recordSources(Tile tile, List<VariableSource> uploadSources) {
     sources.checkSources(uploadSources, List.of());
     TileSchema stored = getSourceSchema(tile);
-    if (!stored.sources().isEmpty()) {
+    if (countQualifiedSources(stored.sources()) >= countQualifiedSources(uploadSources)) {
       return;
     }
     TileSchema schema =
         new TileSchema(
             stored.variableNames(), List.copyOf(uploadSources), stored.coordinateNames());
     int schemaId = internSchema(schema);
+    sources.addTiles(internSchema(stored), stored, -1);
     legacySourceSchemaIds.addTile(tile.getVersion(), List.of(schemaId));
     sources.addTiles(schemaId, schema, 1);
+  }
+
+  private static long countQualifiedSources(List<VariableSource> variables) {
+    return variables.stream()
+        .map(VariableSource::getSource)
+        .filter(Sources::hasGroupOrLabel)
+        .count();
   }
 
   private TileSchema getSourceSchema(Tile liveTile) {

@@ -203,6 +203,20 @@ class MixedTilesTest {
   }
 
   @Test
+  void repeatedUploadAddsLabelsToUnlabelledSources() throws IOException {
+    recordSource(catalog.commitTile(createSourceCommit("a", "sst", "sst")), "sst", "sst[500]");
+    catalog.reloadState();
+    assertConflict(createSourceCommit("c", "sst", "sst[850]"));
+    recordSource(
+        catalog.commitTile(createCommit("b", 2, "K").clearPositionHash()), "sst", "sst[500]");
+    catalog.deleteTile("a", "");
+    assertConflict(createSourceCommit("c", "sst", "sst[850]").setKeepBoth(true));
+    catalog.deleteTile("b", "");
+    catalog.commitTile(createSourceCommit("c", "other", "sst"));
+    catalog.commitTile(createSourceCommit("d", "sst", "sst[850]"));
+  }
+
+  @Test
   void revisedPositionsOrTimesConflictAndAreNeverSuperseded() throws IOException {
     catalog.commitTile(createSampledCommit("a", 179.999f, 63_000));
     catalog.reloadState();

@@ -43,6 +43,25 @@ class UnverifiedReplicaTest {
   }
 
   @Test
+  void restoringUploadMustAgreeWithTheSources() {
+    TileUpload.Builder upload = firstUpload.toBuilder();
+    upload.getMetadataBuilder().addSourcesBuilder().setName("sst").setSource("sst[500]");
+    cluster.await(cluster.uploadTile(firstUpload));
+    assertUploadIsDurable(upload.build());
+    for (FakeNode node : cluster.getReplicas(getTile())) {
+      node.kill();
+      node.tiles.clear();
+      node.start();
+    }
+    cluster.loop.runFor(60_000);
+    assertEquals(0, getTile().getReplicaNodeNumbersCount());
+    TileUpload agreeing = upload.setRequestId("other").setBaseVersion(1).build();
+    upload.getMetadataBuilder().getSourcesBuilder(0).setSource("sst[850]");
+    cluster.awaitFailure(ErrorCode.CONFLICT, cluster.placeTile(upload.build()));
+    assertUploadIsDurable(agreeing);
+  }
+
+  @Test
   void retryWithTheSameRequestIdRestoresALostTile() {
     ingestTile().forEach(node -> node.tiles.clear());
     assertUploadIsDurable(firstUpload);

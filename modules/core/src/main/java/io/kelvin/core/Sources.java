@@ -28,7 +28,8 @@ public final class Sources {
   /** Returns whether the names differ but give the same identifier, as a+b and a-b do. */
   public static boolean haveCollidingNames(String first, String second) {
     // Brackets can be a part of the name, as in r[1], instead of a label.
-    return areColliding(getName(first), getName(second)) || areColliding(first, second);
+    return areColliding(getName(first), getName(second))
+        || areColliding(getName(first) + getLabel(first), getName(second) + getLabel(second));
   }
 
   private static boolean areColliding(String firstName, String secondName) {

@@ -42,6 +42,13 @@ class GroupedNamesTest {
   }
 
   @Test
+  void flattenedNameDoesNotCollideWithItsPath() {
+    assertEquals(
+        Map.of(),
+        findNewNames(Map.of("sst", List.of("sst"), "night_sst", List.of("night_sst")), BOTH));
+  }
+
+  @Test
   void tilesWithoutSourcesDecideByTheirNames() {
     Map<String, List<String>> both = Map.of("sst", List.of(), "night_sst", List.of());
     assertEquals(Map.of("sst", "night_sst"), findNewNames(both, NIGHT));

@@ -320,7 +320,7 @@ public final class TileIngest {
 
   private CompletableFuture<PlaceTileResponse> chooseTargets(PlaceTileRequest request) {
     return findIdenticalTile(request.getUpload(), request.getLength())
-        .map(tile -> CompletableFuture.completedFuture(tile.getBlobId()))
+        .map(tile -> recordSources(request.getUpload(), tile).thenApply(_ -> tile.getBlobId()))
         .orElseGet(blobIds::allocateBlobId)
         .thenApply(
             blobId -> {

@@ -195,9 +195,10 @@ public final class CfTilePlan implements TilePlan {
   public TileMetadata readMetadata(TileData data) {
     SourceVariable lat = space.geolocation().lat();
     VariableRoles roles = new VariableRoles(selections);
+    Set<String> auxiliaryNames = roles.findAuxiliaryNames(timeRule.inputs());
     return new TileMetadata(
-        roles.findSources(lat, componentLabels),
-        roles.findAuxiliaryNames(timeRule.inputs()),
+        roles.findSources(lat, componentLabels, auxiliaryNames),
+        auxiliaryNames,
         coordinateHasher.get(),
         Set.of(),
         PositionSampler.createSample(data, lat.getGroupPath()));

@@ -48,7 +48,7 @@ final class ComponentLabels {
       Pattern.compile("(?i)(pol|polari[sz]ation|band|channel)s?(_?(id|name))?");
 
   private static final Pattern POLARIZATION_PATH =
-      Pattern.compile("(?i).*[/_]pol(ari[sz]ations?)?");
+      Pattern.compile("(?i).*[/_]pol(ari[sz]ations?)?(_?(id|name))?");
 
   private static final long MAX_TEXT_BYTES = 1 << 18;
 
@@ -69,8 +69,11 @@ final class ComponentLabels {
     this.decoder = decoder;
   }
 
-  /** Returns nothing if no further dimension has a coordinate variable, and no band is named. */
-  Optional<String> findLabel(Binding binding, int component) {
+  /**
+   * Returns nothing if no further dimension has a coordinate variable, and no band is named. An
+   * auxiliary variable, such as a mask, can be shared by the files of several bands.
+   */
+  Optional<String> findLabel(Binding binding, int component, boolean isAuxiliary) {
     List<String> parts = new ArrayList<>();
     boolean hasCoordinate = false;
     long remaining = component;
@@ -84,22 +87,29 @@ final class ComponentLabels {
       hasCoordinate |= !labels.isEmpty();
       parts.addFirst(labels.isEmpty() ? "#" + index : labels.get(index));
     }
-    hasCoordinate |=
-        parts.addAll(
-            chosenLabelsByPath.computeIfAbsent(
-                binding.variable().path(), _ -> readSingleBandLabels(binding.variable())));
+    List<String> bands =
+        isAuxiliary
+            ? List.of()
+            : chosenLabelsByPath.computeIfAbsent(
+                binding.variable().path(), _ -> readSingleBandLabels(binding));
+    if (!bands.isEmpty()) {
+      return Optional.of(
+          (parts.isEmpty() ? "" : String.join(",", parts) + ";") + String.join(";", bands));
+    }
     return hasCoordinate ? Optional.of(String.join(",", parts)) : Optional.empty();
   }
 
-  /** Returns the texts that name the only band or polarization of {@code variable}. */
-  private List<String> readSingleBandLabels(SourceVariable variable) {
+  /** Returns the texts that name the only band or polarization of the variable. */
+  private List<String> readSingleBandLabels(Binding binding) {
+    SourceVariable variable = binding.variable();
     Map<String, String> textsByName = new TreeMap<>();
     for (Unreadable object : container.unreadable()) {
       String name = VariableCatalog.getLastSegment(object.path());
       TextArray text = object.text();
       if (text != null
           && BAND_NAME.matcher(name).matches()
-          && text.dimensions().stream().allMatch(dimension -> dimension.length() == 1)
+          && binding.getExtraDimensions().stream()
+              .noneMatch(dimension -> text.dimensions().equals(List.of(dimension)))
           && text.getByteCount() <= MAX_TEXT_BYTES
           && (VariableCatalog.listsCoordinatePath(variable, object.path())
               || variable.dimensions().stream()
@@ -108,7 +118,12 @@ final class ComponentLabels {
               .path()
               .startsWith(object.path().substring(0, object.path().length() - name.length()))) {
         try {
-          textsByName.put(name, text.read().apply(0));
+          long count = text.getByteCount() / Math.max(1, text.elementBytes());
+          List<String> values =
+              IntStream.range(0, (int) count).mapToObj(text.read()).distinct().toList();
+          if (values.size() == 1 && !describesFile(object.path(), values)) {
+            textsByName.put(name, values.getFirst());
+          }
         } catch (KelvinException _) {
           // As in readLabels, an unreadable coordinate gives no label.
         }

@@ -24,7 +24,8 @@ record VariableRoles(List<Selection> selections) {
   /**
    * Returns each variable's path below the group that it shares with {@code lat}, and its label.
    */
-  Map<String, String> findSources(SourceVariable lat, ComponentLabels labels) {
+  Map<String, String> findSources(
+      SourceVariable lat, ComponentLabels labels, Set<String> auxiliaryNames) {
     Map<String, String> sources = new HashMap<>();
     Set<String> usedSources = new HashSet<>();
     for (Selection selection : selections) {
@@ -34,7 +35,10 @@ record VariableRoles(List<Selection> selections) {
       for (int component = 0; component < selection.names().size(); component++) {
         String suffix =
             labels
-                .findLabel(selection.binding(), component)
+                .findLabel(
+                    selection.binding(),
+                    component,
+                    auxiliaryNames.contains(selection.names().get(component)))
                 .map(label -> Sources.addLabel("", label))
                 .orElse(selection.binding().getComponentSuffix(component));
         String source =
