@@ -7,3 +7,7 @@
 - **Failed attempts.** None.
 - **Cost.** Such a file needs `--time 'PATH=UNITS'`.
 - **Tests.** `SingleStepTimeTest.refusesUnusableReadingTimeBesideText`.
+
+## Retest
+
+An independent tester (a model): On eb023f09, the original case passed. Variants led to K264.

@@ -7,3 +7,7 @@
 - **Failed attempts.** None.
 - **Cost.** One step of a daily series with text dates needs `--time`, unless the start attribute has its date.
 - **Tests.** `SingleStepTimeTest.keepsStartAttributeBesideItsDateAndTimeOfDay`, `replacesCalendarFieldsOnlyByTextThatRefinesThem`.
+
+## Retest
+
+An independent tester (a model): On eb023f09, the original case passed. Variants led to K268.

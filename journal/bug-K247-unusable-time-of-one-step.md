@@ -7,3 +7,7 @@
 - **Failed attempts.** None.
 - **Cost.** A file with an unrelated scalar such as a numeric `timestamp` needs `--time`. An unlisted scalar with the units of a duration is still ignored, unless its name has `offset`.
 - **Tests.** `SingleStepTimeTest.refusesUnusableTextOfSingleStep`, `refusesNumberWithoutUnitsOfSingleStep`, `refusesStartTextBesideTimeOfStep`, `refusesDateFieldsBesideTextTimeOfDay`.
+
+## Retest
+
+An independent tester (a model): On eb023f09, the original case passed. Variants led to K263, K266 and K267.

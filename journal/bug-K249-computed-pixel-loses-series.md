@@ -7,3 +7,7 @@
 - **Failed attempts.** None.
 - **Cost.** In that last case the file needs `--time`.
 - **Tests.** `CoordinateChoiceTest.keepsSeriesThatListsProjectionCoordinatesAndTrack`.
+
+## Retest
+
+An independent tester (a model): On eb023f09, the original case passed. Variants led to K265.

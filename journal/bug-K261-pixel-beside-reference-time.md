@@ -7,3 +7,7 @@
 - **Failed attempts.** Without that refusal, a scalar `crs` beside a storm's track still caused `bt` to be skipped.
 - **Cost.** If the series' time is not declared as a time, the file needs `--time`. A real record whose samples list both pairs or neither needs `--variables` with `--lat`.
 - **Tests.** `PositionAmbiguityTest.keepsSeriesOfPixelBesideReferenceTime`.
+
+## Retest
+
+An independent tester (a model): On eb023f09, the original case passed. Variants led to K262 and K265.

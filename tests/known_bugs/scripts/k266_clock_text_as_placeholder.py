@@ -1,0 +1,19 @@
+"""The time of day 09:00:00 counts as a placeholder, so a selected step gets the start attribute."""
+
+import json
+import subprocess
+import sys
+
+import xarray as xr
+
+dataset = xr.Dataset({"bt": ("n", [1.0, 1, 1])}, {"lat": ("n", [10.0, 11, 12]), "lon": ("n", [20.0, 21, 22])})
+dataset.attrs["time_coverage_start"] = "2020-01-01T00:00:00Z"
+dataset = dataset.assign(utc_date="2020-01-01", utc_time="09:00:00")
+dataset.to_netcdf("input.nc")
+
+command = [sys.argv[1], "inspect", "--json", "input.nc"]
+result = subprocess.run(command, capture_output=True, text=True, check=False)
+print(result.stdout, result.stderr)
+if result.returncode != 0:
+    sys.exit(0 if "--time" in result.stdout + result.stderr else 2)
+sys.exit("time_coverage_start" in json.loads(result.stdout)["time"])
