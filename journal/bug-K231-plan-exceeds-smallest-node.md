@@ -13,3 +13,7 @@
 - **Tests.** `PlanSizeTest.acceptedQueryIsPlannedAgainAfterASmallerNodeJoins`, `DriverServiceTest.nodeThatCannotHoldAnEarlierPlanFailsTheQueryOnlyIfNoNodeIsLarger`,
   `QueryLifecycleTest.driverMovesToTheLargestNodeAfterTwoFailures`.
 - **Rerun.** With the tester's script, the running query succeeds, and the lost slice is recomputed with the same hash.
+
+## Retest
+
+An independent tester (a model): On 6be770c5, the lost slice was recomputed, and five kinds of query gave identical bytes on mixed nodes. Restarts led to [K236](bug-K236-only-small-node-is-live.md).

@@ -11,3 +11,7 @@
   as it is for drivers, unless they run out of heap: `MemoryFailures` then ends it.
 - **Test.** `FailureLimitsTest`, which also shows that evictions of live processes still end a query. It uses no cluster.
 - **Rerun.** The tester's query succeeded in its first epoch after the 12 kills, in two runs. The script depends on timing: it also passed its one rerun without the fix.
+
+## Retest
+
+An independent tester (a model): On 6be770c5, a query survived 12 evictions, and queries without storage still failed in 31 to 39 s. By reading, the rewritten `FailureLimitsTest` is stricter.

@@ -12,3 +12,7 @@
 - **Cost.** Each use of a text decodes it. No limit or format changes.
 - **Tests.** In `QueryRecordLimitTest`: `textOutsideLatin1StaysUtf8InItsRecord`, `longTextIsStoredInSmallArrays`, `leaderDoesNotRetainAnEndedQuery`.
 - **Rerun.** No coordinator exits under the tester's script. About half of its 300 explanations exceed its timeout of 30 s on a busy host, as in the tester's ASCII run.
+
+## Retest
+
+An independent tester (a model): On 6be770c5, no coordinator exited under the original script, and multi-byte texts survived an upgrade, a restart and a restore. A larger dataset led to [K237](bug-K237-cached-query-texts.md).
