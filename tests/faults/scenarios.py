@@ -505,8 +505,11 @@ def fail_nodes_of_queued_queries(testbed: Testbed) -> None:
     assert wait_until(find_queued_query, 30)
     queued = find_queued_query()
     assert queued
+    # A query that has not yet used a node does not count it as lost, so one in passes loses its driver too.
+    passes_driver = session.client.get_query(submits[0]["query_id"]).get_status()["driver"]
     with testbed.record_fault("kill", is_tolerated=True):
-        cluster.nodes[queued["driver"]].kill_process()
+        for driver in sorted({queued["driver"], passes_driver}):
+            cluster.nodes[driver].kill_process()
         cluster.get_leader().kill_process()
         stats = {submit["query_id"]: session.fetch_outcome(submit)["stats"] for submit in submits}
     assert stats[queued["query_id"]]["driver_epoch"] > 1
