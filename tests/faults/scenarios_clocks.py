@@ -62,6 +62,8 @@ def _assert_leader_offset(testbed: Testbed, offsets_seconds: dict[str, int]) -> 
 def skew_wall_clocks(testbed: Testbed) -> None:
     """No node has the true time. The leader changes under both loads, so its clock steps."""
     cluster, session = testbed.cluster, testbed.session
+    # libfaketime names its semaphores by process id, and killed nodes leave theirs. The mount namespace is private.
+    subprocess.run(["mount", "-t", "tmpfs", "tmpfs", "/dev/shm"], check=True)
     library = subprocess.check_output(["faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD"], text=True).strip()
     offsets = itertools.chain(_COORDINATOR_OFFSETS_SECONDS, itertools.cycle(_DATA_NODE_OFFSETS_SECONDS))
     offsets_seconds = dict(zip(cluster.nodes, offsets, strict=False))
