@@ -497,14 +497,15 @@ def fail_nodes_of_queued_queries(testbed: Testbed) -> None:
     """Queries in passes hold all memory. Those behind them stay queued through a new leader and driver."""
     session, cluster = testbed.session, testbed.cluster
     submits = [session.submit_query(*query) for query in [("passes", "auto")] * 2 + [("large", "partitioned")] * 5]
+    queued: Event = {}
 
-    def find_queued_query() -> Event | None:
+    def find_queued_query() -> Event:
+        nonlocal queued
         queries = session.transport.request_json("GET", "/v1/queries?state=queued")["queries"]
-        return next((query for query in queries if query["queue_position"]), None)
+        queued = next((query for query in queries if query["queue_position"]), {})
+        return queued
 
     assert wait_until(find_queued_query, 30)
-    queued = find_queued_query()
-    assert queued
     # A query that has not yet used a node does not count it as lost, so one in passes loses its driver too.
     passes_driver = session.client.get_query(submits[0]["query_id"]).get_status()["driver"]
     with testbed.record_fault("kill", is_tolerated=True):
