@@ -66,6 +66,24 @@ def get_store_url(client: kelvin.Client, query: kelvin.RemoteQuery) -> str:
 
 
 @pytest.mark.usefixtures("headers")
+@pytest.mark.parametrize(("width", "height"), [(1, 3), (4, 1), (1, 1)])
+def test_gdal_locates_a_single_row_or_column(
+    client: kelvin.Client, cluster_directory: Path, tmp_path: Path, width: int, height: int
+) -> None:
+    aggregates = QUERY["aggregates"] | {"spread": {"op": "histogram", "value": "rain", "range": [0, 9], "bins": 2}}
+    query = QUERY | {"grid": {"width": width, "height": height}, "aggregates": aggregates}
+    path = write_output(cluster_directory, query, tmp_path / "a.zarr")
+    for store in (path, f"/vsicurl/{get_store_url(client, client.submit(query))}"):
+        with rasterio.open(f'ZARR:"{store}":/total') as raster:
+            assert raster.transform[:6] == (60 / width, 0, 0, 0, 30 / height, 0)
+            assert raster.crs.to_epsg() == 4326
+            assert raster.read(1)[raster.index(59.99, 29.99)] == 8
+    xr.open_zarr(path).to_netcdf(tmp_path / "a.nc")
+    for lazy in (False, True):
+        client.submit(query).get_result(lazy).to_netcdf(tmp_path / "a.nc", format="NETCDF3_64BIT")
+
+
+@pytest.mark.usefixtures("headers")
 def test_gdal_reads_the_values_and_masks_only_missing_ones(
     client: kelvin.Client, cluster_directory: Path, tmp_path: Path
 ) -> None:

@@ -76,6 +76,10 @@ class RemoteQuery:
             if "time" in dataset.coords:
                 # Otherwise to_netcdf() writes milliseconds, a unit that CDO does not read.
                 dataset["time"].encoding.pop("units", None)
+            for array in dataset.variables.values():
+                # The transform for GDAL is wrong after indexing, and NetCDF-3 has no list of strings.
+                for name in ("zarr_conventions", "spatial:dimensions", "spatial:transform"):
+                    array.attrs.pop(name, None)
             return dataset
         finally:
             if release and not is_lazy:

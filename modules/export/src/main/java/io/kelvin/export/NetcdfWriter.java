@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -25,6 +26,10 @@ final class NetcdfWriter {
   static final long MAX_CDF2_VARIABLE_BYTES = (1L << 32) - 4;
 
   private static final int MILLIS_PER_SECOND = 1000;
+  private static final Pattern TIME_UNITS =
+      Pattern.compile("(?i)\\s*(sec|minute|hour|day|month|calendar_month|year)");
+  private static final Pattern HORIZONTAL_UNITS =
+      Pattern.compile("(?i)\\s*degrees?[_ ]*[nsew](?<!degrees)");
 
   private final Grid grid;
   private final FileOutput output;
@@ -99,7 +104,25 @@ final class NetcdfWriter {
     return names.stream()
         .map(result.reader()::getArray)
         .map(NetcdfVariable::describeArray)
+        .map(coordinate -> adaptCoordinate(coordinate, result.grid()))
         .toList();
+  }
+
+  /** Returns {@code coordinate} with the attributes that GDAL and CDO need. */
+  private static NetcdfVariable adaptCoordinate(NetcdfVariable coordinate, Grid grid) {
+    Map<String, Object> attributes = new LinkedHashMap<>(coordinate.attributes());
+    if (coordinate.dimensions().isEmpty() && GridMapping.needsTransform(grid)) {
+      attributes.put("GeoTransform", GridMapping.formatGeoTransform(grid));
+    }
+    // CDO assigns axes by the prefix of the units. For UDUNITS, a factor of 1 changes nothing.
+    if (!attributes.containsKey("axis")
+        && attributes.get("units") instanceof String units
+        && (HORIZONTAL_UNITS.matcher(units).lookingAt()
+            || (!grid.hasTimeStep() && TIME_UNITS.matcher(units).lookingAt()))) {
+      attributes.put("units", "1 " + units.strip());
+    }
+    return new NetcdfVariable(
+        coordinate.name(), coordinate.dimensions(), coordinate.type(), attributes);
   }
 
   /** The unit is seconds, because CDO does not know the milliseconds of the Zarr result. */

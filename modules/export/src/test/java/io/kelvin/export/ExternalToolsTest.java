@@ -3,7 +3,6 @@ package io.kelvin.export;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.abort;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kelvin.core.DataType;
@@ -17,6 +16,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -63,14 +63,22 @@ class ExternalToolsTest {
         "2001", runTool("gdallocationinfo -valonly -b 1 -wgs84 " + dataset + " 171.5 -7.5"));
   }
 
-  @Test
-  void cdoReadsAHistogramOfDurations() throws Exception {
+  @ParameterizedTest
+  @CsvSource({
+    "hours, 0",
+    "Days, 0",
+    "seconds after 1970-01-01 00:00:00, 0",
+    "seconds after 1970-01-01 00:00:00, 1",
+    "degrees_north, 0",
+    "degree_E, 1"
+  })
+  void cdoReadsBinsAsLevels(String binUnits, int stepCount) throws Exception {
     Path zarr =
         SampleResults.writeResult(
-            directory.resolve("hours"),
+            directory.resolve("bins"),
             20,
             10,
-            0,
+            stepCount,
             List.of(
                 SampleResults.ARRAYS.get(0),
                 SampleResults.ARRAYS.get(1),
@@ -78,19 +86,27 @@ class ExternalToolsTest {
                     "spread",
                     DataType.UINT32,
                     SampleResults.BIN_COUNT,
-                    Map.of("bin_units", "hours"))));
-    Exporter.export(zarr, directory.resolve("hours.nc"), null);
-    String output = runTool("cdo -s showname hours.nc");
-    assumeFalse(output.contains("skipped variable spread"), "XFAIL K252");
-    assertEquals("peak total spread", output);
+                    Map.of("bin_units", binUnits))));
+    Exporter.export(zarr, directory.resolve("bins.nc"), null);
+    assertEquals("peak total spread", runTool("cdo -s showname bins.nc"));
+    assertEquals("275 285 295", runTool("cdo -s showlevel -selname,spread bins.nc"));
+    assertEquals(stepCount == 0 ? "" : "2026-01-01", runTool("cdo -s showdate bins.nc"));
+    runTool("ncks bins.nc copy.nc");
+    assertEquals("275 285 295", runTool("cdo -s showlevel -selname,spread copy.nc"));
   }
 
-  @Test
-  void gdalLocatesCellsOfASingleColumn() throws Exception {
-    SampleResults.writeResult(directory.resolve("column"), 1, 10, 0);
-    String dataset = "ZARR:\"column/result.zarr\":/peak";
-    assumeTrue(runTool("gdalinfo " + dataset).contains("Pixel Size"), "XFAIL K253");
-    assertEquals("2000", runTool("gdallocationinfo -valonly -wgs84 " + dataset + " 171.5 -7.5"));
+  @ParameterizedTest
+  @CsvSource({"1, 10, 0, 2000", "1, 10, 3, 2000", "20, 1, 0, 1", "1, 1, 3, 0"})
+  void gdalLocatesCellsOfASingleRowOrColumn(int width, int height, int stepCount, String expected)
+      throws Exception {
+    Path zarr = SampleResults.writeResult(directory.resolve("narrow"), width, height, stepCount);
+    Exporter.export(zarr, directory.resolve("narrow.nc"), null);
+    // GDAL warns of every such file, before it reads the GeoTransform.
+    assertEquals(
+        expected,
+        runTool(
+            "gdallocationinfo --config CPL_LOG gdal.log -valonly -b 1 -wgs84 NETCDF:narrow.nc:peak"
+                + " 171.5 -7.5"));
   }
 
   /** Returns the output and any warnings, with single spaces for white space. */

@@ -1,5 +1,6 @@
 package io.kelvin.result;
 
+import io.kelvin.core.Grid;
 import io.kelvin.core.Json;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +20,39 @@ public final class GridMapping {
           + "]],PRIMEM[\"Greenwich\",0],UNIT[\"degree\",0.0174532925199433],"
           + "AXIS[\"Latitude\",NORTH],AXIS[\"Longitude\",EAST],AUTHORITY[\"EPSG\",\"4326\"]]";
 
+  private static final String SPATIAL_CONVENTION_UUID = "689b58e2-cf7b-45e0-9fff-9cfc0883d6b4";
+
   private GridMapping() {}
+
+  /** Returns whether an axis has one cell, whose size the cell centres do not determine. */
+  public static boolean needsTransform(Grid grid) {
+    return grid.width() == 1 || grid.height() == 1;
+  }
+
+  /** Returns GDAL's {@code GeoTransform} attribute, for rows in their stored order. */
+  public static String formatGeoTransform(Grid grid) {
+    return "%3$s %1$s %2$s %6$s %4$s %5$s".formatted(getTransform(grid).toArray());
+  }
+
+  /**
+   * Returns the array attributes of the Zarr {@code spatial:} convention. {@code zarr_conventions}
+   * is JSON text: GDAL parses that, and xarray cannot write a list of objects to NetCDF.
+   */
+  static Map<String, Object> describeTransform(Grid grid) {
+    return Json.createObject(
+        "zarr_conventions",
+        Json.write(List.of(Json.createObject("uuid", SPATIAL_CONVENTION_UUID, "name", "spatial:"))),
+        "spatial:dimensions",
+        List.of(Coordinate.LATITUDE, Coordinate.LONGITUDE),
+        "spatial:transform",
+        getTransform(grid));
+  }
+
+  /** Returns the row-major affine matrix from (column, row, 1) to (longitude, latitude). */
+  private static List<Double> getTransform(Grid grid) {
+    double cellHeight = (grid.north() - grid.south()) / grid.height();
+    return List.of(grid.span() / grid.width(), 0.0, grid.west(), 0.0, cellHeight, grid.south());
+  }
 
   static ArrayMetadata describeArray() {
     Map<String, Object> attributes = Json.createObject("grid_mapping_name", "latitude_longitude");

@@ -131,6 +131,9 @@ public final class ResultSchema {
     Map<String, Object> attributes = new LinkedHashMap<>(array.attributes());
     if (hasGridMapping) {
       attributes.put(GridMapping.ATTRIBUTE_NAME, gridMappingName);
+      if (GridMapping.needsTransform(grid)) {
+        attributes.putAll(GridMapping.describeTransform(grid));
+      }
     }
     return new ArrayMetadata(
         dimensions,
