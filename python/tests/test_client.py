@@ -146,6 +146,12 @@ def test_times_with_zone_are_converted(client: kelvin.Client) -> None:
     assert client.query(QUERY | {"time": [start, date(2026, 1, 3)]})["count"].sum() == 1
 
 
+def test_extended_precision_numbers_are_rounded_or_refused(client: kelvin.Client) -> None:
+    assert client.query(QUERY | {"bbox": np.array([0, 0, 1, 1], np.longdouble)})["count"].sum() == 2
+    with pytest.raises(kelvin.InvalidQueryError, match="no JSON form"):
+        client.query(QUERY | {"bbox": np.array([0, 0, 1, 1], np.clongdouble)})
+
+
 def test_numpy_times_are_rounded_like_text(client: kelvin.Client) -> None:
     end = np.datetime64("2026-01-01T00:00:00.0007", "ns")
     for bounds in ([np.datetime64("1500"), end], [np.array(np.datetime64("2026-01-01", "ns")), np.array(end)]):

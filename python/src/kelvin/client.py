@@ -190,7 +190,10 @@ def _encode_value(value: Any) -> Any:
         return f"{value.isoformat()}T00:00:00Z"
     if isinstance(value, np.ndarray):
         return list(value) if value.ndim else value[()]
-    if isinstance(value, np.generic):
+    # The item() of an extended-precision number is that number again.
+    if isinstance(value, np.floating):
+        return float(value)
+    if isinstance(value, np.generic) and not isinstance(value, np.complexfloating):
         return value.item()
     if isinstance(value, Mapping):
         return dict(value)
