@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
@@ -22,6 +23,9 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.SnapshotManagementRequest;
 import org.apache.ratis.protocol.exceptions.NotLeaderException;
+import org.apache.ratis.protocol.exceptions.ReconfigurationInProgressException;
+import org.apache.ratis.protocol.exceptions.ReconfigurationTimeoutException;
+import org.apache.ratis.protocol.exceptions.SetConfigurationException;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
@@ -29,6 +33,7 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.StateMachine;
+import org.jspecify.annotations.Nullable;
 
 /** A running Ratis server of one group, with the calls that {@link RatisLog} makes to it. */
 final class RatisServer implements AutoCloseable {
@@ -181,8 +186,23 @@ final class RatisServer implements AutoCloseable {
           }
           Throwable cause = failure == null ? reply.getException() : failure;
           ErrorCode code = cause instanceof NotLeaderException ? ErrorCode.NOT_LEADER : failureCode;
-          throw new KelvinException(code, "the Raft request failed: " + cause, cause);
+          throw new KelvinException(code, describeFailure(cause), cause);
         });
+  }
+
+  private static String describeFailure(@Nullable Throwable failure) {
+    return switch (failure) {
+      case CompletionException wrapper -> describeFailure(wrapper.getCause());
+      case SetConfigurationException _ ->
+          "half or more of the named coordinators are new. Add one coordinator at a time, and remove"
+              + " the old ones afterwards; the members are unchanged";
+      case ReconfigurationTimeoutException _ ->
+          "a new coordinator did not respond or catch up in time; see its log. The members are"
+              + " unchanged";
+      case ReconfigurationInProgressException _ ->
+          "another change of the coordinators is in progress; retry when it has ended";
+      case null, default -> "the Raft request failed: " + failure;
+    };
   }
 
   private static List<RaftPeer> toPeers(List<RaftMember> members) {

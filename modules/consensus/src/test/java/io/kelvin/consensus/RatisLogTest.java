@@ -230,6 +230,15 @@ class RatisLogTest {
   }
 
   @Test
+  void refusesAMajorityOfNewMembers() {
+    try (TestGroup group = new TestGroup(directory, "a", "b", "c")) {
+      group.startAll();
+      group.setConfiguredIds("a", "d", "e");
+      assertMembersRefused(group, group.getConfiguredMembers(), "Add one coordinator at a time");
+    }
+  }
+
+  @Test
   void refusesANewAddressForAMember() {
     try (TestGroup group = new TestGroup(directory, "a", "b", "c")) {
       group.startAll();
