@@ -6,6 +6,7 @@ import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.FileSystemLoopException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
@@ -19,6 +20,8 @@ import java.util.function.Predicate;
  * holds after a power loss too.
  */
 public final class StagedOutput implements Closeable {
+  private static final int MAX_LINK_COUNT = 40;
+
   private final Path output;
   private final Path target;
   private final Predicate<Path> isReplaceable;
@@ -40,7 +43,7 @@ public final class StagedOutput implements Closeable {
     this.sync = sync;
     this.output = output;
     try {
-      target = Files.exists(output) ? output.toRealPath() : output.toAbsolutePath();
+      target = resolveTarget(output);
       checkReplaceable();
       stagingDirectory = target.resolveSibling(".kelvin-" + Coordinators.createRequestId());
       Files.createDirectories(stagingDirectory);
@@ -48,6 +51,23 @@ public final class StagedOutput implements Closeable {
       throw new KelvinException(
           ErrorCode.INVALID_INPUT, "cannot write output " + output + ": " + failure, failure);
     }
+  }
+
+  /** Follows symbolic links, also to a target that does not exist yet. */
+  private static Path resolveTarget(Path output) throws IOException {
+    if (Files.exists(output)) {
+      return output.toRealPath();
+    }
+    Path target = output.toAbsolutePath();
+    for (int linkCount = 0; Files.isSymbolicLink(target); linkCount++) {
+      if (linkCount == MAX_LINK_COUNT) {
+        throw new FileSystemLoopException(output.toString());
+      }
+      Path next = target.resolveSibling(Files.readSymbolicLink(target));
+      // A missing directory is not created, since it may be on a disk that is not mounted.
+      target = next.resolveSibling("").toRealPath().resolve(next.getFileName());
+    }
+    return target;
   }
 
   /** Returns whether the path is a Zarr result that has not changed since it was written. */

@@ -187,6 +187,25 @@ class StagedOutputTest {
     assertEquals(Set.of("zarr.json", "lat", "new"), listNames(target));
   }
 
+  @Test
+  void writesThroughDanglingSymbolicLinks() throws IOException {
+    Files.createSymbolicLink(directory.resolve("latest.zarr"), Path.of("out.zarr"));
+    Path link = Files.createSymbolicLink(directory.resolve("link.zarr"), Path.of("latest.zarr"));
+    try (var output = new StagedOutput(link, StagedOutput::isZarrResult)) {
+      output.publish(createResult(output.getStagingDirectory().resolve("result"), "new"));
+    }
+    assertTrue(Files.isSymbolicLink(link));
+    assertEquals(Set.of("zarr.json", "lat", "new"), listNames(directory.resolve("out.zarr")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"link.zarr", "unmounted/out.zarr"})
+  void refusesSymbolicLinkToItselfOrIntoAbsentDirectory(String target) throws IOException {
+    Path link = Files.createSymbolicLink(directory.resolve("link.zarr"), Path.of(target));
+    assertThrows(KelvinException.class, () -> new StagedOutput(link, StagedOutput::isZarrResult));
+    assertEquals(Set.of("link.zarr"), listNames(directory));
+  }
+
   private static Path createResult(Path path, String chunkName) throws IOException {
     Files.writeString(Files.createDirectory(path).resolve("zarr.json"), GROUP);
     Files.writeString(path.resolve(chunkName), "1");
