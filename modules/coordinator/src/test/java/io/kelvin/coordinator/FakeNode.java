@@ -24,6 +24,7 @@ import io.kelvin.protocol.proto.ListBlobsRequest;
 import io.kelvin.protocol.proto.ListBlobsResponse;
 import io.kelvin.protocol.proto.NodeInfo;
 import io.kelvin.protocol.proto.NodeRole;
+import io.kelvin.protocol.proto.PreviewResultResponse;
 import io.kelvin.protocol.proto.ReadChunkResponse;
 import io.kelvin.protocol.proto.ReportProgressRequest;
 import io.kelvin.protocol.proto.Reservation;
@@ -163,6 +164,10 @@ final class FakeNode {
         DriverMethods.EXPLAIN,
         spec ->
             ExplainResponse.newBuilder().setExplanationJson("{\"node\":\"" + id + "\"}").build());
+    serve(
+        transport,
+        DriverMethods.PREVIEW_RESULT,
+        _ -> PreviewResultResponse.newBuilder().setWidth(1).build());
     sendHeartbeat(info);
   }
 

@@ -14,15 +14,18 @@ import io.kelvin.protocol.proto.SliceLocation;
 import io.kelvin.protocol.proto.SliceResult;
 import io.kelvin.result.ResultSchema;
 import io.kelvin.transport.http.HttpResponse;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 
 /** Gets the preview of a result from a compute node. */
 final class Previews {
   private static final long TIMEOUT_MILLIS = 30_000;
+  private static final int MAX_ATTEMPT_COUNT = 3;
 
   private Previews() {}
 
@@ -48,18 +51,37 @@ final class Previews {
     record.getSlicesList().stream()
         .filter(slice -> slice.getLength() > 0)
         .forEach(slice -> request.addSlices(locateSlice(leader, slice)));
-    return leader
-        .term()
-        .callRelay(
-            leader.queries().chooseComputeNode().getAddress(),
-            DriverMethods.PREVIEW_RESULT,
-            request.build(),
-            TIMEOUT_MILLIS)
+    return requestPreview(leader, request.build(), chooseNodes(leader))
         .thenApplyAsync(
             preview ->
                 HttpResponse.json(
                     200, describePreview(schema.getArrays().get(arrayIndex), names, preview)),
             worker);
+  }
+
+  /** Returns a lightly loaded compute node, and then those with the latest heartbeats. */
+  private static List<Node> chooseNodes(LeaderServices leader) {
+    return Stream.concat(
+            Stream.of(leader.queries().chooseComputeNode()),
+            leader.membership().getNodes(node -> !node.isStorage() && node.isSchedulable()).stream()
+                .sorted(Comparator.comparingLong(Node::getHeartbeatMillis).reversed()))
+        .distinct()
+        .limit(MAX_ATTEMPT_COUNT)
+        .toList();
+  }
+
+  /** Calls {@code nodes} in order, while they fail with UNAVAILABLE. */
+  private static CompletableFuture<PreviewResultResponse> requestPreview(
+      LeaderServices leader, PreviewResultRequest request, List<Node> nodes) {
+    return leader
+        .term()
+        .callRelay(
+            nodes.getFirst().getAddress(), DriverMethods.PREVIEW_RESULT, request, TIMEOUT_MILLIS)
+        .exceptionallyCompose(
+            failure ->
+                nodes.size() > 1 && KelvinException.from(failure).getCode() == ErrorCode.UNAVAILABLE
+                    ? requestPreview(leader, request, nodes.subList(1, nodes.size()))
+                    : CompletableFuture.failedFuture(failure));
   }
 
   private static SliceLocation locateSlice(LeaderServices leader, SliceResult slice) {
