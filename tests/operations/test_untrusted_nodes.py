@@ -2,8 +2,6 @@ import shutil
 import subprocess
 from pathlib import Path
 
-import pytest
-
 from operations.deployment import Deployment, create_query, wait_for
 
 
@@ -18,16 +16,22 @@ def test_nodes_with_untrusted_certificates_fail_no_request(distribution: Path, t
             for name in ["host.crt", "host.key"]:
                 shutil.copy(other_authority / node.address / name, node.directory)
         # The leader cannot list this node's files, so it never becomes live.
-        storage_node = deployment.get_nodes("storage")[-1]
+        storage_node, compute_node = deployment.nodes[-2:]
         deployment.start_node(storage_node)
-        deployment.start_nodes(*(node for node in deployment.nodes if node is not storage_node))
+        deployment.start_node(compute_node)
+        deployment.start_nodes(*deployment.nodes[:-2])
+        wait_for(
+            lambda: deployment.get_node_status(compute_node).get("state") in ("live", "certificate_fault"),
+            "the compute node has started",
+        )
         wait_for(lambda: deployment.get_node_status(storage_node).get("state") == "starting", "the node is starting")
 
         deployment.generate_tiles("swath", "0:16")
         client = deployment.create_client()
         for strategy in ["auto", "replicated", "partitioned"]:
             assert int(client.query(create_query() | {"strategy": strategy}).readings.sum()) == 16 * 64 * 64
-        if deployment.get_node_status(deployment.get_nodes("compute")[-1]).get("state") == "live":
-            pytest.xfail("K143: a compute node with an untrusted certificate is shown as live")
+        assert deployment.get_node_status(compute_node)["state"] == "certificate_fault"
+        metrics = deployment.send_request("GET", "/metrics", deployment.token).data.decode()
+        assert f'kelvin_node_live{{node="{compute_node.id}",role="compute"}} 0' in metrics
     finally:
         deployment.stop_nodes(*deployment.nodes)

@@ -8,6 +8,7 @@ import io.kelvin.protocol.proto.HeartbeatRequest;
 import io.kelvin.protocol.proto.HeartbeatResponse;
 import io.kelvin.transport.EventLoop;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,6 +35,7 @@ public final class HeartbeatSender implements AutoCloseable {
   private boolean hasBeenLive;
   private volatile boolean isLive;
   private volatile boolean isClosed;
+  private volatile LongPredicate hasCertificateFault = _ -> false;
 
   /**
    * Creates a sender that calls {@code requests} and {@code listener} on {@code loop}. Once a later
@@ -54,6 +56,14 @@ public final class HeartbeatSender implements AutoCloseable {
 
   public void start() {
     loop.execute(this::send);
+  }
+
+  /**
+   * Like {@link #start()}; each heartbeat reports {@code hasCertificateFault} of its epoch millis.
+   */
+  void start(LongPredicate hasCertificateFault) {
+    this.hasCertificateFault = hasCertificateFault;
+    start();
   }
 
   /** Returns whether the leader counted the node as live at the last heartbeat. */
@@ -82,6 +92,7 @@ public final class HeartbeatSender implements AutoCloseable {
               lineage
                   .describeLineage(requests.get().toBuilder())
                   .setHasBeenLive(hasBeenLive)
+                  .setHasCertificateFault(hasCertificateFault.test(loop.getEpochMillis()))
                   .build(),
               TIMEOUT_MILLIS)
           .whenComplete((response, failure) -> loop.execute(() -> receive(response, failure)));

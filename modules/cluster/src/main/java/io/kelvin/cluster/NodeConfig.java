@@ -2,6 +2,7 @@ package io.kelvin.cluster;
 
 import io.kelvin.core.Json;
 import io.kelvin.protocol.proto.NodeRole;
+import io.kelvin.transport.CertificateCheck;
 import io.kelvin.transport.HostPort;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
@@ -9,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongPredicate;
 import java.util.regex.Pattern;
 
 /**
@@ -48,6 +50,18 @@ public record NodeConfig(
    * Smaller nodes exist to run by the hundred on one machine, whose start a warm-up would delay.
    */
   private static final long MIN_WARMUP_MEMORY_BYTES = 64 << 20;
+
+  /** Returns a test of whether peers reject this node's certificate at a time in epoch millis. */
+  public LongPredicate createCertificateCheck() {
+    boolean isBetweenNodes = cluster.isTlsBetweenNodes();
+    if (cluster.tls() == null || (role == NodeRole.NODE_ROLE_STORAGE && !isBetweenNodes)) {
+      return _ -> false;
+    }
+    CertificateCheck check = new CertificateCheck(cluster.tls(), isBetweenNodes ? host : null);
+    // The first handshake loads classes, which would stall an event loop.
+    check.hasFault(System.currentTimeMillis());
+    return check::hasFault;
+  }
 
   /**
    * Reads a properties file, then applies {@code overrides}, each of the form {@code key=value}.

@@ -160,7 +160,7 @@ public final class NodeRuntime implements AutoCloseable {
           }
         };
     own(stopper);
-    heartbeats.start();
+    heartbeats.start(config.createCertificateCheck());
   }
 
   public ThreadEventLoop createEventLoop(String threadName) {

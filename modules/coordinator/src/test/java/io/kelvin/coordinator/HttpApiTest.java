@@ -52,6 +52,7 @@ class HttpApiTest {
   private final FakeNode compute = cluster.computeNodes.getLast();
   private final List<HttpApi> handlers = new ArrayList<>();
   private final Map<String, String> headers = new HashMap<>();
+  private final Map<String, String> extraProperties = new HashMap<>();
   private Executor worker = cluster.loop;
   @TempDir Path directory;
 
@@ -74,6 +75,7 @@ class HttpApiTest {
       properties.put("coordinator.c" + index + ".address", "127.0.0.1:" + (1 + index));
       properties.put("coordinator.c" + index + ".http_port", Integer.toString(11 + index));
     }
+    properties.putAll(extraProperties);
     for (int index = 0; index < 3; index++) {
       properties.put("node.id", "c" + index);
       handlers.add(
@@ -578,6 +580,21 @@ class HttpApiTest {
   }
 
   @Test
+  void removedCoordinatorWhoseAddressIsReusedIsNotListed() throws IOException {
+    extraProperties.put("coordinator.removed.address", "c2:1");
+    extraProperties.put("coordinator.removed.http_port", "14");
+    handlers.clear();
+    createHandlers();
+    assertEquals(
+        List.of("c0 live", "c1 live", "c2 live"),
+        Json.getList(getJson(200, "GET", "/v1/cluster", ""), "nodes").stream()
+            .map(node -> Json.asObject(node, "node"))
+            .filter(node -> "coordinator".equals(node.get("role")))
+            .map(node -> node.get("id") + " " + node.get("state"))
+            .toList());
+  }
+
+  @Test
   void drainIsRefusedWhenTooFewNodesWouldRemain() {
     assertEquals(
         "draining", getJson(200, "PUT", "/v1/cluster/nodes/storage-0/drain", "").get("state"));
@@ -625,6 +642,20 @@ class HttpApiTest {
     cluster.computeNodes.getFirst().kill();
     assertEquals(
         compute.id, getJson(200, "POST", "/v1/explain", TestCluster.QUERY_JSON).get("node"));
+  }
+
+  @Test
+  void previewComesFromAReachableComputeNode() {
+    TestQuery query = submitQuery();
+    cluster.await(query.finish(1, query.writeSlice(0), query.writeSlice(1)));
+    for (FakeNode node : cluster.computeNodes) {
+      node.kill();
+      for (int index = 0; index < 3; index++) {
+        assertEquals(1L, getJson(200, "GET", getPath(query) + "/preview", "").get("width"));
+      }
+      node.start();
+      cluster.loop.runFor(1_000);
+    }
   }
 
   @Test

@@ -4,7 +4,12 @@ import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import java.io.ByteArrayInputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import java.util.concurrent.Callable;
 
 /**
@@ -24,7 +29,21 @@ public record TlsFiles(Path certificateFile, Path keyFile, Path trustFile) {
     return load(() -> SslContextBuilder.forClient().trustManager(trustFile.toFile()).build());
   }
 
-  private static SslContext load(Callable<SslContext> loader) {
+  /** Returns the first certificate of the chain, which a key in the same file may precede. */
+  X509Certificate readCertificate() {
+    return load(
+        () -> {
+          byte[] bytes = Files.readAllBytes(certificateFile);
+          String text = new String(bytes, StandardCharsets.ISO_8859_1);
+          int offset = Math.max(0, text.indexOf("-----BEGIN CERTIFICATE"));
+          return (X509Certificate)
+              CertificateFactory.getInstance("X.509")
+                  .generateCertificate(
+                      new ByteArrayInputStream(bytes, offset, bytes.length - offset));
+        });
+  }
+
+  private static <T> T load(Callable<T> loader) {
     try {
       return loader.call();
     } catch (Exception failure) {

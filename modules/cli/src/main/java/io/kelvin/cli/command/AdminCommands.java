@@ -11,10 +11,12 @@ import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
@@ -60,7 +62,8 @@ final class AdminCommands {
   /** Until a new coordinator has caught up it does not vote, so no other may be stopped. */
   private static void waitUntilLive(KelvinClient client, String nodeId) {
     long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(CATCH_UP_TIMEOUT_SECONDS);
-    while (!Json.getString(fetchNode(client, nodeId), "state").equals("live")) {
+    while (!Set.of("live", "certificate_fault")
+        .contains(Json.getString(fetchNode(client, nodeId), "state"))) {
       if (System.nanoTime() > deadlineNanos) {
         throw new KelvinException(
             ErrorCode.TIMEOUT,
@@ -74,7 +77,8 @@ final class AdminCommands {
   static Map<String, Object> writeBackup(KelvinClient client, Arguments arguments)
       throws IOException {
     Path file = Path.of(arguments.getOperand(0));
-    if (Files.exists(file) || !Files.isDirectory(file.toAbsolutePath().resolveSibling(""))) {
+    if (Files.exists(file, LinkOption.NOFOLLOW_LINKS)
+        || !Files.isDirectory(file.toAbsolutePath().resolveSibling(""))) {
       throw Arguments.createError("backup file " + file + " must be new, in an existing directory");
     }
     return Json.createObject(

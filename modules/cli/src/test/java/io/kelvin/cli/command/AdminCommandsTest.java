@@ -1,6 +1,8 @@
 package io.kelvin.cli.command;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -8,13 +10,17 @@ import io.kelvin.cli.console.Arguments;
 import io.kelvin.client.ConnectionOptions;
 import io.kelvin.client.KelvinClient;
 import io.kelvin.core.Json;
+import io.kelvin.core.KelvinException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class AdminCommandsTest {
   private static final int REQUESTS_UNTIL_LIVE = 4;
@@ -35,6 +41,23 @@ class AdminCommandsTest {
       server.stop(0);
     }
     assertEquals(REQUESTS_UNTIL_LIVE, requestCount.get());
+  }
+
+  @Test
+  void backupDoesNotReplaceADanglingSymbolicLink(@TempDir Path directory) throws IOException {
+    Path link = Files.createSymbolicLink(directory.resolve("link"), Path.of("absent"));
+    var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    HttpServer server = HttpServer.create(address, 0, "/", this::sendStatus);
+    server.start();
+    try {
+      String endpoint = "http://127.0.0.1:" + server.getAddress().getPort();
+      var client = new KelvinClient(new ConnectionOptions(List.of(endpoint), "token"));
+      Arguments arguments = Arguments.parse(List.of(), List.of(link.toString()));
+      assertThrows(KelvinException.class, () -> AdminCommands.writeBackup(client, arguments));
+    } finally {
+      server.stop(0);
+    }
+    assertTrue(Files.isSymbolicLink(link));
   }
 
   private void sendStatus(HttpExchange exchange) throws IOException {

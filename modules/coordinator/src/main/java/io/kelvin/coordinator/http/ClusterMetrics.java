@@ -111,7 +111,11 @@ final class ClusterMetrics {
 
   private void addNodeMetrics(LeaderServices leader) {
     Collection<Node> nodes = leader.membership().getNodes();
-    addNodeGauges("live", "1 if the node serves", nodes, node -> node.isLive() ? 1 : 0);
+    addNodeGauges(
+        "live",
+        "1 if the node serves",
+        nodes,
+        node -> node.isLive() && !node.hasCertificateFault() ? 1 : 0);
     addNodeGauges(
         "draining", "1 if the node is draining", nodes, node -> node.isDraining() ? 1 : 0);
     List<Node> liveNodes = leader.membership().getNodes(Node::isLive);

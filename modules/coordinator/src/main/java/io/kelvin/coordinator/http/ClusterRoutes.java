@@ -133,6 +133,9 @@ final class ClusterRoutes {
   }
 
   private static String getStateName(Node node) {
+    if (node.isLive() && node.hasCertificateFault()) {
+      return CoordinatorProbe.CERTIFICATE_FAULT_STATE;
+    }
     return switch (node.getState()) {
       case LIVE -> node.hasDiskFault() ? "disk_fault" : node.isDraining() ? "draining" : "live";
       case PRESUMED_LIVE, STARTING -> "starting";

@@ -1,27 +1,36 @@
 package io.kelvin.coordinator.http;
 
+import com.google.protobuf.BoolValue;
+import com.google.protobuf.StringValue;
 import io.kelvin.consensus.RaftMember;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
-import io.kelvin.protocol.proto.Empty;
 import io.kelvin.transport.Method;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 
 /** Asks coordinators whether they are ready, for the status of the cluster. */
 final class CoordinatorProbe {
+  static final String CERTIFICATE_FAULT_STATE = "certificate_fault";
+
   private static final long TIMEOUT_MILLIS = 500;
 
-  /** Fails with REFUSED while the coordinator catches up. */
-  private static final Method<Empty, Empty> CHECK_READY =
-      new Method<>(221, "check_ready", Empty.parser(), Empty.parser());
+  /**
+   * Takes the expected node id, and returns whether the receiver has a certificate fault. Fails
+   * with NOT_FOUND if it has another id, and with REFUSED while it catches up. Both messages of
+   * earlier releases are empty.
+   */
+  private static final Method<StringValue, BoolValue> CHECK_READY =
+      new Method<>(221, "check_ready", StringValue.parser(), BoolValue.parser());
 
   private final LeaderTerm.Environment environment;
 
-  CoordinatorProbe(LeaderTerm.Environment environment) {
+  CoordinatorProbe(
+      LeaderTerm.Environment environment, String selfId, LongPredicate hasCertificateFault) {
     this.environment = environment;
     environment
         .transport()
@@ -29,14 +38,19 @@ final class CoordinatorProbe {
             CHECK_READY,
             environment.loop(),
             request -> {
+              if (!request.getValue().isEmpty() && !request.getValue().equals(selfId)) {
+                throw new KelvinException(
+                    ErrorCode.NOT_FOUND, "this coordinator has the id " + selfId);
+              }
               if (!environment.log().isReady()) {
                 throw new KelvinException(ErrorCode.REFUSED, "the coordinator is catching up");
               }
-              return CompletableFuture.completedFuture(request);
+              return CompletableFuture.completedFuture(
+                  BoolValue.of(hasCertificateFault.test(environment.loop().getEpochMillis())));
             });
   }
 
-  /** Returns {@code live}, {@code starting} or {@code dead} by node id, on the event loop. */
+  /** Returns the names of the states by node id, on the event loop. */
   CompletableFuture<Map<String, String>> getStates(List<RaftMember> members) {
     Map<String, String> states = new HashMap<>();
     return CompletableFuture.allOf(
@@ -49,11 +63,11 @@ final class CoordinatorProbe {
   private CompletableFuture<String> getState(RaftMember member) {
     return environment
         .transport()
-        .call(member.address(), CHECK_READY, Empty.getDefaultInstance(), TIMEOUT_MILLIS)
+        .call(member.address(), CHECK_READY, StringValue.of(member.id()), TIMEOUT_MILLIS)
         .handleAsync(
             (response, failure) -> {
               if (failure == null) {
-                return "live";
+                return response.getValue() ? CERTIFICATE_FAULT_STATE : "live";
               }
               boolean isRunning = KelvinException.from(failure).getCode() == ErrorCode.REFUSED;
               return isRunning ? "starting" : "dead";

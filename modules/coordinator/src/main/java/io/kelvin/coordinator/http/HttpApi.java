@@ -61,7 +61,7 @@ public final class HttpApi implements HttpHandler {
             config.nodeId(),
             config.cluster().coordinators(),
             environment.log(),
-            new CoordinatorProbe(environment))
+            new CoordinatorProbe(environment, config.nodeId(), config.createCertificateCheck()))
         .addTo(leaderRouter);
     UserRoutes.addTo(localRouter, leaderRouter, forwarder, config.cluster().secret());
     new BackupRoute(catalog, environment.loop(), worker, config.dataDirectory())

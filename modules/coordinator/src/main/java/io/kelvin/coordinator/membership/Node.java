@@ -114,6 +114,11 @@ public final class Node {
     return heartbeat.getHasDiskFault();
   }
 
+  /** Returns whether the node reports that peers reject its TLS certificate. */
+  public boolean hasCertificateFault() {
+    return heartbeat.getHasCertificateFault();
+  }
+
   /** Returns whether the node's tiles count as replicas now. */
   public boolean isLiveWithoutDiskFault() {
     return isLive() && !hasDiskFault();

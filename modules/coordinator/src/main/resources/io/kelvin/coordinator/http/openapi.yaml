@@ -539,7 +539,7 @@ components:
       properties:
         id: {type: string}
         role: {enum: [coordinator, storage, compute]}
-        state: {enum: [starting, live, draining, dead]}
+        state: {enum: [starting, live, draining, disk_fault, certificate_fault, dead]}
         address: {type: string}
         is_drained: {type: boolean}
         stored_bytes: {type: integer}
