@@ -8,6 +8,7 @@
 - **Failed attempts.** The Zarr driver ignores `GeoTransform`. `zarr_conventions` as a list of objects, the convention's form, makes xarray's
   `to_netcdf` fail, so it is JSON text, which GDAL accepts. GDAL does not accept text for `spatial:dimensions`.
 - **Remains.** GDAL 3.12 lacks the convention, so Zarr needs 3.13. The NetCDF driver, tested in 3.12.2 only, still warns that such files are unsupported.
+  It would apply the transform to a histogram's longitudes and bins, so a NetCDF file with a histogram has none; `--array` exports the other arrays.
 - **Cost.** xarray cannot write such a Zarr result to NetCDF-3 until `spatial:dimensions` is deleted. A tool that crops the result keeps the
   transform, which is then wrong. For both reasons the Python client removes the attributes.
 - **Tests.** `ExternalToolsTest.gdalLocatesCellsOfASingleRowOrColumn`, `test_gdal_locates_a_single_row_or_column`.

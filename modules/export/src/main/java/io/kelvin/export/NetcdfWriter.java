@@ -104,14 +104,18 @@ final class NetcdfWriter {
     return names.stream()
         .map(result.reader()::getArray)
         .map(NetcdfVariable::describeArray)
-        .map(coordinate -> adaptCoordinate(coordinate, result.grid()))
+        .map(coordinate -> adaptCoordinate(coordinate, result))
         .toList();
   }
 
   /** Returns {@code coordinate} with the attributes that GDAL and CDO need. */
-  private static NetcdfVariable adaptCoordinate(NetcdfVariable coordinate, Grid grid) {
+  private static NetcdfVariable adaptCoordinate(NetcdfVariable coordinate, ResultView result) {
+    Grid grid = result.grid();
     Map<String, Object> attributes = new LinkedHashMap<>(coordinate.attributes());
-    if (coordinate.dimensions().isEmpty() && GridMapping.needsTransform(grid)) {
+    // GDAL would apply the transform to a histogram's last two dimensions: longitude and bin.
+    if (coordinate.dimensions().isEmpty()
+        && GridMapping.needsTransform(grid)
+        && result.arrays().stream().noneMatch(GridArray::hasBins)) {
       attributes.put("GeoTransform", GridMapping.formatGeoTransform(grid));
     }
     // CDO assigns axes by the prefix of the units. For UDUNITS, a factor of 1 changes nothing.

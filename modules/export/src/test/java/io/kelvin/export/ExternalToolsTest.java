@@ -1,6 +1,7 @@
 package io.kelvin.export;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.abort;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -101,6 +102,8 @@ class ExternalToolsTest {
       throws Exception {
     Path zarr = SampleResults.writeResult(directory.resolve("narrow"), width, height, stepCount);
     Exporter.export(zarr, directory.resolve("narrow.nc"), null);
+    assertFalse(runTool("gdalinfo NETCDF:narrow.nc:spread").contains("Pixel Size"));
+    Exporter.export(zarr, directory.resolve("narrow.nc"), "peak");
     // GDAL warns of every such file, before it reads the GeoTransform.
     assertEquals(
         expected,
