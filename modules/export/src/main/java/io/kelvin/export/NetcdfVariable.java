@@ -13,13 +13,28 @@ record NetcdfVariable(
   /** The unlimited dimension, along which NCO concatenates and averages files. */
   static final String RECORD_DIMENSION = "time";
 
+  private static final String FILL_VALUE_ATTRIBUTE = "_FillValue";
+
+  /** NetCDF's default for both float and double, about 9.96921e36. */
+  private static final double DEFAULT_FILL_VALUE = 0x1.ep122;
+
+  /** NCO finds no empty cell by a fill value of NaN, so that serves only if the default occurs. */
+  static NetcdfVariable describeGridArray(GridArray array) {
+    NetcdfVariable variable = describeArray(array.getZarrArray());
+    if (Double.isNaN(array.getZarrArray().getFillValue())) {
+      double fillValue = array.containsValue(DEFAULT_FILL_VALUE) ? Double.NaN : DEFAULT_FILL_VALUE;
+      variable.attributes.put(
+          FILL_VALUE_ATTRIBUTE,
+          variable.type == ElementType.FLOAT32 ? (Object) (float) fillValue : (Object) fillValue);
+    }
+    return variable;
+  }
+
   static NetcdfVariable describeArray(ZarrArray array) {
     ElementType type = ElementType.forDataType(array.getDataType());
     Map<String, Object> attributes = new LinkedHashMap<>(array.getAttributes());
     if (type == ElementType.UINT32) {
       attributes.put("_Unsigned", "true");
-    } else if (array.getDimensions().size() > 1 && Double.isNaN(array.getFillValue())) {
-      attributes.put("_FillValue", type == ElementType.FLOAT32 ? (Object) Float.NaN : Double.NaN);
     }
     return new NetcdfVariable(array.getName(), array.getDimensions(), type, attributes);
   }
@@ -41,8 +56,12 @@ record NetcdfVariable(
 
   ByteBuffer encodeElements(double... elements) {
     ByteBuffer bytes = ByteBuffer.allocate(elements.length * type.getByteCount());
+    double fillValue =
+        attributes.get(FILL_VALUE_ATTRIBUTE) instanceof Number number
+            ? number.doubleValue()
+            : Double.NaN;
     for (double element : elements) {
-      type.putElement(bytes, element);
+      type.putElement(bytes, Double.isNaN(element) ? fillValue : element);
     }
     return bytes.flip();
   }

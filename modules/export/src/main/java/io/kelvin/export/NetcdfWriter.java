@@ -51,10 +51,7 @@ final class NetcdfWriter {
     List<NetcdfVariable> timeAndBounds =
         grid.hasTimeStep() ? describeTimeAndBounds(reader, grid) : List.of();
     List<NetcdfVariable> arrays =
-        result.arrays().stream()
-            .map(GridArray::getZarrArray)
-            .map(NetcdfVariable::describeArray)
-            .toList();
+        result.arrays().stream().map(NetcdfVariable::describeGridArray).toList();
     List<NetcdfVariable> variables =
         Stream.of(coordinates, timeAndBounds, arrays).flatMap(List::stream).toList();
     Map<String, Object> attributes = Json.createObject("history", Exporter.PRODUCER);

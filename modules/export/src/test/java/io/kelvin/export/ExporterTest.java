@@ -9,12 +9,14 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
+import io.kelvin.result.ChunkEncoder;
 import java.awt.image.BufferedImage;
 import java.awt.image.Raster;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.net.URISyntaxException;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -33,6 +35,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ExporterTest {
+  private static final int TRAILER_LENGTH = (Exporter.PRODUCER + " crc32c 00000000").length();
+
   @TempDir Path directory;
 
   /** The widest case needs several windows across, and the one of 12 steps several per tile. */
@@ -69,7 +73,7 @@ class ExporterTest {
     Path output = directory.resolve("total.nc");
     Exporter.export(SampleResults.writeResult(directory, 70, 40, 0), output, "total");
     byte[] bytes = Files.readAllBytes(output);
-    int trailerOffset = bytes.length - (Exporter.PRODUCER + " crc32c 00000000").length();
+    int trailerOffset = bytes.length - TRAILER_LENGTH;
     double[] actual = new double[40 * 70];
     ByteBuffer.wrap(bytes)
         .position(trailerOffset - actual.length * Double.BYTES)
@@ -80,6 +84,21 @@ class ExporterTest {
             .mapToDouble(i -> SampleResults.getElement(1, 0, i / 70, i % 70, 0))
             .toArray(),
         actual);
+  }
+
+  @Test
+  void netcdfFillValueIsNoValueOfItsArray() throws IOException {
+    Path zarr = SampleResults.writeResult(directory, 33, 1, 0);
+    ByteBuffer chunk = ByteBuffer.allocate(32 * 32 * Float.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+    chunk.putFloat(31 * Float.BYTES, 9.96921e36f);
+    Files.write(
+        zarr.resolve("peak/c.0.0"), ChunkEncoder.encode(SampleResults.ARRAYS.getFirst(), chunk));
+    Path output = directory.resolve("peak.nc");
+    Exporter.export(zarr, output, "peak");
+    ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(output));
+    int trailerOffset = bytes.limit() - TRAILER_LENGTH;
+    assertEquals(9.96921e36f, bytes.getFloat(trailerOffset - 2 * Float.BYTES));
+    assertEquals(Float.NaN, bytes.getFloat(trailerOffset - Float.BYTES));
   }
 
   @Test

@@ -53,6 +53,14 @@ class ExternalToolsTest {
         runTool("ncks -HC -s %.0f, -v time_bnds end.nc"));
   }
 
+  @Test
+  void ncoSkipsEmptyCells() throws Exception {
+    Path zarr = SampleResults.writeResult(directory.resolve("sparse"), 40, 2, 0);
+    Exporter.export(zarr, directory.resolve("sparse.nc"), "peak");
+    runTool("ncwa -a lat,lon sparse.nc mean.nc");
+    assertEquals("515.5", runTool("ncks -HC -s %.1f -v peak mean.nc"));
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"NETCDF:result.nc:peak", "ZARR:\"result.zarr\":/peak:0"})
   void gdalLocatesCellsInEpsg4326(String dataset) throws Exception {
