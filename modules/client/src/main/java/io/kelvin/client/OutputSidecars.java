@@ -37,6 +37,14 @@ final class OutputSidecars {
     }
   }
 
+  /** GDAL keeps the sidecars of a Zarr store inside it. */
+  static boolean isZarrSidecar(Path path) {
+    String name = String.valueOf(path.getFileName());
+    return (name.equals("pam.aux.xml")
+            || (name.startsWith("zarr.json.") && SUFFIXES.stream().anyMatch(name::endsWith)))
+        && Files.isRegularFile(path);
+  }
+
   /** An .aux file can also belong to another raster with the same stem, or to another program. */
   private static boolean isErdasSidecar(Path path, String rasterName) throws IOException {
     if (!Files.isRegularFile(path) || !Files.isReadable(path)) {

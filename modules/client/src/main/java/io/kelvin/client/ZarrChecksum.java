@@ -42,7 +42,7 @@ public final class ZarrChecksum {
     byte[] buffer = new byte[BUFFER_BYTES];
     for (Path path : FileTrees.listTree(zarrDirectory)) {
       String name = zarrDirectory.relativize(path).toString();
-      if (name.equals(FILE_NAME)) {
+      if (name.equals(FILE_NAME) || OutputSidecars.isZarrSidecar(path)) {
         continue;
       }
       long length = -1;

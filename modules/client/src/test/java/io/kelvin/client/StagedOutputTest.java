@@ -39,6 +39,20 @@ class StagedOutputTest {
     assertEquals(Set.of("out.zarr"), listNames(directory));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "pam.aux.xml, true",
+    "lat/zarr.json.aux.xml, true",
+    "lat/zarr.json.lat.ovr, true",
+    "lat/map.tif.ovr, false",
+    "lat/zarr.json.txt, false"
+  })
+  void onlyGdalSidecarsLeaveAZarrResultUnchanged(String name, boolean expected) throws IOException {
+    Path result = createResult(directory.resolve("out.zarr"), "old");
+    Files.writeString(result.resolve(name), "statistics");
+    assertEquals(expected, StagedOutput.isZarrResult(result));
+  }
+
   @Test
   void deletesSidecarsOfPreviousOutputOnlyWhenItIsReplaced() throws IOException {
     Set<String> names = Set.of("out.tif", "out.tif.aux.xml", "out.tif.ovr", "out.tif.txt");
