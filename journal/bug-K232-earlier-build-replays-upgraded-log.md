@@ -7,7 +7,7 @@
   and so replayed the log by its own rule for duplicates.
 - **Fix.** `raft/log-identity` has version 2, which that build refuses. A coordinator rewrites a file of version 1 before it opens its log.
 - **Cost.** A return to 61d18a1 needs a restore, even if nothing was ingested. That build's error suggests removing `raft/`, which helps only with a restore.
-- **Test.** `LogIdentityTest.fileOfVersion1IsUpgradedBeforeTheLogIsOpened`.
+- **Test.** `LogIdentityTest.fileOfEarlierVersionIsUpgradedBeforeTheLogIsOpened`.
 - **Rerun.** In the tester's script, 61d18a1 does not start, and all 48 readings remain.
 
 ## Retest

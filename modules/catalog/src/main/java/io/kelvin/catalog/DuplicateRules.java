@@ -18,6 +18,7 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +45,9 @@ final class DuplicateRules {
   /** The variables that the replaced tile has at these positions; their duplicates were kept. */
   private final Set<String> keptNames = new TreeSet<>();
 
+  /** The replaced tile, if its level must be read before its duplicates count as kept. */
+  private @Nullable Tile unhashedReplacedTile;
+
   /** {@code bounds} is null if the tile has no valid reading. */
   DuplicateRules(TileTable tiles, CommitTile commit, @Nullable Bounds bounds) {
     this.commit = commit;
@@ -62,7 +66,7 @@ final class DuplicateRules {
       nearTiles.removeIf(tile -> getPositionHash(tile) == commit.getPositionHash());
       for (List<Tile> found : List.of(candidates, nearTiles)) {
         if (latest != null && found.removeIf(tile -> tile.getHandle() == latest.getHandle())) {
-          keptNames.addAll(getVariableNames(latest));
+          keepDuplicatesOf(latest);
         }
       }
       candidates.removeIf(tile -> findCommonVariable(tile).isEmpty());
@@ -71,9 +75,31 @@ final class DuplicateRules {
     }
   }
 
+  /** The tiles beside another level were no duplicates of it, so nobody chose to keep them. */
+  private void keepDuplicatesOf(Tile replacedTile) {
+    if (commit.getComparesReplacedLevel()) {
+      if (coordinates.needsComputedHashes(replacedTile)
+          && findComputedHash(replacedTile).isEmpty()) {
+        unhashedReplacedTile = replacedTile;
+        return;
+      }
+      if (isOtherLevel(compareCoordinates(replacedTile).relation())) {
+        return;
+      }
+    }
+    keptNames.addAll(getVariableNames(replacedTile));
+  }
+
+  private static boolean isOtherLevel(Relation relation) {
+    return relation == Relation.DIFFERENT || relation == Relation.SELECTABLE;
+  }
+
   /** See {@link Catalog#findUnhashedTiles}. */
   List<Tile> findUnhashedTiles() {
-    return candidates.stream()
+    if (candidates.isEmpty() && nearTiles.isEmpty()) {
+      return List.of();
+    }
+    return Stream.concat(candidates.stream(), Stream.ofNullable(unhashedReplacedTile))
         .filter(
             tile ->
                 tile.getDetails().positionHash().isEmpty() || coordinates.needsComputedHashes(tile))
@@ -110,8 +136,7 @@ final class DuplicateRules {
 
   private void checkNearTiles() {
     for (Tile tile : nearTiles) {
-      Relation relation = coordinates.compareWith(tile, List.of()).relation();
-      if (relation != Relation.DIFFERENT && relation != Relation.SELECTABLE) {
+      if (!isOtherLevel(coordinates.compareWith(tile, List.of()).relation())) {
         throw Rejections.create(
             ErrorCode.CONFLICT,
             "the live tile \"%s\" (version %d) has the same shape and nearly the same positions and"
@@ -169,10 +194,14 @@ final class DuplicateRules {
         .orElseGet(() -> getComputedHash(tile).getPositionHash());
   }
 
-  private ComputedPositionHash getComputedHash(Tile tile) {
+  private Optional<ComputedPositionHash> findComputedHash(Tile tile) {
     return commit.getComputedHashesList().stream()
         .filter(computed -> computed.getBlobId() == tile.getBlobId())
-        .findFirst()
+        .findFirst();
+  }
+
+  private ComputedPositionHash getComputedHash(Tile tile) {
+    return findComputedHash(tile)
         .orElseThrow(
             () ->
                 Rejections.create(

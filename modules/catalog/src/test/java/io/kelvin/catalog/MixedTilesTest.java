@@ -105,16 +105,44 @@ class MixedTilesTest {
     assertEquals(
         List.of(old), catalog.state.findUnhashedTiles(createLevelCommit("a", 100).build()));
     assertConflict(createLevelCommit("a", 100).setReplace(true));
-    ComputedPositionHash.Builder computed =
-        ComputedPositionHash.newBuilder().setBlobId(old.getBlobId()).setPositionHash(1);
-    computed
-        .addCoordinatesBuilder()
-        .setName("height")
-        .setHash(CoordinateHashes.hashRange(10, 10, ""));
+    ComputedPositionHash.Builder computed = createComputedLevel(old, 10);
     catalog.commitTile(createLevelCommit("a", 100).addComputedHashes(computed).setReplace(true));
     assertEquals(List.of("old", "a"), listTileIds());
     catalog.commitTile(createLevelCommit("b", 10).addComputedHashes(computed).setReplace(true));
     assertEquals(List.of("a", "b"), listTileIds());
+  }
+
+  @Test
+  void replacementWithTheLevelOfAnotherTileIsAConflict() {
+    catalog.commitTile(createLevelCommit("a", 2));
+    catalog.commitTile(createLevelCommit("b", 10));
+    CommitTile.Builder commit = createLevelCommit("a", 10).setContentHash("01").setReplace(true);
+    assertConflict(commit);
+    catalog.commitTile(commit.clearComparesReplacedLevel());
+    catalog.commitTile(createLevelCommit("a", 10).setContentHash("02").setReplace(true));
+    catalog.commitTile(createLevelCommit("b", 50).setContentHash("03").setReplace(true));
+    assertEquals(List.of("a", "b"), listTileIds());
+  }
+
+  @Test
+  void replacementWithTheMemberOfAnotherTileIsAConflict() {
+    catalog.commitTile(addCoordinate(createCommit("a", 1, "K"), "member", 1));
+    catalog.commitTile(addCoordinate(createCommit("b", 1, "K"), "member", 2).setKeepBoth(true));
+    CommitTile.Builder commit = createCommit("a", 1, "K").setContentHash("01").setReplace(true);
+    assertConflict(addCoordinate(commit.clone(), "member", 2));
+    catalog.commitTile(addCoordinate(commit, "member", 1));
+  }
+
+  @Test
+  void levelOfAReplacedTileWithoutCoordinateHashesIsRead() {
+    TileRecord old = catalog.commitTile(createLevelCommit("a", 10).clearMetadata());
+    catalog.commitTile(createLevelCommit("b", 10).setKeepBoth(true));
+    CommitTile.Builder commit = createLevelCommit("a", 10).setContentHash("01").setReplace(true);
+    assertConflict(commit);
+    assertEquals(List.of(old), catalog.state.findUnhashedTiles(commit.build()));
+    assertConflict(commit.clone().addComputedHashes(createComputedLevel(old, 2)));
+    catalog.commitTile(commit.addComputedHashes(createComputedLevel(old, 10)));
+    assertEquals(List.of("b", "a"), listTileIds());
   }
 
   @Test
@@ -349,6 +377,7 @@ class MixedTilesTest {
         catalog
             .createCommit(tileId, "00")
             .setPositionHash(positionHash)
+            .setComparesReplacedLevel(true)
             .setMaxSupersededVersion(catalog.state.getVersion());
     commit.getVariablesBuilder(1).setUnits(units);
     return commit;
@@ -358,6 +387,16 @@ class MixedTilesTest {
     return addCoordinate(createCommit(tileId, 1, "K"), "height", CoordinateHashes.UNKNOWN)
         .addVariables(
             TestCatalog.createVariable("height", level).toBuilder().setMin(level).setUnits("m"));
+  }
+
+  private static ComputedPositionHash.Builder createComputedLevel(TileRecord tile, int level) {
+    ComputedPositionHash.Builder computed =
+        ComputedPositionHash.newBuilder().setBlobId(tile.getBlobId()).setPositionHash(1);
+    computed
+        .addCoordinatesBuilder()
+        .setName("height")
+        .setHash(CoordinateHashes.hashRange(level, level, ""));
+    return computed;
   }
 
   private static CommitTile.Builder addCoordinate(

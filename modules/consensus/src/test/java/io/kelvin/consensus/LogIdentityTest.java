@@ -196,17 +196,18 @@ class LogIdentityTest {
     assertEquals(List.of("stray"), group.getMember("b").getValues().stream().distinct().toList());
   }
 
-  @Test
-  void fileOfVersion1IsUpgradedBeforeTheLogIsOpened(@TempDir Path raftDirectory)
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void fileOfEarlierVersionIsUpgradedBeforeTheLogIsOpened(int version, @TempDir Path raftDirectory)
       throws IOException {
     Path logDirectory = raftDirectory.resolve(RatisSettings.GROUP_ID.getUuid() + "/current");
     Files.createFile(Files.createDirectories(logDirectory).resolve("log_inprogress_0"));
     Path file = raftDirectory.resolve("log-identity");
-    ChecksummedLine.writeLine(file, "kelvin-log 1 new 00000000000000ab");
+    ChecksummedLine.writeLine(file, "kelvin-log " + version + " new 00000000000000ab");
     for (int startCount = 0; startCount < 2; startCount++) {
       assertEquals(0xab, new LogIdentity(raftDirectory).getId().getGenerationId());
       assertEquals(
-          "kelvin-log 2 new 00000000000000ab", ChecksummedLine.readLine(file).orElseThrow());
+          "kelvin-log 3 new 00000000000000ab", ChecksummedLine.readLine(file).orElseThrow());
     }
   }
 

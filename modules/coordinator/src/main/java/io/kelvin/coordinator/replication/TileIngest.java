@@ -387,6 +387,7 @@ public final class TileIngest {
         .setContentHash(upload.getContentHash())
         .setReplace(upload.getReplace())
         .setKeepBoth(upload.getKeepBoth())
+        .setComparesReplacedLevel(true)
         .setMetadata(upload.getMetadata())
         .setMaxSupersededVersion(upload.getMaxSupersededVersion())
         .setBaseVersion(upload.getBaseVersion())
