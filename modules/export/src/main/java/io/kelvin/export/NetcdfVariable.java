@@ -1,6 +1,8 @@
 package io.kelvin.export;
 
+import io.kelvin.core.Grid;
 import io.kelvin.result.Dimension;
+import io.kelvin.result.GridMapping;
 import io.kelvin.result.ZarrArray;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
@@ -19,8 +21,9 @@ record NetcdfVariable(
   private static final double DEFAULT_FILL_VALUE = 0x1.ep122;
 
   /** NCO finds no empty cell by a fill value of NaN, so that serves only if the default occurs. */
-  static NetcdfVariable describeGridArray(GridArray array) {
+  static NetcdfVariable describeGridArray(GridArray array, Grid grid) {
     NetcdfVariable variable = describeArray(array.getZarrArray());
+    variable.attributes.keySet().removeAll(GridMapping.describeTransform(grid).keySet());
     if (Double.isNaN(array.getZarrArray().getFillValue())) {
       double fillValue = array.containsValue(DEFAULT_FILL_VALUE) ? Double.NaN : DEFAULT_FILL_VALUE;
       variable.attributes.put(

@@ -51,7 +51,9 @@ final class NetcdfWriter {
     List<NetcdfVariable> timeAndBounds =
         grid.hasTimeStep() ? describeTimeAndBounds(reader, grid) : List.of();
     List<NetcdfVariable> arrays =
-        result.arrays().stream().map(NetcdfVariable::describeGridArray).toList();
+        result.arrays().stream()
+            .map(array -> NetcdfVariable.describeGridArray(array, grid))
+            .toList();
     List<NetcdfVariable> variables =
         Stream.of(coordinates, timeAndBounds, arrays).flatMap(List::stream).toList();
     Map<String, Object> attributes = Json.createObject("history", Exporter.PRODUCER);

@@ -8,6 +8,7 @@ import rasterio
 import xarray as xr
 
 ARRAY_NAMES = ("peak", "total", "spread")
+ZARR_ATTRIBUTE_NAMES = ("zarr_conventions", "spatial:dimensions", "spatial:transform")
 
 
 def check_netcdf(path: Path, expected: xr.Dataset) -> None:
@@ -18,7 +19,9 @@ def check_netcdf(path: Path, expected: xr.Dataset) -> None:
         assert actual.attrs["snapshot_version"] == expected.attrs["snapshot_version"]
         for name in ARRAY_NAMES:
             assert actual[name].dtype == expected[name].dtype
-            assert actual[name].attrs == expected[name].attrs
+            assert actual[name].attrs == {
+                key: value for key, value in expected[name].attrs.items() if key not in ZARR_ATTRIBUTE_NAMES
+            }
 
 
 def check_geotiff(path: Path, expected: xr.Dataset) -> None:

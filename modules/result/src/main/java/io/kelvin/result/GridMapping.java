@@ -38,7 +38,7 @@ public final class GridMapping {
    * Returns the array attributes of the Zarr {@code spatial:} convention. {@code zarr_conventions}
    * is JSON text: GDAL parses that, and xarray cannot write a list of objects to NetCDF.
    */
-  static Map<String, Object> describeTransform(Grid grid) {
+  public static Map<String, Object> describeTransform(Grid grid) {
     return Json.createObject(
         "zarr_conventions",
         Json.write(List.of(Json.createObject("uuid", SPATIAL_CONVENTION_UUID, "name", "spatial:"))),
