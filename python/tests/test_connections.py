@@ -107,6 +107,18 @@ def test_chunk_is_requested_again_during_a_recomputation() -> None:
     assert read_chunk_after_failure(status, create_chunk_response(200, "a%2Fc.0.0", b"ok")) == b"ok"
 
 
+def test_chunk_is_requested_again_if_its_recomputation_has_just_ended() -> None:
+    status = create_json_response(200, {"is_recomputing": False})
+    assert read_chunk_after_failure(status, create_chunk_response(200, "a%2Fc.0.0", b"ok")) == b"ok"
+
+
+def test_chunk_read_fails_after_its_last_attempt_without_a_recomputation() -> None:
+    status = create_json_response(200, {"is_recomputing": False})
+    failure = create_json_response(503, {"error": {"code": "unavailable", "message": "last attempt"}})
+    with pytest.raises(UnavailableError, match="last attempt"):
+        read_chunk_after_failure(status, failure, status, create_chunk_response(200, "a%2Fc.0.0", b"ok"))
+
+
 def test_chunk_of_an_unknown_query_is_not_taken_for_empty() -> None:
     with pytest.raises(KelvinError):
         read_chunk_after_failure(create_json_response(404, {"error": {"code": "not_found", "message": "no query"}}))
@@ -201,6 +213,16 @@ def test_retry_timeout_of_a_download_counts_from_its_last_progress() -> None:
         sink = Mock(needs_chunks=True)
         SliceDownloader(transport, "/v1/queries/1", lambda _: sink).run(poll_slices)
     assert sink.add_chunks.call_count == slice_count
+
+
+def test_download_waits_for_a_recomputation_that_its_last_attempt_started() -> None:
+    sink = Mock(needs_chunks=True)
+    with serve_responses([[create_empty_pack_response()] * 2]) as (transport, url):
+        page = {"state": "succeeded", "cursor": "", "plan_hash": "1", "slice_count": 1}
+        lost_page = page | {"slices": [{"slice": 0, "urls": []}]}
+        pages = [lost_page, lost_page | {"is_recomputing": True}, page | {"slices": [{"slice": 0, "urls": [url]}]}]
+        SliceDownloader(transport, "/v1/queries/1", lambda _: sink).run(Mock(side_effect=pages))
+    assert sink.add_chunks.call_count == 1
 
 
 def test_failed_slice_is_downloaded_when_a_running_query_lists_it_again() -> None:

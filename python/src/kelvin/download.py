@@ -84,9 +84,15 @@ class SliceDownloader(Generic[Sink]):
                 return Download(sink, status, success_time)
             if self._retry is None or status.get("is_recomputing") or len(transfers) != downloaded_count:
                 self._retry, downloaded_count = self._transport.create_retry(), len(transfers)
-            self._retry.wait_for_next_attempt(
-                error or KelvinError(f"expected {status['slice_count']} slices, got {len(transfers)}")
-            )
+            try:
+                self._retry.wait_for_next_attempt(
+                    error or KelvinError(f"expected {status['slice_count']} slices, got {len(transfers)}")
+                )
+            except KelvinError:
+                # The status precedes the failed attempt, which may have started a recomputation.
+                if not poll_slices({}).get("is_recomputing"):
+                    raise
+                self._retry = self._transport.create_retry()
             cursor = ""  # lists every slice again, with fresh URLs
 
     def _download_slice(self, urls: list[str], sink: Sink) -> None:

@@ -77,13 +77,20 @@ class ResultStore(Store):
     def _fetch_chunk(self, key: str) -> bytes | None:
         """Return None for an empty chunk. Wait beyond the retry timeout while lost slices are recomputed."""
         path = f"{self._query_path}/result.zarr/{key}"
+        retry, is_last_attempt = self._transport.create_retry(), False
         while True:
             try:
-                return self._transport.request_parsed(partial(_parse_chunk, key), "GET", path)
+                return self._transport.request_parsed(partial(_parse_chunk, key), "GET", path, retry=retry)
             except KelvinError as error:
-                is_transient = error.code in TRANSIENT_CODES
-                if not (is_transient and self._transport.request_json("GET", self._query_path).get("is_recomputing")):
+                if error.code not in TRANSIENT_CODES:
                     raise
+                if self._transport.request_json("GET", self._query_path).get("is_recomputing"):
+                    retry, is_last_attempt = self._transport.create_retry(), False
+                elif is_last_attempt:
+                    raise
+                else:
+                    # A recomputation may have ended since the failure. The expired retry allows one attempt.
+                    is_last_attempt = True
 
 
 def _parse_chunk(key: str, response: Response) -> bytes | None:

@@ -10,9 +10,11 @@ import io.kelvin.protocol.QuerySpecs;
 import io.kelvin.protocol.proto.ListTilesRequest;
 import io.kelvin.protocol.proto.QuerySpec;
 import io.kelvin.protocol.proto.TilePage;
+import java.security.MessageDigest;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -27,11 +29,16 @@ final class TileSelector {
   static final int MAX_DETAILED_PAGE_COUNT = 8;
 
   private static final int MAX_CACHED_SELECTION_COUNT = 64;
-  private static final long MAX_CACHED_HANDLE_COUNT = 32 << 20;
+  private static final long MAX_CACHED_BYTES =
+      Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 16);
 
-  private record SelectionKey(ByteString queryJson, long snapshotVersion, long compactionCount) {}
+  private record SelectionKey(ByteString queryDigest, long snapshotVersion, long compactionCount) {}
 
-  private record Selection(Grid grid, int[] handles, int pageCount) {}
+  private record Selection(Grid grid, int[] handles, int pageCount) {
+    long estimateBytes() {
+      return (long) handles.length * Integer.BYTES + (long) grid.getStepCount() * Long.BYTES;
+    }
+  }
 
   private final TileTable tiles;
   private final VersionHistory history;
@@ -39,7 +46,7 @@ final class TileSelector {
   /** Selections of several pages, in order of access. */
   private final SequencedMap<SelectionKey, Selection> cache = new LinkedHashMap<>(32, 0.75f, true);
 
-  private long cachedHandleCount;
+  private long cachedBytes;
 
   TileSelector(TileTable tiles, VersionHistory history) {
     this.tiles = tiles;
@@ -81,15 +88,17 @@ final class TileSelector {
       throw Rejections.create(
           ErrorCode.INVALID_QUERY, "snapshot_version %d is no longer retained", version);
     }
+    MessageDigest digest = Hashes.createSha256();
+    spec.getQueryJsonBytes().asReadOnlyByteBufferList().forEach(digest::update);
     SelectionKey key =
-        new SelectionKey(spec.getQueryJsonBytes(), version, tiles.getCompactionCount());
+        new SelectionKey(ByteString.copyFrom(digest.digest()), version, tiles.getCompactionCount());
     Selection selection = cache.get(key);
     if (selection == null) {
       // This runs on the event loop, so it parses neither the expressions nor the mask.
       String json = QuerySpecs.decodeQueryJson(spec);
       selection =
           selectTiles(
-              Json.getString(Json.parseObject(json), "dataset"),
+              Json.getString(Json.parseMembers(json, Set.of("dataset")), "dataset"),
               QueryParser.parseGrid(json),
               version,
               pageTileCount);
@@ -101,11 +110,10 @@ final class TileSelector {
   }
 
   private void cacheSelection(SelectionKey key, Selection selection) {
-    cachedHandleCount += selection.handles().length;
+    cachedBytes += selection.estimateBytes();
     while (!cache.isEmpty()
-        && (cache.size() >= MAX_CACHED_SELECTION_COUNT
-            || cachedHandleCount > MAX_CACHED_HANDLE_COUNT)) {
-      cachedHandleCount -= cache.pollFirstEntry().getValue().handles().length;
+        && (cache.size() >= MAX_CACHED_SELECTION_COUNT || cachedBytes > MAX_CACHED_BYTES)) {
+      cachedBytes -= cache.pollFirstEntry().getValue().estimateBytes();
     }
     cache.put(key, selection);
   }

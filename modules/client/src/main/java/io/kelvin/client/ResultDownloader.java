@@ -123,15 +123,26 @@ public final class ResultDownloader {
       }
       if (failure != null) {
         // The deadline counts from the last progress, so that a long download survives many faults.
-        if (plan.downloadedBytes.get() != bytesAtLastFailure
-            || Boolean.TRUE.equals(status.get("is_recomputing"))) {
+        if (plan.downloadedBytes.get() != bytesAtLastFailure || isRecomputing(status)) {
           bytesAtLastFailure = plan.downloadedBytes.get();
           retry = query.getCoordinators().createRetry();
         }
-        retry.awaitNextAttempt(failure);
+        try {
+          retry.awaitNextAttempt(failure);
+        } catch (KelvinException timeout) {
+          // The status precedes the failed attempt, which may have started a recomputation.
+          if (timeout.getCode() == ErrorCode.CANCELLED || !isRecomputing(query.pollSlices(null))) {
+            throw timeout;
+          }
+          retry = query.getCoordinators().createRetry();
+        }
         cursor = null; // lists every slice again, with fresh URLs
       }
     }
+  }
+
+  private static boolean isRecomputing(Map<String, Object> status) {
+    return Boolean.TRUE.equals(status.get("is_recomputing"));
   }
 
   private PlanDownload selectPlan(@Nullable PlanDownload plan, String planHash) {

@@ -1,5 +1,6 @@
 package io.kelvin.client;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -16,6 +17,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -74,6 +76,31 @@ class ResultDownloaderTest {
   }
 
   @Test
+  void waitsForARecomputationThatItsLastAttemptStarted() throws IOException {
+    Reply lostPage = createPage("succeeded", "a", 1, createSlice(0));
+    server.addReplies(
+        SLICES,
+        lostPage,
+        lostPage,
+        Reply.ofJson("state", "succeeded", "is_recomputing", true),
+        createPage("succeeded", "a", 1, createSlice(0, "/zero")));
+    server.addReplies(METADATA, createPack("zarr.json", "a"));
+    server.addReplies("/zero", createPack("x/c/0/0", "zero"));
+    AtomicBoolean hasStalled = new AtomicBoolean();
+    Map<String, String> files =
+        downloadFiles(
+            (_, _, _) -> {
+              long pollCount =
+                  server.requests.stream().filter(r -> r.uri().getPath().equals(SLICES)).count();
+              if (pollCount == 2 && !hasStalled.getAndSet(true)) {
+                // The second attempt outlasts the retry timeout of 500 ms.
+                assertDoesNotThrow(() -> Thread.sleep(510));
+              }
+            });
+    assertEquals(Map.of("zarr.json", "a", "x/c/0/0", "zero"), files);
+  }
+
+  @Test
   void neverReturnsResultThatLacksSlice() {
     server.addReplies(SLICES, createPage("succeeded", "a", 2, createSlice(0, "/zero")));
     server.addReplies(METADATA, createPack("zarr.json", "a"));
@@ -94,10 +121,15 @@ class ResultDownloaderTest {
   }
 
   private Map<String, String> downloadFiles() throws IOException {
+    return downloadFiles((_, _, _) -> {});
+  }
+
+  private Map<String, String> downloadFiles(ResultDownloader.ProgressListener listener)
+      throws IOException {
     var client =
         new KelvinClient(new ConnectionOptions(List.of(server.getUrl()), "t", null, false, 500));
     Path root =
-        new ResultDownloader(client.getQuery("q"), directory, 2, (status, done, total) -> {})
+        new ResultDownloader(client.getQuery("q"), directory, 2, listener)
             .download()
             .zarrDirectory();
     Map<String, String> contents = new HashMap<>();

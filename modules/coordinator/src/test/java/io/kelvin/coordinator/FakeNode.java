@@ -80,6 +80,10 @@ final class FakeNode {
 
   long evictableDiskBytes;
   long heartbeatDelayMillis;
+
+  /** The drivers of this node report that it cannot hold their plans. */
+  boolean needsLargerNode;
+
   boolean areDriversStalled;
   boolean hasDiskFault;
   boolean isDiskSlow;
@@ -243,6 +247,7 @@ final class FakeNode {
           ReportProgressRequest.newBuilder()
               .setQueryId(queryId)
               .setEpoch(driver.getEpoch())
+              .setNeedsLargerNode(needsLargerNode)
               .build());
     }
     cluster.loop.schedule(400, () -> sendReports(driver));

@@ -472,6 +472,19 @@ class HttpApiTest {
   }
 
   @Test
+  void statusContainsTheQueryTextWithoutParsingIt() {
+    String text = TestCluster.QUERY_JSON.replace("\"width\": 16", "\"width\": 1.6e1");
+    // Each of the three stages of parsing removes one byte order mark.
+    for (int markCount = 0; markCount <= 3; markCount++) {
+      Object queryId =
+          getJson(202, "POST", "/v1/queries", "\uFEFF".repeat(markCount) + text).get("query_id");
+      byte[] body = send("GET", "/v1/queries/" + queryId, "").getBodyBytes();
+      assertEquals(Json.parse(text), Json.parseObject(body).get("query"));
+      assertTrue(Json.decodeText(body).contains(text));
+    }
+  }
+
+  @Test
   void readsOfALostSliceAreNotResentToItsSilentHolder() {
     cluster.ingestTiles(3);
     TestQuery query = TestQuery.submit(cluster, "ada");

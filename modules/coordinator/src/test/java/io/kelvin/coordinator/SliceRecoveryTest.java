@@ -1,6 +1,7 @@
 package io.kelvin.coordinator;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.kelvin.protocol.BlobMessages;
@@ -77,6 +78,36 @@ class SliceRecoveryTest {
   }
 
   @Test
+  void readersWaitForASliceHoweverOftenItsIntactPackIsDamaged() {
+    for (int attemptId = 2; attemptId < 10; attemptId++) {
+      finishRecomputation(attemptId);
+      owner.results.clear();
+      pollLeader(firstPoll);
+      assertTrue(query.getStatus().isRecomputing(), "loss " + attemptId);
+    }
+  }
+
+  @Test
+  void readersStopWaitingIfOnlyTheHolderCanReadTheNewPacks() {
+    for (int attemptId = 2; attemptId < 5; attemptId++) {
+      finishRecomputation(attemptId);
+      pollLeader(firstPoll);
+    }
+    assertFalse(query.getStatus().isRecomputing());
+  }
+
+  @Test
+  void readersStopWaitingIfNoNewPackIsEverIntact() {
+    for (int attemptId = 2; attemptId < 5; attemptId++) {
+      SliceResult pack = query.writeSlice(0, owner).toBuilder().setAttemptId(attemptId).build();
+      owner.results.clear();
+      cluster.await(query.finish(query.getRecord().getEpoch(), pack));
+      pollLeader(firstPoll);
+    }
+    assertFalse(query.getStatus().isRecomputing());
+  }
+
+  @Test
   void readerOfAnEarlierPlanLosesNoSliceOfTheNewOne() {
     query.shape = query.shape.toBuilder().setPlanHash(7).build();
     SliceResult replanned = query.writeSlice(0, owner);
@@ -92,6 +123,12 @@ class SliceRecoveryTest {
         pollLeader(repeatedPoll).getReplacement().getPacksList().stream()
             .map(PackReplacement.Pack::getBlob)
             .toList());
+  }
+
+  private void finishRecomputation(int attemptId) {
+    SliceResult pack = query.writeSlice(0, owner).toBuilder().setAttemptId(attemptId).build();
+    cluster.await(query.finish(query.getRecord().getEpoch(), pack));
+    cluster.loop.runFor(50);
   }
 
   private RecoverSliceResponse pollLeader(RecoverSliceRequest request) {

@@ -9,6 +9,7 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,12 @@ public final class Json {
 
   public static Map<String, Object> parseObject(byte[] bytes) {
     return parseObject(decodeText(bytes));
+  }
+
+  /** Parses the members {@code keys} of a valid JSON object, and skips the others unchecked. */
+  public static Map<String, Object> parseMembers(String text, Set<String> keys) {
+    return asObject(
+        new JsonReader(stripByteOrderMark(text), keys).readDocument(), "the JSON document");
   }
 
   /** Decodes UTF-8, or UTF-16 with a byte order mark, and removes the mark. */

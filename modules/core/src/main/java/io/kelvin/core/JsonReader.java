@@ -6,6 +6,7 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,9 +27,16 @@ final class JsonReader {
   private static final int END = -1;
 
   private final char[] text;
+  private final @Nullable Set<String> topLevelKeys;
   private int position;
 
   JsonReader(String text) {
+    this(text, null);
+  }
+
+  /** Reads only the members {@code topLevelKeys} of the outermost object, or all if it is null. */
+  JsonReader(String text, @Nullable Set<String> topLevelKeys) {
+    this.topLevelKeys = topLevelKeys;
     this.text = text.toCharArray();
   }
 
@@ -62,7 +70,7 @@ final class JsonReader {
   private Map<String, @Nullable Object> readObject(int depth) {
     Map<String, @Nullable Object> object = new LinkedHashMap<>();
     position++;
-    while (hasNextElement(object.isEmpty(), '}')) {
+    for (boolean isFirst = true; hasNextElement(isFirst, '}'); isFirst = false) {
       if (skipWhitespace() != '"') {
         throw createTokenError("a key in double quotes");
       }
@@ -76,9 +84,31 @@ final class JsonReader {
       if (!skipCharacter(':')) {
         throw createTokenError("':'");
       }
-      object.put(key, readValue(depth));
+      if (depth == 1 && topLevelKeys != null && !topLevelKeys.contains(key)) {
+        skipValue();
+      } else {
+        object.put(key, readValue(depth));
+      }
     }
     return object;
+  }
+
+  /** Advances to the comma or closing brace that follows the value of a member. */
+  private void skipValue() {
+    int depth = 0;
+    while (position < text.length) {
+      char next = text[position];
+      if (depth == 0 && (next == ',' || next == '}')) {
+        return;
+      }
+      if (next == '"') {
+        String _ = readString();
+      } else {
+        depth += next == '{' || next == '[' ? 1 : 0;
+        depth -= next == '}' || next == ']' ? 1 : 0;
+        position++;
+      }
+    }
   }
 
   private List<@Nullable Object> readList(int depth) {

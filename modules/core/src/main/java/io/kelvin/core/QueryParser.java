@@ -65,7 +65,7 @@ public final class QueryParser {
 
   /** Returns the grid of a valid query of any {@link LanguageVersion}. */
   public static Grid parseGrid(String json) {
-    return GridParser.parse(Json.parseObject(json));
+    return GridParser.parse(Json.parseMembers(json, Set.of("bbox", "time", "grid")));
   }
 
   private static Query readQuery(String json, LanguageVersion languageVersion, boolean isAccepted) {

@@ -6,12 +6,22 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class JsonTest {
+  @Test
+  void parseMembersSkipsOnlyTheOtherTopLevelMembers() {
+    String text =
+        """
+        {"a": {"b": ["}]\\",", {}]}, "b": {"a": 1}, "c": 2 , "d": [3], "e": "\\\\"}""";
+    assertEquals(
+        Map.of("b", Map.of("a", 1L), "d", List.of(3L)), Json.parseMembers(text, Set.of("b", "d")));
+  }
+
   @Test
   void roundTripsEveryTypeInOrder() {
     String text = "{\"z\":[1,-2.5,1.0E300,18446744073709551616],\"a\":{\"é\\n\":null},\"b\":true}";

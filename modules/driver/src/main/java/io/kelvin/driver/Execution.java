@@ -26,6 +26,9 @@ final class Execution implements Roster.Listener {
     /** The slice is finished, or its copies have changed. */
     void onSliceFinished(SliceResult result);
 
+    /** The node has opened a session, possibly without a grant of the leader. */
+    void onReplacementJoined(String nodeId);
+
     void onQueryFinished();
   }
 
@@ -124,6 +127,9 @@ final class Execution implements Roster.Listener {
   public void onJoined(Participant participant, OpenQueryResponse response) {
     stats.endQueueing();
     ledger.adoptPartials(participant, response);
+    if (roster.hasSettled()) {
+      listener.onReplacementJoined(participant.node.getNodeId());
+    }
   }
 
   @Override

@@ -3,13 +3,13 @@ package io.kelvin.driver;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
+import io.kelvin.planner.ClusterProfile;
 import io.kelvin.planner.Planner;
 import io.kelvin.planner.Task;
 import io.kelvin.protocol.LeaderMethods;
 import io.kelvin.protocol.proto.DescribeSlicesResponse;
 import io.kelvin.protocol.proto.FinishQueryRequest;
 import io.kelvin.protocol.proto.ListFinishedSlicesRequest;
-import io.kelvin.protocol.proto.NodeRole;
 import io.kelvin.protocol.proto.ReportProgressRequest;
 import io.kelvin.protocol.proto.SliceResult;
 import io.kelvin.protocol.proto.StartDriverRequest;
@@ -17,7 +17,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -46,6 +48,7 @@ final class QueryDriver implements Execution.Listener {
   private final QueryScope running;
   private final QueryStats stats;
   private final Map<Integer, SliceResult> unreportedSlices = new TreeMap<>();
+  private final Set<String> joinedNodeIds = new TreeSet<>();
   private final QueryPlanning planning;
   private long lastLeaderMillis;
 
@@ -53,6 +56,7 @@ final class QueryDriver implements Execution.Listener {
   private @Nullable Execution execution;
   private String statsJson = "{}";
   private boolean needsFullReport = true;
+  private boolean needsLargerNode;
   private boolean isReportDue;
   private boolean isReporting;
   private boolean isFinishing;
@@ -114,6 +118,14 @@ final class QueryDriver implements Execution.Listener {
   }
 
   @Override
+  public void onReplacementJoined(String nodeId) {
+    // If the query makes the node exit, no heartbeat may tell the leader that it was there.
+    joinedNodeIds.add(nodeId);
+    isReportDue = true;
+    reporting.execute(this::sendReport);
+  }
+
+  @Override
   public void onQueryFinished() {
     finishQuery(null);
   }
@@ -148,13 +160,14 @@ final class QueryDriver implements Execution.Listener {
             stop();
             return;
           }
-          boolean needsLargerNode =
-              failure.getCode() == ErrorCode.REFUSED && request.hasShape() && hasLargerNode();
-          if (!isTransient(failure) && !needsLargerNode) {
+          if (failure.getCode() == ErrorCode.REFUSED && request.hasShape() && hasLargerNode()) {
+            requestLargerNode(failure);
+            return;
+          }
+          if (!isTransient(failure)) {
             throw failure;
           }
-          if (needsLargerNode
-              || failure.getCode() == ErrorCode.TIMEOUT
+          if (failure.getCode() == ErrorCode.TIMEOUT
               || running.getMillis() - startMillis > PLANNING_TIMEOUT_MILLIS) {
             // The fault may be this node's, so the leader is to try another.
             running.logInfo("giving up planning: " + failure.getMessage());
@@ -165,10 +178,22 @@ final class QueryDriver implements Execution.Listener {
         });
   }
 
+  /** Does nothing further but report, until the leader replaces this driver or ends the query. */
+  private void requestLargerNode(KelvinException refusal) {
+    running.logInfo("waiting for a larger node: " + refusal.getMessage());
+    running.close();
+    planning.close();
+    planner = null;
+    execution = null;
+    needsLargerNode = true;
+    isReportDue = true;
+    sendReport();
+  }
+
+  /** A node that is not available counts too, because it may be restarting. */
   private boolean hasLargerNode() {
-    long ownBytes = context.node().getMemoryBudgetBytes();
-    return members.getAvailable(NodeRole.NODE_ROLE_COMPUTE).stream()
-        .anyMatch(member -> member.getInfo().getMemoryBudgetBytes() > ownBytes);
+    return ClusterProfile.findLargestBudgetBytes(members.getAll())
+        > context.node().getMemoryBudgetBytes();
   }
 
   private void acceptPlan(Planner planned) {
@@ -265,7 +290,10 @@ final class QueryDriver implements Execution.Listener {
             .setEpoch(request.getEpoch())
             .setMissesResponses(reporting.getMillis() - lastLeaderMillis > MAX_UNANSWERED_MILLIS)
             .setPlanQueuePosition(planning.getQueuePosition())
+            .setNeedsLargerNode(needsLargerNode)
+            .addAllJoinedNodeIds(joinedNodeIds)
             .setStatsJson(statsJson);
+    joinedNodeIds.clear();
     statsJson = "";
     if (planner == null || execution == null) {
       return report.build();

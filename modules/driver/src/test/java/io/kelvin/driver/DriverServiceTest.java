@@ -65,13 +65,28 @@ class DriverServiceTest {
 
     StubCluster mixed = new StubCluster(2, 1, 8 << 20);
     StubCluster single = new StubCluster(1, 1, 8 << 20);
-    for (StubCluster cluster : List.of(mixed, single)) {
+    StubCluster restarting = new StubCluster(2, 1, 8 << 20);
+    restarting.deadNodeIds.add("node-1");
+    for (StubCluster cluster : List.of(mixed, single, restarting)) {
       var _ = cluster.callDriverNode(DriverMethods.START_DRIVER, request);
       cluster.loop.runFor(5_000);
       assertEquals(192 << 20, cluster.accumulators.getFreeBytes());
     }
     assertFalse(mixed.endsByQuery.containsKey(1L));
+    assertFalse(restarting.endsByQuery.containsKey(1L));
+    assertTrue(restarting.progressReports.getLast().getNeedsLargerNode());
     assertEquals("refused", single.endsByQuery.get(1L).getErrorCode());
+  }
+
+  @Test
+  void replacementExecutorIsReportedToTheLeader() {
+    StubCluster cluster = new StubCluster(2, 2000);
+    cluster.busyNodeIds.add("node-1");
+    cluster.startDriver(createSpec(1, "ada", 1, ", \"strategy\": \"replicated\""));
+    cluster.loop.runFor(50);
+    cluster.busyNodeIds.clear();
+    cluster.loop.runUntil(
+        () -> cluster.progressReports.getLast().getJoinedNodeIdsList().contains("node-1"), 5_000);
   }
 
   @Test

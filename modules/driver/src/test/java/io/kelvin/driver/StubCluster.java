@@ -24,6 +24,7 @@ import io.kelvin.protocol.proto.NodeInfo;
 import io.kelvin.protocol.proto.NodeRole;
 import io.kelvin.protocol.proto.OpenQueryResponse;
 import io.kelvin.protocol.proto.QuerySpec;
+import io.kelvin.protocol.proto.ReportProgressRequest;
 import io.kelvin.protocol.proto.ReportProgressResponse;
 import io.kelvin.protocol.proto.ReserveMemoryRequest;
 import io.kelvin.protocol.proto.ReserveMemoryResponse;
@@ -132,6 +133,8 @@ final class StubCluster implements Leader {
   /** The nodes without free memory, which the leader does not grant and which refuse sessions. */
   final Set<String> busyNodeIds = new HashSet<>();
 
+  final Set<String> deadNodeIds = new HashSet<>();
+  final List<ReportProgressRequest> progressReports = new ArrayList<>();
   final Set<String> firstPackTargets = new HashSet<>();
 
   int syncCount;
@@ -244,7 +247,12 @@ final class StubCluster implements Leader {
   private MessageLite createResponse(Method<?, ?> method, MessageLite request) {
     if (method.equals(LeaderMethods.GET_MEMBERS)) {
       GetMembersResponse.Builder response = GetMembersResponse.newBuilder().setVersion(1);
-      nodes.forEach(node -> response.addMembers(Member.newBuilder().setInfo(node).setIsLive(true)));
+      nodes.forEach(
+          node ->
+              response.addMembers(
+                  Member.newBuilder()
+                      .setInfo(node)
+                      .setIsLive(!deadNodeIds.contains(node.getNodeId()))));
       return response.build();
     } else if (method.equals(LeaderMethods.LIST_TILES)) {
       return page;
@@ -258,6 +266,8 @@ final class StubCluster implements Leader {
     } else if (request instanceof FinishQueryRequest finish) {
       endsByQuery.put(finish.getQueryId(), finish);
       return Empty.getDefaultInstance();
+    } else if (request instanceof ReportProgressRequest report) {
+      progressReports.add(report);
     }
     return ReportProgressResponse.getDefaultInstance();
   }

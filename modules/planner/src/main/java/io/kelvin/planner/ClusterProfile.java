@@ -26,7 +26,7 @@ public final class ClusterProfile {
   /** That of the smallest compute node. */
   final MemoryBudget budget;
 
-  /** That of the largest compute node. */
+  /** That of the largest compute node, available or not: a driver's own may be draining. */
   final MemoryBudget largestBudget;
 
   /** The mean number of running queries per compute node. */
@@ -48,15 +48,13 @@ public final class ClusterProfile {
     storageNodeCount = Math.max(1, filterAvailable(members, NodeRole.NODE_ROLE_STORAGE).size());
     long coreCount = 0;
     long budgetBytes = Long.MAX_VALUE;
-    long largestBudgetBytes = 0;
     for (Member member : compute) {
       coreCount += member.getInfo().getCoreCount();
       budgetBytes = Math.min(budgetBytes, member.getInfo().getMemoryBudgetBytes());
-      largestBudgetBytes = Math.max(largestBudgetBytes, member.getInfo().getMemoryBudgetBytes());
     }
     coresPerNode = Math.max(1, (double) coreCount / computeNodeCount);
     budget = new MemoryBudget(budgetBytes);
-    largestBudget = new MemoryBudget(largestBudgetBytes);
+    largestBudget = new MemoryBudget(findLargestBudgetBytes(members));
     load = state.getQueriesPerNode();
     isMeasured = getMedian(compute, NodeSpeed::getNanosPerCostUnit, 0) > 0;
     initialRates = computeInitialRates(compute);
@@ -69,6 +67,15 @@ public final class ClusterProfile {
   /** Returns whether the member has the role and accepts new work. */
   public static boolean isAvailable(Member member, NodeRole role) {
     return member.getInfo().getRole() == role && member.getIsLive() && !member.getIsDraining();
+  }
+
+  /** Returns the memory budget of the largest compute node, available or not, or 0. */
+  public static long findLargestBudgetBytes(List<Member> members) {
+    return members.stream()
+        .filter(member -> member.getInfo().getRole() == NodeRole.NODE_ROLE_COMPUTE)
+        .mapToLong(member -> member.getInfo().getMemoryBudgetBytes())
+        .max()
+        .orElse(0);
   }
 
   double getCoreCount() {

@@ -84,9 +84,16 @@ public final class LeaderMethods {
               ListFinishedSlicesRequest.parser(),
               ListFinishedSlicesResponse.parser());
 
-  /** Has the node id and the process id of a compute node that is about to exit. */
+  /**
+   * Has the node id and the process id of a compute node that is about to exit. The incarnation is
+   * any random number, which tells apart processes of equal id.
+   */
   public static final Method<NodeInfo, Empty> REPORT_OUT_OF_MEMORY =
       new Method<>(251, "report_out_of_memory", NodeInfo.parser(), Empty.parser());
+
+  /** Like {@link #REPORT_OUT_OF_MEMORY}, for another uncaught error in the code of queries. */
+  public static final Method<NodeInfo, Empty> REPORT_UNCAUGHT_ERROR =
+      new Method<>(273, "report_uncaught_error", NodeInfo.parser(), Empty.parser());
 
   /** Unlike the others, this is served by followers too. */
   public static final Method<Empty, GetCoordinatorsResponse> GET_COORDINATORS =

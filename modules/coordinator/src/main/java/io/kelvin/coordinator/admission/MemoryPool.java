@@ -120,13 +120,13 @@ final class MemoryPool {
   }
 
   /**
-   * Returns whether idle nodes have room for the request's minimum or for one slice. A plan's
-   * minimum can exceed a smaller node that joined after the planning.
+   * Returns whether idle nodes have room for the request's minimum, or any has for one slice. A
+   * plan's minimum can exceed a smaller node that joined after the planning.
    */
   boolean canEverFit(ReserveMemoryRequest request) {
     long floorBytes = request.getFloorBytesPerNode();
-    long maxBytes = getMaxBytes(request);
-    return getMinBytes(request) <= maxBytes || (floorBytes > 0 && floorBytes <= maxBytes);
+    return getMinBytes(request) <= getMaxBytes(request)
+        || (floorBytes > 0 && floorBytes <= idleCapacities.getMax());
   }
 
   /**

@@ -1,13 +1,14 @@
 package io.kelvin.coordinator.http;
 
+import com.google.protobuf.ByteString;
 import io.kelvin.coordinator.admission.Admission;
 import io.kelvin.coordinator.query.QueryStatus;
 import io.kelvin.core.Json;
 import io.kelvin.protocol.QueryIds;
-import io.kelvin.protocol.QuerySpecs;
 import io.kelvin.protocol.proto.QueryRecord;
 import java.time.Instant;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * The JSON form of a query's status. Every key is always present, and null if it does not apply.
  */
 final class QueryJson {
+  private static final ByteString BYTE_ORDER_MARK = ByteString.copyFromUtf8("\uFEFF");
+
   private QueryJson() {}
 
   static Map<String, Object> describeStatus(QueryStatus status) {
@@ -44,13 +47,25 @@ final class QueryJson {
     return json;
   }
 
-  /** Adds the query and its plan to {@link #describeStatus}. */
-  static Map<String, Object> describeInFull(QueryStatus status) {
+  /**
+   * Returns {@link #describeStatus} with the plan and the query, as UTF-8. The query's text is
+   * valid JSON and is copied, because parsing a large mask would stall the event loop.
+   */
+  static byte[] encodeFullStatus(QueryStatus status) {
     Map<String, Object> json = describeStatus(status);
-    String queryJson = QuerySpecs.decodeQueryJson(status.record().getSpec());
-    json.put("query", queryJson.isEmpty() ? null : Json.parse(queryJson));
     json.put("plan", status.planJson().isEmpty() ? null : Json.parse(status.planJson()));
-    return json;
+    byte[] object = Json.writeBytes(json);
+    ByteString text = status.record().getSpec().getQueryJsonBytes();
+    if (text.startsWith(BYTE_ORDER_MARK)) {
+      text = text.substring(BYTE_ORDER_MARK.size());
+    }
+    return ByteString.copyFrom(
+            List.of(
+                ByteString.copyFrom(object, 0, object.length - "}".length()),
+                ByteString.copyFromUtf8(",\"query\":"),
+                text.isEmpty() ? ByteString.copyFromUtf8("null") : text,
+                ByteString.copyFromUtf8("}")))
+        .toByteArray();
   }
 
   private static @Nullable String getReason(QueryStatus status) {

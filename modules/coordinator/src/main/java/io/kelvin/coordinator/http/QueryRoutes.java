@@ -135,7 +135,9 @@ final class QueryRoutes {
         .queries()
         .getTable()
         .awaitEnd(getQueryId(call), call.getWaitMillis())
-        .thenApply(status -> HttpResponse.json(200, QueryJson.describeInFull(status)));
+        .thenApply(
+            status ->
+                HttpResponse.bytes(200, "application/json", QueryJson.encodeFullStatus(status)));
   }
 
   private static CompletableFuture<HttpResponse> cancelQuery(ApiCall call) {

@@ -39,6 +39,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -314,11 +315,20 @@ final class ResultRoutes {
     }
     schemas.putLast(key, schema);
     while (schemas.size() > MAX_CACHED_SCHEMA_COUNT
-        || schemas.keySet().stream().mapToLong(SchemaKey::textLength).sum()
+        || schemas.entrySet().stream().mapToLong(ResultRoutes::getChargedLength).sum()
             > MAX_CACHED_TEXT_LENGTH) {
       schemas.pollFirstEntry();
     }
     return schema;
+  }
+
+  /** Returns the text's length, plus 2 for each time step, whose edge takes 8 bytes. */
+  private static long getChargedLength(
+      Map.Entry<SchemaKey, CompletableFuture<ResultSchema>> entry) {
+    CompletableFuture<ResultSchema> schema = entry.getValue();
+    int stepCount =
+        schema.state() == Future.State.SUCCESS ? schema.resultNow().getGrid().getStepCount() : 0;
+    return entry.getKey().textLength() + 2L * stepCount;
   }
 
   private static ResultSchema createSchema(QuerySpec spec, PlanShape shape) {

@@ -7,6 +7,7 @@ import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Grid;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
+import io.kelvin.core.QueryParser;
 import io.kelvin.protocol.BlockLayouts;
 import io.kelvin.protocol.DriverMethods;
 import io.kelvin.protocol.QuerySpecs;
@@ -83,7 +84,7 @@ final class SliceMapRoute {
 
   private static Map<String, Object> describeMap(
       ApiCall call, QueryRecord record, DescribeSlicesResponse response) {
-    Grid grid = QuerySpecs.parseQuery(record.getSpec()).grid();
+    Grid grid = QueryParser.parseGrid(QuerySpecs.decodeQueryJson(record.getSpec()));
     int step = call.getStep(grid);
     Map<String, Object> json =
         Json.createObject(

@@ -77,6 +77,9 @@ public final class Coordinator implements ReplicatedLog.Listener {
     register(
         LeaderMethods.REPORT_OUT_OF_MEMORY,
         (leader, request) -> leader.queries().recordOutOfMemory(request));
+    register(
+        LeaderMethods.REPORT_UNCAUGHT_ERROR,
+        (leader, request) -> leader.queries().recordUncaughtError(request));
     register(LeaderMethods.FINISH_QUERY, LeaderServices::finishQuery);
     register(
         LeaderMethods.RECOVER_SLICE,

@@ -49,6 +49,12 @@ final class ActiveQuery {
   /** On the failure detector's clock: when the lack of any compute node began, or -1. */
   long withoutDriverSinceMillis = -1;
 
+  /** The largest memory budget of a node whose driver could not hold the plan, or -1. */
+  long insufficientBudgetBytes = -1;
+
+  /** On the failure detector's clock: since when only unavailable nodes hold a slice, or -1. */
+  long withoutExecutorSinceMillis = -1;
+
   /** The processes whose drivers failed since the query's greatest progress, in order. */
   final List<FailedDriver> failedDrivers = new ArrayList<>();
 
@@ -60,7 +66,7 @@ final class ActiveQuery {
 
   final Map<String, MemoryFailures.Presence> presenceByNode = new HashMap<>();
 
-  /** The nodes that ran out of memory while the query was on them. */
+  /** The nodes that ran out of memory, or had an uncaught error, while the query was on them. */
   final List<String> exhaustedNodeIds = new ArrayList<>();
 
   /** The commit of the present driver's result, while it is in flight. */

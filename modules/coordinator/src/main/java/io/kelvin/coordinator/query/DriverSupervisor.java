@@ -9,6 +9,7 @@ import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.DriverMethods;
+import io.kelvin.protocol.MemoryBudget;
 import io.kelvin.protocol.proto.AssignDriver;
 import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.Command;
@@ -86,6 +87,10 @@ final class DriverSupervisor {
 
   /** Returns the best node for a driver, preferably not among {@code avoidedNodeIds}, or null. */
   @Nullable Node chooseNode(List<String> avoidedNodeIds) {
+    return chooseNode(avoidedNodeIds, -1);
+  }
+
+  private @Nullable Node chooseNode(List<String> avoidedNodeIds, long insufficientBudgetBytes) {
     Map<String, Integer> driverCounts = new HashMap<>();
     queries.forEach(query -> driverCounts.merge(query.driver.getNodeId(), 1, Integer::sum));
     long nowMillis = term.getMillis();
@@ -118,6 +123,7 @@ final class DriverSupervisor {
     Node chosen =
         nodes.stream()
             .filter(node -> !node.isStorage() && node.isLiveOrPresumed() && !node.isDraining())
+            .filter(node -> node.getInfo().getMemoryBudgetBytes() > insufficientBudgetBytes)
             .min(order)
             .orElse(null);
     if (chosen != null) {
@@ -180,6 +186,32 @@ final class DriverSupervisor {
     }
   }
 
+  /** From now on, only nodes that are larger than the present driver's get the query's driver. */
+  void requireLargerNode(ActiveQuery query) {
+    Node node = findDriverNode(query);
+    if (node != null) {
+      query.insufficientBudgetBytes = node.getInfo().getMemoryBudgetBytes();
+      query.waitReason = "waiting for a compute node that can hold its plan";
+    }
+  }
+
+  /** Returns whether a query whose reservation was refused is to wait for a larger node. */
+  boolean tryWaitForLargerExecutor(ActiveQuery query, long floorBytes) {
+    List<Node> fittingNodes =
+        membership.getNodes(
+            node ->
+                !node.isStorage()
+                    && new MemoryBudget(node.getInfo().getMemoryBudgetBytes()).getAccumulatorBytes()
+                        >= floorBytes);
+    if (fittingNodes.isEmpty() || fittingNodes.stream().anyMatch(Node::isSchedulable)) {
+      return false;
+    }
+    if (query.withoutExecutorSinceMillis < 0) {
+      query.withoutExecutorSinceMillis = membership.getDetector().getObservedMillis();
+    }
+    return true;
+  }
+
   void checkDrivers() {
     FailureDetector detector = membership.getDetector();
     for (ActiveQuery query : List.copyOf(queries)) {
@@ -192,7 +224,12 @@ final class DriverSupervisor {
       if (isAwaitingMemoryReport(query, silenceMillis)) {
         continue;
       }
-      if (findDriverNode(query) == null) {
+      if (query.withoutExecutorSinceMillis >= 0) {
+        query.withoutExecutorSinceMillis = waitForNode(query, query.withoutExecutorSinceMillis);
+      }
+      if (isDriverNodeTooSmall(query)) {
+        replaceDriver(query, "its node cannot hold the plan", false);
+      } else if (findDriverNode(query) == null) {
         Node node = membership.findNode(query.driver.getNodeId());
         replaceDriver(query, "its node died or restarted", node == null || !node.hasStopped());
       } else if (silenceMillis > timeoutMillis) {
@@ -209,6 +246,11 @@ final class DriverSupervisor {
         }
       }
     }
+  }
+
+  private boolean isDriverNodeTooSmall(ActiveQuery query) {
+    Node node = findDriverNode(query);
+    return node != null && node.getInfo().getMemoryBudgetBytes() <= query.insufficientBudgetBytes;
   }
 
   private boolean isNodeSilent(ActiveQuery query) {
@@ -252,7 +294,7 @@ final class DriverSupervisor {
       default -> {
         failureMillisByNode.put(query.driver.getNodeId(), term.getMillis());
         // Without a healthy node, the silence timeout paces the attempts.
-        Node next = chooseNode(List.of());
+        Node next = chooseNode(List.of(), query.insufficientBudgetBytes);
         if (next != null && !isSuspect(next)) {
           replaceDriver(
               query,
@@ -284,13 +326,15 @@ final class DriverSupervisor {
       return;
     }
     String oldNodeId = query.driver.getNodeId();
-    failureMillisByNode.put(oldNodeId, term.getMillis());
+    if (!isDriverNodeTooSmall(query)) {
+      failureMillisByNode.put(oldNodeId, term.getMillis());
+    }
     List<String> avoidedNodeIds =
         new ArrayList<>(query.failedDrivers.stream().map(FailedDriver::getNodeId).toList());
     avoidedNodeIds.add(oldNodeId);
-    Node node = chooseNode(avoidedNodeIds);
+    Node node = chooseNode(avoidedNodeIds, query.insufficientBudgetBytes);
     if (node == null) {
-      waitForNode(query);
+      query.withoutDriverSinceMillis = waitForNode(query, query.withoutDriverSinceMillis);
       return;
     }
     query.withoutDriverSinceMillis = -1;
@@ -327,13 +371,29 @@ final class DriverSupervisor {
     assignDriver(query, node.toCopy());
   }
 
-  private void waitForNode(ActiveQuery query) {
+  /** Fails the query at its timeout. Returns the next {@code sinceMillis}, which is -1 at first. */
+  private long waitForNode(ActiveQuery query, long sinceMillis) {
     long nowMillis = membership.getDetector().getObservedMillis();
-    if (query.withoutDriverSinceMillis < 0 || membership.hasWarmingComputeNode()) {
-      query.withoutDriverSinceMillis = nowMillis;
-    } else if (nowMillis - query.withoutDriverSinceMillis > NO_NODE_TIMEOUT_MILLIS) {
-      failureHandler.accept(query, createNoNodeError());
+    if (sinceMillis < 0 || membership.hasWarmingComputeNode()) {
+      return nowMillis;
     }
+    if (nowMillis - sinceMillis > NO_NODE_TIMEOUT_MILLIS) {
+      boolean needsLargerNode =
+          query.insufficientBudgetBytes >= 0 || query.withoutExecutorSinceMillis >= 0;
+      failureHandler.accept(
+          query, needsLargerNode ? createNoLargeNodeError(query) : createNoNodeError());
+    }
+    return sinceMillis;
+  }
+
+  /**
+   * After INSUFFICIENT_NODES, readers would restart a recomputation on the small nodes for ever.
+   */
+  private KelvinException createNoLargeNodeError(ActiveQuery query) {
+    return new KelvinException(
+        query.isRecomputation ? ErrorCode.REFUSED : ErrorCode.INSUFFICIENT_NODES,
+        "no available compute node can hold the query's plan and one slice; "
+            + membership.describeUnavailableNodes(false));
   }
 
   /** Commits the next epoch, and starts its driver. */
@@ -365,6 +425,7 @@ final class DriverSupervisor {
             : "";
     query.epoch = record.getEpoch();
     query.driver = record.getDriver();
+    query.withoutExecutorSinceMillis = -1;
     query.hasFullReport = false;
     query.lastReportMillis = membership.getDetector().getObservedMillis();
     query.driverStartMillis = query.lastReportMillis;

@@ -18,7 +18,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Fails a query under which compute nodes keep running out of memory, which happens only if an
- * estimate is wrong. Recovery would otherwise carry the cause to one node after another.
+ * estimate is wrong, or keep exiting after uncaught errors. Recovery would otherwise carry the
+ * cause to one node after another.
  */
 final class MemoryFailures {
   private static final Logger LOG = LoggerFactory.getLogger(MemoryFailures.class);
@@ -39,8 +40,10 @@ final class MemoryFailures {
   private final Membership membership;
   private final Collection<ActiveQuery> queries;
   private final BiConsumer<ActiveQuery, KelvinException> failureHandler;
-  private final Map<String, Long> failedProcessIdsByNode = new HashMap<>();
-  private final List<ActiveQuery> recentlyFailedQueries = new ArrayList<>();
+  private final Map<String, NodeInfo> lastReportsByNode = new HashMap<>();
+
+  /** The presence by node of each; the query itself would keep its text outside every budget. */
+  private final List<Map<String, Presence>> recentlyFailedQueries = new ArrayList<>();
 
   MemoryFailures(
       LeaderTerm term,
@@ -54,47 +57,56 @@ final class MemoryFailures {
   }
 
   /** Takes the report of a process that is about to exit. A repeated one changes nothing. */
-  void recordFailure(NodeInfo process) {
+  void recordFailure(NodeInfo process, boolean isOutOfMemory) {
     String nodeId = process.getNodeId();
     Node node = membership.findNode(nodeId);
-    Long processId = process.getProcessId();
-    if (node == null || processId.equals(failedProcessIdsByNode.put(nodeId, processId))) {
+    if (node == null || process.equals(lastReportsByNode.put(nodeId, process))) {
       return;
     }
-    LOG.warn("node {} ran out of memory", nodeId);
-    if (recentlyFailedQueries.stream().anyMatch(query -> wasOnNode(query, node))) {
+    LOG.warn("node {} {}", nodeId, isOutOfMemory ? "ran out of memory" : "had an uncaught error");
+    if (recentlyFailedQueries.stream()
+        .anyMatch(presenceByNode -> wasOnNode(presenceByNode, node))) {
       return;
     }
-    List<ActiveQuery> suspects = queries.stream().filter(query -> wasOnNode(query, node)).toList();
+    List<ActiveQuery> suspects =
+        queries.stream().filter(query -> wasOnNode(query.presenceByNode, node)).toList();
     suspects.forEach(query -> query.exhaustedNodeIds.add(nodeId));
     // Of equal suspects, those that the node had longer have shown that they fit.
     suspects.stream()
-        .filter(query -> query.exhaustedNodeIds.size() >= MAX_FAILURE_COUNT)
+        .filter(MemoryFailures::hasReachedLimit)
         .max(
             Comparator.comparingInt((ActiveQuery query) -> query.exhaustedNodeIds.size())
-                .thenComparingLong(query -> getPresence(query, node).firstMillis()))
-        .ifPresent(this::failQuery);
+                .thenComparingLong(query -> getPresence(query.presenceByNode, node).firstMillis()))
+        .ifPresent(query -> failQuery(query, isOutOfMemory));
   }
 
-  private void failQuery(ActiveQuery query) {
-    recentlyFailedQueries.add(query);
-    term.getLoop().schedule(ATTRIBUTION_MILLIS, () -> recentlyFailedQueries.remove(query));
+  static boolean hasReachedLimit(ActiveQuery query) {
+    return query.exhaustedNodeIds.size() >= MAX_FAILURE_COUNT;
+  }
+
+  private void failQuery(ActiveQuery query, boolean isOutOfMemory) {
+    recentlyFailedQueries.add(query.presenceByNode);
+    term.getLoop().schedule(ATTRIBUTION_MILLIS, recentlyFailedQueries::removeFirst);
     // The others keep their counts, in case this query was not the cause.
     failureHandler.accept(
         query,
-        new KelvinException(
-            ErrorCode.REFUSED,
-            "compute nodes %s ran out of memory while they ran this query; use a coarser grid, fewer aggregates or a larger compute memory budget"
-                .formatted(query.exhaustedNodeIds)));
+        isOutOfMemory
+            ? new KelvinException(
+                ErrorCode.REFUSED,
+                "compute nodes %s ran out of memory while they ran this query; use a coarser grid, fewer aggregates or a larger compute memory budget"
+                    .formatted(query.exhaustedNodeIds))
+            : new KelvinException(
+                ErrorCode.INTERNAL,
+                "compute nodes %s exited after uncaught errors while they ran this query; see their logs"
+                    .formatted(query.exhaustedNodeIds)));
   }
 
-  private static boolean wasOnNode(ActiveQuery query, Node node) {
-    return getPresence(query, node).lastMillis()
+  private static boolean wasOnNode(Map<String, Presence> presenceByNode, Node node) {
+    return getPresence(presenceByNode, node).lastMillis()
         >= node.getHeartbeatMillis() - PRESENCE_MARGIN_MILLIS;
   }
 
-  private static Presence getPresence(ActiveQuery query, Node node) {
-    return query.presenceByNode.getOrDefault(
-        node.getId(), new Presence(Long.MIN_VALUE, Long.MIN_VALUE));
+  private static Presence getPresence(Map<String, Presence> presenceByNode, Node node) {
+    return presenceByNode.getOrDefault(node.getId(), new Presence(Long.MIN_VALUE, Long.MIN_VALUE));
   }
 }

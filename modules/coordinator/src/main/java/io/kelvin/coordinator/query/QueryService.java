@@ -170,13 +170,7 @@ public final class QueryService {
       return rejectDriver(request.getQueryId(), request.getEpoch());
     }
     if (!sliceBudget.tryReserveSlices(query, request.getPlannedSliceCount())) {
-      // The driver repeats the call as soon as it has a response without nodes.
-      CompletableFuture<ReserveMemoryResponse> response = new CompletableFuture<>();
-      term.getLoop()
-          .schedule(
-              SliceBudget.RETRY_DELAY_MILLIS,
-              () -> response.complete(ReserveMemoryResponse.getDefaultInstance()));
-      return response;
+      return postponeReservation();
     }
     long ageMillis = term.getLoop().getEpochMillis() - query.acceptEpochMillis;
     return admission
@@ -187,8 +181,25 @@ public final class QueryService {
               grant
                   .getNodesList()
                   .forEach(node -> query.recordPresence(node.getNodeId(), term.getMillis()));
+              query.withoutExecutorSinceMillis = -1;
               return grant;
-            });
+            })
+        .exceptionallyCompose(
+            failure ->
+                KelvinException.from(failure).getCode() == ErrorCode.REFUSED
+                        && drivers.tryWaitForLargerExecutor(query, request.getFloorBytesPerNode())
+                    ? postponeReservation()
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  private CompletableFuture<ReserveMemoryResponse> postponeReservation() {
+    // The driver repeats the call as soon as it has a response without nodes.
+    CompletableFuture<ReserveMemoryResponse> response = new CompletableFuture<>();
+    term.getLoop()
+        .schedule(
+            SliceBudget.RETRY_DELAY_MILLIS,
+            () -> response.complete(ReserveMemoryResponse.getDefaultInstance()));
+    return response;
   }
 
   public CompletableFuture<ReportProgressResponse> reportProgress(ReportProgressRequest report) {
@@ -200,7 +211,12 @@ public final class QueryService {
       query.lastReportMillis = getObservedMillis();
     }
     query.recordPresence(query.driver.getNodeId(), term.getMillis());
+    report.getJoinedNodeIdsList().forEach(nodeId -> query.recordPresence(nodeId, term.getMillis()));
     query.applyReport(report);
+    recovery.verifyPacks(query.getId(), report.getShape(), report.getFinishedSlicesList());
+    if (report.getNeedsLargerNode()) {
+      drivers.requireLargerNode(query);
+    }
     return CompletableFuture.completedFuture(
         ReportProgressResponse.newBuilder()
             .setMustPlanNow(query.planQueuePosition > 0 && admission.hasReservation(query.getId()))
@@ -247,7 +263,12 @@ public final class QueryService {
   }
 
   public CompletableFuture<Empty> recordOutOfMemory(NodeInfo process) {
-    memoryFailures.recordFailure(process);
+    memoryFailures.recordFailure(process, /* isOutOfMemory= */ true);
+    return CompletableFuture.completedFuture(Empty.getDefaultInstance());
+  }
+
+  public CompletableFuture<Empty> recordUncaughtError(NodeInfo process) {
+    memoryFailures.recordFailure(process, /* isOutOfMemory= */ false);
     return CompletableFuture.completedFuture(Empty.getDefaultInstance());
   }
 

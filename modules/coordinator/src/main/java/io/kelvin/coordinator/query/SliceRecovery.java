@@ -16,12 +16,14 @@ import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.CommandResult;
 import io.kelvin.protocol.proto.FinishQueryRequest;
 import io.kelvin.protocol.proto.PackReplacement;
+import io.kelvin.protocol.proto.PlanShape;
 import io.kelvin.protocol.proto.QueryPhase;
 import io.kelvin.protocol.proto.QueryRecord;
 import io.kelvin.protocol.proto.RecoverSliceRequest;
 import io.kelvin.protocol.proto.RecoverSliceResponse;
 import io.kelvin.protocol.proto.SliceResult;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -70,10 +72,14 @@ public final class SliceRecovery {
   private record Failure(String message, boolean isFinal, long millis, long membersVersion) {}
 
   /** The recent recomputations of one query. */
-  private static final class History {
+  private final class History {
+    final RecomputedPacks packs = new RecomputedPacks(term, membership);
     final Map<Integer, Integer> lossCounts = new HashMap<>();
     final Set<String> unreadablePackNodeIds = new TreeSet<>();
     @Nullable Failure failure;
+
+    /** Whether the latest recomputation failed because compute nodes exited under it. */
+    boolean hasCausedExits;
 
     /** The record before the latest recomputation that had another plan. */
     @Nullable QueryRecord replacedRecord;
@@ -154,6 +160,10 @@ public final class SliceRecovery {
       return true;
     }
     History history = histories.get(queryId);
+    if (history != null && history.hasCausedExits) {
+      history.lastUseMillis = term.getMillis();
+      return true;
+    }
     if (history != null
         && history.isLostTooOften(lost)
         && term.getMillis() - history.lastUseMillis < BACKGROUND_RETRY_DELAY_MILLIS) {
@@ -180,12 +190,24 @@ public final class SliceRecovery {
         && query.slices.isLost(sliceIndex);
   }
 
+  /** Verifies the new packs of those {@code slices} that have been lost repeatedly. */
+  void verifyPacks(long queryId, PlanShape shape, List<SliceResult> slices) {
+    History history = histories.get(queryId);
+    if (history != null) {
+      slices.stream()
+          .filter(slice -> history.lossCounts.getOrDefault(slice.getSlice(), 0) > 1)
+          .forEach(slice -> history.packs.verifyPack(shape.getPlanHash(), slice));
+    }
+  }
+
   /** Records the end of a recomputation, and returns the query's record afterwards. */
   CompletableFuture<QueryRecord> commitEnd(FinishQueryRequest request) {
     long queryId = request.getQueryId();
     History history = getHistory(queryId);
     if (request.getErrorCode().isEmpty()) {
       history.failure = null;
+      history.hasCausedExits = false;
+      verifyPacks(queryId, request.getShape(), request.getSlicesList());
       QueryRecord earlier = table.getRecord(queryId);
       if (earlier.getShape().getPlanHash() != request.getShape().getPlanHash()) {
         history.replacedRecord = earlier;
@@ -196,6 +218,8 @@ public final class SliceRecovery {
         "query {}: the recomputation failed: {}",
         QueryIds.format(queryId),
         request.getErrorMessage());
+    ActiveQuery query = table.findActiveQuery(queryId);
+    history.hasCausedExits = query != null && MemoryFailures.hasReachedLimit(query);
     boolean isFinal = !request.getErrorCode().equals(ErrorCode.INSUFFICIENT_NODES.getWireName());
     history.failure =
         new Failure(request.getErrorMessage(), isFinal, term.getMillis(), membership.getVersion());
@@ -245,7 +269,7 @@ public final class SliceRecovery {
   }
 
   private void markLostSlices(ActiveQuery query, History history, Predicate<SliceResult> isLost) {
-
+    long queryId = query.getId();
     List<Integer> indices = new ArrayList<>();
     for (SliceResult slice : query.slices.getSlicesAfter(0)) {
       if (slice.getLength() > 0 && !query.slices.isLost(slice.getSlice()) && isLost.test(slice)) {
@@ -261,6 +285,7 @@ public final class SliceRecovery {
         }
         query.isRecoveryFailing |=
             history.lossCounts.merge(slice.getSlice(), 1, Integer::sum) > MAX_EXPECTED_LOSS_COUNT;
+        history.packs.checkForDamage(slice, () -> resetLossCount(queryId, slice));
       }
     }
     query.unreadablePackNodeIds = List.copyOf(history.unreadablePackNodeIds);
@@ -270,6 +295,19 @@ public final class SliceRecovery {
           query.getIdText(),
           query.isRecomputation ? "published" : "finished",
           indices);
+    }
+  }
+
+  /**
+   * The last recomputation of {@code lost} has helped, so its present loss is the first in a row.
+   */
+  private void resetLossCount(long queryId, SliceResult lost) {
+    History history = getHistory(queryId);
+    history.lossCounts.put(lost.getSlice(), 1);
+    ActiveQuery query = table.findActiveQuery(queryId);
+    if (query != null && query.isRecoveryFailing) {
+      query.isRecoveryFailing =
+          Collections.max(history.lossCounts.values()) > MAX_EXPECTED_LOSS_COUNT;
     }
   }
 
@@ -369,12 +407,17 @@ public final class SliceRecovery {
             .orElse(null);
   }
 
-  /** A failure is obsolete once a node has changed its state, since that may have caused it. */
+  /**
+   * A failure is obsolete once a node has changed its state, unless the recomputation caused that.
+   */
   private @Nullable Failure findFailure(long queryId, long maxAgeMillis) {
     History history = histories.get(queryId);
-    Failure failure = history == null ? null : history.failure;
+    if (history == null) {
+      return null;
+    }
+    Failure failure = history.failure;
     return failure != null
-            && failure.membersVersion() == membership.getVersion()
+            && (history.hasCausedExits || failure.membersVersion() == membership.getVersion())
             && term.getMillis() - failure.millis() < maxAgeMillis
         ? failure
         : null;

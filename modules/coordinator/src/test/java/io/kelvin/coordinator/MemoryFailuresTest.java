@@ -1,0 +1,83 @@
+package io.kelvin.coordinator;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+
+import io.kelvin.protocol.LeaderMethods;
+import io.kelvin.protocol.proto.ReportProgressRequest;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A query that makes compute nodes exit ends after the second exit. */
+class MemoryFailuresTest {
+  private final TestCluster cluster = new TestCluster(3, 3);
+  private TestQuery query;
+  private List<FakeNode> executors;
+
+  @BeforeEach
+  void submitQuery() {
+    cluster.ingestTiles(1);
+    query = TestQuery.submit(cluster, "ada");
+    executors =
+        cluster.computeNodes.stream().filter(node -> !node.equals(query.getDriverNode())).toList();
+  }
+
+  @Test
+  void restartedNodeWithAnEqualProcessIdCountsAgain() {
+    FakeNode node = executors.getFirst();
+    for (int exitCount = 0; exitCount < 2; exitCount++) {
+      node.reservations.put(query.id, 1L);
+      cluster.loop.runFor(1_000);
+      exitOutOfMemory(node);
+    }
+    assertEquals("refused", query.getRecord().getErrorCode());
+  }
+
+  @Test
+  void executorThatExitsBeforeItsNextHeartbeatCounts() {
+    for (FakeNode node : executors) {
+      ReportProgressRequest report =
+          ReportProgressRequest.newBuilder()
+              .setQueryId(query.id)
+              .setEpoch(1)
+              .addJoinedNodeIds(node.id)
+              .build();
+      cluster.await(cluster.callLeader(LeaderMethods.REPORT_PROGRESS, report));
+      exitOutOfMemory(node);
+    }
+    assertEquals("refused", query.getRecord().getErrorCode());
+  }
+
+  @Test
+  void uncaughtErrorsOnTwoNodesFailTheQuery() {
+    cluster.await(query.reserveMemory());
+    for (FakeNode node : executors) {
+      assertEquals("", query.getRecord().getErrorCode());
+      cluster.await(cluster.callLeader(LeaderMethods.REPORT_UNCAUGHT_ERROR, node.getInfo()));
+      cluster.loop.runFor(100);
+    }
+    assertEquals("internal", query.getRecord().getErrorCode());
+  }
+
+  @Test
+  void recomputationThatMadeNodesExitIsNotRepeatedWithoutAReader() {
+    FakeNode holder = cluster.storageNodes.getFirst();
+    cluster.await(query.finish(1, query.writeSlice(0, holder)));
+    holder.kill();
+    cluster.loop.runUntil(() -> query.getStatus().isRecomputing(), 30_000);
+    for (int exitCount = 0; exitCount < 2; exitCount++) {
+      cluster.loop.runFor(1_000);
+      exitOutOfMemory(query.getDriverNode());
+    }
+    cluster.loop.runFor(20_000);
+    assertFalse(query.getRecord().getIsReleased());
+    assertFalse(query.getStatus().isRecomputing());
+  }
+
+  private void exitOutOfMemory(FakeNode node) {
+    cluster.await(cluster.callLeader(LeaderMethods.REPORT_OUT_OF_MEMORY, node.getInfo()));
+    cluster.loop.runFor(100);
+    node.start();
+  }
+}

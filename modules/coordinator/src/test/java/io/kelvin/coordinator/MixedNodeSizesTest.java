@@ -1,0 +1,93 @@
+package io.kelvin.coordinator;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.kelvin.protocol.LeaderMethods;
+import io.kelvin.protocol.proto.NodeInfo;
+import io.kelvin.protocol.proto.ReserveMemoryRequest;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A planned query that fits on one compute node of eleven. */
+class MixedNodeSizesTest {
+  private final TestCluster cluster = new TestCluster(3, 11);
+  private final FakeNode largeNode = cluster.computeNodes.getLast();
+  private final List<FakeNode> smallNodes = cluster.computeNodes.subList(0, 10);
+  private TestQuery query;
+
+  @BeforeEach
+  void submitQuery() {
+    cluster.ingestTiles(1);
+    largeNode.kill();
+    largeNode.setMemoryBudgetBytes(4 * FakeNode.MEMORY_BYTES);
+    largeNode.start();
+    cluster.loop.runFor(5_000);
+    query = TestQuery.submit(cluster, "ada");
+  }
+
+  @Test
+  void driverReturnsToTheLargeNodeAfterEachRestart() {
+    smallNodes.forEach(node -> node.needsLargerNode = true);
+    for (int restartCount = 0; restartCount < 12; restartCount++) {
+      largeNode.kill();
+      cluster.loop.runFor(12_000);
+      largeNode.start();
+      cluster.loop.runUntil(() -> largeNode.drivers.containsKey(query.id), 1_000);
+    }
+    assertEquals("", query.getRecord().getErrorMessage());
+  }
+
+  @Test
+  void queryFailsNamingTheLargeNodeIfThatStaysDead() {
+    smallNodes.forEach(node -> node.needsLargerNode = true);
+    largeNode.kill();
+    assertQueryFailsNamingTheLargeNode();
+  }
+
+  @Test
+  void reservationWaitsForTheLargeNodeToRestart() {
+    for (int restartCount = 0; restartCount < 3; restartCount++) {
+      largeNode.kill();
+      cluster.loop.runFor(5_000);
+      assertEquals(List.of(), reserveLargeSlice(1));
+      cluster.loop.runFor(8_000);
+      largeNode.start();
+      cluster.loop.runFor(1_000);
+      assertEquals(List.of(largeNode.getInfo()), reserveLargeSlice(1));
+    }
+  }
+
+  @Test
+  void reservationFailsItsQueryIfTheLargeNodeStaysDead() {
+    largeNode.kill();
+    cluster.loop.runFor(5_000);
+    assertEquals(List.of(), reserveLargeSlice(1));
+    assertQueryFailsNamingTheLargeNode();
+  }
+
+  @Test
+  void forcedStrategyRecoversOnTheNodesThatHoldASlice() {
+    assertEquals(List.of(largeNode.getInfo()), reserveLargeSlice(0));
+  }
+
+  private void assertQueryFailsNamingTheLargeNode() {
+    cluster.loop.runUntil(() -> !query.getRecord().getErrorCode().isEmpty(), 20_000);
+    assertEquals("insufficient_nodes", query.getRecord().getErrorCode());
+    assertTrue(query.getRecord().getErrorMessage().contains(largeNode.id));
+  }
+
+  /** Returns the granted nodes. A {@code nodeCount} of 0 is that of a forced strategy. */
+  private List<NodeInfo> reserveLargeSlice(int nodeCount) {
+    ReserveMemoryRequest request =
+        ReserveMemoryRequest.newBuilder()
+            .setQueryId(query.id)
+            .setEpoch(query.getRecord().getEpoch())
+            .setNodeCount(nodeCount)
+            .setBytesPerNode(FakeNode.MEMORY_BYTES)
+            .setFloorBytesPerNode(FakeNode.MEMORY_BYTES)
+            .build();
+    return cluster.await(cluster.callLeader(LeaderMethods.RESERVE_MEMORY, request)).getNodesList();
+  }
+}
