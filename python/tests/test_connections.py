@@ -116,7 +116,7 @@ def test_chunk_read_fails_after_its_last_attempt_without_a_recomputation() -> No
     status = create_json_response(200, {"is_recomputing": False})
     failure = create_json_response(503, {"error": {"code": "unavailable", "message": "last attempt"}})
     with pytest.raises(UnavailableError, match="last attempt"):
-        read_chunk_after_failure(status, failure, status, create_chunk_response(200, "a%2Fc.0.0", b"ok"))
+        read_chunk_after_failure(status, failure, status)
 
 
 def test_chunk_of_an_unknown_query_is_not_taken_for_empty() -> None:

@@ -1,6 +1,7 @@
 package io.kelvin.server;
 
 import io.kelvin.cluster.NodeConfig;
+import io.kelvin.cluster.NodeRuntime;
 import io.kelvin.compute.ComputeNode;
 import io.kelvin.coordinator.CoordinatorNode;
 import io.kelvin.core.ErrorCode;
@@ -10,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,6 +24,8 @@ public final class NodeMain {
 
   /** Every role recovers from a crash, so a slow shutdown is cut short. */
   private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(2);
+
+  private static volatile @Nullable UncaughtErrorReporter errorReporter;
 
   private NodeMain() {}
 
@@ -51,9 +55,15 @@ public final class NodeMain {
     return switch (config.role()) {
       case NODE_ROLE_COORDINATOR -> CoordinatorNode.start(config);
       case NODE_ROLE_STORAGE -> StorageNode.start(config);
-      case NODE_ROLE_COMPUTE -> ComputeNode.start(config);
+      case NODE_ROLE_COMPUTE -> startComputeNode(config);
       default -> throw new IllegalArgumentException("unknown role " + config.role());
     };
+  }
+
+  private static AutoCloseable startComputeNode(NodeConfig config) {
+    NodeRuntime runtime = ComputeNode.start(config);
+    errorReporter = new UncaughtErrorReporter(runtime.getLeader(), runtime.getInfo());
+    return runtime;
   }
 
   private static void stopNode(AutoCloseable node) {
@@ -81,6 +91,10 @@ public final class NodeMain {
   private static void haltProcess(Thread thread, Throwable failure) {
     try {
       LOG.error("stopping after an uncaught error in thread {}", thread.getName(), failure);
+      UncaughtErrorReporter reporter = errorReporter;
+      if (reporter != null) {
+        reporter.reportError(thread.getName(), failure);
+      }
     } finally {
       Runtime.getRuntime().halt(1);
     }

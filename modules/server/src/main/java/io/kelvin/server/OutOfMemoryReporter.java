@@ -12,6 +12,7 @@ import io.kelvin.transport.ThreadEventLoop;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.slf4j.Logger;
@@ -58,7 +59,11 @@ public final class OutOfMemoryReporter {
                 BUFFER_BYTES,
                 BUFFER_BYTES));
     NodeInfo process =
-        NodeInfo.newBuilder().setNodeId(config.nodeId()).setProcessId(processId).build();
+        NodeInfo.newBuilder()
+            .setNodeId(config.nodeId())
+            .setProcessId(processId)
+            .setIncarnation(ThreadLocalRandom.current().nextLong())
+            .build();
     new LeaderClient(transport, new ThreadEventLoop("report"), cluster.getCoordinatorAddresses())
         .call(LeaderMethods.REPORT_OUT_OF_MEMORY, process, TIMEOUT_MILLIS)
         .get(TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
