@@ -554,6 +554,12 @@ class HttpApiTest {
   }
 
   @Test
+  void listOfQueriesRefusesAnUnknownState() {
+    getJson(200, "GET", "/v1/queries?state=cancelled", "");
+    getJson(400, "GET", "/v1/queries?state=canceled", "");
+  }
+
+  @Test
   void tilesAreListedInPagesAndDeleted() {
     Map<String, Object> page = getJson(200, "GET", "/v1/datasets/swath/tiles?limit=2", "");
     Map<String, Object> rest =

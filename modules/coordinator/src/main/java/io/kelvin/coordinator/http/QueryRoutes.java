@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Submitting, explaining, watching and cancelling queries. */
 final class QueryRoutes {
@@ -120,6 +121,13 @@ final class QueryRoutes {
   private static Object listQueries(ApiCall call) {
     QueryTable table = call.leader().queries().getTable();
     String state = call.request().getParameter("state");
+    List<String> stateNames =
+        Stream.of(QueryStatus.State.values()).map(QueryStatus.State::getWireName).toList();
+    if (state != null && !stateNames.contains(state)) {
+      throw new KelvinException(
+          ErrorCode.INVALID_INPUT,
+          "parameter state must be one of %s, got %s".formatted(stateNames, Json.describe(state)));
+    }
     List<Map<String, Object>> queries =
         call.leader().term().getCatalog().getQueries().reversed().stream()
             .map(table::getStatus)
