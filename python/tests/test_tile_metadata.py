@@ -201,7 +201,6 @@ def test_files_of_single_bands_are_accepted(client: kelvin.Client, tmp_path: Pat
     assert len(client.ingest("single_bands", tmp_path)) == len(granules)
 
 
-@pytest.mark.xfail(reason="K256: a label has one dimension", raises=pytest.fail.Exception, strict=True)
 def test_polarizations_of_two_dimensions_identify_bands(client: kelvin.Client, tmp_path: Path) -> None:
     for day, polarizations in [(1, ["V", "H"]), (2, ["H", "V"])]:
         bands = create_grid(day, bt=1).expand_dims(frequency=[19.35, 37]).expand_dims("time")
@@ -209,6 +208,31 @@ def test_polarizations_of_two_dimensions_identify_bands(client: kelvin.Client, t
     client.ingest("polarization_table", tmp_path / "1.nc")
     with pytest.raises(kelvin.IngestError):
         client.ingest("polarization_table", tmp_path / "2.nc")
+
+
+@pytest.mark.filterwarnings("ignore:.*is named")
+@pytest.mark.parametrize("kind", ["text", "transposed", "unlisted", "frequency", "pressure"])
+def test_coordinate_of_any_rank_identifies_components(client: kelvin.Client, tmp_path: Path, kind: str) -> None:
+    for day, order in [(1, [0, 1]), (2, [1, 0])]:
+        bands = (create_grid(day, bt=1) * xr.DataArray([1, 100], dims="band")).expand_dims("time")
+        layouts = {
+            "text": bands.assign_coords(polarization=(("time", "band"), [["V", "H"]])),
+            "transposed": bands.assign_coords(angle=xr.DataArray([52.812, 49.237], dims="band") * xr.ones_like(bands.bt)),
+            "unlisted": bands.assign(polarization=("band", ["V", "H"])),
+            "frequency": bands.assign_coords(frequency=(("time", "band"), [[19.35, 183.31]])),
+            "pressure": bands.assign_coords(pressure=(("time", "band"), [[500, 925]])),
+        }
+        client.ingest(f"ranks_{kind}", write_file(layouts[kind].isel(band=order), tmp_path / f"{day}.nc"))
+    assert [query_sum(client, f"ranks_{kind}", f"bt_{index}").item() for index in range(2)] == [12, 1200]
+    if kind == "transposed":
+        assert query_sum(client, f"ranks_{kind}", "angle_0").item() == pytest.approx(12 * 52.812)
+
+
+def test_measured_heights_do_not_identify_levels(client: kelvin.Client, tmp_path: Path) -> None:
+    for day, heights in [(1, [1457.3, 5574.1]), (2, [1461.8, 5569.5])]:
+        levels = create_grid(day, t=1).expand_dims(level=[1, 2]).expand_dims("time")
+        write_file(levels.assign_coords(height=(("time", "level"), [heights])), tmp_path / f"{day}.nc")
+    assert len(client.ingest("measured_heights", tmp_path)) == 2
 
 
 def test_brackets_of_a_name_are_compared(client: kelvin.Client, tmp_path: Path) -> None:

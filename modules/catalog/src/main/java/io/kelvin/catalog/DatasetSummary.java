@@ -161,11 +161,13 @@ final class DatasetSummary {
     sources.addTiles(schemaId, schema, 1);
   }
 
+  /** A source with a detail counts twice, so that a rerun records the details that a tile lacks. */
   private static long countQualifiedSources(List<VariableSource> variables) {
     return variables.stream()
         .map(VariableSource::getSource)
         .filter(Sources::hasGroupOrLabel)
-        .count();
+        .mapToLong(source -> Sources.hasDetail(source) ? 2 : 1)
+        .sum();
   }
 
   private TileSchema getSourceSchema(Tile liveTile) {

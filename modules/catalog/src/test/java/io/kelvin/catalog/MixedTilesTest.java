@@ -203,6 +203,17 @@ class MixedTilesTest {
   }
 
   @Test
+  void repeatedUploadAddsDetailToLabelledSource() throws IOException {
+    recordSource(
+        catalog.commitTile(createSourceCommit("a", "sst", "sst[19]")), "sst", "sst[19] {V}");
+    catalog.reloadState();
+    assertConflict(createSourceCommit("b", "sst", "sst[19] {H}"));
+    assertConflict(createSourceCommit("b", "sst", "sst[37] {V}"));
+    catalog.commitTile(createSourceCommit("b", "sst", "sst[19]"));
+    catalog.commitTile(createSourceCommit("c", "sst", "sst[19] {V}"));
+  }
+
+  @Test
   void repeatedUploadAddsLabelsToUnlabelledSources() throws IOException {
     recordSource(catalog.commitTile(createSourceCommit("a", "sst", "sst")), "sst", "sst[500]");
     catalog.reloadState();

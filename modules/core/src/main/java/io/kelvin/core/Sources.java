@@ -1,18 +1,50 @@
 package io.kelvin.core;
 
 /**
- * The syntax of a {@link TileMetadata#sources source}: {@code GROUP/NAME[LABEL]}. The label holds
- * the coordinate values of a component, and has no slash. Group and label are optional.
+ * The syntax of a {@link TileMetadata#sources source}: {@code GROUP/NAME[LABEL] {DETAIL}}. The
+ * label holds the values of a component's one-dimensional coordinates, and the detail those of its
+ * others; neither has a slash. All but the name are optional, and are compared only if both sources
+ * state them, so that tiles without a recorded detail agree with further files of their product.
  */
 public final class Sources {
+  private static final String DETAIL_PREFIX = " {";
+
   private Sources() {}
 
   public static String addLabel(String path, String label) {
-    return path + "[" + label.replace("%", "%25").replace("/", "%2F").replace("[", "%5B") + "]";
+    return path + "[" + escapeText(label) + "]";
   }
 
+  /** Returns the suffix that states {@code detail} in a source. */
+  public static String formatDetail(String detail) {
+    return DETAIL_PREFIX + escapeText(detail).replace("{", "%7B") + "}";
+  }
+
+  private static String escapeText(String text) {
+    return text.replace("%", "%25").replace("/", "%2F").replace("[", "%5B");
+  }
+
+  public static boolean hasDetail(String source) {
+    return !getDetail(source).isEmpty();
+  }
+
+  public static String removeDetail(String source) {
+    return source.substring(0, source.length() - getDetail(source).length());
+  }
+
+  private static String getDetail(String source) {
+    int start = source.lastIndexOf(DETAIL_PREFIX);
+    // A detail follows the label or the index of a component. Other braces are part of a name.
+    return start > 0
+            && source.endsWith("}")
+            && (source.charAt(start - 1) == ']' || Character.isDigit(source.charAt(start - 1)))
+        ? source.substring(start)
+        : "";
+  }
+
+  /** A detail counts as a label. */
   public static boolean hasGroupOrLabel(String source) {
-    return !getGroup(source).isEmpty() || !getLabel(source).isEmpty();
+    return !getGroup(source).isEmpty() || !getLabel(source).isEmpty() || hasDetail(source);
   }
 
   /** Returns whether both state a group, and these differ. */
@@ -20,13 +52,19 @@ public final class Sources {
     return areStatedAndDifferent(getGroup(first), getGroup(second));
   }
 
-  /** Returns whether both state a label, and these differ. */
+  /** Returns whether both state a label, or both a detail, and these differ. */
   public static boolean haveOtherLabels(String first, String second) {
-    return areStatedAndDifferent(getLabel(first), getLabel(second));
+    return areStatedAndDifferent(getLabel(removeDetail(first)), getLabel(removeDetail(second)))
+        || areStatedAndDifferent(getDetail(first), getDetail(second));
   }
 
   /** Returns whether the names differ but give the same identifier, as a+b and a-b do. */
   public static boolean haveCollidingNames(String first, String second) {
+    return haveCollidingPaths(first, second)
+        || haveCollidingPaths(removeDetail(first), removeDetail(second));
+  }
+
+  private static boolean haveCollidingPaths(String first, String second) {
     // Brackets can be a part of the name, as in r[1], instead of a label.
     return areColliding(getName(first), getName(second))
         || areColliding(getName(first) + getLabel(first), getName(second) + getLabel(second));

@@ -93,19 +93,24 @@ public final class GroupedNames {
     }
     Map<String, List<String>> stored = storedSources == null ? Map.of() : storedSources;
     Map<String, String> namesBySource = new HashMap<>();
-    stored.forEach((name, known) -> known.forEach(source -> namesBySource.put(source, name)));
+    stored.forEach(
+        (name, known) ->
+            known.forEach(source -> namesBySource.put(Sources.removeDetail(source), name)));
     Map<String, String> newNames = new TreeMap<>();
     Set<String> usedNames = new HashSet<>();
     Map<String, String> unknownSources = new TreeMap<>(sources);
     new TreeMap<>(sources)
         .forEach(
             (name, source) -> {
-              String storedName = namesBySource.get(source);
+              String storedName = namesBySource.get(Sources.removeDetail(source));
               if (storedName != null && !usedNames.add(storedName)) {
                 throw createConflict(
                     "%s and another one of the file are both named %s in other tiles"
                         .formatted(source, storedName));
               } else if (storedName != null) {
+                if (Sources.hasDetail(source)) {
+                  checkLabel(storedName, source, stored);
+                }
                 newNames.put(name, storedName);
                 unknownSources.remove(name);
               }
@@ -157,6 +162,13 @@ public final class GroupedNames {
     for (String other : stored.getOrDefault(name, List.of())) {
       if ((Sources.haveOtherLabels(source, other) || Sources.haveCollidingNames(source, other))
           && !Sources.haveOtherGroups(source, other)) {
+        if (Sources.hasDetail(source) && Sources.hasDetail(other)) {
+          // The message omits the details if the sources conflict without them.
+          checkLabel(
+              name,
+              Sources.removeDetail(source),
+              Map.of(name, List.of(Sources.removeDetail(other))));
+        }
         throw new KelvinException(
             ErrorCode.CONFLICT,
             "variable %s would be named %s, which is %s in other tiles; use another dataset, or give --assume-same-groups if equal names denote the same quantity, level or band"

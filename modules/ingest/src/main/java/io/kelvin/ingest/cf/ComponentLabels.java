@@ -55,6 +55,7 @@ final class ComponentLabels {
   private final Container container;
   private final VariableCatalog catalog;
   private final Function<SourceVariable, double[]> decoder;
+  private final LabelDetails details;
 
   /** By a coordinate's path and a dimension; empty if there is no such coordinate. */
   private final Map<String, List<String>> labelsByPath = new HashMap<>();
@@ -67,6 +68,16 @@ final class ComponentLabels {
     this.container = container;
     this.catalog = catalog;
     this.decoder = decoder;
+    details = new LabelDetails(container, catalog, decoder);
+  }
+
+  Optional<String> findDetail(Binding binding, int component) {
+    return details.findDetail(binding, component);
+  }
+
+  static boolean hasBandName(String path) {
+    return BAND_NAME.matcher(VariableCatalog.getLastSegment(path)).matches()
+        || POLARIZATION_PATH.matcher(path).matches();
   }
 
   /**
@@ -96,7 +107,9 @@ final class ComponentLabels {
       return Optional.of(
           (parts.isEmpty() ? "" : String.join(",", parts) + ";") + String.join(";", bands));
     }
-    return hasCoordinate ? Optional.of(String.join(",", parts)) : Optional.empty();
+    return hasCoordinate
+        ? Optional.of(String.join(",", parts))
+        : details.findUniqueDetail(binding, component);
   }
 
   /** Returns the texts that name the only band or polarization of the variable. */
@@ -169,7 +182,7 @@ final class ComponentLabels {
   }
 
   /** A scene's id that all indices share is no property of a component, unlike a polarization. */
-  private static boolean describesFile(String path, List<String> labels) {
+  static boolean describesFile(String path, List<String> labels) {
     return labels.stream().anyMatch(FILE_NAME_OR_DATE.asPredicate())
         || (Set.copyOf(labels).size() == 1
             && FILE_ID_NAME.matcher(VariableCatalog.getLastSegment(path)).matches());
@@ -212,11 +225,7 @@ final class ComponentLabels {
     try {
       for (SourceVariable variable : catalog.getAll()) {
         if (variable.path().equals(path) && variable.dimensions().equals(List.of(dimension))) {
-          double[] values = decoder.apply(variable);
-          Units units = Units.parse(variable.attributes().getText("units"));
-          for (int digitCount : DIGIT_COUNTS) {
-            candidates.add(formatValues(values, digitCount, units));
-          }
+          candidates.add(formatCoordinate(variable, decoder.apply(variable)));
         }
       }
       for (Unreadable object : container.unreadable()) {
@@ -235,6 +244,15 @@ final class ComponentLabels {
     return VariableCatalog.prefer(candidates, ComponentLabels::areDistinct).stream()
         .findFirst()
         .orElse(List.of());
+  }
+
+  /** Formats {@code values} of {@code coordinate} with the fewest digits that distinguish them. */
+  static List<String> formatCoordinate(SourceVariable coordinate, double[] values) {
+    Units units = Units.parse(coordinate.attributes().getText("units"));
+    return VariableCatalog.prefer(
+            DIGIT_COUNTS.stream().map(count -> formatValues(values, count, units)).toList(),
+            ComponentLabels::areDistinct)
+        .getFirst();
   }
 
   private static List<String> formatValues(double[] values, int digitCount, Units units) {
@@ -267,7 +285,7 @@ final class ComponentLabels {
         value == Math.rint(value) ? BigDecimal.valueOf(value) : roundValue(value, digitCount));
   }
 
-  private static BigDecimal roundValue(double value, int digitCount) {
+  static BigDecimal roundValue(double value, int digitCount) {
     float single = (float) value;
     return BigDecimal.valueOf(Float.isFinite(single) ? single : value)
         .round(new MathContext(digitCount));

@@ -60,8 +60,16 @@ final class GeolocationFinder {
     lons = catalog.findAll(variable -> LONGITUDE.matches(variable) && !catalog.isBounds(variable));
   }
 
+  static boolean isLatitude(SourceVariable variable) {
+    return LATITUDE.matches(variable);
+  }
+
   static boolean isLongitude(SourceVariable variable) {
     return LONGITUDE.matches(variable);
+  }
+
+  static boolean isScalarDimension(Dimension dimension) {
+    return SCALAR_DIMENSION.matcher(dimension.name()).matches();
   }
 
   List<Geolocation> findAll() {
@@ -153,7 +161,7 @@ final class GeolocationFinder {
         prefer(pairs, pair -> pair.lat().path().equals("/lat") && pair.lon().path().equals("/lon"));
     pairs = prefer(pairs, Geolocation::hasPlainNames);
     pairs = prefer(pairs, pair -> catalog.isListedAsCoordinate(pair.lat()));
-    pairs = prefer(pairs, this::isProductDefault);
+    pairs = prefer(pairs, pair -> isProductDefault(catalog, pair));
     if (pairs.size() > 1) {
       throw Failures.createInvalid(
           "the coordinates are ambiguous; give one of: " + Failures.formatList(pairs));
@@ -234,8 +242,7 @@ final class GeolocationFinder {
         .filter(lat -> !lat.equals(pair.lat()))
         .forEach(lat -> lat.dimensions().forEach(dimensions::remove));
     return pair.hasPlainNames()
-        && dimensions.stream()
-            .anyMatch(dimension -> !SCALAR_DIMENSION.matcher(dimension.name()).matches())
+        && dimensions.stream().anyMatch(dimension -> !isScalarDimension(dimension))
         && measurements.stream()
             .anyMatch(
                 variable ->
@@ -308,7 +315,7 @@ final class GeolocationFinder {
   /**
    * GLM's events are what its groups and flashes are built from; MLS's a priori is no retrieval.
    */
-  private boolean isProductDefault(Geolocation pair) {
+  static boolean isProductDefault(VariableCatalog catalog, Geolocation pair) {
     String path = pair.lat().path();
     if (path.startsWith("/HDFEOS/SWATHS/")) {
       return !path.contains("-APriori/");
@@ -363,7 +370,7 @@ final class GeolocationFinder {
                               variable.dimensions().contains(dimension)
                                   && !lats.contains(variable)
                                   && !lons.contains(variable));
-                  return !SCALAR_DIMENSION.matcher(dimension.name()).matches()
+                  return !isScalarDimension(dimension)
                       && !users.isEmpty()
                       && users.stream()
                           .allMatch(
@@ -399,8 +406,7 @@ final class GeolocationFinder {
     boolean hasRecordDimension =
         !dimensions.isEmpty()
             && otherDimensions.containsAll(dimensions)
-            && dimensions.stream()
-                .noneMatch(dimension -> SCALAR_DIMENSION.matcher(dimension.name()).matches());
+            && dimensions.stream().noneMatch(GeolocationFinder::isScalarDimension);
     return (isListedAlone || hasRecordDimension)
         && (hasRecordDimension ? measurements : listing)
             .stream().anyMatch(variable -> variable.dimensions().equals(dimensions));

@@ -46,7 +46,9 @@ record VariableRoles(List<Selection> selections) {
         while (!usedSources.add(source)) {
           source = "/" + source;
         }
-        sources.put(selection.names().get(component), source);
+        String detail =
+            labels.findDetail(selection.binding(), component).map(Sources::formatDetail).orElse("");
+        sources.put(selection.names().get(component), source + detail);
       }
     }
     return sources;
