@@ -64,6 +64,12 @@ record Geolocation(SourceVariable lat, SourceVariable lon, boolean isScalar) {
     return dimensions;
   }
 
+  /** Returns the number of dimensions, including those of length 1. */
+  int getRank() {
+    // Dimensions without names are equal if their lengths are.
+    return Math.max(lat.dimensions().size(), getDimensions().size());
+  }
+
   /** Returns whether lat or lon is the coordinate variable of a dimension of {@code variable}. */
   boolean isAxisOf(SourceVariable variable) {
     return Stream.of(lat, lon)

@@ -19,12 +19,20 @@ import java.util.regex.Pattern;
  * belong to them. Dimensions alone do not decide this: two beams can have equal lengths.
  */
 final class OtherGeolocations {
+  private static final String NON_POSITION_WORDS =
+      "err.*|unc(?!orr).*|std.*|sigma|precision|min|max|offset|(sub)?(sun|solar)|moon|lunar";
+
   /** The qualifiers of a pair that describes the chosen readings, instead of locating others. */
   private static final Pattern ANNOTATION_QUALIFIER =
-      Pattern.compile(
-          "err.*|unc.*|std.*|sigma|precision|corr.*|parallax|pc|raw|orig.*|min|max|mean|centroid|offset|(sub)?(sun|solar)|moon|lunar");
+      Pattern.compile(NON_POSITION_WORDS + "|(un)?corr.*|parallax|pc|raw|orig.*|mean|centroid");
 
   private static final Pattern CORRECTION_QUALIFIER = Pattern.compile("corr.*|parallax|pc");
+
+  private static final Pattern UNCORRECTED_QUALIFIER = Pattern.compile("raw|orig.*|uncorr.*");
+
+  /** The qualifiers of an uncertainty, an extent, a whole scene or a celestial body. */
+  private static final Pattern METADATA_QUALIFIER =
+      Pattern.compile(NON_POSITION_WORDS + "|view|scene|origin|extent");
 
   /** The qualifiers of a point on the chosen readings' line of sight, such as cloud_latitude. */
   private static final Pattern LINE_OF_SIGHT_QUALIFIER =
@@ -66,6 +74,21 @@ final class OtherGeolocations {
 
   List<Geolocation> getAll() {
     return others;
+  }
+
+  /** Returns all pairs of two variables that the chosen pair does not use. */
+  List<Geolocation> findDisjointPairs() {
+    return pairs.stream()
+        .filter(
+            pair ->
+                !pair.lat().equals(pair.lon())
+                    && !pair.lat().equals(chosen.lat())
+                    && !pair.lon().equals(chosen.lon()))
+        .toList();
+  }
+
+  boolean isOwnedBy(SourceVariable variable, Geolocation other) {
+    return others.contains(other) && belongsTo(variable, other);
   }
 
   /** Returns the pair that {@code variable} belongs to, if that is not the chosen one. */
@@ -127,9 +150,53 @@ final class OtherGeolocations {
         .anyMatch(ANNOTATION_QUALIFIER.asMatchPredicate());
   }
 
-  static boolean hasCorrectionName(Geolocation pair) {
-    return splitCoordinateName(pair.lat()).stream()
-        .anyMatch(CORRECTION_QUALIFIER.asMatchPredicate());
+  /** Returns whether {@code pair} is named as one that locates no readings, such as lat_min. */
+  static boolean hasMetadataName(Geolocation pair) {
+    return splitCoordinateName(pair.lat()).stream().anyMatch(METADATA_QUALIFIER.asMatchPredicate());
+  }
+
+  /** Returns whether {@code pair} is named as one that is computed from the readings' positions. */
+  static boolean hasDerivedName(Geolocation pair) {
+    return hasAnnotationName(pair)
+        || splitCoordinateName(pair.lat()).stream()
+            .anyMatch(LINE_OF_SIGHT_QUALIFIER.asMatchPredicate());
+  }
+
+  /**
+   * Returns whether one pair is named as a correction of the other. So storm_lat_corrected is a
+   * variant of storm_lat, but not of lat.
+   */
+  static boolean areVariants(Geolocation first, Geolocation second) {
+    List<String> qualifiers = getQualifiers(first, second);
+    qualifiers.addAll(getQualifiers(second, first));
+    return qualifiers.stream().anyMatch(CORRECTION_QUALIFIER.asMatchPredicate())
+        && qualifiers.stream()
+            .allMatch(
+                CORRECTION_QUALIFIER
+                    .asMatchPredicate()
+                    .or(LINE_OF_SIGHT_QUALIFIER.asMatchPredicate())
+                    .or(UNCORRECTED_QUALIFIER.asMatchPredicate()));
+  }
+
+  /** For example, flash_energy shares a word with flash_lat that center_lat lacks. */
+  static boolean sharesQualifier(SourceVariable variable, Geolocation pair, Geolocation other) {
+    return !Collections.disjoint(getQualifiers(pair, other), splitWords(variable.getName()));
+  }
+
+  /**
+   * Returns whether the variables that list {@code other} belong to it. Flags replace a listed pair
+   * with an unlisted one, unless that has measurements of its own and the listed one is unrelated.
+   */
+  private boolean followsListingOf(Geolocation other) {
+    return followsListing
+        || (!other.hasPlainNames()
+            && !areVariants(chosen, other)
+            && hasMeasurement(
+                chosen,
+                variable ->
+                    !listsCoordinate(variable, other.lat())
+                        && !ProjectedGrid.isCoordinateVariable(variable)
+                        && !catalog.isListedAsCoordinate(variable)));
   }
 
   /** A pair such as the satellite's own position is only a variable of the chosen readings. */
@@ -140,7 +207,7 @@ final class OtherGeolocations {
     return ownsGroup(other)
         || (hasExtraDimensions(other) && !isTrack(other, catalog))
         || (hasSameShape(other)
-            && ((followsListing && catalog.isListedAsCoordinate(other.lat()))
+            && ((catalog.isListedAsCoordinate(other.lat()) && followsListingOf(other))
                 || hasDistinctQualifiers(other)));
   }
 
@@ -160,6 +227,12 @@ final class OtherGeolocations {
     } else if ((catalog.isTime(variable) || spansBothPairs(variable, other))
         && sharesTimeAxis(other)) {
       return false;
+    } else if (other.hasSinglePosition()
+        && other.getRank() == 1
+        && chosen.getRank() > 1
+        && spansBothPairs(variable, other)) {
+      // An image of one step keeps its positions, even if no variable gives the time of that step.
+      return false;
     } else if (other.getDimensions().isEmpty()
         && (chosen.isAxisOf(variable) || (catalog.isTime(variable) && !hasOwnTime(other)))) {
       // xarray lists a scalar position on every variable, and omits coordinate variables.
@@ -175,7 +248,9 @@ final class OtherGeolocations {
       return groupAdvantage >= 0 && variable.dimensions().containsAll(other.lat().dimensions());
     }
     return hasSameShape(other)
-        && (listsOther ? followsListing : groupAdvantage >= 0 && isNamedAfter(variable, other));
+        && (listsOther
+            ? followsListingOf(other)
+            : groupAdvantage >= 0 && isNamedAfter(variable, other));
   }
 
   /**
@@ -251,7 +326,7 @@ final class OtherGeolocations {
             .isPresent();
   }
 
-  private boolean isMeasurement(SourceVariable variable) {
+  boolean isMeasurement(SourceVariable variable) {
     return !catalog.isBounds(variable)
         && !TimeNames.isLikelyTime(variable)
         && pairs.stream()

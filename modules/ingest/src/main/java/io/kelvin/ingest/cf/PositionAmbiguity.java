@@ -3,6 +3,7 @@ package io.kelvin.ingest.cf;
 import static io.kelvin.ingest.cf.VariableCatalog.listsCoordinate;
 import static io.kelvin.ingest.cf.VariableCatalog.prefer;
 
+import io.kelvin.core.KelvinException;
 import io.kelvin.ingest.source.Failures;
 import io.kelvin.ingest.source.SourceVariable;
 import java.util.List;
@@ -59,7 +60,12 @@ final class PositionAmbiguity {
             .noneMatch(variable -> listsCoordinate(variable, preferred.lat()))) {
       return stated.getFirst();
     }
-    throw Failures.createInvalid(
+    throw createFailure(ambiguous, alternatives, preferred);
+  }
+
+  static KelvinException createFailure(
+      List<SourceVariable> ambiguous, List<Geolocation> alternatives, Geolocation preferred) {
+    return Failures.createInvalid(
         "the coordinates are ambiguous: the file does not state which pair locates %s; give one of: %s, %s"
             .formatted(
                 Failures.formatList(ambiguous), Failures.formatList(alternatives), preferred));
@@ -75,11 +81,16 @@ final class PositionAmbiguity {
             measurements.stream()
                 .filter(other -> others.findUnstatedOwner(other).equals(owner))
                 .toList();
-        throw Failures.createInvalid(
-            "the coordinates are ambiguous: the file does not state which pair locates %s; give %s or %s, and --variables with the variables at that pair"
-                .formatted(Failures.formatList(ambiguous), plain, owner.get()));
+        throw createOwnerFailure(ambiguous, plain, owner.get());
       }
     }
+  }
+
+  static KelvinException createOwnerFailure(
+      List<SourceVariable> ambiguous, Geolocation first, Geolocation second) {
+    return Failures.createInvalid(
+        "the coordinates are ambiguous: the file does not state which pair locates %s; give %s or %s, and --variables with the variables at that pair"
+            .formatted(Failures.formatList(ambiguous), first, second));
   }
 
   /**
@@ -110,7 +121,7 @@ final class PositionAmbiguity {
   }
 
   /** A name such as center_lat may denote either metadata or the position of a selected pixel. */
-  private static boolean hasAuxiliaryName(Geolocation pair) {
+  static boolean hasAuxiliaryName(Geolocation pair) {
     return pair.isScenePosition() || OtherGeolocations.hasAnnotationName(pair);
   }
 
@@ -128,8 +139,8 @@ final class PositionAmbiguity {
   private boolean fitsPlainPair(SourceVariable variable, Geolocation other) {
     return other.hasPlainNames()
         && !preferred.hasPlainNames()
-        && !OtherGeolocations.hasCorrectionName(preferred)
-        && isInScope(variable, other)
+        && !OtherGeolocations.areVariants(preferred, other)
+        && isInScope(variable, other, preferred)
         && variable.dimensions().containsAll(other.getDimensions())
         && !preferred.isAxisOf(variable)
         && !listsCoordinate(variable, preferred.lat());
@@ -154,7 +165,7 @@ final class PositionAmbiguity {
     // The variable states both pairs or neither. Plain names then denote the readings' position.
     return other.isScalar()
         && (other.hasPlainNames() || !preferred.hasPlainNames())
-        && isInScope(variable, other);
+        && isInScope(variable, other, preferred);
   }
 
   /** Returns whether {@code variable} only accompanies the readings of a preferred plain pair. */
@@ -181,7 +192,7 @@ final class PositionAmbiguity {
   }
 
   /** Returns false if the group hierarchy assigns {@code variable} to the preferred pair. */
-  private boolean isInScope(SourceVariable variable, Geolocation other) {
+  static boolean isInScope(SourceVariable variable, Geolocation other, Geolocation preferred) {
     String group = other.lat().getGroupPath();
     return group.equals(preferred.lat().getGroupPath())
         || (!preferred.hasPlainNames()

@@ -89,6 +89,10 @@ final class VariableSelector {
         skipped.add(new Skipped(variable.path(), reason));
       }
     }
+    if (!otherGeolocations.findDisjointPairs().isEmpty()) {
+      new PlacementCheck(catalog, space, otherGeolocations, bindings)
+          .checkMeasurements(hasCoordinateFlag, !requested.isEmpty());
+    }
     double columnCount = bindings.stream().mapToDouble(Binding::getComponentCount).sum();
     if (columnCount > TileData.MAX_VARIABLE_COUNT) {
       throw Failures.createTooLarge(

@@ -1,0 +1,157 @@
+package io.kelvin.ingest.cf;
+
+import static io.kelvin.ingest.Readings.assertRefused;
+import static io.kelvin.ingest.Readings.decode;
+import static io.kelvin.ingest.Readings.formatTimes;
+import static io.kelvin.ingest.Readings.getVariableNames;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.kelvin.format.TileData;
+import java.util.List;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Files whose bt is at 11 N, beside a track at 50 N. */
+class PlacementCheckTest {
+  private static MemoryFile addPair(
+      MemoryFile file, String lat, String dimensions, double degrees) {
+    double[] values = DoubleStream.generate(() -> degrees).limit(8).toArray();
+    return file.add("/" + lat, dimensions, values)
+        .add("/" + lat.replace("lat", "lon"), dimensions, values);
+  }
+
+  private static MemoryFile createFile(String lat, String pixels, String trackLat, String steps) {
+    return addPair(addPair(MemoryFile.createWithStartTime(), lat, pixels, 11), trackLat, steps, 50);
+  }
+
+  private static void assertStoredOnceAtOwnPair(TileData tile, int elementCount) {
+    assertArrayEquals(
+        IntStream.range(0, elementCount).asDoubleStream().toArray(), decode(tile, "bt"));
+    assertEquals(11, decode(tile, "lat")[0]);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "nav_lat, y=2 x=2, y=2 x=2, storm_lat, 4",
+    "nav_lat, y=2 x=2, y=2 x=2, lat, 4",
+    "nav_lat, t=3 x=2, t=3 x=2, sat_lat, 6",
+    "nav_lat, site=2, site=2, storm_lat, 2",
+    "nav_lat, t=3, t=3, storm_lat, 3",
+    "lat, t=3, t=3, storm_lat, 3",
+    "lat, t=3, t=3, storm_lat_corrected, 3",
+    "lat, '', '', storm_lat, 1"
+  })
+  void refusesTrackThatOnlyAnotherVariableLists(
+      String lat, String pixels, String dimensions, String trackLat, int elementCount) {
+    MemoryFile file =
+        createFile(lat, pixels, trackLat, "t=3")
+            .add("/bt", dimensions)
+            .add("/vmax", "t=3")
+            .set("coordinates", trackLat);
+    assertRefused(file::read, "/bt", "--lat /" + lat, "--lat /" + trackLat);
+    TileData tile = file.read("--lat", "/" + lat);
+    assertStoredOnceAtOwnPair(tile, elementCount);
+    boolean isPerScanValue = pixels.equals("t=3 x=2");
+    assertEquals(isPerScanValue, getVariableNames(tile).contains("vmax"));
+    assertArrayEquals(new double[] {50, 50, 50}, decode(file.read("--variables", "vmax"), "lat"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "center_lat, '', storm_lat, center_lat storm_lat",
+    "center_lat, '', sat_lat, ''",
+    "lat_pc, site=1, storm_lat, lat_pc storm_lat",
+    "lat_pc, '', lat, lat_pc",
+    "nav_lat, y=1 x=1, lat, ''"
+  })
+  void refusesTrackForSeriesOfPixel(
+      String lat, String pixels, String trackLat, String coordinates) {
+    MemoryFile file =
+        createFile(lat, pixels, trackLat, "t=3")
+            .add("/time", "t=3")
+            .set("units", "hours since 2026-01-01")
+            .add("/bt", "t=3 " + pixels)
+            .set("coordinates", coordinates);
+    assertRefused(file::read, "/bt", "--lat /" + lat, "--lat /" + trackLat);
+    assertStoredOnceAtOwnPair(file.read("--lat", "/" + lat), 3);
+  }
+
+  @Test
+  void refusesToRepeatRecordAtTimesOfPlatformTrack() {
+    MemoryFile file =
+        createFile("lat", "", "sc_lat", "s=4")
+            .add("/time", "", 2)
+            .set("units", "seconds since 2026-01-01")
+            .add("/sc_time", "s=4")
+            .set("units", "seconds since 2026-01-01")
+            .set("standard_name", "time")
+            .add("/bt", "")
+            .set("coordinates", "lat lon time")
+            .add("/roll", "s=4")
+            .set("coordinates", "lat lon time sc_lat sc_lon sc_time");
+    assertRefused(() -> file.read("--lat", "/lat"), "--time /time");
+    assertRefused(() -> file.read("--lat", "/lat", "--variables", "bt"), "--time /time");
+    TileData tile = file.read("--lat", "/lat", "--variables", "bt", "--time", "/time");
+    assertStoredOnceAtOwnPair(tile, 1);
+    assertEquals(List.of("2026-01-01T00:00:02Z"), formatTimes(tile));
+  }
+
+  @Test
+  void refusesToRepeatRequestedScalarThatListsAnotherPair() {
+    MemoryFile file =
+        createFile("site_center_lat", "", "lat", "y=2 x=2")
+            .add("/image", "y=2 x=2")
+            .add("/bt", "")
+            .set("coordinates", "site_center_lat");
+    assertRefused(() -> file.read("--variables", "bt"), "--lat /site_center_lat");
+    assertStoredOnceAtOwnPair(file.read("--variables", "bt", "--lat", "/site_center_lat"), 1);
+  }
+
+  @Test
+  void keepsImageOfOneStepWithoutTimeVariable() {
+    MemoryFile file =
+        createFile("lat", "y=2 x=2", "storm_lat", "t=1")
+            .add("/bt", "t=1 y=2 x=2")
+            .add("/vmax", "t=1")
+            .set("coordinates", "storm_lat");
+    assertStoredOnceAtOwnPair(file.read(), 4);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "t=3 x=2, 6, sat_lat, t=3",
+    "t=3 x=2, 6, storm_lat, n=4",
+    "t=3 x=2, 6, center_lat, ''",
+    "t=3 x=2, 6, cloud_lat, t=3 x=2",
+    "t=3, 3, sat_lat, t=3",
+    "t=3, 3, sc_lat, n=4",
+    "t=3, 3, lat_min, ''",
+    "n=3, 3, center_lat, ''"
+  })
+  void acceptsListedPairBesideMetadata(
+      String pixels, int elementCount, String otherLat, String otherDimensions) {
+    for (String lat : List.of("lat", "nav_lat")) {
+      MemoryFile file =
+          createFile(lat, pixels, otherLat, otherDimensions)
+              .add("/status", otherDimensions)
+              .add("/quality", pixels)
+              .add("/bt", pixels)
+              .set("coordinates", lat);
+      assertStoredOnceAtOwnPair(file.read(), elementCount);
+    }
+  }
+
+  @Test
+  void acceptsSecondPairWithEqualPositions() {
+    MemoryFile file = addPair(MemoryFile.createWithStartTime(), "nav_lat", "t=3", 11);
+    addPair(file, "gps_lat", "t=3", 11)
+        .add("/bt", "t=3")
+        .add("/speed", "t=3")
+        .set("coordinates", "gps_lat");
+    assertStoredOnceAtOwnPair(file.read(), 3);
+  }
+}
