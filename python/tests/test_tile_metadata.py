@@ -217,7 +217,9 @@ def test_coordinate_of_any_rank_identifies_components(client: kelvin.Client, tmp
         bands = (create_grid(day, bt=1) * xr.DataArray([1, 100], dims="band")).expand_dims("time")
         layouts = {
             "text": bands.assign_coords(polarization=(("time", "band"), [["V", "H"]])),
-            "transposed": bands.assign_coords(angle=xr.DataArray([52.812, 49.237], dims="band") * xr.ones_like(bands.bt)),
+            "transposed": bands.assign_coords(
+                angle=xr.DataArray([52.812, 49.237], dims="band") * xr.ones_like(bands.bt)
+            ),
             "unlisted": bands.assign(polarization=("band", ["V", "H"])),
             "frequency": bands.assign_coords(frequency=(("time", "band"), [[19.35, 183.31]])),
             "pressure": bands.assign_coords(pressure=(("time", "band"), [[500, 925]])),

@@ -44,13 +44,15 @@ class GroupedNamesTest {
   @Test
   void comparesDetailsOnlyIfBothSourcesStateThem() {
     Map<String, String> file = Map.of("bt_0", "bt[37] {H}", "bt_1", "bt[19] {V}");
-    assertEquals(
-        Map.of("bt_0", "bt_1", "bt_1", "bt_0"),
-        findNewNames(Map.of("bt_0", List.of("bt[19]"), "bt_1", List.of("bt[37]")), file));
+    GroupedNames names =
+        new GroupedNames(() -> Map.of("bt_0", List.of("bt[19]"), "bt_1", List.of("bt[37]")));
+    assertTrue(names.refreshNames(file));
+    assertEquals(Map.of("bt_0", "bt_1", "bt_1", "bt_0"), names.findNewNames(file));
     Map<String, List<String>> stored = Map.of("bt_0", List.of("bt[37]", "bt[37] {V}"));
     assertEquals(
         ErrorCode.CONFLICT,
-        assertThrows(KelvinException.class, () -> findNewNames(stored, file)).getCode());
+        assertThrows(KelvinException.class, () -> new GroupedNames(() -> stored).refreshNames(file))
+            .getCode());
   }
 
   @Test

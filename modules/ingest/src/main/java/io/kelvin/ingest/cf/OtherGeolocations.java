@@ -205,6 +205,7 @@ final class OtherGeolocations {
       return false;
     }
     return ownsGroup(other)
+        || isListedSingleReading(other)
         || (hasExtraDimensions(other) && !isTrack(other, catalog))
         || (hasSameShape(other)
             && ((catalog.isListedAsCoordinate(other.lat()) && followsListingOf(other))
@@ -246,6 +247,9 @@ final class OtherGeolocations {
       return listsOther;
     } else if (hasExtraDimensions(other)) {
       return groupAdvantage >= 0 && variable.dimensions().containsAll(other.lat().dimensions());
+    }
+    if (listsOther && isListedSingleReading(other)) {
+      return !catalog.isTime(variable);
     }
     return hasSameShape(other)
         && (listsOther
@@ -420,6 +424,15 @@ final class OtherGeolocations {
     return PixelSelection.find(catalog)
         .filter(pixels -> !pixels.isLocatedBy(other, catalog))
         .isPresent();
+  }
+
+  /** For example, storm_lat(t=1) beside lat(t=1), which keeps its variables as in longer files. */
+  private boolean isListedSingleReading(Geolocation other) {
+    return other.isScalar()
+        && other.getDimensions().equals(chosen.getDimensions())
+        && !other.getDimensions().stream().allMatch(GeolocationFinder::isScalarDimension)
+        && catalog.isListedAsCoordinate(other.lat())
+        && followsListingOf(other);
   }
 
   private boolean hasSameShape(Geolocation other) {

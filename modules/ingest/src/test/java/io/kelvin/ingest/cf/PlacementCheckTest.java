@@ -112,6 +112,18 @@ class PlacementCheckTest {
   }
 
   @Test
+  void skipsVariableThatListsAnotherPairInFileOfOneReading() {
+    MemoryFile file =
+        createFile("lat", "t=1", "storm_lat", "t=1")
+            .add("/bt", "t=1")
+            .set("coordinates", "lat")
+            .add("/vmax", "t=1")
+            .set("coordinates", "storm_lat");
+    assertEquals(List.of("storm_lat", "storm_lon", "bt"), getVariableNames(file.read()));
+    assertArrayEquals(new double[] {50}, decode(file.read("--variables", "vmax"), "lat"));
+  }
+
+  @Test
   void keepsImageOfOneStepWithoutTimeVariable() {
     MemoryFile file =
         createFile("lat", "y=2 x=2", "storm_lat", "t=1")
