@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** Time in separate variables for year, day and time of day, as in NASA's ocean colour and GPM. */
 final class CalendarFields {
@@ -86,6 +87,31 @@ final class CalendarFields {
                   : epochDay * MILLIS_PER_DAY
                       + Math.rint(computeTimeOfDay(inputs, values, weights, dayIndex));
             }));
+  }
+
+  /**
+   * Returns the rule for the milliseconds since midnight of {@code hour} and the fields below it.
+   */
+  static TimeRule createClockRule(VariableCatalog catalog, SourceVariable hour) {
+    List<SourceVariable> inputs = new ArrayList<>(List.of(hour));
+    catalog.findSibling(hour, "minute").ifPresent(inputs::add);
+    catalog.findSibling(hour, "second").filter(_ -> inputs.size() == 2).ifPresent(inputs::add);
+    return new TimeRule(
+        "the group of clock fields " + inputs,
+        inputs,
+        values ->
+            IntStream.range(0, values.length)
+                .mapToDouble(index -> values[index] * CLOCK_FIELDS.get(index).millisPerUnit)
+                .sum());
+  }
+
+  /** Returns the unit of the last field of {@code rule}. */
+  static double getResolutionMillis(TimeRule rule) {
+    return CLOCK_FIELDS.stream()
+        .mapToDouble(ClockField::millisPerUnit)
+        .filter(millisPerUnit -> hasClockField(rule, millisPerUnit))
+        .min()
+        .orElse(TimeFinder.isTimeOfDay(rule.inputs().getFirst()) ? 1000 : MILLIS_PER_DAY);
   }
 
   /**

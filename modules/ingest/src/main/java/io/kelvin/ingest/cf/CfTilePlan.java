@@ -70,10 +70,7 @@ public final class CfTilePlan implements TilePlan {
     timeRule =
         new TimeFinder(container, catalog, extended, fileName, otherGeolocations, decoder)
             .find(options.time());
-    for (SourceVariable input : timeRule.inputs()) {
-      extended = extended.extendByTime(input);
-    }
-    space = extended;
+    space = timeRule.extendSpace(extended);
     shape = space.createShape();
 
     Set<SourceVariable> coordinates = new HashSet<>(List.of(geolocation.lat(), geolocation.lon()));

@@ -1,5 +1,6 @@
 package io.kelvin.ingest.cf;
 
+import io.kelvin.core.KelvinException;
 import io.kelvin.format.PackedType;
 import io.kelvin.ingest.source.ArrayStorage;
 import io.kelvin.ingest.source.Attributes;
@@ -17,11 +18,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.function.ToDoubleFunction;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Presents an array of ISO 8601 strings as a numeric time variable. */
 record TextTimes(TextArray text) implements ArrayStorage {
   private static final Set<String> DESCRIPTIVE_ATTRIBUTES =
       Set.of("standard_name", "long_name", "axis", "_CoordinateAxisType", "calendar");
+
+  /** Matches the start of a time of day whose digits are 0 or 9, such as 09:00 or 090000. */
+  private static final Pattern CLOCK_PREFIX =
+      Pattern.compile("\\s*T?(0?[09]:0[09]|(00){0,2}09|9\\s*[AaPp][Mm])");
+
+  private static final Pattern DATE_PREFIX = Pattern.compile("\\d{4}(-\\d\\d-\\d\\d|\\d{4}T)");
 
   /** Returns each text variable of {@code container} as a time; its values are parsed when read. */
   static List<SourceVariable> createVariables(Container container) {
@@ -50,13 +61,44 @@ record TextTimes(TextArray text) implements ArrayStorage {
     return variable.storage() instanceof TextTimes;
   }
 
-  /** Returns the first string of {@code variable}, or "" if it is numeric. */
-  static String readFirstString(SourceVariable variable) {
-    return variable.storage() instanceof TextTimes times ? times.text.read().apply(0).strip() : "";
+  /** Returns the first string of {@code variable} that is no placeholder, or else "". */
+  static String readFirstValue(SourceVariable variable) {
+    try {
+      return readStrings(variable).filter(value -> !isPlaceholder(value)).findFirst().orElse("");
+    } catch (KelvinException _) {
+      return "(unreadable)";
+    }
   }
 
-  static boolean isPlaceholder(String value) {
-    return value.chars().noneMatch(character -> character >= '1' && character <= '8');
+  /** Returns whether the first value is a date, in a format that identifiers do not have. */
+  static boolean startsWithDate(SourceVariable variable) {
+    String value = readFirstValue(variable);
+    return DATE_PREFIX.matcher(value).lookingAt() && Instants.parse(value).isPresent();
+  }
+
+  /** Applies {@code parser} to each string of {@code variable}; a placeholder gives NaN. */
+  static double[] mapValues(SourceVariable variable, ToDoubleFunction<String> parser) {
+    return readStrings(variable)
+        .mapToDouble(value -> isPlaceholder(value) ? Double.NaN : parser.applyAsDouble(value))
+        .toArray();
+  }
+
+  /** Returns the milliseconds since midnight, or NaN if {@code value} is no time of day. */
+  static double parseClockMillis(String value) {
+    return Instants.parse("1970-01-01T" + value)
+        .map(instant -> (double) instant.toEpochMilli())
+        .orElse(Double.NaN);
+  }
+
+  private static Stream<String> readStrings(SourceVariable variable) {
+    return IntStream.range(0, (int) variable.getElementCount())
+        .mapToObj(((TextTimes) variable.storage()).text.read())
+        .map(String::strip);
+  }
+
+  private static boolean isPlaceholder(String value) {
+    return value.chars().noneMatch(character -> character >= '1' && character <= '8')
+        && !CLOCK_PREFIX.matcher(value).lookingAt();
   }
 
   @Override

@@ -1,5 +1,8 @@
 package io.kelvin.ingest.cf;
 
+import static io.kelvin.ingest.cf.TimeNames.isForecastReference;
+import static io.kelvin.ingest.cf.TimeNames.isNamedTime;
+import static io.kelvin.ingest.cf.TimeSource.MILLIS_PER_DAY;
 import static io.kelvin.ingest.cf.VariableCatalog.getLowerCaseName;
 import static io.kelvin.ingest.cf.VariableCatalog.prefer;
 import static io.kelvin.ingest.cf.VariableCatalog.preferHighest;
@@ -11,11 +14,10 @@ import io.kelvin.ingest.source.Failures;
 import io.kelvin.ingest.source.FileTime;
 import io.kelvin.ingest.source.Instants;
 import io.kelvin.ingest.source.SourceVariable;
-import java.time.Instant;
-import java.time.LocalDate;
-import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -27,11 +29,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the rule that gives the times of a file's readings, or reports why there is none. */
 final class TimeFinder {
-  /** The offsets that GHRSST and TROPOMI add to their reference time. */
-  private static final String[] OFFSET_NAMES = {"sst_dtime", "delta_time"};
-
-  private static final double MILLIS_PER_DAY = 86_400_000;
-
   private static final String TIME_FLAG_HINT = "; give --time PATH or --time 2026-01-01T00:00:00Z";
 
   private final Container container;
@@ -41,6 +38,7 @@ final class TimeFinder {
   private final String fileName;
   private final OtherGeolocations otherGeolocations;
   private final Function<SourceVariable, double[]> decoder;
+  private final TimeSourceFactory sourceFactory;
 
   TimeFinder(
       Container container,
@@ -54,6 +52,7 @@ final class TimeFinder {
     this.catalog = catalog;
     textTimes = TextTimes.createVariables(container);
     this.space = space;
+    sourceFactory = new TimeSourceFactory(catalog, space, decoder);
     this.fileName = fileName;
     this.otherGeolocations = otherGeolocations;
   }
@@ -68,14 +67,19 @@ final class TimeFinder {
     if (space.isEmpty()) {
       return new TimeRule("none, as there are no readings", List.of(), _ -> Double.NaN);
     }
-    TimeRule rule = detectRule();
+    TimeRule preferred = detectRule();
+    checkSeriesOfSinglePosition(preferred);
+    TimeRule rule =
+        TimeComparison.reconcileSources(
+            sourceFactory.createFromRule(preferred), findAlternatives(preferred));
     checkSeriesOfSinglePosition(rule);
     return rule;
   }
 
+  /** Returns the first rule in the order of preference, which other sources can still overrule. */
   private TimeRule detectRule() {
     List<SourceVariable> absolute = findFitting(TimeUnits::isAbsolute);
-    if (absolute.stream().noneMatch(TimeFinder::isNamedTime)) {
+    if (absolute.stream().noneMatch(TimeNames::isNamedTime)) {
       Optional<TimeRule> rule =
           findCalendarFields()
               .map(fields -> preferStatedTime(fields, absolute))
@@ -85,15 +89,10 @@ final class TimeFinder {
       }
     }
     if (absolute.isEmpty()) {
-      Optional<SourceVariable> time = findScanTime().or(this::findTextTime);
-      if (time.isEmpty()) {
-        return createFromMetadata();
-      }
-      TimeRule rule = createAbsolute(time.get());
-      if (time.get().getElementCount() == 1) {
-        checkNoFinerTime(rule);
-      }
-      return rule;
+      return findScanTime()
+          .map(TimeFinder::createAbsolute)
+          .or(() -> findTextTime().map(this::createWithKnownOffset))
+          .orElseGet(this::createFromMetadata);
     }
     SourceVariable chosen = choose(absolute);
     TimeRule rule =
@@ -111,8 +110,60 @@ final class TimeFinder {
               .toList();
       rule = finer.isEmpty() ? rule : createAbsolute(choose(finer));
     }
-    checkNoFinerTime(rule);
     return rule;
+  }
+
+  /** Returns every source of time that fits the readings, other than {@code preferred}. */
+  private List<TimeSource> findAlternatives(TimeRule preferred) {
+    List<TimeSource> sources = new ArrayList<>();
+    List<SourceVariable> used = new ArrayList<>(preferred.inputs());
+    for (TimeRule fields : findCalendarRules()) {
+      used.addAll(fields.inputs());
+      if (!fields.inputs().equals(preferred.inputs())) {
+        sources.add(sourceFactory.createFromFields(fields, TimeSource.Kind.FIELDS));
+      }
+    }
+    // createWithKnownOffset has already decided on the offsets from such a time.
+    boolean hasVaryingBase =
+        used.stream().anyMatch(input -> isNamedTime(input) && input.getElementCount() > 1);
+    ReadingSpace extended = preferred.extendSpace(space);
+    for (SourceVariable variable : createCatalogWithText().getAll()) {
+      if (used.contains(variable) || (hasVaryingBase && TimeNames.isKnownOffset(variable))) {
+        continue;
+      }
+      if (getLowerCaseName(variable).equals("hour") && !TimeUnits.isAbsolute(variable)) {
+        TimeRule clock = CalendarFields.createClockRule(catalog, variable);
+        // An hour alone on a dimension of its own is the axis of a diurnal cycle.
+        if (isCandidate(variable)
+            && (clock.inputs().size() == 1
+                ? clock.extendSpace(extended).equals(extended)
+                : clock.inputs().stream().allMatch(this::isFitting))) {
+          sources.add(sourceFactory.createFromFields(clock, TimeSource.Kind.CLOCK));
+        }
+      } else if (TimeSourceFactory.hasTimeMetadata(variable) && isCandidate(variable)) {
+        SourceVariable time =
+            variable.getElementCount() == 1
+                    || (TextTimes.isText(variable) && !TimeNames.isLikelyTime(variable))
+                ? variable
+                : repeatPerScanLine(variable);
+        if (isFitting(time) && sourceFactory.isPossibleTime(time)) {
+          sources.add(sourceFactory.createFromVariable(time, this::createWithKnownOffset));
+        }
+      }
+    }
+    try {
+      findFileTime()
+          .map(TimeRule::ofConstant)
+          .map(sourceFactory::createFromRule)
+          .ifPresent(sources::add);
+    } catch (KelvinException _) {
+      // An unusable attribute is an error only if no variable gives the time.
+    }
+    return sources;
+  }
+
+  private TimeSource createSource(SourceVariable time) {
+    return sourceFactory.createFromVariable(time, TimeFinder::createAbsolute);
   }
 
   /**
@@ -190,69 +241,9 @@ final class TimeFinder {
                         || time.getElementCount() > fieldCount
                         || (!hasSeconds && (fieldCount > 1 || TimeNames.hasObservationName(time))))
             .toList();
-    if (!times.isEmpty()) {
-      return createInPlaceOf(choose(times), fields.inputs());
-    }
-    List<SourceVariable> instants =
-        fieldCount == 1 && !hasSeconds && absolute.isEmpty() ? findStepInstants() : List.of();
-    if (!instants.isEmpty()) {
-      checkNoReadingTime();
-      SourceVariable text = chooseStepInstant(instants);
-      checkTextRefinesFields(text, fields);
-      return createInPlaceOf(text, fields.inputs());
-    }
-    if (!CalendarFields.hasClockField(fields, MILLIS_PER_DAY)) {
-      for (SourceVariable time :
-          findFitting(variable -> TimeNames.isLikelyTime(variable) || isTimeOfDay(variable))) {
-        if (!TimeUnits.isAbsolute(time) && time.getElementCount() >= fieldCount) {
-          throw TimeUnits.createUnitsFailure(time);
-        }
-      }
-      for (SourceVariable text : textTimes) {
-        if (fieldCount == 1 && isTimeOfSingleStep(text)) {
-          checkAgreement(
-              text,
-              Instant.ofEpochMilli((long) evaluateSingleTime(fields)),
-              "the midnight of " + fields.description());
-        }
-      }
-    }
-    return fields;
-  }
-
-  private double evaluateSingleTime(TimeRule rule) {
-    return rule.formula()
-        .applyAsDouble(
-            rule.inputs().stream().mapToDouble(input -> decoder.apply(input)[0]).toArray());
-  }
-
-  /** Throws unless {@code text} differs from the single {@code fields} by less than their unit. */
-  private void checkTextRefinesFields(SourceVariable text, TimeRule fields) {
-    double unitMillis =
-        CalendarFields.hasClockField(fields, 60_000)
-            ? 60_000
-            : CalendarFields.hasClockField(fields, 3_600_000) ? 3_600_000 : MILLIS_PER_DAY;
-    if (Math.abs(parseSingleText(text) - evaluateSingleTime(fields)) >= unitMillis) {
-      throw Failures.createInvalid(
-          "the time is ambiguous: %s differs from the calendar fields; give --time %1$s or --time %s"
-              .formatted(text, fields.inputs().getFirst()));
-    }
-  }
-
-  /**
-   * Returns the rule of {@code time}, with {@code replaced} as further inputs. The tile then has
-   * the same variables under either rule, so its content hash changes only if the times do.
-   */
-  private static TimeRule createInPlaceOf(SourceVariable time, List<SourceVariable> replaced) {
-    TimeRule rule = createAbsolute(time);
-    return new TimeRule(
-        rule.description(),
-        Stream.concat(Stream.of(time), replaced.stream()).toList(),
-        rule.formula());
-  }
-
-  private static boolean isForecastReference(SourceVariable time) {
-    return time.attributes().getText("standard_name").equals("forecast_reference_time");
+    return times.isEmpty()
+        ? fields
+        : createWithKnownOffset(choose(times)).withFurtherInputs(fields.inputs());
   }
 
   /**
@@ -269,7 +260,7 @@ final class TimeFinder {
                             || getLowerCaseName(time).equals("valid_time")))
             .toList();
     if (!validTimes.isEmpty()) {
-      return createInPlaceOf(choose(validTimes), List.of(reference));
+      return createAbsolute(choose(validTimes)).withFurtherInputs(List.of(reference));
     }
     List<SourceVariable> periods =
         findFitting(
@@ -285,23 +276,12 @@ final class TimeFinder {
         && rule.inputs().stream().allMatch(input -> input.getElementCount() == 1);
   }
 
-  /** Throws if a time variable that cannot be parsed has more values than {@code rule} uses. */
-  private void checkNoFinerTime(TimeRule rule) {
-    long usedCount =
-        rule.inputs().stream().mapToLong(SourceVariable::getElementCount).max().orElse(0);
-    boolean usesNamedTime = rule.inputs().stream().anyMatch(TimeFinder::isNamedTime);
-    for (SourceVariable time :
-        findFitting(isReferenceTime(rule) ? TimeNames::isLikelyTime : TimeNames::isDeclaredTime)) {
-      long minCount = isNamedTime(time) && !usesNamedTime ? usedCount : usedCount + 1;
-      if (!TimeUnits.isAbsolute(time) && time.getElementCount() >= minCount) {
-        throw TimeUnits.createUnitsFailure(time);
-      }
-    }
-  }
-
   private Optional<SourceVariable> findTextTime() {
     List<SourceVariable> times =
-        textTimes.stream().filter(time -> isReadingTime(time) && isFitting(time)).toList();
+        textTimes.stream()
+            .filter(time -> isReadingTime(time) && isFitting(time) && createSource(time).isUsable())
+            .filter(time -> time.getElementCount() > 1 || !TextTimes.readFirstValue(time).isEmpty())
+            .toList();
     return times.isEmpty() ? Optional.empty() : Optional.of(choose(times));
   }
 
@@ -317,48 +297,13 @@ final class TimeFinder {
     return textTimes.stream()
         .filter(
             time ->
-                isTimeOfSingleStep(time)
-                    && !Double.isNaN(parseSingleText(time))
-                    && !Instants.isDateOnly(TextTimes.readFirstString(time)))
+                time.getElementCount() == 1
+                    && TimeNames.isLikelyTime(time)
+                    && isCandidate(time)
+                    && sourceFactory.isListed(time)
+                    && Instants.parse(TextTimes.readFirstValue(time)).isPresent()
+                    && !Instants.isDateOnly(TextTimes.readFirstValue(time)))
         .toList();
-  }
-
-  /** Chooses among {@code instants}, and throws if an unusable time of the step may differ. */
-  private SourceVariable chooseStepInstant(List<SourceVariable> instants) {
-    SourceVariable chosen = choose(instants);
-    Instant instant = Instant.ofEpochMilli((long) parseSingleText(chosen));
-    for (SourceVariable time : createCatalogWithText().getAll()) {
-      // A text such as start_time is checked like a start attribute.
-      if ((isTimeOfSingleStep(time) && !instants.contains(time))
-          || (hasStartName(chosen) && isPossibleStepTime(time))) {
-        checkAgreement(time, instant, chosen.toString());
-      }
-    }
-    return chosen;
-  }
-
-  /** Returns whether {@code time} has one element, and is listed or has a dimension of readings. */
-  private boolean isTimeOfSingleStep(SourceVariable time) {
-    if (time.getElementCount() != 1 || !TimeNames.isLikelyTime(time) || !isCandidate(time)) {
-      return false;
-    }
-    boolean hasStepDimension =
-        time.dimensions().stream().anyMatch(dimension -> !dimension.isAnonymous())
-            && catalog.getAll().stream()
-                .anyMatch(
-                    variable ->
-                        variable.dimensions().containsAll(time.dimensions())
-                            && space.bind(variable).hasAllAxes());
-    return hasStepDimension || catalog.isListedAsCoordinate(time);
-  }
-
-  /** Returns the Unix milliseconds of the only element of {@code text}, or NaN if it is no time. */
-  private double parseSingleText(SourceVariable text) {
-    try {
-      return decoder.apply(text)[0];
-    } catch (KelvinException _) {
-      return Double.NaN;
-    }
   }
 
   private Optional<SourceVariable> findScanTime() {
@@ -393,6 +338,10 @@ final class TimeFinder {
     int separator = flag.lastIndexOf('=');
     if (separator >= 0) {
       SourceVariable time = resolveFitting(flag.substring(0, separator).strip());
+      if (TextTimes.isText(time)) {
+        throw Failures.createInvalid(
+            "time variable %s is text, which has no units; give --time %1$s".formatted(time));
+      }
       return createAbsolute(
           time, TimeUnits.parseOverride(time, flag.substring(separator + 1).strip()));
     }
@@ -416,14 +365,23 @@ final class TimeFinder {
     if (fields.isPresent() && fields.get().inputs().contains(variable)) {
       return fields.get();
     }
-    List<SourceVariable> bases =
-        findFitting(
-            base ->
-                TimeUnits.isAbsolute(base) && (base.getElementCount() == 1 || isNamedTime(base)));
+    List<SourceVariable> bases = findReferenceTimes();
     boolean isOffset = TimeUnits.parseDuration(variable.getUnits()).isPresent() && !bases.isEmpty();
     return isOffset
         ? createWithOffset(choose(prefer(bases, base -> base.getElementCount() == 1)), variable)
         : createAbsolute(variable);
+  }
+
+  /** Returns the times to which {@code --time} can add a duration. */
+  private List<SourceVariable> findReferenceTimes() {
+    Predicate<SourceVariable> isBase = base -> base.getElementCount() == 1 || isNamedTime(base);
+    List<SourceVariable> numbers = findFitting(isBase.and(TimeUnits::isAbsolute));
+    Stream<SourceVariable> texts =
+        textTimes.stream()
+            .filter(numbers.isEmpty() ? TimeNames::isLikelyTime : TimeNames::isDeclaredTime)
+            .filter(isBase.and(this::isCandidate).and(this::isFitting))
+            .filter(text -> Instants.parse(TextTimes.readFirstValue(text)).isPresent());
+    return Stream.concat(numbers.stream(), texts).toList();
   }
 
   private SourceVariable resolveFitting(String reference) {
@@ -445,10 +403,9 @@ final class TimeFinder {
 
   private SourceVariable choose(List<SourceVariable> candidates) {
     SourceVariable lat = space.geolocation().lat();
-    String siblingName = getLowerCaseName(lat).replace("latitude", "time").replace("lat", "time");
     List<SourceVariable> remaining = preferHighest(candidates, lat::countSharedGroups);
-    remaining = prefer(remaining, time -> getLowerCaseName(time).equals(siblingName));
-    remaining = prefer(remaining, TimeFinder::isNamedTime);
+    remaining = prefer(remaining, time -> TimeNames.isNamedAfter(time, lat));
+    remaining = prefer(remaining, TimeNames::isNamedTime);
     remaining = prefer(remaining, time -> time.getGroupPath().equals(lat.getGroupPath()));
     remaining =
         prefer(
@@ -463,17 +420,36 @@ final class TimeFinder {
     remaining =
         prefer(remaining, time -> time.attributes().getText("standard_name").equals("time"));
     remaining = prefer(remaining, time -> time.attributes().getText("axis").equals("T"));
-    if (remaining.size() > 1) {
-      throw Failures.createInvalid(
-          "the time is ambiguous; give --time with one of " + Failures.formatList(remaining));
+    return remaining.size() == 1 ? remaining.getFirst() : resolveTie(remaining);
+  }
+
+  /** Returns the finest of {@code candidates}, and throws unless all agree with it. */
+  private SourceVariable resolveTie(List<SourceVariable> candidates) {
+    List<TimeSource> sources =
+        prefer(
+            candidates.stream().map(this::createSource).toList(),
+            source -> !source.isDecodable() || source.hasValues());
+    if (sources.stream().allMatch(source -> source.isUsable() && source.isDecodable())) {
+      TimeSource finest =
+          sources.stream()
+              .min(Comparator.comparingDouble(TimeSource::getResolutionMillis))
+              .orElseThrow();
+      if (sources.stream()
+          .allMatch(
+              source ->
+                  source.getSpace().equals(finest.getSpace())
+                      && new TimeComparison(finest, source).isOtherRedundant())) {
+        return finest.getRule().inputs().getFirst();
+      }
     }
-    return remaining.getFirst();
+    throw Failures.createInvalid(
+        "the time is ambiguous; give --time with one of " + Failures.formatList(candidates));
   }
 
   private TimeRule createWithKnownOffset(SourceVariable base) {
     Optional<SourceVariable> offset =
         catalog
-            .findSibling(base, OFFSET_NAMES)
+            .findSibling(base, TimeNames.OFFSET_NAMES.toArray(String[]::new))
             .filter(variable -> isNamedTime(base))
             .filter(
                 variable -> space.extendByTime(base).bind(variable).getExtraDimensions().isEmpty());
@@ -553,16 +529,20 @@ final class TimeFinder {
         values -> units.toUnixMillis(values[0], values[1] * millisPerUnit));
   }
 
-  private Optional<TimeRule> findCalendarFields() {
+  private List<TimeRule> findCalendarRules() {
     List<SourceVariable> years = findFitting(variable -> getLowerCaseName(variable).equals("year"));
-    List<TimeRule> rules =
-        preferHighest(years, space.geolocation().lat()::countSharedGroups).stream()
-            .flatMap(year -> CalendarFields.createRule(catalog, year).stream())
-            .filter(rule -> rule.inputs().stream().allMatch(this::isFitting))
-            .toList();
+    return preferHighest(years, space.geolocation().lat()::countSharedGroups).stream()
+        .flatMap(year -> CalendarFields.createRule(catalog, year).stream())
+        .filter(rule -> rule.inputs().stream().allMatch(this::isFitting))
+        .toList();
+  }
+
+  private Optional<TimeRule> findCalendarFields() {
+    List<TimeRule> rules = findCalendarRules();
     if (rules.size() > 1) {
       throw Failures.createInvalid(
-          "the time is ambiguous; give --time with one of " + Failures.formatList(years));
+          "the time is ambiguous; give --time with one of "
+              + Failures.formatList(rules.stream().map(rule -> rule.inputs().getFirst()).toList()));
     }
     return rules.stream().findFirst();
   }
@@ -571,7 +551,15 @@ final class TimeFinder {
     List<SourceVariable> candidates = findFitting(TimeFinder::isTimeOfDay);
     boolean hasAbsoluteTimes =
         !findFitting(time -> time.getElementCount() > 1 && TimeUnits.isAbsolute(time)).isEmpty();
-    return candidates.isEmpty() || hasAbsoluteTimes
+    if (candidates.isEmpty() || hasAbsoluteTimes) {
+      return Optional.empty();
+    }
+    boolean hasDateOnlyInVariable =
+        findFileTime().isEmpty()
+            && (!findFitting(TimeUnits::isAbsolute).isEmpty()
+                || findTextTime().isPresent()
+                || !findStepInstants().isEmpty());
+    return hasDateOnlyInVariable
         ? Optional.empty()
         : Optional.of(createTimeOfDay(choose(candidates)));
   }
@@ -597,83 +585,46 @@ final class TimeFinder {
         });
   }
 
-  /** Throws if a variable holds the readings' times. The caller has found no usable one. */
-  private void checkNoReadingTime() {
-    List<SourceVariable> times =
-        prefer(createCatalogWithText().findAll(this::isReadingTime), this::isFitting);
-    if (!times.isEmpty()) {
-      SourceVariable time = prefer(times, TimeNames::isDeclaredTime).getFirst();
-      throw isFitting(repeatPerScanLine(time))
-          ? TimeUnits.createUnitsFailure(time)
-          : Failures.createInvalid(
-              "time variable %s has the dimensions %s and the coordinates have %s, but no variable has both%s"
-                  .formatted(time, time.dimensions(), space.dimensions(), TIME_FLAG_HINT));
-    }
-  }
-
-  /** The text of a single step, or else an attribute, applies only if no other variable does. */
-  private TimeRule createFromMetadata() {
-    checkNoReadingTime();
-    List<SourceVariable> instants = findStepInstants();
-    if (!instants.isEmpty()) {
-      return createAbsolute(chooseStepInstant(instants));
-    }
-    FileTime start =
-        findFileTime()
-            .orElseThrow(
-                () ->
-                    Failures.createInvalid(
-                        "found no time in variables or attributes" + TIME_FLAG_HINT));
-    for (SourceVariable time : createCatalogWithText().getAll()) {
-      if (isTimeOfSingleStep(time) || isPossibleStepTime(time)) {
-        checkAgreement(time, start.instant(), start.toString());
+  /** Throws if a time that does not fit has the name, or the length, of a time per reading. */
+  private void checkNoMismatchedTime() {
+    for (SourceVariable time : createCatalogWithText().findAll(this::isReadingTime)) {
+      if (!isFitting(repeatPerScanLine(time))
+          && (TimeNames.isDeclaredTime(time)
+              || TimeNames.hasObservationName(time)
+              || Arrays.stream(space.getLengths())
+                  .anyMatch(length -> length == time.getElementCount()))) {
+        throw Failures.createInvalid(
+            "time variable %s has the dimensions %s and the coordinates have %s, but no variable has both%s"
+                .formatted(time, time.dimensions(), space.dimensions(), TIME_FLAG_HINT));
       }
     }
-    return TimeRule.ofConstant(start);
   }
 
-  /**
-   * Returns whether {@code time} is a scalar beside the coordinates, such as time_utc, and neither
-   * a duration nor a placeholder. It may be the time of a selected step, or of the file's
-   * production.
-   */
-  private boolean isPossibleStepTime(SourceVariable time) {
-    return time.getElementCount() == 1
-        && TimeNames.isLikelyTime(time)
-        && !hasStartName(time)
-        && time.getGroupPath().equals(space.geolocation().lat().getGroupPath())
-        && isCandidate(time)
-        && (TextTimes.isText(time)
-            ? !TextTimes.isPlaceholder(TextTimes.readFirstString(time))
-            : TimeUnits.parseDuration(time.getUnits()).isEmpty()
-                || VariableCatalog.splitWords(time.getName()).contains("offset"));
+  /** The text of a single step, or else an attribute, is preferred only if no other variable is. */
+  private TimeRule createFromMetadata() {
+    Predicate<SourceVariable> isStart = time -> TimeNames.hasWord(time, "start");
+    List<SourceVariable> instants = prefer(findStepInstants(), isStart.negate());
+    if (instants.stream().allMatch(isStart)) {
+      checkNoMismatchedTime();
+    }
+    return instants.isEmpty()
+        ? TimeRule.ofConstant(findFileTime().orElseThrow(this::createNoTimeFailure))
+        : createAbsolute(choose(instants));
   }
 
-  /**
-   * Throws unless the single {@code time} is a text that states {@code instant}, its UTC date or
-   * its time of day. {@code source} names the origin of {@code instant}.
-   */
-  private static void checkAgreement(SourceVariable time, Instant instant, String source) {
-    if (!TextTimes.isText(time)) {
-      throw TimeUnits.createUnitsFailure(time);
+  private KelvinException createNoTimeFailure() {
+    List<SourceVariable> times =
+        createCatalogWithText()
+            .findAll(time -> isReadingTime(time) && isFitting(repeatPerScanLine(time)));
+    if (times.isEmpty()) {
+      return Failures.createInvalid("found no time in variables or attributes" + TIME_FLAG_HINT);
     }
-    String text = TextTimes.readFirstString(time);
-    Optional<Instant> parsed = Instants.parse(text);
-    boolean isDateOnly = Instants.isDateOnly(text);
-    long expectedMillis =
-        (isDateOnly ? instant.truncatedTo(ChronoUnit.DAYS) : instant).toEpochMilli();
-    if (parsed
-        .or(() -> Instants.parse(LocalDate.ofInstant(instant, ZoneOffset.UTC) + "T" + text))
-        .filter(stated -> Math.abs(stated.toEpochMilli() - expectedMillis) < 1000)
-        .isPresent()) {
-      return;
-    }
-    throw Failures.createInvalid(
-        parsed.isPresent() && !isDateOnly
-            ? "the time is ambiguous: %s differs from %s; give --time %1$s or --time %s"
-                .formatted(time, source, instant)
-            : "the time is ambiguous: %s is '%.80s', which is not an ISO 8601 date with a time of day; give --time with the readings' instant, or --time %s if %s applies"
-                .formatted(time, text, instant, source));
+    SourceVariable time = prefer(times, TimeNames::isDeclaredTime).getFirst();
+    return TextTimes.isText(time)
+        ? Failures.createInvalid(
+            "time variable %s starts with '%.80s'; expected an ISO 8601 instant per reading%s"
+                .formatted(time, TextTimes.readFirstValue(time), TIME_FLAG_HINT))
+        : TimeUnits.createUnitsFailure(time);
   }
 
   private Optional<FileTime> findFileTime() {
@@ -688,7 +639,10 @@ final class TimeFinder {
         variable -> condition.test(variable) && isCandidate(variable) && isFitting(variable));
   }
 
-  /** Excludes the times of other coordinates. A time in a parent group applies to all below it. */
+  /**
+   * Excludes unrelated times and those of other coordinates. A time in a parent group applies to
+   * all below it.
+   */
   private boolean isCandidate(SourceVariable time) {
     String latGroup = space.geolocation().lat().getGroupPath();
     boolean isInherited =
@@ -699,6 +653,7 @@ final class TimeFinder {
             && space.bind(time).hasAnyAxis()
             && space.bind(time).getExtraDimensions().isEmpty();
     return !catalog.isBounds(time)
+        && !TimeNames.isUnrelated(time)
         && (isShared
             || (isInherited && isFitting(time))
             || otherGeolocations.findOwner(time).isEmpty());
@@ -738,14 +693,6 @@ final class TimeFinder {
                         && pair.sharesDimension(value)
                         && (TimeNames.isDeclaredTime(value) || catalog.isListedAsCoordinate(value)))
         : !values.isEmpty();
-  }
-
-  private static boolean hasStartName(SourceVariable time) {
-    return VariableCatalog.splitWords(time.getName()).contains("start");
-  }
-
-  private static boolean isNamedTime(SourceVariable variable) {
-    return variable.getName().equalsIgnoreCase("time");
   }
 
   static boolean isTimeOfDay(SourceVariable variable) {

@@ -2,10 +2,15 @@ package io.kelvin.ingest.cf;
 
 import io.kelvin.ingest.source.Attributes;
 import io.kelvin.ingest.source.SourceVariable;
+import java.util.Collections;
+import java.util.List;
 import java.util.regex.Pattern;
 
 /** Recognizes the variables that hold the readings' time, whether or not their units are usable. */
 final class TimeNames {
+  /** The offsets that GHRSST and TROPOMI add to their reference time. */
+  static final List<String> OFFSET_NAMES = List.of("sst_dtime", "delta_time");
+
   private static final String QUALIFIER =
       "(?:scan|line|row|pixel|frame|shot|sample|profile|sounding|obs|observation|measurement"
           + "|acquisition|sensing|start|mid|delta|offset|date|of|the|in|sec|seconds|utc|tai|gps|unix|j2000|iso|string)";
@@ -17,12 +22,80 @@ final class TimeNames {
 
   private static final Pattern EPOCH = Pattern.compile("since.*\\d{4}", Pattern.CASE_INSENSITIVE);
 
+  private static final Pattern TIME_ZONE =
+      Pattern.compile(
+          "time[ _]?zone|(offset|difference) (from|to) (UTC|GMT)\\s*$", Pattern.CASE_INSENSITIVE);
+
+  private static final Pattern PRODUCTION_WORD =
+      Pattern.compile(
+          "processing|produc(tion|ed)|(creat|generat)(e|ion|ed)|calibration|modifi(cation|ed)"
+              + "|archived?|ingest(ion|ed)?|(down|up)load(ed)?|written|publi(cation|shed)");
+
   private TimeNames() {}
+
+  static boolean isNamedTime(SourceVariable variable) {
+    return variable.getName().equalsIgnoreCase("time");
+  }
+
+  /** Returns whether {@code time} is named as sat_time is after a {@code lat} of sat_lat. */
+  static boolean isNamedAfter(SourceVariable time, SourceVariable lat) {
+    return VariableCatalog.getLowerCaseName(time)
+        .equals(
+            VariableCatalog.getLowerCaseName(lat)
+                .replace("latitude", "time")
+                .replace("lat", "time"));
+  }
+
+  static boolean isKnownOffset(SourceVariable variable) {
+    return OFFSET_NAMES.contains(VariableCatalog.getLowerCaseName(variable));
+  }
+
+  static boolean isForecastReference(SourceVariable time) {
+    return time.attributes().getText("standard_name").equals("forecast_reference_time");
+  }
+
+  /** Returns whether the name of {@code variable} has any of {@code words}. */
+  static boolean hasWord(SourceVariable variable, String... words) {
+    return !Collections.disjoint(VariableCatalog.splitWords(variable.getName()), List.of(words));
+  }
+
+  /** Returns whether {@code variable} is a production time or an offset from UTC. */
+  static boolean isUnrelated(SourceVariable variable) {
+    if (isDeclaredTime(variable)) {
+      return false;
+    }
+    boolean isOffsetFromUtc =
+        hasWord(variable, "offset", "delta")
+            && (TextTimes.isText(variable) || !TimeUnits.isAbsolute(variable))
+            && ((hasWord(variable, "utc") && !hasWord(variable, "time"))
+                || TIME_ZONE.matcher(variable.attributes().getText("long_name")).find());
+    return isOffsetFromUtc
+        || (variable.getElementCount() == 1
+            && hasWord(variable, "proc", "process", "processed", "update", "updated"))
+        || VariableCatalog.splitWords(variable.getName()).stream()
+            .anyMatch(PRODUCTION_WORD.asMatchPredicate());
+  }
+
+  /** Such a variable, as time_of_max, is a measurement if anything else states the time. */
+  static boolean hasEventName(SourceVariable variable) {
+    return hasWord(
+        variable,
+        "max",
+        "maximum",
+        "min",
+        "minimum",
+        "peak",
+        "onset",
+        "launch",
+        "deployment",
+        "sunrise",
+        "sunset");
+  }
 
   /** Returns whether {@code variable} is named time, or has an attribute that marks it as such. */
   static boolean isDeclaredTime(SourceVariable variable) {
     Attributes attributes = variable.attributes();
-    return variable.getName().equalsIgnoreCase("time")
+    return isNamedTime(variable)
         || attributes.getText("standard_name").equalsIgnoreCase("time")
         || attributes.getText("axis").equalsIgnoreCase("T")
         || attributes.getText("_CoordinateAxisType").equalsIgnoreCase("time");

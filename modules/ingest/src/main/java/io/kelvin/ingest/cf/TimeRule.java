@@ -6,8 +6,10 @@ import io.kelvin.format.Strides;
 import io.kelvin.ingest.source.FileTime;
 import io.kelvin.ingest.source.Instants;
 import io.kelvin.ingest.source.SourceVariable;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
 
 /**
  * How to compute the time of a reading.
@@ -25,6 +27,37 @@ record TimeRule(
   static TimeRule ofConstant(FileTime time) {
     long millis = Instants.roundToMillis(time.instant());
     return new TimeRule(time.toString(), List.of(), _ -> millis);
+  }
+
+  static boolean isInRange(double millis) {
+    return millis >= MIN_MILLIS && millis <= MAX_MILLIS;
+  }
+
+  /**
+   * Returns this rule with the inputs of one that it replaces. The tile then keeps its dimensions
+   * and variables.
+   */
+  TimeRule withFurtherInputs(List<SourceVariable> replaced) {
+    if (inputs.containsAll(replaced)) {
+      return this;
+    }
+    return new TimeRule(
+        description,
+        Stream.concat(inputs.stream(), replaced.stream()).distinct().toList(),
+        values -> formula.applyAsDouble(Arrays.copyOf(values, inputs.size())));
+  }
+
+  /** Returns whether the inputs are a reference time and a duration. */
+  boolean hasOffset() {
+    return inputs.size() == 2 && TimeUnits.parseDuration(inputs.getLast().getUnits()).isPresent();
+  }
+
+  ReadingSpace extendSpace(ReadingSpace space) {
+    ReadingSpace extended = space;
+    for (SourceVariable input : inputs) {
+      extended = extended.extendByTime(input);
+    }
+    return extended;
   }
 
   /** Evaluates the rule along only those axes of {@code shape} on which an input varies. */
@@ -52,10 +85,7 @@ record TimeRule(
             values[input] = decoded[input][strides[input].getElementIndex(layer, row, column)];
           }
           double millis = formula.applyAsDouble(values);
-          times[index++] =
-              millis >= MIN_MILLIS && millis <= MAX_MILLIS
-                  ? (long) millis
-                  : PackedColumn.MISSING_TIME;
+          times[index++] = isInRange(millis) ? (long) millis : PackedColumn.MISSING_TIME;
         }
       }
     }

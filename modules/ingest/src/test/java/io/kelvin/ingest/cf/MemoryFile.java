@@ -75,13 +75,17 @@ final class MemoryFile {
     return this;
   }
 
-  /** Adds a char array that holds {@code text} once; {@code dimensions} have the length 1. */
-  MemoryFile addText(String path, String dimensions, String text) {
+  /** Adds a char array with one of {@code values} for each element of {@code dimensions}. */
+  MemoryFile addText(String path, String dimensions, String... values) {
+    int length = Arrays.stream(values).mapToInt(String::length).max().orElseThrow();
     add(
         path,
-        dimensions + " length=" + text.length(),
+        dimensions + " length=" + length,
         PackedType.UINT8,
-        text.chars().asDoubleStream().toArray());
+        Arrays.stream(values)
+            .flatMapToInt(value -> (value + "\0".repeat(length - value.length())).chars())
+            .asDoubleStream()
+            .toArray());
     SourceVariable characters = variables.removeLast();
     TextArray array =
         TextArray.create(characters.dimensions(), 1, characters.storage(), Attributes::decodeText);

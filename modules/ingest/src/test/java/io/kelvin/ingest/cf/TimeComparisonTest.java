@@ -1,0 +1,160 @@
+package io.kelvin.ingest.cf;
+
+import static io.kelvin.ingest.Readings.assertRefused;
+import static io.kelvin.ingest.Readings.formatTimes;
+import static io.kelvin.ingest.Readings.getVariableNames;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Files with several sources of time. */
+class TimeComparisonTest {
+  private static final String DATE = "2020-01-05";
+
+  /**
+   * Returns two points with a start attribute at 01:00.
+   *
+   * @param variables entries of the form {@code NAME[:DIMENSION]=VALUE,...[=UNITS]}. A star lists
+   *     the name as a coordinate, {@code $} is the date, and {@code ymd} adds it as fields. Numbers
+   *     default to hours since the date.
+   */
+  private static MemoryFile createFile(String variables) {
+    MemoryFile file =
+        new MemoryFile()
+            .set("time_coverage_start", DATE + "T01:00:00Z")
+            .add("/lat", "n=2")
+            .add("/lon", "n=2");
+    StringBuilder coordinates = new StringBuilder();
+    for (String entry :
+        variables
+            .replace("ymd", "year=2020=1 month=1=1 day=5=1")
+            .replace("$", DATE)
+            .split(" ", -1)) {
+      String[] parts = entry.split("=", -1);
+      String[] names = parts[0].replace("*", "").split(":", -1);
+      String dimensions = names.length == 1 ? "" : names[1] + "=2";
+      String[] values = parts[1].split(",", -1);
+      if (parts[1].matches("-?[\\d.,]+")) {
+        file.add(
+                "/" + names[0],
+                dimensions,
+                Arrays.stream(values).mapToDouble(Double::parseDouble).toArray())
+            .set("units", parts.length > 2 ? parts[2] : "hours since " + DATE);
+      } else {
+        file.addText("/" + names[0], dimensions, values);
+      }
+      coordinates.append(entry.startsWith("*") ? names[0] + " " : "");
+    }
+    return file.add("/bt", variables.contains(":t=") ? "t=2 n=2" : "n=2")
+        .set("coordinates", coordinates.toString());
+  }
+
+  private static void assertLastTime(String expectedClock, MemoryFile file, String... flags) {
+    assertEquals(DATE + "T" + expectedClock + "Z", formatTimes(file.read(flags)).getLast());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          processing_time=9000 time:n=$T15:00,$T15:02 | 15:02:00
+          base_time=0 time:n=$T15:00,$T15:02 | 15:02:00
+          base_time=0 time:t=$T15:00,$T18:00 | 18:00:00
+          time=15 time_utc:n=$T15:00,$T15:02 | 15:02:00
+          time=15 obs_time:n=15,16 | 16:00:00
+          time:n=15,15 obs_time:n=15,16 | 16:00:00
+          time=$T15:00 time_utc:n=$T15:00,$T15:02 | 15:02:00
+          time=15 ymd hour:n=15,16=1 minute:n=0,5=1 | 16:05:00
+          ymd time_utc=$T15:05:00Z | 15:05:00
+          ymd hour=15=1 minute=5=1 *time=$ | 15:05:00
+          ymd hour=15=1 minute=5=1 second=0=1 time:n=$T15:05,$T15:06 | 15:06:00
+          ymd *start_time=$T01:00 time_utc=$T15:05 *obs_time:n=15,16 | 16:00:00
+          calibrated_time:n=15,16 | 16:00:00
+          ymd | 01:00:00
+          start_time=1 *time_utc=$T15:05 | 15:05:00
+          time=$T00:00 sst_dtime:n=0,54000=s | 15:00:00
+          time=$T00:00 delta_time:n=0,54000=s | 15:00:00
+          """)
+  void usesFinerSource(String variables, String expectedClock) {
+    assertLastTime(expectedClock, createFile(variables));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          utc_offset=-5=hours | 01:00:00
+          utc_offset:n=5,6=hours | 01:00:00
+          *time_utc=N/A | 01:00:00
+          *time=N/A | 01:00:00
+          processing_time=9000 | 01:00:00
+          mjd=58853.0416667=1 | 01:00:00
+          att_time:a=1,2 ymd hour=15=1 minute=5=1 *time_utc=$T15:05 | 15:05:00
+          att_time:a=1,2 *time_utc=$T15:05 | 15:05:00
+          *time_utc=$T15:05 *datetime=$T15:05 | 15:05:00
+          utc_date:n=$,$ time_utc:n=$T15:00,$T15:02 utc_time:n=15:00,15:02 | 15:02:00
+          """)
+  void acceptsUnrelatedAndAgreeingSources(String variables, String expectedClock) {
+    assertLastTime(expectedClock, createFile(variables));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          utc_date=$ utc_time=09:00:00 | 2020-01-05T01:00:00Z | 01:00:00
+          mjd=58853.75=days | 2020-01-05T01:00:00Z | 01:00:00
+          ymd *start_time=1 time_utc=$T15:05 | /time_utc | 15:05:00
+          ymd hour=15=1 *start_time=1 | /year | 15:00:00
+          time=15 time_utc:t=$T15:00,$T18:00 | /time_utc | 18:00:00
+          time=15 acq_time:n=15,16 | /acq_time | 16:00:00
+          acquired:n=$T15:00,$T15:02 | /acquired | 15:02:00
+          time=0 time_utc=$T15:05 | /time_utc | 15:05:00
+          time:n=0,0 fire_time:n=15,16 | /fire_time | 16:00:00
+          time=$ hour:n=15,16=1 | /time | 00:00:00
+          *start_time=$T01:00 sst_dtime:n=0,60=s | /start_time | 01:00:00
+          """)
+  void refusesAmbiguityWithFlagThatResolvesIt(String variables, String flag, String expectedClock) {
+    MemoryFile file = createFile(variables);
+    assertRefused(file::read, "--time " + flag);
+    assertLastTime(expectedClock, file, "--time", flag);
+  }
+
+  @Test
+  void addsOffsetOfFlagToText() {
+    assertLastTime("15:01:00", createFile("time=$T15:00 elapsed:n=0,60=s"), "--time", "elapsed");
+  }
+
+  @Test
+  void refusesFlagForTextWithUnitsOrWithoutDate() {
+    MemoryFile file = createFile("time_utc=$T09:00 utc_time=09:00:00");
+    assertRefused(() -> file.read("--time", "time_utc=ms since " + DATE), "--time /time_utc");
+    assertRefused(() -> file.read("--time", "utc_time"), "09:00:00");
+  }
+
+  @Test
+  void keepsVariablesOfTileIfSourcesAgree() {
+    MemoryFile file = createFile("scan_time:n=15,16 time:n=$T15:00,$T16:00");
+    assertEquals(List.of("bt"), getVariableNames(file.read()));
+  }
+
+  @Test
+  void keepsTimeStepOfGridBesideTimePerCell() {
+    MemoryFile file =
+        new MemoryFile()
+            .add("/lat", "y=2")
+            .add("/lon", "x=2")
+            .add("/time", "", 12)
+            .set("units", "hours since " + DATE)
+            .add("/obs_time", "y=2 x=2")
+            .set("units", "hours since " + DATE);
+    assertLastTime("12:00:00", file);
+  }
+}
