@@ -1,7 +1,10 @@
-# K264: housekeeping time refused (open)
+# K264: housekeeping time refused
 
 - **Found by** an independent tester (a model), on eb023f09.
 - **How it shows.** A listed text time beside a housekeeping time such as `att_time(a)` causes a refusal.
 - **Cause**, from the code. `checkNoReadingTime`, of K245's fix, also throws for times that do not fit the readings. The fix stays, since K245 gave wrong times.
-- **Fix.** None has been tried.
-- **Test.** `tests/known_bugs/scripts/k264_housekeeping_time_refused.py`, expected to fail.
+- **Fix.** A time that does not fit the readings is checked only if the file's start would apply. It is then refused only if it is declared, has a name such as `scan_time`, or has the length of a dimension of the readings.
+- **Failed attempts.** None.
+- **Cost.** None.
+- **Tests.** `TimeComparisonTest.acceptsUnrelatedAndAgreeingSources`.
+- **Rerun.** The tester's case passes.

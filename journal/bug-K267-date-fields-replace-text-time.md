@@ -1,7 +1,10 @@
-# K267: date fields replace text time (open)
+# K267: date fields replace text time
 
 - **Found by** an independent tester (a model), on eb023f09.
 - **How it shows.** Fields `year`, `month` and `day` beside an unlisted text `time_utc` give midnight.
 - **Cause**, from the code. `TimeFinder.preferStatedTime` considers only listed texts, and only beside scalar fields.
-- **Fix.** None has been tried.
-- **Test.** `tests/known_bugs/scripts/k267_date_fields_replace_text_time.py`, expected to fail.
+- **Fix.** In the comparison of [K265](bug-K265-scalar-replaces-text-times.md), a source that adds the time of day replaces a date.
+- **Failed attempts.** None.
+- **Cost.** Date fields beside a single time that cannot be used need `--time`.
+- **Tests.** `TimeComparisonTest.usesFinerSource`.
+- **Rerun.** The tester's case passes.

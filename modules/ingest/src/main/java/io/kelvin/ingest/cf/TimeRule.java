@@ -16,13 +16,25 @@ import java.util.stream.Stream;
  *
  * @param inputs the variables that it depends on
  * @param formula maps the decoded values of the inputs to whole Unix milliseconds, or to NaN
+ * @param usedInputCount the number of leading inputs that affect the formula
  */
 record TimeRule(
-    String description, List<SourceVariable> inputs, ToDoubleFunction<double[]> formula) {
+    String description,
+    List<SourceVariable> inputs,
+    ToDoubleFunction<double[]> formula,
+    int usedInputCount) {
   /** The years 0000 to 9999. Times outside them come from undeclared fill values. */
   private static final double MIN_MILLIS = -62_167_219_200_000.0;
 
   private static final double MAX_MILLIS = 253_402_300_799_999.0;
+
+  TimeRule(String description, List<SourceVariable> inputs, ToDoubleFunction<double[]> formula) {
+    this(description, inputs, formula, inputs.size());
+  }
+
+  List<SourceVariable> getUsedInputs() {
+    return inputs.subList(0, usedInputCount);
+  }
 
   static TimeRule ofConstant(FileTime time) {
     long millis = Instants.roundToMillis(time.instant());
@@ -44,12 +56,13 @@ record TimeRule(
     return new TimeRule(
         description,
         Stream.concat(inputs.stream(), replaced.stream()).distinct().toList(),
-        values -> formula.applyAsDouble(Arrays.copyOf(values, inputs.size())));
+        values -> formula.applyAsDouble(Arrays.copyOf(values, inputs.size())),
+        usedInputCount);
   }
 
   /** Returns whether the inputs are a reference time and a duration. */
   boolean hasOffset() {
-    return inputs.size() == 2 && TimeUnits.parseDuration(inputs.getLast().getUnits()).isPresent();
+    return usedInputCount == 2 && TimeUnits.parseDuration(inputs.get(1).getUnits()).isPresent();
   }
 
   ReadingSpace extendSpace(ReadingSpace space) {

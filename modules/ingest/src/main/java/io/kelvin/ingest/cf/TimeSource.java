@@ -95,7 +95,7 @@ final class TimeSource {
   }
 
   boolean isScalar() {
-    return rule.inputs().stream().allMatch(input -> input.getElementCount() == 1);
+    return rule.getUsedInputs().stream().allMatch(input -> input.getElementCount() == 1);
   }
 
   boolean isDecodable() {
@@ -135,7 +135,7 @@ final class TimeSource {
 
   /** A reference time with an offset states the time of day, and needs no decoding. */
   boolean isAtMidnight() {
-    return (kind == Kind.FIELDS || !rule.hasOffset()) && isMultipleOf(MILLIS_PER_DAY);
+    return !rule.hasOffset() && isMultipleOf(MILLIS_PER_DAY);
   }
 
   private boolean isMultipleOf(double millis) {
@@ -145,7 +145,8 @@ final class TimeSource {
   /** Returns the axes of {@code target} that an input has. */
   Set<Integer> findAxes(ReadingSpace target) {
     Set<Integer> axes = new TreeSet<>();
-    rule.inputs().forEach(input -> Arrays.stream(target.bind(input).axes()).forEach(axes::add));
+    rule.getUsedInputs()
+        .forEach(input -> Arrays.stream(target.bind(input).axes()).forEach(axes::add));
     axes.remove(Binding.UNBOUND);
     return axes;
   }
@@ -153,10 +154,10 @@ final class TimeSource {
   /** Returns the times along {@code axes} of {@code target}, which include this source's axes. */
   double[] evaluate(ReadingSpace target, Set<Integer> axes) {
     if (decodedInputs == null) {
-      decodedInputs = rule.inputs().stream().map(decoder).toArray(double[][]::new);
+      decodedInputs = rule.getUsedInputs().stream().map(decoder).toArray(double[][]::new);
     }
     int[][] inputAxes =
-        rule.inputs().stream().map(input -> target.bind(input).axes()).toArray(int[][]::new);
+        rule.getUsedInputs().stream().map(input -> target.bind(input).axes()).toArray(int[][]::new);
     long[] lengths = target.getLengths();
     Arrays.setAll(lengths, axis -> axes.contains(axis) ? lengths[axis] : 1);
     double[] times = new double[TilePlan.checkReadingCount(lengths)];
@@ -183,7 +184,7 @@ final class TimeSource {
 
   /** Returns the value of {@code --time} that selects this source. */
   String formatFlag() {
-    List<SourceVariable> inputs = rule.inputs();
+    List<SourceVariable> inputs = rule.getUsedInputs();
     if (inputs.isEmpty()) {
       return Instant.ofEpochMilli((long) decodeValues()[0]).toString();
     }
@@ -192,7 +193,7 @@ final class TimeSource {
 
   @Override
   public String toString() {
-    return rule.inputs().size() == 1 ? formatFlag() : rule.description();
+    return rule.getUsedInputs().size() == 1 ? formatFlag() : rule.description();
   }
 
   private double[] decodeValues() {

@@ -18,7 +18,7 @@ class TimeComparisonTest {
   /**
    * Returns two points with a start attribute at 01:00.
    *
-   * @param variables entries of the form {@code NAME[:DIMENSION]=VALUE,...[=UNITS]}. A star lists
+   * @param variables entries of the form {@code NAME[:DIMENSIONS]=VALUE,...[=UNITS]}. A star lists
    *     the name as a coordinate, {@code $} is the date, and {@code ymd} adds it as fields. Numbers
    *     default to hours since the date.
    */
@@ -36,7 +36,7 @@ class TimeComparisonTest {
             .split(" ", -1)) {
       String[] parts = entry.split("=", -1);
       String[] names = parts[0].replace("*", "").split(":", -1);
-      String dimensions = names.length == 1 ? "" : names[1] + "=2";
+      String dimensions = names.length == 1 ? "" : names[1].replaceAll("[a-z]", "$0=2 ");
       String[] values = parts[1].split(",", -1);
       if (parts[1].matches("-?[\\d.,]+")) {
         file.add(
@@ -75,7 +75,9 @@ class TimeComparisonTest {
           ymd hour=15=1 minute=5=1 second=0=1 time:n=$T15:05,$T15:06 | 15:06:00
           ymd *start_time=$T01:00 time_utc=$T15:05 *obs_time:n=15,16 | 16:00:00
           calibrated_time:n=15,16 | 16:00:00
+          year:t=2020,2020=1 month=1=1 day=5=1 start_time:n=1,2 obs_time:tn=1,2,3,4 | 04:00:00
           ymd | 01:00:00
+          ymd *start_time=2020-01-04T22:00 | 01:00:00
           start_time=1 *time_utc=$T15:05 | 15:05:00
           time=$T00:00 sst_dtime:n=0,54000=s | 15:00:00
           time=$T00:00 delta_time:n=0,54000=s | 15:00:00
