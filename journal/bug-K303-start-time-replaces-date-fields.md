@@ -6,4 +6,4 @@
 - **Fix.** In the comparison of [K265](bug-K265-scalar-replaces-text-times.md), a source refines a date only if it lies on that date.
 - **Failed attempts.** None.
 - **Cost.** A listed numeric `start_time` that contradicts the fields needs `--time`.
-- **Tests.** `TimeComparisonTest.usesFinerSource`, `refusesAmbiguityWithFlagThatResolvesIt`.
+- **Tests.** `TimeComparisonTest.keepsDateOfStepBesideStartOnPreviousDay`, `refusesAmbiguityWithFlagThatResolvesIt`.

@@ -77,7 +77,6 @@ class TimeComparisonTest {
           calibrated_time:n=15,16 | 16:00:00
           year:t=2020,2020=1 month=1=1 day=5=1 start_time:n=1,2 obs_time:tn=1,2,3,4 | 04:00:00
           ymd | 01:00:00
-          ymd *start_time=2020-01-04T22:00 | 01:00:00
           start_time=1 *time_utc=$T15:05 | 15:05:00
           time=$T00:00 sst_dtime:n=0,54000=s | 15:00:00
           time=$T00:00 delta_time:n=0,54000=s | 15:00:00
@@ -127,6 +126,14 @@ class TimeComparisonTest {
     MemoryFile file = createFile(variables);
     assertRefused(file::read, "--time " + flag);
     assertLastTime(expectedClock, file, "--time", flag);
+  }
+
+  @Test
+  void keepsDateOfStepBesideStartOnPreviousDay() {
+    MemoryFile file = new MemoryFile().add("/lat", "n=2").add("/lon", "n=2");
+    file.add("/bt", "n=2").set("coordinates", "start_time");
+    file.add("/year", "", 2020).add("/month", "", 1).add("/day", "", 5);
+    assertLastTime("00:00:00", file.addText("/start_time", "", "2020-01-04T22:00"));
   }
 
   @Test
