@@ -6,25 +6,71 @@ import io.kelvin.format.Strides;
 import io.kelvin.ingest.source.FileTime;
 import io.kelvin.ingest.source.Instants;
 import io.kelvin.ingest.source.SourceVariable;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
 
 /**
  * How to compute the time of a reading.
  *
  * @param inputs the variables that it depends on
  * @param formula maps the decoded values of the inputs to whole Unix milliseconds, or to NaN
+ * @param usedInputCount the number of leading inputs that affect the formula
  */
 record TimeRule(
-    String description, List<SourceVariable> inputs, ToDoubleFunction<double[]> formula) {
+    String description,
+    List<SourceVariable> inputs,
+    ToDoubleFunction<double[]> formula,
+    int usedInputCount) {
   /** The years 0000 to 9999. Times outside them come from undeclared fill values. */
   private static final double MIN_MILLIS = -62_167_219_200_000.0;
 
   private static final double MAX_MILLIS = 253_402_300_799_999.0;
 
+  TimeRule(String description, List<SourceVariable> inputs, ToDoubleFunction<double[]> formula) {
+    this(description, inputs, formula, inputs.size());
+  }
+
+  List<SourceVariable> getUsedInputs() {
+    return inputs.subList(0, usedInputCount);
+  }
+
   static TimeRule ofConstant(FileTime time) {
     long millis = Instants.roundToMillis(time.instant());
     return new TimeRule(time.toString(), List.of(), _ -> millis);
+  }
+
+  static boolean isInRange(double millis) {
+    return millis >= MIN_MILLIS && millis <= MAX_MILLIS;
+  }
+
+  /**
+   * Returns this rule with the inputs of one that it replaces. The tile then keeps its dimensions
+   * and variables.
+   */
+  TimeRule withFurtherInputs(List<SourceVariable> replaced) {
+    if (inputs.containsAll(replaced)) {
+      return this;
+    }
+    return new TimeRule(
+        description,
+        Stream.concat(inputs.stream(), replaced.stream()).distinct().toList(),
+        values -> formula.applyAsDouble(Arrays.copyOf(values, inputs.size())),
+        usedInputCount);
+  }
+
+  /** Returns whether the inputs are a reference time and a duration. */
+  boolean hasOffset() {
+    return usedInputCount == 2 && TimeUnits.parseDuration(inputs.get(1).getUnits()).isPresent();
+  }
+
+  ReadingSpace extendSpace(ReadingSpace space) {
+    ReadingSpace extended = space;
+    for (SourceVariable input : inputs) {
+      extended = extended.extendByTime(input);
+    }
+    return extended;
   }
 
   /** Evaluates the rule along only those axes of {@code shape} on which an input varies. */
@@ -52,10 +98,7 @@ record TimeRule(
             values[input] = decoded[input][strides[input].getElementIndex(layer, row, column)];
           }
           double millis = formula.applyAsDouble(values);
-          times[index++] =
-              millis >= MIN_MILLIS && millis <= MAX_MILLIS
-                  ? (long) millis
-                  : PackedColumn.MISSING_TIME;
+          times[index++] = isInRange(millis) ? (long) millis : PackedColumn.MISSING_TIME;
         }
       }
     }
