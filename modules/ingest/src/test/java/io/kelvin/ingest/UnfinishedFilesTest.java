@@ -45,6 +45,16 @@ class UnfinishedFilesTest {
   }
 
   @Test
+  void acceptsOnlyExportChecksumAfterLastRecord() throws IOException {
+    Path path = copyFixture("classic_1.nc");
+    int expectedCount = readFile(path).shape().getReadingCount();
+    Files.writeString(path, "Kelvin export crc32c 0123abcd", StandardOpenOption.APPEND);
+    assertEquals(expectedCount, readFile(path).shape().getReadingCount());
+    Files.writeString(path, "0", StandardOpenOption.APPEND);
+    assertRefused(() -> readFile(path), "unfinished");
+  }
+
+  @Test
   void acceptsFlagsThatOldHdf5LibraryNeverClears() throws IOException {
     Path path = copyFixture("unclosed.h5");
     byte[] bytes = Files.readAllBytes(path);

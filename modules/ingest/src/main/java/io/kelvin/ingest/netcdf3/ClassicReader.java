@@ -13,11 +13,13 @@ import io.kelvin.ingest.source.SourceVariable;
 import io.kelvin.ingest.source.TextArray;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Parses the header of a classic NetCDF file, and checks that all its data is present. */
@@ -26,6 +28,9 @@ public final class ClassicReader {
   private static final int VARIABLE_TAG = 11;
   private static final int ATTRIBUTE_TAG = 12;
   private static final int SCAN_BYTES = 64 << 10;
+
+  /** The checksum that Kelvin appends to its own output, after the last record. */
+  private static final Pattern EXPORT_TRAILER = Pattern.compile("Kelvin export crc32c [0-9a-f]{8}");
 
   /**
    * A variable as the header has it.
@@ -120,6 +125,9 @@ public final class ClassicReader {
     long end =
         Math.addExact(
             recordsOffset.getAsLong(), pad(Math.multiplyExact(recordCount, recordStride)));
+    if (isExportTrailer(end)) {
+      return;
+    }
     for (long offset = end; offset < file.getSize(); offset += SCAN_BYTES) {
       int length = (int) Math.min(SCAN_BYTES, file.getSize() - offset);
       if (!file.readMetadata(offset, length).equals(ByteBuffer.allocate(length))) {
@@ -128,6 +136,15 @@ public final class ClassicReader {
                 .formatted(recordCount, file.getSize() - end));
       }
     }
+  }
+
+  private boolean isExportTrailer(long offset) {
+    long length = file.getSize() - offset;
+    return length > 0
+        && length <= SCAN_BYTES
+        && EXPORT_TRAILER
+            .matcher(StandardCharsets.ISO_8859_1.decode(file.readMetadata(offset, length)))
+            .matches();
   }
 
   /** Each variable's part of a record is padded to 4 bytes, unless it is the only one. */
