@@ -104,7 +104,7 @@ final class RangeAttributes {
    * Returns whether {@code factor} has at most 3 significant digits. Any other was probably fitted
    * to the data's extremes by a packing tool, which keeps the range of the unpacked variable.
    */
-  private static boolean isRound(double factor) {
+  static boolean isRound(double factor) {
     double digits = factor / Math.pow(10, Math.floor(Math.log10(Math.abs(factor))) - 2);
     return Math.abs(digits - Math.rint(digits)) < 1e-4;
   }

@@ -24,6 +24,9 @@ final class ScalingAttributes {
   private static final Pattern CF_EQUATION =
       Pattern.compile("\\*\\s*scale_factor\\s*\\+\\s*add_offset");
 
+  /** A smaller share of the packed type's span would be pointless as HDF4's offset. */
+  private static final double MIN_PACKED_OFFSET_SHARE = 0.01;
+
   private final String path;
   private final PackedType type;
   private final Attributes attributes;
@@ -135,7 +138,14 @@ final class ScalingAttributes {
     double packedSpan = IntegerTypes.getMaxValue(IntegerTypes.toUnsigned(type));
     // A converter's offset, factor * packed offset, cannot exceed the span of the scaled values.
     if (-stated.offset() > Math.abs(stated.factor()) * packedSpan) {
-      return subtracting;
+      // That of negative values that a tool has packed again can. It is their midpoint, which
+      // is usually far smaller than a packed offset, and the factor is fitted to their extremes.
+      boolean isPackedOffset =
+          -stated.offset() >= MIN_PACKED_OFFSET_SHARE * Math.min(packedSpan, 65535);
+      boolean isFittedFactor = !RangeAttributes.isRound(stated.factor());
+      if (isPackedOffset != isFittedFactor) {
+        return isPackedOffset ? subtracting : stated;
+      }
     }
     throw createAmbiguity(
         "it comes from HDF4, where add_offset may be subtracted before scaling or added after it",

@@ -108,6 +108,14 @@ class PackingConventionsTest {
   }
 
   @Test
+  void doesNotSubtractOffsetOfRepackedNegativeValues() {
+    assertDecodes(createHdf4File(INT16, 32767, 10.0 / 65534, -35), -30);
+    assertDecodes(createHdf4File(INT16, 32766, -10.0 / 65532, -35), -40);
+    assertRefused(createHdf4File(INT16, 0, 0.0002, -35)::read, "--scale /v=2.0E-4:-35.0");
+    assertRefused(createHdf4File(INT16, 0, 2000.0 / 65534, -4000)::read, "HDF4", "--scale");
+  }
+
+  @Test
   void recognizesCfEquationInHdf4Variable() {
     assertDecodes(createHdf4File(UINT8, 250, 0.002, 0.49), 0.99);
     assertDecodes(createHdf4File(INT16, 10000, 0.01, 150).set("units", "K"), 250);
