@@ -214,6 +214,9 @@ record GridMapping(String path, Attributes attributes) {
   private CoordinateSystem createFromProperties(SourceVariable x, SourceVariable y) {
     // The false origin is in the units of the axes, which for scan angles depend on the system.
     CoordinateSystem centered = createWithOffsetUnits(0, 0);
+    if (centered.method() == ProjectionMethod.GEOGRAPHIC && GeolocationFinder.isLongitude(x)) {
+      return centered;
+    }
     return createWithOffsetUnits(getAxisMeters(x, centered), getAxisMeters(y, centered));
   }
 

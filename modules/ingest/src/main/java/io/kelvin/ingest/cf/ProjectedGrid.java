@@ -1,8 +1,11 @@
 package io.kelvin.ingest.cf;
 
+import io.kelvin.core.KelvinException;
 import io.kelvin.format.PackedType;
 import io.kelvin.format.Packing;
+import io.kelvin.ingest.IngestOptions;
 import io.kelvin.ingest.crs.CoordinateSystem;
+import io.kelvin.ingest.crs.ProjectionMethod;
 import io.kelvin.ingest.projection.MapProjection;
 import io.kelvin.ingest.source.ArrayStorage;
 import io.kelvin.ingest.source.Attributes;
@@ -12,20 +15,42 @@ import io.kelvin.ingest.source.NumericArray;
 import io.kelvin.ingest.source.Overrides;
 import io.kelvin.ingest.source.SourceVariable;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.DoubleBinaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Computes latitude and longitude for a file that has only x, y and a grid mapping. */
 final class ProjectedGrid {
+  /** About 1 m, like the next. A rotation that moves no pixel further is ignored. */
+  private static final double NEGLIGIBLE_DEGREES = 1e-5;
+
+  private static final double NEGLIGIBLE_METERS = 1;
+
+  /** Exceeds the rounding error of a longitude in float32. */
+  private static final double FLOAT32_TOLERANCE_DEGREES = 2e-5;
+
+  private static final Overrides NO_OVERRIDES =
+      new Overrides(IngestOptions.DEFAULTS, (_, name) -> name);
+
+  private static final MapProjection GEOGRAPHIC =
+      (xs, _, start, end) -> {
+        for (int index = start; index < end; index++) {
+          xs[index] = Math.IEEEremainder(xs[index], 360);
+        }
+      };
+
   private final ColumnReader xReader;
   private final ColumnReader yReader;
   private final double xFactor;
   private final double yFactor;
   private final MapProjection projection;
   private final boolean isMeteosatAzimuth;
+  private final @Nullable GridRotation rotation;
 
   /** The coordinate that was computed along with the other, until it is read. */
   private double @Nullable [] pendingValues;
@@ -38,6 +63,7 @@ final class ProjectedGrid {
       SourceVariable x,
       SourceVariable y,
       boolean isMeteosatAzimuth,
+      @Nullable GridRotation rotation,
       Overrides overrides) {
     // With --scale, the user states the conversion to CF's direction.
     this.isMeteosatAzimuth = isMeteosatAzimuth && overrides.findScale(x.path(), true) == null;
@@ -46,6 +72,7 @@ final class ProjectedGrid {
     xFactor = reference.xFactor();
     yFactor = reference.yFactor();
     this.projection = projection;
+    this.rotation = rotation;
   }
 
   /** Returns computed coordinates, if the file's variables name a grid mapping. */
@@ -83,17 +110,25 @@ final class ProjectedGrid {
     boolean isScalar = x.getElementCount() == 1 && y.getElementCount() == 1;
     GridMapping.Georeference reference = mappings.getFirst().createGeoreference(x, y);
     Optional<MapProjection> projection = MapProjection.createIfProjected(reference.system());
+    GridRotation rotation =
+        findRotation(mappings.getFirst(), reference, x, y, overrides).orElse(null);
+    if (rotation != null) {
+      rotation.checkAxes(readValues(x, overrides), readValues(y, overrides));
+    }
     if (projection.isEmpty()) {
       List.of(x, y).forEach(ProjectedGrid::checkDegrees);
-      return new Geolocation(y, x, isScalar);
+      if (rotation == null) {
+        return new Geolocation(y, x, isScalar);
+      }
     }
     ProjectedGrid grid =
         new ProjectedGrid(
             reference,
-            projection.get(),
+            projection.orElse(GEOGRAPHIC),
             x,
             y,
             isMeteosatAzimuth(mappings.getFirst(), reference.system(), x),
+            rotation,
             overrides);
     String suffix = " from " + x.getName() + " and " + y.getName();
     String group = x.getGroupPath();
@@ -104,7 +139,8 @@ final class ProjectedGrid {
   }
 
   /**
-   * Returns whether a variable lies on projection axes that none of {@code pairs} spans.
+   * Returns whether a variable lies on projection axes that none of {@code pairs} spans. A pair
+   * that omits the rotation of the grid does not count.
    *
    * @param requested the variables to consider, or empty for all
    */
@@ -122,7 +158,8 @@ final class ProjectedGrid {
                       boolean isPixel = x.getElementCount() == 1 && y.getElementCount() == 1;
                       return space.bind(x).getExtraDimensions().isEmpty()
                           && space.bind(y).getExtraDimensions().isEmpty()
-                          && (!isPixel || pair.sharesDimension(x) || axes.getFirst().isAnonymous());
+                          && (!isPixel || pair.sharesDimension(x) || axes.getFirst().isAnonymous())
+                          && !needsRotation(pair, catalog, x, y);
                     });
         if (!isLocated
             && !x.dimensions().equals(y.dimensions())
@@ -133,6 +170,92 @@ final class ProjectedGrid {
       }
     }
     return false;
+  }
+
+  /** Returns whether rotated positions replace {@code pair}; throws if a variable lists it. */
+  private static boolean needsRotation(
+      Geolocation pair, VariableCatalog catalog, SourceVariable x, SourceVariable y) {
+    boolean omitsRotation = omitsRotation(pair, catalog, x, y);
+    if (omitsRotation && catalog.isListedAsCoordinate(pair.lat())) {
+      throw Failures.createInvalid(
+          "%s and %s omit the rotation in the grid mapping's attribute GeoTransform; convert the raster without WRITE_LONLAT=YES, or give %s if they are the true positions"
+              .formatted(pair.lat(), pair.lon(), pair));
+    }
+    return omitsRotation;
+  }
+
+  /** Returns whether the grid is rotated, and {@code pair} has the positions of the axes alone. */
+  private static boolean omitsRotation(
+      Geolocation pair, VariableCatalog catalog, SourceVariable x, SourceVariable y) {
+    Optional<GridMapping> mapping = findRotatedMapping(catalog);
+    if (mapping.isEmpty()
+        || x.getElementCount() == 0
+        || y.getElementCount() == 0
+        || pair.isScalar()) {
+      return false;
+    }
+    if (pair.lon().equals(x) && pair.lat().equals(y)) {
+      return !GridRotation.find(mapping.get())
+          .orElseThrow()
+          .isNegligible(readEnds(x), readEnds(y), NEGLIGIBLE_DEGREES);
+    }
+    GridMapping.Georeference reference;
+    MapProjection projection;
+    try {
+      reference = mapping.get().createGeoreference(x, y);
+      projection = MapProjection.createIfProjected(reference.system()).orElse(GEOGRAPHIC);
+    } catch (KelvinException _) {
+      return false; // Stated positions do not need a supported projection.
+    }
+    double[] lons = Arrays.stream(readEnds(x)).map(value -> value * reference.xFactor()).toArray();
+    double[] lats = Arrays.stream(readEnds(y)).map(value -> value * reference.yFactor()).toArray();
+    projection.invert(lons, lats, 0, 2);
+    return findRotation(mapping.get(), reference, x, y, NO_OVERRIDES).isPresent()
+        && hasEnds(pair.lon(), lons)
+        && hasEnds(pair.lat(), lats);
+  }
+
+  /** Returns the rotation of {@code mapping} unless it is negligible on the axes. */
+  private static Optional<GridRotation> findRotation(
+      GridMapping mapping,
+      GridMapping.Georeference reference,
+      SourceVariable x,
+      SourceVariable y,
+      Overrides overrides) {
+    double tolerance =
+        reference.system().method() == ProjectionMethod.GEOGRAPHIC
+            ? NEGLIGIBLE_DEGREES
+            : NEGLIGIBLE_METERS / (reference.xFactor() * reference.system().metersPerUnit());
+    return GridRotation.find(mapping)
+        .filter(
+            rotation ->
+                !rotation.isNegligible(
+                    readValues(x, overrides), readValues(y, overrides), tolerance));
+  }
+
+  private static Optional<GridMapping> findRotatedMapping(VariableCatalog catalog) {
+    return catalog.findGridMappings().stream()
+        .filter(mapping -> GridRotation.find(mapping).isPresent())
+        .findFirst();
+  }
+
+  private static boolean hasEnds(SourceVariable coordinate, double[] expectedDegrees) {
+    double[] degrees = readEnds(coordinate);
+    return IntStream.range(0, 2)
+        .allMatch(
+            index ->
+                Math.abs(Math.IEEEremainder(degrees[index] - expectedDegrees[index], 360))
+                    <= FLOAT32_TOLERANCE_DEGREES);
+  }
+
+  /** Returns the first and the last value. */
+  private static double[] readEnds(SourceVariable variable) {
+    double[] values = readValues(variable, NO_OVERRIDES);
+    return new double[] {values[0], values[values.length - 1]};
+  }
+
+  private static double[] readValues(SourceVariable variable, Overrides overrides) {
+    return ColumnReader.create(variable, overrides, true).read().decodeValues();
   }
 
   /** Meteosat Third Generation's scan angle x is positive to the west, contrary to CF. */
@@ -181,6 +304,14 @@ final class ProjectedGrid {
                     && !catalog.isBounds(variable)
                     && (hasStandardName(variable, name)
                         || (hasAxisName(variable, name) && isCoordinateVariable(variable))));
+    if (axes.isEmpty()
+        && findRotatedMapping(catalog).filter(mapping -> !mapping.isProjected()).isPresent()) {
+      String standardName = name.equals("x") ? "longitude" : "latitude";
+      return catalog.findAll(
+          variable ->
+              isCoordinateVariable(variable)
+                  && variable.attributes().getText("standard_name").equals(standardName));
+    }
     return VariableCatalog.prefer(
         VariableCatalog.prefer(axes, variable -> hasStandardName(variable, name)),
         ProjectedGrid::isCoordinateVariable);
@@ -246,10 +377,13 @@ final class ProjectedGrid {
     double eastwardFactor = isMeteosatAzimuth ? -xFactor : xFactor;
     boolean isPointwise = isPointwise();
     double[] other = new double[target.length];
+    DoubleBinaryOperator toX = rotation == null ? (x, _) -> x : rotation::rotateX;
+    DoubleBinaryOperator toY = rotation == null ? (_, y) -> y : rotation::rotateY;
     projection.locatePixels(
         xs.length,
-        (_, column) -> xs[column] * eastwardFactor,
-        (row, column) -> ys[isPointwise ? column : row] * yFactor,
+        (row, column) ->
+            toX.applyAsDouble(xs[column], ys[isPointwise ? column : row]) * eastwardFactor,
+        (row, column) -> toY.applyAsDouble(xs[column], ys[isPointwise ? column : row]) * yFactor,
         isLat ? other : target,
         isLat ? target : other);
     pendingValues = other;
