@@ -7,7 +7,7 @@
   gets its name in the dataset, and an unknown one is a conflict if its name is taken.
 - **Rejected.** A new name for each unknown level: a coordinate that drifts between files would scatter one variable over many names.
 - **Cost.** Such a drift beyond four digits needs `--assume-same-groups`. Tiles of earlier releases record no levels, so the first later tile or [repeated upload](bug-K230-rerun-misses-level-order.md) decides;
-  a rerun over a file in another order is then a conflict, which `--replace` corrects. The bands of a GeoTIFF are not compared.
+  a rerun over a file in another order is then a conflict, which `--replace` corrects. For the bands of a GeoTIFF, see [K287](bug-K287-geotiff-level-order.md).
 - **Test.** `test_component_denotes_one_level_in_all_tiles`.
 
 ## Retest

@@ -10,6 +10,7 @@ import io.kelvin.ingest.hdf5.Hdf5Reader;
 import io.kelvin.ingest.netcdf3.ClassicReader;
 import io.kelvin.ingest.source.Container;
 import io.kelvin.ingest.source.Failures;
+import io.kelvin.ingest.source.GdalSeries;
 import io.kelvin.ingest.source.InputFile;
 import io.kelvin.ingest.source.TilePlan;
 import java.io.IOException;
@@ -114,7 +115,11 @@ public final class TileSource implements AutoCloseable {
             ? ClassicReader.parse(file, options.assumesComplete())
             : Hdf5Reader.parse(file)
                 .orElseThrow(() -> Failures.createInvalid(describeUnsupported(magic)));
-    return new CfTilePlan(container, String.valueOf(path.getFileName()), options);
+    TilePlan plan = new CfTilePlan(container, String.valueOf(path.getFileName()), options);
+    if (plan.getDescription().time().contains(" from attribute ")) {
+      GdalSeries.checkStartOfSingleStep(container.groupAttributes().getFirst().get());
+    }
+    return plan;
   }
 
   private static String describeUnsupported(String magic) {

@@ -3,20 +3,15 @@ package io.kelvin.ingest.geotiff;
 import io.kelvin.core.CoordinateHashes;
 import io.kelvin.format.PackedType;
 import io.kelvin.format.TileData;
-import io.kelvin.ingest.cf.TimeValue;
 import io.kelvin.ingest.source.Attributes;
 import io.kelvin.ingest.source.Failures;
-import io.kelvin.ingest.source.FileTime;
 import java.math.BigInteger;
-import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -30,6 +25,7 @@ final class GdalMetadata {
       Pattern.compile("[+-]?(\\d+\\.?\\d*|\\.\\d+)([eE][+-]?\\d+)?");
   private static final Pattern PROPERTY = Pattern.compile("\\b(name|sample|role)=\"([^\"]*)\"");
 
+  private static final String DIMENSION_ROLE_PREFIX = "item NETCDF_DIM_";
   private static final Pattern COORDINATE_ROLE =
       Pattern.compile(
           "(?i)item (NETCDF_DIM_(?!.*time).+|GRIB_SHORT_NAME|wavelength|CENTRAL_WAVELENGTH_UM)");
@@ -38,7 +34,7 @@ final class GdalMetadata {
   private static final List<String> SCALING_ITEMS =
       List.of("scale_factor", "add_offset", "calibrated_nt", "scale_factor_err");
 
-  private static final List<String> FILL_ITEMS = List.of("_FillValue", "missing_value");
+  static final List<String> FILL_ITEMS = List.of("_FillValue", "missing_value");
 
   /** The key of a band's property, or of its metadata item NAME if the role is "item NAME". */
   record BandItem(String band, String role) {}
@@ -46,6 +42,7 @@ final class GdalMetadata {
   private final Map<String, Object> fileItems = new HashMap<>();
   private final Map<BandItem, String> bandItems = new HashMap<>();
   private final String fileNodata;
+  private final List<String> dimensionNames;
 
   GdalMetadata(TiffDirectory directory, AuxiliaryXml sidecar) {
     fileNodata = directory.getText(NODATA_TAG);
@@ -74,44 +71,33 @@ final class GdalMetadata {
     }
     fileItems.putAll(sidecar.fileItems());
     bandItems.putAll(sidecar.bandItems());
+    dimensionNames =
+        bandItems.keySet().stream()
+            .map(BandItem::role)
+            .filter(role -> role.startsWith(DIMENSION_ROLE_PREFIX))
+            .map(role -> role.substring(DIMENSION_ROLE_PREFIX.length()))
+            .distinct()
+            .sorted()
+            .toList();
   }
 
   Attributes getFileAttributes() {
     return new Attributes(fileItems);
   }
 
-  /** Returns the time of {@code band} in the NetCDF or GRIB series that GDAL took it from. */
-  Optional<FileTime> findBandTime(int band) {
-    String gribSeconds = getBandItem(band, "item GRIB_VALID_TIME", "").split(" ", -1)[0];
-    if (!gribSeconds.isEmpty()) {
-      return Optional.of(
-          new FileTime(
-              Instant.ofEpochSecond((long) parseNumber("GRIB_VALID_TIME", gribSeconds)),
-              "item GRIB_VALID_TIME"));
-    }
-    List<FileTime> times = new ArrayList<>();
-    for (String key : new TreeSet<>(fileItems.keySet())) {
-      String name = key.replaceFirst("#units$", "");
-      String item = "NETCDF_DIM_" + name;
-      String text = getBandItem(band, "item " + item, "");
-      if (!name.equals(key) && NUMBER.matcher(text).matches()) {
-        Map<String, Object> attributes = new HashMap<>();
-        fileItems.forEach(
-            (other, value) -> {
-              if (other.startsWith(name + "#")) {
-                attributes.put(other.substring(name.length() + 1), value);
-              }
-            });
-        new TimeValue(Double.parseDouble(text))
-            .findInstant(name, new Attributes(attributes))
-            .ifPresent(instant -> times.add(new FileTime(instant, "item " + item)));
-      }
-    }
-    if (times.size() > 1) {
-      throw Failures.createInvalid(
-          "band_%d has the times %s; give --time".formatted(band + 1, times));
-    }
-    return times.stream().findFirst();
+  /** Returns the metadata item {@code name} of {@code band}, or an empty string. */
+  String getItem(int band, String name) {
+    return getBandItem(band, "item " + name, "");
+  }
+
+  /** Returns the sorted names of the NetCDF dimensions for which any band has an item. */
+  List<String> listDimensionNames() {
+    return dimensionNames;
+  }
+
+  /** Returns whether {@code band} has GDAL's own units, which gdal_translate -unscale removes. */
+  boolean hasOwnUnits(int band) {
+    return !getBandItem(band, "unittype", "").isEmpty();
   }
 
   /** Hashes the items that give the level, member or wavelength of {@code bands}, by item name. */
@@ -175,7 +161,7 @@ final class GdalMetadata {
       attributes.put("scale_factor", Double.toString(getScale(band)));
       attributes.put("add_offset", Double.toString(getOffset(band)));
     } else if (!type.isFloatingPoint() && getBandItem(band, "item NETCDF_VARNAME", "").isEmpty()) {
-      // gdal_translate -unscale keeps these items. Packed values from NetCDF have GDAL's own scale.
+      // These may follow HDF4's equation. ScalingItems checks the items of all other bands.
       copyItems(band, SCALING_ITEMS, attributes);
     }
     if (!hasNodata(band)) {
@@ -200,7 +186,7 @@ final class GdalMetadata {
     return isExtreme ? List.of(value, Math.copySign(Float.MAX_VALUE, value)) : List.of(value);
   }
 
-  private String getNodata(int band) {
+  String getNodata(int band) {
     return getBandItem(band, "nodatavalue", fileNodata);
   }
 
@@ -225,7 +211,11 @@ final class GdalMetadata {
     return bandItems.getOrDefault(new BandItem(Integer.toString(band), role), defaultValue);
   }
 
-  private static double parseNumber(String name, String text) {
+  static Optional<Double> findNumber(String text) {
+    return NUMBER.matcher(text).matches() ? Optional.of(Double.valueOf(text)) : Optional.empty();
+  }
+
+  static double parseNumber(String name, String text) {
     try {
       return Double.parseDouble(text.replace(',', '.'));
     } catch (NumberFormatException _) {

@@ -59,6 +59,7 @@ public final class GeoTiffPlan implements TilePlan {
   private final GdalMetadata metadata;
   private final FileTime time;
   private final List<Band> bands = new ArrayList<>();
+  private final Map<String, ScalingItems> appliedItemsByName = new HashMap<>();
   private final List<Skipped> skipped = new ArrayList<>();
   private final List<String> warnings = new ArrayList<>();
 
@@ -119,20 +120,21 @@ public final class GeoTiffPlan implements TilePlan {
                   Failures.createInvalid(
                       "--time " + flag + " is not an ISO 8601 instant, as GeoTIFF needs"));
     }
+    BandTimes times = new BandTimes(metadata, raster.bandCount);
     List<FileTime> bandTimes =
-        bands.stream()
-            .flatMap(band -> metadata.findBandTime(band.index).stream())
-            .distinct()
-            .toList();
+        bands.stream().flatMap(band -> times.findTime(band.index).stream()).distinct().toList();
     if (bandTimes.size() > 1) {
       throw Failures.createInvalid(
           "the bands have different times (%s); write a file for each with `gdal_translate -b`, select those of one time with --variables, or give --time"
               .formatted(Failures.formatList(bandTimes)));
     }
+    if (!bandTimes.isEmpty()) {
+      bands.forEach(band -> times.checkNotMissing(band.index, bandTimes.getFirst()));
+    }
     Optional<FileTime> declared =
         bandTimes.stream()
             .findFirst()
-            .or(() -> FileTime.findInAttributes(metadata.getFileAttributes()));
+            .or(() -> times.findStartTime(bands.stream().map(Band::index).toList()));
     if (declared.isPresent()) {
       return declared.get();
     }
@@ -167,18 +169,31 @@ public final class GeoTiffPlan implements TilePlan {
                     FileConventions.NONE)
                 .createPackings(metadata.getNodataValues(index, raster.type), overrides, false)
                 .getFirst();
-        if ((packing.scale() != 1 || packing.offset() != 0)
-            && !metadata.hasOwnScaling(index)
-            && overrides.findScale(name, false) == null) {
-          throw Failures.createInvalid(
-              "%s has the metadata item scale_factor or add_offset, which gdal_translate keeps after it has applied them; give --scale %<s=%s:%s if the values are still packed, or else --scale %1$s=1"
-                  .formatted(name, packing.scale(), packing.offset()));
+        if (!metadata.hasOwnScaling(index) && overrides.findScale(name, false) == null) {
+          checkScalingItems(index, name, packing);
         }
         bands.add(new Band(index, name, metadata.getUnits(index), packing));
       } else {
         skipped.add(new Skipped(name, "it is not in --variables"));
       }
     }
+  }
+
+  /**
+   * Throws unless the band has no scaling items, or looks like floating-point output of -unscale.
+   */
+  private void checkScalingItems(int index, String name, Packing packing) {
+    if (packing.scale() != 1 || packing.offset() != 0) {
+      throw new ScalingItems(name, packing.scale(), packing.offset()).createAmbiguity();
+    }
+    Optional<ScalingItems> items = ScalingItems.find(metadata, index, name);
+    if (items.isEmpty()) {
+      return;
+    }
+    if (!raster.type.isFloatingPoint() || metadata.hasOwnUnits(index)) {
+      throw items.get().createAmbiguity();
+    }
+    appliedItemsByName.put(name, items.get());
   }
 
   private static String checkBandName(String flag, String name, List<String> names) {
@@ -226,6 +241,7 @@ public final class GeoTiffPlan implements TilePlan {
             (bytesPerSample * planeCount * raster.getPlaneLength()
                 + maskedBytes
                 + coordinateBytes
+                + (appliedItemsByName.isEmpty() ? 0 : Double.BYTES * pixelCount)
                 + raster.getBufferBytes()));
   }
 
@@ -233,6 +249,12 @@ public final class GeoTiffPlan implements TilePlan {
   public TileData read() {
     Shape shape = Shape.ofRows(raster.rowCount, raster.columnCount);
     List<PackedColumn> variables = readBands();
+    for (PackedColumn variable : variables) {
+      ScalingItems items = appliedItemsByName.get(variable.name());
+      if (items != null) {
+        items.checkUnpacked(variable);
+      }
+    }
     if (isRegularGrid()) {
       double[] lats =
           IntStream.range(0, raster.rowCount)
@@ -274,8 +296,15 @@ public final class GeoTiffPlan implements TilePlan {
   public TileMetadata readMetadata(TileData data) {
     Map<String, Long> hashes = PlatformAttributes.hashAttributes(metadata.getFileAttributes());
     hashes.putAll(metadata.hashBandCoordinates(bands.stream().map(Band::index).toList()));
+    BandSources bandSources = new BandSources(metadata, raster.bandCount);
+    Map<String, String> sources = new HashMap<>();
+    for (Band band : bands) {
+      bandSources
+          .findSource(band.index, band.name)
+          .ifPresent(source -> sources.put(band.name, source));
+    }
     return new TileMetadata(
-        Map.of(), Set.of(), hashes, Set.of(), PositionSampler.createSample(data, "/"));
+        sources, Set.of(), hashes, Set.of(), PositionSampler.createSample(data, "/"));
   }
 
   private List<PackedColumn> readBands() {

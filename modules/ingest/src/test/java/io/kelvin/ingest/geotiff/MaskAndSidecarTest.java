@@ -193,7 +193,8 @@ class MaskAndSidecarTest {
   void doesNotApplyStaleOrAmbiguousScalingItems() throws IOException {
     String stale =
         formatBand(1, formatItem("scale_factor", "2") + formatItem("NETCDF_VARNAME", "sst"));
-    assertStartsWith(readImage(copyWithXml("encoding_plain", stale)), "band_1", 0, 7);
+    assertStartsWith(readImage(copyWithXml("encoding_lzw", stale)), "band_1", 0, 7);
+    assertRefused(() -> readImage(copyWithXml("encoding_plain", stale)), "--scale band_1=1");
 
     Path modis =
         copyWithXml(

@@ -1,0 +1,122 @@
+package io.kelvin.ingest.geotiff;
+
+import io.kelvin.ingest.cf.TimeValue;
+import io.kelvin.ingest.source.Attributes;
+import io.kelvin.ingest.source.Failures;
+import io.kelvin.ingest.source.FileTime;
+import io.kelvin.ingest.source.GdalSeries;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeSet;
+
+/** The times of bands in the NetCDF or GRIB series that GDAL took them from. */
+record BandTimes(GdalMetadata metadata, int bandCount) {
+  /** NetCDF's default fill values of short, int, ushort and uint, by their type codes. */
+  private static final Map<String, Double> DEFAULT_FILL_VALUES =
+      Map.of("3", -32767.0, "4", -2147483647.0, "8", 65535.0, "9", 4294967295.0);
+
+  Optional<FileTime> findTime(int band) {
+    String gribSeconds = metadata.getItem(band, "GRIB_VALID_TIME").split(" ", -1)[0];
+    if (!gribSeconds.isEmpty()) {
+      long seconds = (long) GdalMetadata.parseNumber("GRIB_VALID_TIME", gribSeconds);
+      return Optional.of(new FileTime(Instant.ofEpochSecond(seconds), "item GRIB_VALID_TIME"));
+    }
+    List<FileTime> times = new ArrayList<>();
+    for (String key : new TreeSet<>(metadata.getFileAttributes().values().keySet())) {
+      if (key.endsWith("#units")) {
+        String dimension = key.substring(0, key.lastIndexOf('#'));
+        findInstant(dimension, getCoordinateText(band, "NETCDF_DIM_" + dimension))
+            .ifPresent(instant -> times.add(new FileTime(instant, "item NETCDF_DIM_" + dimension)));
+      }
+    }
+    if (times.size() > 1) {
+      throw Failures.createInvalid(
+          "band_%d has the times %s; give --time".formatted(band + 1, times));
+    }
+    return times.stream().findFirst();
+  }
+
+  /** Throws if {@code band} has a missing value in the item that gives other bands {@code time}. */
+  void checkNotMissing(int band, FileTime time) {
+    String text = metadata.getItem(band, time.origin().substring("item ".length()));
+    if (!text.isEmpty() && findTime(band).isEmpty()) {
+      throw Failures.createInvalid(
+          "%s of band_%d is '%.80s', which is no time; select the other bands with --variables, or give --time"
+              .formatted(time.origin(), band + 1, text));
+    }
+  }
+
+  /** Returns the file's start attribute, or throws if it may precede the step of {@code bands}. */
+  Optional<FileTime> findStartTime(List<Integer> bands) {
+    Attributes attributes = metadata.getFileAttributes();
+    GdalSeries.checkStartOfSingleStep(attributes);
+    Optional<FileTime> start = FileTime.findInAttributes(attributes);
+    for (String dimension : metadata.listDimensionNames()) {
+      String item = "NETCDF_DIM_" + dimension;
+      if (start.isPresent()
+          && GdalSeries.isTimeDimension(dimension, attributes)
+          && bands.stream()
+              .anyMatch(band -> metadata.getItem(band, item).equals(GdalSeries.CONFLICT_VALUE))) {
+        GdalSeries.refuseStart(start.get(), item + " differs between the sources of the mosaic");
+      }
+    }
+    return start;
+  }
+
+  /** A copy without band items may have that of its only band, or of the only step, in the file. */
+  private String getCoordinateText(int band, String item) {
+    if (!metadata.listDimensionNames().isEmpty()) {
+      return metadata.getItem(band, item);
+    }
+    Attributes attributes = metadata.getFileAttributes();
+    return bandCount == 1
+        ? attributes.getText(item, item + "_VALUES")
+        : attributes.getText(item + "_VALUES");
+  }
+
+  /** Returns nothing if {@code dimension} is no time, or the packed {@code text} is missing. */
+  private Optional<Instant> findInstant(String dimension, String text) {
+    Optional<Double> packed = GdalMetadata.findNumber(text);
+    if (packed.isEmpty() || isFillValue(dimension, packed.get())) {
+      return Optional.empty();
+    }
+    Map<String, Object> attributes = new HashMap<>();
+    metadata
+        .getFileAttributes()
+        .values()
+        .forEach(
+            (name, value) -> {
+              if (name.startsWith(dimension + "#")) {
+                attributes.put(name.substring(dimension.length() + 1), value);
+              }
+            });
+    double value =
+        packed.get() * findAttribute(dimension, "scale_factor").orElse(1.0)
+            + findAttribute(dimension, "add_offset").orElse(0.0);
+    return new TimeValue(value)
+        .findInstant(dimension, new Attributes(attributes))
+        .filter(BandTimes::hasFourDigitYear);
+  }
+
+  private boolean isFillValue(String dimension, Double packed) {
+    // The definition is "{LENGTH,TYPE}".
+    String definition = metadata.getFileAttributes().getText("NETCDF_DIM_" + dimension + "_DEF");
+    return packed.equals(DEFAULT_FILL_VALUES.get(definition.replaceAll("^.*,|}", "")))
+        || GdalMetadata.FILL_ITEMS.stream()
+            .anyMatch(name -> findAttribute(dimension, name).equals(Optional.of(packed)));
+  }
+
+  private Optional<Double> findAttribute(String dimension, String name) {
+    return GdalMetadata.findNumber(metadata.getFileAttributes().getText(dimension + "#" + name));
+  }
+
+  private static boolean hasFourDigitYear(Instant instant) {
+    int year = instant.atOffset(ZoneOffset.UTC).getYear();
+    return year >= 0 && year <= 9999;
+  }
+}

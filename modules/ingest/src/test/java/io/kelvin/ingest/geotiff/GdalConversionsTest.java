@@ -1,0 +1,162 @@
+package io.kelvin.ingest.geotiff;
+
+import static io.kelvin.ingest.Readings.FIXTURES;
+import static io.kelvin.ingest.Readings.assertRefused;
+import static io.kelvin.ingest.Readings.decode;
+import static io.kelvin.ingest.Readings.formatTimes;
+import static io.kelvin.ingest.Readings.parseOptions;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.kelvin.core.Sources;
+import io.kelvin.format.TileData;
+import io.kelvin.ingest.TileReader;
+import io.kelvin.ingest.TileSource;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The metadata items that remain after GDAL's tools or rasterio have converted a NetCDF file. */
+class GdalConversionsTest {
+  private static final String START = "NC_GLOBAL#time_coverage_start=2020-03-01T00:00:00Z;";
+  private static final String TIME_UNITS = "time#units=days since 2020-03-01;";
+  private static final String SERIES = START + TIME_UNITS + "NETCDF_DIM_time_VALUES={0,1,2,3};";
+
+  @TempDir Path directory;
+
+  /** Copies a fixture with two bands, and gives it the items "NAME=VALUE;..." in a sidecar. */
+  private Path createImage(String encoding, String fileItems, String... bandItems)
+      throws IOException {
+    StringBuilder xml = new StringBuilder("<PAMDataset>" + formatItems(fileItems));
+    for (int band = 0; band < bandItems.length; band++) {
+      xml.append(
+          "<PAMRasterBand band='%d'>%s</PAMRasterBand>"
+              .formatted(band + 1, formatItems(bandItems[band])));
+    }
+    Path imageDirectory = Files.createTempDirectory(directory, "image");
+    Files.writeString(imageDirectory.resolve("image.tif.aux.xml"), xml + "</PAMDataset>");
+    return Files.copy(
+        FIXTURES.resolve("encoding_" + encoding + ".tif"), imageDirectory.resolve("image.tif"));
+  }
+
+  private static String formatItems(String items) {
+    return items
+        .replaceAll("([^;=]+)=([^;]*);?", "<Metadata><MDI key='$1'>$2</MDI></Metadata>")
+        .replaceAll(
+            "<Metadata><MDI key='UNITTYPE'>(\\w+)</MDI></Metadata>", "<UnitType>$1</UnitType>");
+  }
+
+  private static TileData readFile(Path path, String... flags) {
+    return TileReader.read(path, parseOptions(flags));
+  }
+
+  private static String readTime(Path path, String... flags) {
+    return formatTimes(readFile(path, flags)).getFirst();
+  }
+
+  private static Map<String, String> readSources(Path path) {
+    try (TileSource source = TileReader.open(path, parseOptions("--time", "2026-01-01"))) {
+      return source.readMetadata(source.read()).sources();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "plain, NETCDF_VARNAME=sst;scale_factor=0.02, --scale band_1=0.02:0.0",
+    "plain, NETCDF_VARNAME=sst;add_offset=273, --scale band_1=1.0:273.0",
+    "plain, NETCDF_VARNAME=sst;scale_factor=*, mosaic",
+    "lzw, NETCDF_VARNAME=sst;scale_factor=0.02;UNITTYPE=K, --scale band_1=0.02:0.0",
+    "lzw, NETCDF_VARNAME=ndvi;scale_factor=0.001, --scale band_1=0.001:0.0"
+  })
+  void refusesBandThatMayStillBePacked(String encoding, String items, String expected)
+      throws IOException {
+    Path path = createImage(encoding, START, items);
+    assertRefused(() -> readFile(path), expected);
+    assertEquals(3.5, decode(readFile(path, "--scale", "band_1=0.5"), "band_1")[1]);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"lzw, scale_factor=0.02;units=K", "plain, scale_factor=1;add_offset=0;UNITTYPE=K"})
+  void readsUnpackedBandWithScalingItems(String encoding, String items) throws IOException {
+    Path path = createImage(encoding, START, "NETCDF_VARNAME=sst;" + items);
+    assertEquals(7, decode(readFile(path), "band_1")[1]);
+  }
+
+  @Test
+  void refusesStartOfSeriesForStepWithoutTime() throws IOException {
+    for (Path path :
+        new Path[] {
+          FIXTURES.resolve("warped_step.nc"),
+          createImage("plain", SERIES),
+          createImage("plain", START + TIME_UNITS, "NETCDF_DIM_time=*")
+        }) {
+      assertRefused(() -> readFile(path), "start of a series", "--time");
+      assertEquals("2020-03-03T00:00:00Z", readTime(path, "--time", "2020-03-03"));
+    }
+  }
+
+  @Test
+  void takesStartTimeBesideSeveralLevels() throws IOException {
+    assertEquals(
+        "2020-03-01T00:00:00Z",
+        readTime(createImage("plain", START + "NETCDF_DIM_level_VALUES={500,850}")));
+  }
+
+  @Test
+  void takesTimeOfOnlyStepFromFileItems() throws IOException {
+    assertEquals(
+        "2020-03-03T00:00:00Z",
+        readTime(createImage("plain", START + TIME_UNITS + "NETCDF_DIM_time_VALUES=2")));
+  }
+
+  @Test
+  void unpacksBandTime() throws IOException {
+    assertEquals(
+        "2020-03-03T00:00:00Z",
+        readTime(createImage("plain", TIME_UNITS + "time#scale_factor=0.5", "NETCDF_DIM_time=4")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"9.969209968386869e+36", "9999999", "-9999", "-32767"})
+  void refusesFillValueAsBandTime(String value) throws IOException {
+    String fileItems = TIME_UNITS + "time#missing_value=-9999;NETCDF_DIM_time_DEF={2,3}";
+    String item = "NETCDF_DIM_time=" + value;
+    assertRefused(() -> readFile(createImage("plain", fileItems, item, item)), "no time", "--time");
+    Path path = createImage("plain", fileItems, "NETCDF_DIM_time=2", item);
+    assertRefused(() -> readFile(path), "band_2", "--variables");
+    assertEquals("2020-03-03T00:00:00Z", readTime(path, "--variables", "band_1"));
+  }
+
+  @Test
+  void givesLevelOneSourceInAnyOrderAndUnits() throws IOException {
+    assertEquals(
+        Map.of("band_1", "band[50000 Pa]", "band_2", "band[85000 Pa]"),
+        readSources(
+            createImage(
+                "plain", "level#units=hPa", "NETCDF_DIM_level=500", "NETCDF_DIM_level=850")));
+    assertEquals(
+        Map.of("band_2", "band[50000 Pa]", "band_1", "band[85000 Pa]"),
+        readSources(
+            createImage(
+                "plain", "plev#units=Pa", "NETCDF_DIM_plev=85000", "NETCDF_DIM_plev=50000")));
+    assertEquals(
+        Map.of(),
+        readSources(createImage("plain", SERIES, "NETCDF_DIM_time=0", "NETCDF_DIM_time=1")));
+  }
+
+  @Test
+  void givesConflictingSourcesToOtherFileUnits() throws IOException {
+    Map<String, String> kelvin = readSources(createImage("plain", "units=K"));
+    Map<String, String> celsius = readSources(createImage("plain", "units=degC"));
+    assertTrue(
+        Sources.haveOtherLabels(
+            kelvin.getOrDefault("band_1", ""), celsius.getOrDefault("band_1", "")));
+    assertEquals(kelvin, readSources(createImage("plain", "units=kelvin")));
+  }
+}
