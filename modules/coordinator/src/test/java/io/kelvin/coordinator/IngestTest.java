@@ -17,6 +17,7 @@ import io.kelvin.protocol.proto.TileRecord;
 import io.kelvin.protocol.proto.TileUpload;
 import io.kelvin.protocol.proto.UserRecord;
 import io.kelvin.protocol.proto.UserRole;
+import io.kelvin.protocol.proto.VariableSource;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -113,6 +114,49 @@ class IngestTest {
     cluster.awaitFailure(ErrorCode.CONFLICT, cluster.placeTile(cluster.createUpload("a", "02")));
     TileUpload replacement = cluster.createUpload("a", "02").toBuilder().setReplace(true).build();
     assertEquals(2, cluster.await(cluster.uploadTile(replacement)).getVersion());
+  }
+
+  @Test
+  void concurrentIdenticalUploadWithOtherSourcesConflicts() {
+    TestCluster cluster = new TestCluster(2, 0);
+    CommitUploadRequest first = prepareCommit(cluster, "a", "sst[500]");
+    CommitUploadRequest equalSource = prepareCommit(cluster, "a", "sst[500]");
+    CommitUploadRequest otherSource = prepareCommit(cluster, "a", "sst[850]");
+    CommitUploadRequest otherTileId = prepareCommit(cluster, "b", "sst[500]");
+    assertEquals(
+        cluster.await(cluster.callLeader(LeaderMethods.COMMIT_UPLOAD, first)),
+        cluster.await(cluster.callLeader(LeaderMethods.COMMIT_UPLOAD, equalSource)));
+    for (CommitUploadRequest commit : List.of(otherTileId, otherSource)) {
+      cluster.awaitFailure(
+          ErrorCode.CONFLICT, cluster.callLeader(LeaderMethods.COMMIT_UPLOAD, commit));
+    }
+    assertEquals(1, cluster.getLiveTiles().size());
+  }
+
+  @Test
+  void concurrentIdenticalUploadRecordsItsSources() {
+    TestCluster cluster = new TestCluster(2, 0);
+    for (CommitUploadRequest commit :
+        List.of(prepareCommit(cluster, "a", "sst"), prepareCommit(cluster, "a", "sst[500]"))) {
+      assertEquals(
+          1, cluster.await(cluster.callLeader(LeaderMethods.COMMIT_UPLOAD, commit)).getVersion());
+    }
+    assertEquals(
+        List.of("sst[500]"),
+        cluster.catalog.findDataset(TestCluster.DATASET).orElseThrow().getSourcesList().stream()
+            .map(VariableSource::getSource)
+            .toList());
+  }
+
+  /** Places and writes a tile of fixed content, whose variable sst has {@code source}. */
+  private static CommitUploadRequest prepareCommit(
+      TestCluster cluster, String tileId, String source) {
+    TileUpload.Builder builder = cluster.createUpload(tileId, "01").toBuilder();
+    builder.getMetadataBuilder().addSourcesBuilder().setName("sst").setSource(source);
+    TileUpload upload = builder.build();
+    return cluster.writeCopies(upload, cluster.await(cluster.placeTile(upload))).toBuilder()
+        .setPositionHash(1)
+        .build();
   }
 
   @Test

@@ -163,7 +163,10 @@ public final class TileIngest {
         .exceptionally(_ -> null)
         .thenCompose(_ -> term.awaitReadBarrier())
         .thenCompose(
-            _ -> acknowledgeKnownTile(term.getCatalog().findTile(known.getBlobId()).orElse(known)));
+            _ ->
+                acknowledgeKnownTile(
+                    request.getUpload(),
+                    term.getCatalog().findTile(known.getBlobId()).orElse(known)));
   }
 
   /** Acknowledges {@code tile} or, if no copy is intact, has the upload restore its blob. */
@@ -232,9 +235,14 @@ public final class TileIngest {
             .containsAll(acknowledgement.getReplicaNodeIdsList());
   }
 
-  /** Fails with FENCED, which restarts the upload, if no copy of {@code tile} is intact. */
-  private CompletableFuture<TileAcknowledgement> acknowledgeKnownTile(TileRecord tile) {
-    return confirmTile(tile)
+  /**
+   * Checks the sources of {@code upload}, whose placement can precede the commit of {@code tile}.
+   * Fails with FENCED, which restarts the upload, if no copy of {@code tile} is intact.
+   */
+  private CompletableFuture<TileAcknowledgement> acknowledgeKnownTile(
+      TileUpload upload, TileRecord tile) {
+    return recordSources(upload, tile)
+        .thenCompose(_ -> confirmTile(tile))
         .thenApply(
             acknowledgement ->
                 acknowledgement.orElseThrow(
@@ -294,7 +302,7 @@ public final class TileIngest {
             tile ->
                 tile.getBlobId() == request.getBlobId() && isNewBlob
                     ? CompletableFuture.completedFuture(toAcknowledgement(tile))
-                    : acknowledgeKnownTile(tile));
+                    : acknowledgeKnownTile(request.getUpload(), tile));
   }
 
   private boolean wouldAddVersion(CommitTile commit) {
