@@ -13,8 +13,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bulk calls to other nodes. A busy peer can take many seconds to answer, so a short timeout cannot
@@ -31,7 +33,27 @@ final class Peers {
   /** A peer is stalled once it has answered no call for this many probe timeouts. */
   private static final int PROBE_TIMEOUTS_PER_STALL = 3;
 
-  private record Call(CompletableFuture<?> result, boolean hasAlternative, long startMillis) {}
+  /** A link of 1 Mbit/s carries the initial read windows of 70 storage nodes in this time. */
+  static final long SLOW_LINK_TIMEOUT_MILLIS = 300_000;
+
+  /** Lets the transport's timeout, which also replaces a silent connection, come first. */
+  private static final long BACKUP_TIMEOUT_MILLIS = CALL_TIMEOUT_MILLIS + 1_000;
+
+  /**
+   * @param deadlineMillis applies if the transport's timeout does not, as when a hung disk blocks
+   *     its bulk thread
+   * @param isLastReplica null unless the call reads tiles
+   */
+  private record Call(
+      CompletableFuture<?> result,
+      boolean hasAlternative,
+      long startMillis,
+      long deadlineMillis,
+      @Nullable BooleanSupplier isLastReplica) {
+    boolean readsLastReplica() {
+      return isLastReplica != null && isLastReplica.getAsBoolean();
+    }
+  }
 
   private static final class Peer {
     final Map<Long, Call> calls = new LinkedHashMap<>();
@@ -79,12 +101,14 @@ final class Peers {
       Envelope<Q> request,
       long probeTimeoutMillis,
       boolean hasAlternative) {
-    return exchange(address, method, request, probeTimeoutMillis, hasAlternative, _ -> {});
+    return exchange(address, method, request, probeTimeoutMillis, hasAlternative, null, _ -> {});
   }
 
   /**
    * Also passes the response to {@code onArrival} on the transport's thread, before the future
-   * completes, and even if the call has failed meanwhile.
+   * completes, and even if the call has failed meanwhile. A read of tiles has {@code
+   * isLastReplica}: while that holds and this node's link may be saturated, it outlasts stalls and
+   * lost probes.
    */
   <Q extends MessageLite, R extends MessageLite> CompletableFuture<Envelope<R>> exchange(
       String address,
@@ -92,17 +116,28 @@ final class Peers {
       Envelope<Q> request,
       long probeTimeoutMillis,
       boolean hasAlternative,
+      @Nullable BooleanSupplier isLastReplica,
       Consumer<Envelope<R>> onArrival) {
+    long timeoutMillis =
+        isLastReplica != null && transport.isReceivingSlowly()
+            ? SLOW_LINK_TIMEOUT_MILLIS
+            : CALL_TIMEOUT_MILLIS;
     CompletableFuture<Envelope<R>> call =
         transport
-            .exchange(address, method, request, CALL_TIMEOUT_MILLIS)
+            .exchange(address, method, request, timeoutMillis)
             .thenApply(
                 response -> {
                   onArrival.accept(response);
                   return response;
                 });
     return watchCall(
-        address, call, probeTimeoutMillis, hasAlternative, response -> response.payload().close());
+        address,
+        call,
+        probeTimeoutMillis,
+        hasAlternative,
+        loop.getMillis() + BACKUP_TIMEOUT_MILLIS,
+        isLastReplica,
+        response -> response.payload().close());
   }
 
   /** Watches a call that has its own timeout. {@code onLateResponse} gets what nobody awaits. */
@@ -112,6 +147,18 @@ final class Peers {
       long probeTimeoutMillis,
       boolean hasAlternative,
       Consumer<T> onLateResponse) {
+    return watchCall(
+        address, call, probeTimeoutMillis, hasAlternative, Long.MAX_VALUE, null, onLateResponse);
+  }
+
+  private <T> CompletableFuture<T> watchCall(
+      String address,
+      CompletableFuture<T> call,
+      long probeTimeoutMillis,
+      boolean hasAlternative,
+      long deadlineMillis,
+      @Nullable BooleanSupplier isLastReplica,
+      Consumer<T> onLateResponse) {
     Peer peer = peers.computeIfAbsent(address, key -> new Peer());
     if (peer.calls.isEmpty()) {
       peer.lastResponseMillis = loop.getMillis();
@@ -119,7 +166,8 @@ final class Peers {
     }
     CompletableFuture<T> result = new CompletableFuture<>();
     long callId = callCount++;
-    peer.calls.put(callId, new Call(result, hasAlternative, loop.getMillis()));
+    peer.calls.put(
+        callId, new Call(result, hasAlternative, loop.getMillis(), deadlineMillis, isLastReplica));
     peer.probeTimeoutMillis = probeTimeoutMillis;
     if (!peer.isWatched) {
       peer.isWatched = true;
@@ -168,6 +216,11 @@ final class Peers {
                       && startMillis - call.startMillis() > peer.probeTimeoutMillis),
           new KelvinException(ErrorCode.TIMEOUT, message));
     }
+    Predicate<Call> isExpired = call -> startMillis > call.deadlineMillis();
+    if (peer.calls.values().stream().anyMatch(isExpired)) {
+      String message = address + " has not answered a call within " + CALL_TIMEOUT_MILLIS + " ms";
+      failCalls(peer, isExpired, new KelvinException(ErrorCode.TIMEOUT, message));
+    }
     if (peer.calls.isEmpty()) {
       peer.isWatched = false;
     } else if (startMillis - peer.lastResponseMillis < peer.probeTimeoutMillis / 4) {
@@ -187,7 +240,13 @@ final class Peers {
     }
   }
 
-  private void failCalls(Peer peer, Predicate<Call> filter, Throwable failure) {
+  /** On a saturated link, a repeated read would only queue behind the response that it replaces. */
+  private void failCalls(Peer peer, Predicate<Call> isAffected, Throwable failure) {
+    boolean keepsLastReplicaReads =
+        transport.isReceivingSlowly()
+            && loop.getMillis() - peer.lastResponseMillis < CALL_TIMEOUT_MILLIS;
+    Predicate<Call> filter =
+        isAffected.and(call -> !(keepsLastReplicaReads && call.readsLastReplica()));
     List<Call> failedCalls = peer.calls.values().stream().filter(filter).toList();
     if (!failedCalls.isEmpty()) {
       suspectPeer(peer);

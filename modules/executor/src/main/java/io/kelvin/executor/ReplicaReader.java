@@ -221,8 +221,17 @@ final class ReplicaReader {
               Envelope.of(message.build()),
               reads.probeTimeoutMillis,
               hasAlternative,
+              this::readsLastReplica,
               this::verifyResponse)
           .whenComplete((response, _) -> acceptResponse(response));
+    }
+
+    private boolean readsLastReplica() {
+      return ranges.stream().anyMatch(this::isLastReplica);
+    }
+
+    private boolean isLastReplica(TileRange range) {
+      return range.tile.usableReplicas.equals(List.of(replica));
     }
 
     /** Runs on the thread that received the bytes, whose cache still holds them. */
@@ -251,11 +260,15 @@ final class ReplicaReader {
       hedgeTimer.removeRequest(this);
       if (response == null) {
         monitor.recordFailure(replica.address);
+        // On a saturated link, a failover does not show that the replica is unreachable.
+        boolean keepsLastReplica = context.transport().isReceivingSlowly() && !readsLastReplica();
         ranges.forEach(this::retryRange);
         if (peers.isSuspected(replica.address)) {
           // Otherwise each window of waiting ranges would take a timeout of its own.
           for (Reads waiting : waitingReads) {
-            waiting.unsentRanges.forEach(range -> range.tile.usableReplicas.remove(replica));
+            waiting.unsentRanges.stream()
+                .filter(range -> !(keepsLastReplica && isLastReplica(range)))
+                .forEach(range -> range.tile.usableReplicas.remove(replica));
           }
         }
       } else {
@@ -301,13 +314,11 @@ final class ReplicaReader {
     /** Hedges the ranges that no other replica can serve at this one. Both requests stay valid. */
     private void resendRanges() {
       List<TileRange> unreadRanges =
-          ranges.stream()
-              .filter(range -> !range.isRead && range.tile.usableReplicas.equals(List.of(replica)))
-              .toList();
+          ranges.stream().filter(range -> !range.isRead && isLastReplica(range)).toList();
       if (hasEnded || unreadRanges.isEmpty()) {
         return;
       }
-      if (replica.hasPendingResend) {
+      if (replica.hasPendingResend || context.transport().isReceivingSlowly()) {
         context.loop().schedule(RESEND_RETRY_MILLIS, this::resendRanges);
         return;
       }

@@ -12,7 +12,6 @@ import io.kelvin.fakes.FakeNetwork;
 import io.kelvin.format.TileIndex;
 import io.kelvin.protocol.BlobMethods;
 import io.kelvin.protocol.proto.NodeInfo;
-import io.kelvin.transport.Transport;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -27,7 +26,7 @@ class ReplicaReaderTest {
 
   private final FakeLoop clock = new FakeLoop();
   private final FakeNetwork network = new FakeNetwork(clock);
-  private final Transport transport = network.connect("compute", clock);
+  private final FaultyTransport transport = new FaultyTransport(network.connect("compute", clock));
   private final ReplicaReader reader =
       new ReplicaReader(
           new ExecutorContext(
@@ -42,6 +41,7 @@ class ReplicaReaderTest {
           new Peers(transport, clock));
   private final FakeStorage fast = new FakeStorage(network, clock, "fast", 40_000);
   private final FakeStorage slow = new FakeStorage(network, clock, "slow", 10_000);
+  private long linkIdleMillis;
 
   @Test
   void keepsReplicasOfUnequalSpeedBusyUntilTheEnd() {
@@ -135,6 +135,53 @@ class ReplicaReaderTest {
     TileRange range = new TileRange.Index(createTiles(1).getFirst(), INDEX.getIndexLength());
     CompletableFuture<?> read = createReads(1).readRanges(List.of(range));
     clock.runUntil(read::isDone, 5 * PROBE_TIMEOUT_MILLIS);
+    assertInstanceOf(ReplicaReader.UnreadableTilesException.class, read.exceptionNow());
+  }
+
+  @Test
+  void readOfTheLastReplicaTimesOutWhileTheBulkThreadIsBlocked() {
+    transport.isBulkThreadBlocked = true;
+    List<TileInput> tiles = createTiles(1);
+    tiles.getFirst().usableReplicas.removeLast();
+    CompletableFuture<?> read = readTiles(1, tiles);
+    long millis = clock.runUntil(read::isDone, Peers.CALL_TIMEOUT_MILLIS + 10_000);
+    assertTrue(millis >= Peers.CALL_TIMEOUT_MILLIS, millis + " ms");
+    assertInstanceOf(ReplicaReader.UnreadableTilesException.class, read.exceptionNow());
+
+    transport.isBulkThreadBlocked = false;
+    tiles = createTiles(1);
+    tiles.getFirst().usableReplicas.removeLast();
+    clock.runUntil(readTiles(1, tiles)::isDone, PROBE_TIMEOUT_MILLIS);
+    assertColumnsAreIntact(tiles);
+  }
+
+  @Test
+  void readsOverASaturatedLinkThatLosesProbes() {
+    transport.isReceivingSlowly = true;
+    linkIdleMillis = clock.getMillis();
+    // Each response takes the link for 12 s, and probes pass in 2 of every 10 s.
+    network.responseDelayMillis =
+        call -> {
+          if (!call.method().equals(BlobMethods.READ_BLOBS)) {
+            return Math.floorMod(clock.getMillis(), 10_000) < 2_000 ? 1 : -1;
+          }
+          linkIdleMillis = Math.max(linkIdleMillis, clock.getMillis()) + 12_000;
+          return linkIdleMillis - clock.getMillis();
+        };
+    List<TileInput> tiles = createTiles(3);
+    CompletableFuture<?> read = readTiles(1, tiles);
+    clock.runUntil(read::isDone, 600_000);
+    read.resultNow();
+    assertColumnsAreIntact(tiles);
+    assertTrue(fast.servedBytes + slow.servedBytes <= 2L * tiles.size() * TILE_BYTES.length);
+  }
+
+  @Test
+  void slowResponsesOfOtherNodesDoNotHideUnreachableReplicas() {
+    transport.isReceivingSlowly = true;
+    network.requestDelayMillis = _ -> -1;
+    CompletableFuture<?> read = readTiles(1, createTiles(100));
+    clock.runUntil(read::isDone, Peers.CALL_TIMEOUT_MILLIS + 5 * PROBE_TIMEOUT_MILLIS);
     assertInstanceOf(ReplicaReader.UnreadableTilesException.class, read.exceptionNow());
   }
 

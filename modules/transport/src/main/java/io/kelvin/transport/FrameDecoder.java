@@ -11,6 +11,7 @@ import io.netty.handler.codec.CorruptedFrameException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,9 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
   private static final int MIN_LOW_WATERMARK = 16 * 1024;
   private static final int MAX_LOW_WATERMARK = 1 << 20;
   private static final int READS_PER_EVENT = 16;
+
+  /** A frame that stays incomplete for this long is slow. */
+  private static final long SLOW_FRAME_MILLIS = 250;
 
   /** Once a peer hangs up, Netty reads all that it sent, even from a paused connection. */
   private static final int MAX_PAUSED_INPUT_BYTES = 4 * HEAD_READ_LENGTH + MAX_MESSAGE_READ_LENGTH;
@@ -53,6 +57,10 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
   private int filledLength;
   private int lowWatermark = 1;
   private long readCount;
+  private long frameCount;
+  private @Nullable Runnable slowReadListener;
+  private boolean isFrameSlow;
+  private boolean isFrameCheckScheduled;
 
   /** No handler before this one, such as TLS, reads ahead. */
   private boolean isDirect;
@@ -87,6 +95,11 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
     };
   }
 
+  /** Has {@code listener} run whenever bytes of a slow frame arrive. */
+  void setSlowReadListener(Runnable listener) {
+    slowReadListener = listener;
+  }
+
   /** Returns a number that grows whenever bytes arrive. */
   long getReadCount() {
     return readCount;
@@ -102,6 +115,9 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
   public void channelRead(ChannelHandlerContext context, Object data) {
     ByteBuf bytes = (ByteBuf) data;
     readCount++;
+    if (isFrameSlow && slowReadListener != null) {
+      slowReadListener.run();
+    }
     if (bytes == directTarget) {
       filledLength += bytes.readableBytes();
       bytes.release();
@@ -121,12 +137,42 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
   public void channelReadComplete(ChannelHandlerContext context) {
     int missingLength =
         payload == null || directTarget == null ? 0 : payload.getLength() - filledLength;
-    int next = missingLength < MIN_LOW_WATERMARK ? 1 : Math.min(missingLength, MAX_LOW_WATERMARK);
-    if (next != lowWatermark) {
-      lowWatermark = next;
-      Sockets.setReceiveLowWatermark(context.channel(), next);
-    }
+    setLowWatermark(
+        context,
+        isFrameSlow || missingLength < MIN_LOW_WATERMARK
+            ? 1
+            : Math.min(missingLength, MAX_LOW_WATERMARK));
+    scheduleFrameCheck(context);
     context.fireChannelReadComplete();
+  }
+
+  private void setLowWatermark(ChannelHandlerContext context, int byteCount) {
+    if (byteCount != lowWatermark) {
+      lowWatermark = byteCount;
+      Sockets.setReceiveLowWatermark(context.channel(), byteCount);
+    }
+  }
+
+  private void scheduleFrameCheck(ChannelHandlerContext context) {
+    if (slowReadListener != null && isInsideFrame() && !isFrameSlow && !isFrameCheckScheduled) {
+      isFrameCheckScheduled = true;
+      long frameIndex = frameCount;
+      context
+          .executor()
+          .schedule(
+              () -> checkFrame(context, frameIndex), SLOW_FRAME_MILLIS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private void checkFrame(ChannelHandlerContext context, long frameIndex) {
+    isFrameCheckScheduled = false;
+    if (frameIndex == frameCount) {
+      isFrameSlow = true;
+      // A higher watermark would hide the frame's progress.
+      setLowWatermark(context, 1);
+    } else {
+      scheduleFrameCheck(context);
+    }
   }
 
   @Override
@@ -250,6 +296,8 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
     directTarget = null;
     message = NO_BYTES;
     state = State.HEADER;
+    frameCount++;
+    isFrameSlow = false;
     context.fireChannelRead(frame);
   }
 

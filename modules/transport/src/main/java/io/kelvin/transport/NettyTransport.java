@@ -52,6 +52,9 @@ public final class NettyTransport implements Transport, AutoCloseable {
 
   private static final int IDLE_SECONDS = 30;
 
+  /** Covers TCP's retransmission pauses on a saturated link. */
+  private static final long SLOW_STATE_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   private final IoThreads threads;
   private final Options options;
   private final PayloadPool pool;
@@ -63,6 +66,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
   private final Map<Peer, ClientConnection> connections = new ConcurrentHashMap<>();
   private final ChannelGroup channels;
   private final String ownAddress;
+  private volatile long slowUntilNanos = System.nanoTime();
 
   /** Starts listening. The caller closes {@code threads} after the transport. */
   public NettyTransport(IoThreads threads, Options options) {
@@ -89,6 +93,11 @@ public final class NettyTransport implements Transport, AutoCloseable {
   /** Returns the host:port at which other nodes reach this one. */
   public String getAddress() {
     return ownAddress;
+  }
+
+  @Override
+  public boolean isReceivingSlowly() {
+    return System.nanoTime() - slowUntilNanos < 0;
   }
 
   @Override
@@ -208,6 +217,9 @@ public final class NettyTransport implements Transport, AutoCloseable {
             new ByteBudget(Long.MAX_VALUE),
             Frame.MAX_MESSAGE_LENGTH,
             Frame.MAX_PAYLOAD_LENGTH);
+    if (peer.isBulk()) {
+      decoder.setSlowReadListener(() -> slowUntilNanos = System.nanoTime() + SLOW_STATE_NANOS);
+    }
     ClientConnection connection =
         new ClientConnection(
             peer.address(), loop, pool, decoder, retired -> connections.remove(peer, retired));

@@ -31,6 +31,14 @@ public interface Transport {
     return Payload.wrap(ByteBuffer.allocate(length));
   }
 
+  /**
+   * Returns whether a bulk response from any node has been arriving slowly within the last seconds.
+   * This node's link may then be saturated, and delay the responses of all other nodes too.
+   */
+  default boolean isReceivingSlowly() {
+    return false;
+  }
+
   /** Calls a method that has no payloads. */
   default <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
       String address, Method<Q, R> method, Q request, long timeoutMillis) {

@@ -21,6 +21,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 /** Seeded fuzzing of the wire decoders. */
@@ -123,6 +125,27 @@ class FrameDecoderTest {
     channel.writeInbound(excess);
     assertFalse(channel.isOpen());
     assertEquals(0, excess.refCnt());
+  }
+
+  @Test
+  void reportsOnlyTheReadsOfASlowFrame() {
+    AtomicInteger slowReadCount = new AtomicInteger();
+    FrameDecoder decoder =
+        new FrameDecoder(pool, new ByteBudget(MAX_LENGTH), MAX_LENGTH, MAX_LENGTH);
+    decoder.setSlowReadListener(slowReadCount::incrementAndGet);
+    EmbeddedChannel channel = new EmbeddedChannel(decoder);
+    channel.freezeTime();
+    byte[] bytes = encode(List.of(new Frame(Frame.RESPONSE, 1, 1, new byte[100], Payload.EMPTY)));
+    for (int delayMillis : new int[] {200, 200, 600, 200, 200}) {
+      channel.writeInbound(Unpooled.wrappedBuffer(bytes, 0, 50));
+      for (int millis = 0; millis < delayMillis; millis += 100) {
+        channel.advanceTimeBy(100, TimeUnit.MILLISECONDS);
+        channel.runScheduledPendingTasks();
+      }
+      assertEquals(0, slowReadCount.get());
+      channel.writeInbound(Unpooled.wrappedBuffer(bytes, 50, bytes.length - 50));
+      assertEquals(delayMillis > 200 ? 1 : 0, slowReadCount.getAndSet(0));
+    }
   }
 
   /** Returns how many frames decode, having checked them and that nothing leaks. */
