@@ -28,13 +28,25 @@ final class WriteAdmission {
   /** A transfer that outlasts this much time in which the disk is not busy has a slow sender. */
   private static final long MAX_IDLE_MILLIS = 5_000;
 
+  /** The timeout of a piece, which bounds the time for which a slow link extends an admission. */
+  private static final long MAX_EXTENDED_IDLE_MILLIS = 20_000;
+
   private static final long CHECK_INTERVAL_MILLIS = 250;
 
   private record Waiter(
       BlobKey key, long bytes, long sequence, CompletableFuture<AdmitBlobResponse> response) {}
 
-  /** The window of an admitted tile, and the value of {@code idleMillis} at which it expires. */
-  private record Reservation(long bytes, long expiryMillis) {}
+  /**
+   * The window of an admitted tile, and the values of {@code idleMillis} at its start and expiry.
+   */
+  private record Reservation(long bytes, long startMillis, long expiryMillis) {
+    Reservation extendExpiry(long extensionMillis, long idleMillis) {
+      long limitMillis =
+          Math.min(idleMillis + MAX_IDLE_MILLIS, startMillis + MAX_EXTENDED_IDLE_MILLIS);
+      return new Reservation(
+          bytes, startMillis, Math.min(expiryMillis + extensionMillis, limitMillis));
+    }
+  }
 
   private final EventLoop loop;
 
@@ -75,6 +87,7 @@ final class WriteAdmission {
   void trackPiece(BlobKey key, long length, CompletableFuture<Boolean> write) {
     synchronized (this) {
       queuedBytes += length;
+      extendReservations(key, length);
     }
     write.whenComplete(
         (isComplete, failure) -> {
@@ -89,6 +102,22 @@ final class WriteAdmission {
         });
   }
 
+  /**
+   * On a saturated link, a piece delays its own tile and those that were admitted with or after it.
+   * They keep their admissions at a rate that delivers all reserved bytes within a piece's timeout.
+   */
+  private void extendReservations(BlobKey key, long pieceLength) {
+    Reservation received = reservations.get(key);
+    if (received != null) {
+      long extensionMillis = pieceLength * MAX_EXTENDED_IDLE_MILLIS / MAX_RESERVED_BYTES;
+      reservations.replaceAll(
+          (_, reservation) ->
+              reservation.startMillis() < received.startMillis()
+                  ? reservation
+                  : reservation.extendExpiry(extensionMillis, idleMillis));
+    }
+  }
+
   private void admitWaiters() {
     List<Waiter> admitted = new ArrayList<>();
     synchronized (this) {
@@ -96,7 +125,8 @@ final class WriteAdmission {
         Waiter waiter = waiters.removeFirst();
         releaseReservation(waiter.key());
         reservations.put(
-            waiter.key(), new Reservation(waiter.bytes(), idleMillis + MAX_IDLE_MILLIS));
+            waiter.key(),
+            new Reservation(waiter.bytes(), idleMillis, idleMillis + MAX_IDLE_MILLIS));
         reservedBytes += waiter.bytes();
         admitted.add(waiter);
       }

@@ -31,12 +31,12 @@ import org.junit.jupiter.api.Test;
 class WriteAdmissionTest {
   private static final String ADDRESS = "storage:1";
   private static final long TIMEOUT_MILLIS = 20_000;
-  private static final ByteBuffer TILE = ByteBuffer.allocate(4 << 20);
 
   private final FakeLoop loop = new FakeLoop();
   private final FakeNetwork network = new FakeNetwork(loop);
   private final Transport sender = network.connect("compute:1", loop);
   private final MemoryBlobStore store = new MemoryBlobStore(Long.MAX_VALUE);
+  private ByteBuffer tile = ByteBuffer.allocate(4 << 20);
   private long linkIdleMillis;
   private long operationMillis = 250;
   private long diskIdleMillis = Long.MIN_VALUE;
@@ -79,7 +79,7 @@ class WriteAdmissionTest {
       AdmitBlobRequest request =
           AdmitBlobRequest.newBuilder()
               .setBlob(BlobMessages.createTileId(blobId))
-              .setTotalLength(TILE.remaining())
+              .setTotalLength(tile.remaining())
               .build();
       CompletableFuture<?> _ = sender.call(ADDRESS, BlobMethods.ADMIT_BLOB, request, 1_000);
     }
@@ -90,20 +90,43 @@ class WriteAdmissionTest {
 
   @Test
   void writersWaitForASaturatedLink() {
+    limitLink(500);
+    assertEquals(0, countWriteTimeouts(1, 8));
+    assertEquals(0, countWriteTimeouts(9, 24));
+  }
+
+  @Test
+  void writersOfLargeTilesWaitForASaturatedLink() {
+    limitLink(500);
+    tile = ByteBuffer.allocate(12 << 20);
+    assertEquals(0, countWriteTimeouts(1, 2));
+    int timeoutCount = countWriteTimeouts(3, 16);
+    KnownBugs.expectFailure(
+        "K38", timeoutCount > 0, timeoutCount + " of 16 writes timed out on a saturated link");
+  }
+
+  @Test
+  void admissionsOfSlowSendersExpire() {
+    limitLink(4_000);
+    startWrites(1, 8);
+    CompletableFuture<BlobCopy> write = startWrites(9, 1).getFirst();
+    loop.runFor(100);
+    network.requestDelayMillis = _ -> 1;
+    loop.runUntil(write::isDone, 7_000);
+    assertEquals("storage", write.resultNow().getNodeId());
+  }
+
+  /** Makes the disk fast, and has each piece of 1 MiB take the link for {@code pieceMillis}. */
+  private void limitLink(long pieceMillis) {
     operationMillis = 1;
-    // The pieces, of 1 MiB each, share a link of 2 MiB/s.
     network.requestDelayMillis =
         call -> {
           if (!call.method().equals(BlobMethods.PUT_BLOB)) {
             return 1;
           }
-          linkIdleMillis = Math.max(linkIdleMillis, loop.getMillis()) + 500;
+          linkIdleMillis = Math.max(linkIdleMillis, loop.getMillis()) + pieceMillis;
           return linkIdleMillis - loop.getMillis();
         };
-    assertEquals(0, countWriteTimeouts(1, 8));
-    int timeoutCount = countWriteTimeouts(9, 24);
-    KnownBugs.expectFailure(
-        "K38", timeoutCount > 0, timeoutCount + " of 24 writes timed out on a saturated link");
   }
 
   /** Runs concurrent writes, each of which must either time out or store a durable, intact tile. */
@@ -128,7 +151,7 @@ class WriteAdmissionTest {
   private List<CompletableFuture<BlobCopy>> startWrites(int firstBlobId, int count) {
     return IntStream.range(firstBlobId, firstBlobId + count)
         .mapToObj(BlobMessages::createTileId)
-        .map(blob -> BlobWriter.write(sender, ADDRESS, blob, TILE, TIMEOUT_MILLIS))
+        .map(blob -> BlobWriter.write(sender, ADDRESS, blob, tile, TIMEOUT_MILLIS))
         .toList();
   }
 
