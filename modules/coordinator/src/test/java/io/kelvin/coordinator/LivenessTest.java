@@ -63,6 +63,22 @@ class LivenessTest {
   }
 
   @Test
+  void lateHeartbeatsExtendTheTimeoutOnlyWhileTheyLast() {
+    List<FakeNode> nodes = new ArrayList<>(cluster.storageNodes);
+    nodes.addAll(cluster.computeNodes);
+    nodes.forEach(node -> node.heartbeatDelayMillis = 10_000);
+    nodes.getLast().heartbeatDelayMillis = 25_000;
+    cluster.loop.runFor(100_000);
+    assertEquals(List.of(), deadNodeIds);
+
+    nodes.forEach(node -> node.heartbeatDelayMillis = 0);
+    cluster.loop.runFor(40_000);
+    nodes.getFirst().kill();
+    cluster.loop.runFor(3_000);
+    assertEquals(List.of(nodes.getFirst().id), deadNodeIds);
+  }
+
+  @Test
   void nodeThatResumesIsLiveAgain() {
     FakeNode node = cluster.storageNodes.getFirst();
     node.heartbeatDelayMillis = 4_000;

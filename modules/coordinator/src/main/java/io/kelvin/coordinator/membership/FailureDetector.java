@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 
 /**
  * Decides when a silent node is dead.
@@ -27,6 +28,9 @@ public final class FailureDetector {
   private static final long LATENESS_FACTOR = 8;
   private static final long MAX_EXTENSION_MILLIS = 12_000;
 
+  private static final long STARVATION_FACTOR = 3;
+  private static final long MAX_STARVATION_EXTENSION_MILLIS = 60_000;
+
   /** The extension loses this fraction per tick, so that it outlasts a short overload. */
   private static final double EXTENSION_DECAY = 0.02;
 
@@ -43,6 +47,8 @@ public final class FailureDetector {
 
     /** The time between the last two heartbeats, or -1 before the first. */
     long lastGapMillis = -1;
+
+    long previousGapMillis;
   }
 
   private final EventLoop loop;
@@ -50,6 +56,12 @@ public final class FailureDetector {
   private long lastTickMillis;
   private long observedMillisAtTick;
   private long extensionMillis;
+
+  /**
+   * Follows only the heartbeats that have arrived late, which failed nodes do not send. It has no
+   * decay, so it ends two heartbeats after a partition.
+   */
+  private long starvationExtensionMillis;
 
   public FailureDetector(EventLoop loop) {
     this.loop = loop;
@@ -64,7 +76,7 @@ public final class FailureDetector {
 
   /** Returns what to add to any liveness timeout because most nodes are late. */
   public long getExtensionMillis() {
-    return extensionMillis;
+    return Math.max(extensionMillis, starvationExtensionMillis);
   }
 
   /** Returns the delay that nodes are to keep between heartbeats. */
@@ -75,7 +87,7 @@ public final class FailureDetector {
 
   /** Returns the silence after which a node is dead. */
   long getTimeoutMillis() {
-    return 2 * getIntervalMillis() + TIMEOUT_MARGIN_MILLIS + extensionMillis;
+    return 2 * getIntervalMillis() + TIMEOUT_MARGIN_MILLIS + getExtensionMillis();
   }
 
   /** Starts the timeout of a node that has not sent this leader a heartbeat yet. */
@@ -89,6 +101,7 @@ public final class FailureDetector {
   void recordHeartbeat(String nodeId) {
     Arrivals arrivals = arrivalsByNode.computeIfAbsent(nodeId, _ -> new Arrivals());
     long nowMillis = getObservedMillis();
+    arrivals.previousGapMillis = arrivals.lastGapMillis;
     arrivals.lastGapMillis = arrivals.lastGapMillis < 0 ? 0 : nowMillis - arrivals.lastMillis;
     arrivals.lastMillis = nowMillis;
   }
@@ -101,10 +114,16 @@ public final class FailureDetector {
   List<String> removeSilentNodes(long maxHostNodeCount) {
     observedMillisAtTick = getObservedMillis();
     lastTickMillis = loop.getMillis();
+    long latenessMillis =
+        getMedianLatenessMillis(arrivals -> observedMillisAtTick - arrivals.lastMillis);
+    starvationExtensionMillis =
+        Math.min(
+            MAX_STARVATION_EXTENSION_MILLIS,
+            STARVATION_FACTOR * getMedianLatenessMillis(arrivals -> arrivals.previousGapMillis));
     extensionMillis =
         Math.max(
             (long) (extensionMillis * (1 - EXTENSION_DECAY)),
-            Math.min(MAX_EXTENSION_MILLIS, LATENESS_FACTOR * getMedianLatenessMillis())
+            Math.min(MAX_EXTENSION_MILLIS, LATENESS_FACTOR * latenessMillis)
                 + EXTENSION_MILLIS_PER_HOST_NODE
                     * Math.max(0, maxHostNodeCount - MAX_UNSTARVED_HOST_NODES));
     long timeoutMillis = getTimeoutMillis();
@@ -119,13 +138,13 @@ public final class FailureDetector {
     return silentNodeIds;
   }
 
-  private long getMedianLatenessMillis() {
+  /** Counts for each node the longer of its last gap and {@code getOtherGapMillis}. */
+  private long getMedianLatenessMillis(ToLongFunction<Arrivals> getOtherGapMillis) {
     long[] gaps = new long[arrivalsByNode.size()];
     int count = 0;
     for (Arrivals arrivals : arrivalsByNode.values()) {
       if (arrivals.lastGapMillis >= 0) {
-        gaps[count++] =
-            Math.max(arrivals.lastGapMillis, observedMillisAtTick - arrivals.lastMillis);
+        gaps[count++] = Math.max(arrivals.lastGapMillis, getOtherGapMillis.applyAsLong(arrivals));
       }
     }
     if (count < MIN_SAMPLE_COUNT) {

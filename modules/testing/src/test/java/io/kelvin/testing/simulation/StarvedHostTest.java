@@ -6,8 +6,9 @@ import io.kelvin.testing.KnownBugs;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Storage and compute nodes that wait for a core for seconds at a time. The simulation checks the
@@ -24,9 +25,10 @@ class StarvedHostTest {
   private int deathCount;
   private long failedQueryCount;
 
-  @Test
-  void starvedNodesStayLiveAndQueriesSucceed() {
-    new Simulation(0, new DirectedScenario(this::runStarvedQueries), directory, false).run();
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void starvedNodesStayLiveAndQueriesSucceed(int seed) {
+    new Simulation(seed, new DirectedScenario(this::runStarvedQueries), directory, false).run();
     KnownBugs.expectFailure(
         "K41",
         deathCount > 0 || failedQueryCount > 0,
