@@ -219,7 +219,8 @@ final class Peers {
     Predicate<Call> isExpired = call -> startMillis > call.deadlineMillis();
     if (peer.calls.values().stream().anyMatch(isExpired)) {
       String message = address + " has not answered a call within " + CALL_TIMEOUT_MILLIS + " ms";
-      failCalls(peer, isExpired, new KelvinException(ErrorCode.TIMEOUT, message));
+      peer.hasTimedOut |=
+          failCalls(peer, isExpired, new KelvinException(ErrorCode.TIMEOUT, message));
     }
     if (peer.calls.isEmpty()) {
       peer.isWatched = false;
@@ -240,8 +241,11 @@ final class Peers {
     }
   }
 
-  /** On a saturated link, a repeated read would only queue behind the response that it replaces. */
-  private void failCalls(Peer peer, Predicate<Call> isAffected, Throwable failure) {
+  /**
+   * Returns whether a call failed. On a saturated link, a repeated read would only queue behind the
+   * response that it replaces.
+   */
+  private boolean failCalls(Peer peer, Predicate<Call> isAffected, Throwable failure) {
     boolean keepsLastReplicaReads =
         transport.isReceivingSlowly()
             && loop.getMillis() - peer.lastResponseMillis < CALL_TIMEOUT_MILLIS;
@@ -253,6 +257,7 @@ final class Peers {
       peer.calls.values().removeIf(filter);
       failedCalls.forEach(call -> call.result().completeExceptionally(failure));
     }
+    return !failedCalls.isEmpty();
   }
 
   private void suspectPeer(Peer peer) {

@@ -148,6 +148,10 @@ class ReplicaReaderTest {
     assertTrue(millis >= Peers.CALL_TIMEOUT_MILLIS, millis + " ms");
     assertInstanceOf(ReplicaReader.UnreadableTilesException.class, read.exceptionNow());
 
+    tiles = createTiles(1);
+    tiles.getFirst().usableReplicas.removeLast();
+    clock.runUntil(readTiles(1, tiles)::isCompletedExceptionally, 5 * PROBE_TIMEOUT_MILLIS);
+
     transport.isBulkThreadBlocked = false;
     tiles = createTiles(1);
     tiles.getFirst().usableReplicas.removeLast();
