@@ -25,11 +25,32 @@ Real processes: three storage nodes and three compute nodes, on a 32-core machin
 | A compute node has 1 Mbit/s | Ingests of 8 tiles took 23 to 89 s instead of 8, and gridded queries up to over 90 s, as long as the fault lasted | After its detection, 4 to 11 s and at most 2.1 s. Detection took 9 s on an idle node, and about 30 s on a busy one |
 | A storage node's fsync hangs | Seven ingests of 8 tiles took 6 to 10 s, against 6 to 8 s without the fault | Not changed |
 
+## Failed queries on a slow link (fixed)
+
+- **How it showed.** With one compute node at 1 Mbit/s, queries failed with `data_unavailable`. That broke the rule that this error means
+  "No replica of a needed tile is reachable or intact".
+- **Cause.** `Peers` saw progress only in complete responses, and a full link also loses probes. It abandoned the reads of both replicas. Their
+  responses still occupied the link, so each retry waited behind them: up to 22 MB were sent for a query of about 3 MB.
+- **Fix.** The transport reports whether, in the last 3 s, bytes have arrived of a bulk response that has been incomplete for 250 ms. While that holds, a read of
+  a tile's last replica outlasts stalls and lost probes and is not resent, and new reads have a timeout of 300 s. Reads with another replica fail over as before.
+- **Cost.** While some response arrives slowly, a last replica counts as unreachable only after 30 s of silence, and one that answers only probes after up to 300 s.
+  Reads that were sent before the first slow response keep the timeout of 30 s. Only three storage nodes were tried.
+- **Tests.** `ReplicaReaderTest.readsOverASaturatedLinkThatLosesProbes`, `slowResponsesOfOtherNodesDoNotHideUnreachableReplicas`, and
+  `FrameDecoderTest.reportsOnlyTheReadsOfASlowFrame`.
+
+Real processes, `tbf` at 1 Mbit/s in both directions, and queries of about 3 MB:
+
+| Queue of the link | Before | After |
+|---|---|---|
+| 100 ms | Failed after 62 s; succeeded in 88 s | Succeeded in 32, 37 and 32 s |
+| 400 ms | Failed after 55 s; succeeded in 106 s | Two simultaneous queries of twice the size succeeded in 121 s |
+| 2 s | Failed after 175 and 65 s | Succeeded in 92 and 30 s |
+
 ## Open
 
 - Work that a node has before its fault is detected stays there. Such queries took up to 93 s instead of about 1, and an upload's timeout is 20 s.
   `tests/known_bugs/scripts/k15_slow_link_delays_first_query.py` shows a delay of over 5 s in some runs, and is marked as expected to fail.
   So is `UndetectedFaultTest`, in which uploads wait for a hung disk for 20 s of virtual time.
 - By the code, a second replica goes to a hung disk on another host rather than to the first one's host, until the node is `disk_fault` after 60 s.
-- With one compute node at 1 Mbit/s, 2 of 6 queries of 5.5 MB failed with `data_unavailable` before these fixes. Nothing here addresses that. The
-  likely cause is that `Peers` sees progress only in complete responses, so a slow link looks like a stalled storage node.
+
+These delays break no promise of the guarantees, which say that "a tolerated one costs only time" and "No time limit is promised".

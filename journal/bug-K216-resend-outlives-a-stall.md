@@ -10,8 +10,7 @@
 - **Cost.** None measured.
 - **Test.** `ReplicaReaderTest.resendDoesNotDelayTheFailureIfBothReplicasStall`. In the tester's script, the node is evicted and the result is exact
   after 27 s, as before the regression.
-- **Not changed.** By the code, a request that has no alternative when it is first sent, such as one for a tile with one replica, still has no
-  timeout while that thread is blocked. This has not been reproduced.
+- **Not changed.** A request that has no alternative when it is first sent; see [K316](bug-K316-last-replica-read-without-timeout.md).
 
 ## Retest
 

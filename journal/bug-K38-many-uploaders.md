@@ -1,4 +1,4 @@
-# K38: many uploaders (fixed for slow disks)
+# K38: many uploaders (partly open)
 
 - **Found by** the project's own measurements, with 200 ingest commands.
 - **How it showed.** Few commands sufficed on slow disks: see the table.
@@ -19,9 +19,6 @@
   later if other uploads end meanwhile.
 - **Tests.** `WriteAdmissionTest`, `KelvinClientTest.uploadInAQueueWithoutProgressFailsAfterTheRetryTimeout`, and the last two of `ConnectionLimitsTest`.
   The client's longer wait has no test of its own.
-- **Open.** The leader's load is not bounded, and a saturated network link looks like a slow sender. `WriteAdmissionTest.writersWaitForASaturatedLink`
-  shows the latter in virtual time, and is expected to fail: at 2 MiB/s, admissions expire and 12 of 24 writes of 4 MiB time out. The leader's load has
-  no test, and the run with 200 commands has not been repeated.
 
 Each case ran once, on two storage nodes and compute nodes of 128 MiB. The host had 32 cores and a load average of 100 to 220.
 
@@ -30,6 +27,32 @@ Each case ran once, on two storage nodes and compute nodes of 128 MiB. The host 
 | Writes, 20 MiB/s | 16 | 8 of 64 tiles of 8 MB | All failed within 297 s, with 61 files on a node | All succeeded in 251 s (with 48 MiB in flight) |
 | Syncs, 4 MiB/s | 3 | 3 of 32 tiles of 8 MB | Not run | All succeeded in 296 s, and left 117 files on a node |
 | Writes, 12 MiB/s | 1 | 14 of 96 tiles of 1 MB | With admission alone, at 8 MiB/s, the compute node exited | All succeeded in 172 s |
+
+## A saturated link (partly fixed)
+
+- **How it showed.** In virtual time, 12 of 24 writes of 4 MiB timed out on a link of 2 MiB/s.
+- **Cause.** The disk is idle, so admissions expired after 5 s, and ever more tiles shared the link.
+- **Fix.** Each received MiB extends the admission of its tile, and of those admitted with or after it, by 625 ms: to at most 5 s ahead, and 20 s in all.
+- **Cost.** A sender of over 13 Mbit/s can hold its admissions for 20 s instead of 5. Without that limit, one slow relay could occupy a storage node for the whole of its tiles.
+- **Tests.** `WriteAdmissionTest.writersWaitForASaturatedLink` and `admissionsOfSlowSendersExpire`.
+
+Simultaneous HTTP uploads through two compute nodes, with `tbf` on the link into one of two storage nodes:
+
+| Link | Tiles | Before | After |
+|---|---|---|---|
+| 40 Mbit/s | 48 of 8 MB | 132 s, 655 MB sent | 85 s, 408 MB sent |
+| 20 Mbit/s | 48 of 4 MB | 148 s, 364 MB sent | 119 s, 290 MB sent |
+| 20 Mbit/s | 32 of 8 MB, two runs | 20 and 6 acknowledged within 200 s | 10 and 10 |
+
+**Open.** If the link needs over 20 s for eight tiles, as in the last row, pieces still time out and are sent again.
+`writersOfLargeTilesWaitForASaturatedLink` is expected to fail. The guarantees say "No query, download or ingest fails under the tolerated faults below"
+and "No time limit is promised". Overload is not among those faults, so this breaks no promise.
+
+## 200 uploaders
+
+200 Python threads uploaded tiles of 113 kB over HTTP for 45 s, to 3 coordinators, 4 storage nodes and 4 compute nodes, on 32 cores at a load of 100.
+All 9,240 uploads were acknowledged at the first attempt, in 0.5 s (median) and at most 3.5 s, and the dataset had 9,240 tiles. The longest time without an
+acknowledgement was 1.8 s. The leader did not change, and no node exited. This was one run; the leader's load still has no bound.
 
 ## Retest
 

@@ -18,13 +18,21 @@ In an earlier run of that script, the three paused nodes exited without a log re
 situation a paused `sleep` ended with SIGHUP, and a running one did not. So the cause was outside the nodes. The first record has no details, so this
 is only its likely explanation. Start a test that pauses nodes from a shell that outlives it, or in its own session.
 
-## False deaths on a starved host (open)
+## False deaths on a starved host (partly fixed)
 
 - **How it showed.** 243 nodes on a host at load 500 had 75 false deaths, and 2 of 12 queries failed ([scaling](scaling.md)).
 - **Reproduced** once, with 45 compute nodes, 3 storage nodes and 3 coordinators. After their start, `taskset` confined them to two cores of a 32-core
   machine at load 140. Of 12 simultaneous `partitioned` queries, 9 succeeded, one still ran when the script stopped waiting, and 2 failed after about 260 s
   because a node had been unreachable for 30 s. The leaders logged 23 deaths, and the drivers 759 evictions.
 - **Cause.** A node that gets no CPU for seconds looks like a paused one. The timeouts grow with the nodes on a host, not with its other load.
-- **Fix.** None has been tried. Longer timeouts would delay the recovery from every real failure.
-- **Test.** `StarvedHostTest`, which is expected to fail. In the simulation, each storage and compute node runs for 50 ms between pauses of up to 20 s. Only false
-  deaths and explicit errors are expected; a wrong result or a lost tile fails the test.
+- **Fix.** The leader and the drivers already discounted their own pauses. The leader's extension for late nodes ended at 12 s, because it also counts the
+  silence of failed nodes. A second one counts only heartbeats that have arrived: three times the median lateness of each node's last two, up to 60 s. On a healthy host it is near zero.
+- **Failed attempt.** Eight times a slowly decaying peak passed seed 0, but failed `LivenessTest.starvedMachineKillsOnlyTheSilentNode`.
+- **Cost.** While most nodes' heartbeats are over 4 s late, a real failure is detected after up to 62 s instead of 14.
+- **Tests.** `LivenessTest.lateHeartbeatsExtendTheTimeoutOnlyWhileTheyLast`, and `StarvedHostTest`, in which each storage and compute node runs for 50 ms
+  between pauses of up to 20 s, until the first of four queries ends. Over its seeds 0 to 19, false deaths fell from 632 to 76, and failed queries from 27 of 80 to none.
+  The run with real processes was not repeated.
+- **Open.** 11 of those 20 seeds still had a false death, so `StarvedHostTest` remains expected to fail; a wrong result or a lost tile fails it outright. Until most nodes have sent
+  a late heartbeat, starvation cannot be told from their failure. The drivers' eviction timeouts are unchanged.
+- **Promises.** None is broken. The guarantees tolerate that "one coordinator, one storage node and any but one of the compute nodes may fail at the same time";
+  here all nodes pause, and a query that fails does so with an explicit error (P4).
