@@ -78,6 +78,11 @@ final class TestCluster {
   }
 
   TestCluster(int storageCount, int computeCount, int replicaCount, long seed) {
+    this(storageCount, computeCount, replicaCount, seed, REPAIR_GRACE_MILLIS);
+  }
+
+  TestCluster(
+      int storageCount, int computeCount, int replicaCount, long seed, long repairGraceMillis) {
     random = new SplittableRandom(seed);
     List<RaftMember> members =
         IntStream.range(0, 3).mapToObj(i -> new RaftMember("c" + i, "c" + i + ":1")).toList();
@@ -101,7 +106,7 @@ final class TestCluster {
             RETENTION_MILLIS,
             RETENTION_MILLIS,
             UPLOAD_TIMEOUT_MILLIS,
-            REPAIR_GRACE_MILLIS,
+            repairGraceMillis,
             HEAP_BYTES);
     for (RaftMember member : members) {
       CatalogState state = new CatalogState();

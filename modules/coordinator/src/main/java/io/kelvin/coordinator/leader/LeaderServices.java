@@ -144,7 +144,7 @@ public record LeaderServices(
             Member.newBuilder()
                 .setInfo(node.getInfo())
                 .setIsLive(node.isLiveOrPresumed())
-                .setIsDraining(node.isDraining())
+                .setIsDraining(membership.isExcludedByDrain(node))
                 .setIsDegraded(degradedNodeIds.contains(node.getId()))
                 .setNodeNumber(node.getNumber())
                 .setSpeed(node.getHeartbeat().getSpeed())

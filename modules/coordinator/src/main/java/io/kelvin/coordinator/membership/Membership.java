@@ -150,6 +150,30 @@ public final class Membership implements Admission.ComputeNodes {
     };
   }
 
+  /** Returns whether a node is in its repair grace, and for no longer than a restart takes. */
+  public boolean isBrieflyUnavailable(Node node) {
+    return isInRepairGrace(node)
+        && term.getMillis() - node.unavailableSinceMillis < RESTART_ALLOWANCE_MILLIS;
+  }
+
+  /**
+   * Returns whether a drain keeps queries off the node. Draining compute nodes take queries while
+   * no other compute node is live or presumed live.
+   */
+  public boolean isExcludedByDrain(Node node) {
+    return node.isDraining()
+        && (node.isStorage()
+            || nodesById.values().stream()
+                .anyMatch(
+                    other ->
+                        !other.isStorage() && other.isLiveOrPresumed() && !other.isDraining()));
+  }
+
+  /** Returns whether the node is a compute node that may be chosen for a new query or driver. */
+  public boolean acceptsQueries(Node node) {
+    return !node.isStorage() && node.isLiveOrPresumed() && !isExcludedByDrain(node);
+  }
+
   /** Returns whether a compute node that is not in a crash loop is about to take work. */
   public boolean hasWarmingComputeNode() {
     return nodesById.values().stream()
@@ -158,7 +182,7 @@ public final class Membership implements Admission.ComputeNodes {
                 !node.isStorage()
                     && node.state == Node.State.STARTING
                     && node.interruptedStartCount < MAX_INTERRUPTED_START_COUNT
-                    && !node.isDraining());
+                    && !isExcludedByDrain(node));
   }
 
   /** Returns whether the node is draining, or has been dead for longer than a restart takes. */
@@ -205,7 +229,7 @@ public final class Membership implements Admission.ComputeNodes {
 
   @Override
   public List<NodeInfo> getSchedulableComputeNodes() {
-    return getComputeNodeInfos(Node::isSchedulable);
+    return getComputeNodeInfos(node -> node.isLiveWithoutDiskFault() && acceptsQueries(node));
   }
 
   /**

@@ -122,7 +122,7 @@ final class DriverSupervisor {
     }
     Node chosen =
         nodes.stream()
-            .filter(node -> !node.isStorage() && node.isLiveOrPresumed() && !node.isDraining())
+            .filter(membership::acceptsQueries)
             .filter(node -> node.getInfo().getMemoryBudgetBytes() > insufficientBudgetBytes)
             .min(order)
             .orElse(null);

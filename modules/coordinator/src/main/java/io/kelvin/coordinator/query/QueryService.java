@@ -296,7 +296,7 @@ public final class QueryService {
   }
 
   private List<NodeInfo> getUsableNodes() {
-    return membership.getComputeNodeInfos(node -> node.isLiveOrPresumed() && !node.isDraining());
+    return membership.getComputeNodeInfos(membership::acceptsQueries);
   }
 
   private AcceptQuery.Builder createAcceptance(Query query, String user) {

@@ -5,7 +5,9 @@ import io.kelvin.coordinator.membership.Node;
 import io.kelvin.coordinator.term.LeaderTerm;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +52,34 @@ public final class Placement {
     return getSchedulableNodes().stream()
         .filter(node -> hasSpace(node, length - node.getHeartbeat().getEvictableDiskBytes()))
         .toList();
+  }
+
+  /**
+   * Returns the draining nodes that can take the second replica of a tile of {@code length} bytes
+   * if no other node can. There are none while another storage node may only be restarting.
+   */
+  List<Node> getFallbackCandidates(long length) {
+    List<Node> nodes = membership.getNodes(Node::isStorage);
+    if (nodes.stream()
+        .anyMatch(node -> !node.isDraining() && membership.isBrieflyUnavailable(node))) {
+      return List.of();
+    }
+    return nodes.stream()
+        .filter(
+            node -> node.isDraining() && node.isLiveWithoutDiskFault() && hasSpace(node, length))
+        .toList();
+  }
+
+  /**
+   * Returns the fallback candidate with the most tiles that passes {@code filter}, so that nodes
+   * that have been reported as drained stay so where possible.
+   */
+  Optional<Node> findFallbackTarget(long length, Predicate<Node> filter) {
+    return getFallbackCandidates(length).stream()
+        .filter(filter)
+        .min(
+            Comparator.comparing(membership::isLate)
+                .thenComparingLong(node -> -term.getCatalog().getReplicaCount(node.getNumber())));
   }
 
   static boolean hasSpace(Node node, long length) {

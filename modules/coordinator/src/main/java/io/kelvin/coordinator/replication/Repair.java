@@ -1,6 +1,7 @@
 package io.kelvin.coordinator.replication;
 
 import static io.kelvin.coordinator.replication.ReplicaSets.countReplicas;
+import static io.kelvin.coordinator.term.LeaderOptions.MIN_REPLICA_COUNT;
 
 import io.kelvin.catalog.Catalog;
 import io.kelvin.coordinator.membership.Membership;
@@ -100,6 +101,10 @@ final class Repair {
     BitSet live = replicaSets.getNodeNumbers(Node::isLive);
     BitSet present = replicaSets.getNodeNumbers(this::isPresent);
     BitSet staying = replicaSets.getNodeNumbers(this::isStaying);
+    BitSet draining = replicaSets.getNodeNumbers(Node::isDraining);
+    BitSet stayingForDrain = replicaSets.getNodeNumbers(this::isStayingForDrain);
+    BitSet fallbacks = replicaSets.getNodeNumbers(placement.getFallbackCandidates(0)::contains);
+    int fallbackCount = fallbacks.cardinality();
     BitSet targets = new BitSet();
     placement.getEvictionCandidates(0).forEach(node -> targets.set(node.getNumber()));
     placement.getSchedulableNodes().stream()
@@ -107,12 +112,21 @@ final class Repair {
         .forEach(node -> targets.set(node.getNumber()));
     int targetCount = targets.cardinality();
     int replicaCount = term.getOptions().replicaCount();
+    Predicate<int[]> lacksSecondReplica =
+        replicas -> countReplicas(replicas, present) < MIN_REPLICA_COUNT;
+    Predicate<int[]> hasTarget =
+        replicas ->
+            countReplicas(replicas, targets) < targetCount
+                || (lacksSecondReplica.test(replicas)
+                    && countReplicas(replicas, fallbacks) < fallbackCount);
     Predicate<int[]> isRepairable =
         replicas ->
-            countReplicas(replicas, staying) < replicaCount
+            countReplicas(
+                        replicas, countReplicas(replicas, draining) > 0 ? stayingForDrain : staying)
+                    < replicaCount
                 && countReplicas(replicas, live) > 0
-                && countReplicas(replicas, targets) < targetCount;
-    Predicate<int[]> isUrgent = isRepairable.and(replicas -> countReplicas(replicas, present) < 2);
+                && hasTarget.test(replicas);
+    Predicate<int[]> isUrgent = isRepairable.and(lacksSecondReplica);
     if (term.getCatalog().countTiles(isRepairable) == 0) {
       urgentPassTileCount = 0;
       return null;
@@ -129,6 +143,11 @@ final class Repair {
 
   private boolean isStaying(Node node) {
     return isPresent(node) && !node.isDraining();
+  }
+
+  /** Trimming needs the full count of live replicas, so a drain does not wait for a long grace. */
+  private boolean isStayingForDrain(Node node) {
+    return isStaying(node) && (node.isLive() || membership.isBrieflyUnavailable(node));
   }
 
   private void scheduleStep() {
@@ -181,7 +200,9 @@ final class Repair {
     if (tile == null || copier.isLocked(tile.getBlobId())) {
       return true;
     }
-    List<Node> staying = replicaSets.getReplicas(tile, this::isStaying);
+    boolean isOnDrainingNode = !replicaSets.getReplicas(tile, Node::isDraining).isEmpty();
+    List<Node> staying =
+        replicaSets.getReplicas(tile, isOnDrainingNode ? this::isStayingForDrain : this::isStaying);
     Node source = copier.findSource(tile, transferCount);
     if (source == null || staying.size() >= term.getOptions().replicaCount()) {
       return true;
@@ -190,9 +211,8 @@ final class Repair {
         candidates.stream()
             .filter(node -> Placement.hasSpace(node, tile.getLength()) && !staying.contains(node))
             .toList();
-    if (withSpace.isEmpty()
-        && replicaSets.getReplicas(tile, this::isPresent).size()
-            < term.getOptions().replicaCount()) {
+    List<Node> present = replicaSets.getReplicas(tile, this::isPresent);
+    if (withSpace.isEmpty() && present.size() < term.getOptions().replicaCount()) {
       // A lost replica, unlike a drain, is worth the copies of results, which can be recomputed.
       withSpace =
           placement.getEvictionCandidates(tile.getLength()).stream()
@@ -205,6 +225,11 @@ final class Repair {
           placement.getSchedulableNodes().stream()
               .filter(node -> inventory.getDamagedIds(node).contains(tile.getBlobId()))
               .filter(node -> !staying.contains(node))
+              .toList();
+    }
+    if (withSpace.isEmpty() && present.size() < MIN_REPLICA_COUNT) {
+      withSpace =
+          placement.findFallbackTarget(tile.getLength(), node -> !present.contains(node)).stream()
               .toList();
     }
     Node target =

@@ -88,7 +88,11 @@ final class ReplicaConfirmer {
     List<Node> candidates = placement.getCandidates(tile.getLength());
     List<Node> unrecorded =
         candidates.stream().filter(node -> !ReplicaSets.isRecorded(tile, node)).toList();
-    return placement.chooseTarget(
-        unrecorded.isEmpty() ? candidates : unrecorded, List.of(source), _ -> true);
+    Node target =
+        placement.chooseTarget(
+            unrecorded.isEmpty() ? candidates : unrecorded, List.of(source), _ -> true);
+    return target != null || source.isDraining()
+        ? target
+        : placement.findFallbackTarget(tile.getLength(), _ -> true).orElse(null);
   }
 }

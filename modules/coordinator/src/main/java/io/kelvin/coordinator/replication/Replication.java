@@ -144,10 +144,15 @@ public final class Replication {
 
   /** Returns why tiles or results cannot leave a draining node unless something changes. */
   public Optional<String> findDrainObstacle(Node node) {
-    if (!node.isDraining() || hasReturningNodes()) {
+    if (!node.isDraining()
+        || !membership
+            .getNodes(other -> other.isStorage() && membership.isBrieflyUnavailable(other))
+            .isEmpty()) {
       return Optional.empty();
     }
-    long lostCount = countTilesWithFewerReplicas(node, 1, Node::isLive);
+    long lostCount =
+        countTilesWithFewerReplicas(
+            node, 1, other -> other.isLive() || membership.isInRepairGrace(other));
     if (lostCount > 0) {
       return Optional.of(
           "%d of its tiles have no live replica; start the node, or remove it by force"
@@ -157,8 +162,8 @@ public final class Replication {
         countTilesWithFewerReplicas(node, term.getOptions().replicaCount(), Node::isSchedulable);
     if (waitingCount > 0 && !repair.hasWork()) {
       return Optional.of(
-          "no other live storage node can take %d of its tiles; add a node or disk space"
-              .formatted(waitingCount));
+          "no other live storage node can take %d of its tiles; add a node or disk space, or wait for a node to return; %s"
+              .formatted(waitingCount, membership.describeUnavailableNodes(true)));
     }
     Optional<String> copyFailure = copier.findDrainFailure(node);
     if (waitingCount > 0 && copyFailure.isPresent()) {

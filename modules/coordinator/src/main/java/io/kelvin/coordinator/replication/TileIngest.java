@@ -21,11 +21,13 @@ import io.kelvin.protocol.proto.TileAcknowledgement;
 import io.kelvin.protocol.proto.TileRecord;
 import io.kelvin.protocol.proto.TileUpload;
 import io.kelvin.transport.Failures;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /** The leader's part of an upload: placement before the copies are written, and the commit. */
 public final class TileIngest {
@@ -335,10 +337,13 @@ public final class TileIngest {
   }
 
   private List<Node> getCandidates(long length, List<String> excludedNodeIds) {
+    Predicate<Node> isAllowed = node -> !excludedNodeIds.contains(node.getId());
     List<Node> candidates =
-        placement.getCandidates(length).stream()
-            .filter(node -> !excludedNodeIds.contains(node.getId()))
-            .toList();
+        new ArrayList<>(placement.getCandidates(length).stream().filter(isAllowed).toList());
+    // A drained node can be erased at any time, so one replica must be on a node that stays.
+    if (candidates.size() == 1) {
+      placement.findFallbackTarget(length, isAllowed).ifPresent(candidates::add);
+    }
     if (candidates.size() < MIN_REPLICA_COUNT) {
       throw createCapacityError(length, candidates.size(), excludedNodeIds);
     }
