@@ -62,7 +62,8 @@ record BandTimes(GdalMetadata metadata, int bandCount) {
           && GdalSeries.isTimeDimension(dimension, attributes)
           && bands.stream()
               .anyMatch(band -> metadata.getItem(band, item).equals(GdalSeries.CONFLICT_VALUE))) {
-        GdalSeries.refuseStart(start.get(), item + " differs between the sources of the mosaic");
+        throw GdalSeries.createStartAmbiguity(
+            start.get(), item + " differs between the sources of the mosaic");
       }
     }
     return start;

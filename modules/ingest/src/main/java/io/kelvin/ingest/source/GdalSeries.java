@@ -1,5 +1,7 @@
 package io.kelvin.ingest.source;
 
+import io.kelvin.core.KelvinException;
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -28,15 +30,17 @@ public final class GdalSeries {
       if (match.matches()
           && isTimeDimension(match.group(1), fileAttributes)
           && hasSeveralValues(fileAttributes, name)) {
-        FileTime.findInAttributes(fileAttributes)
-            .ifPresent(start -> refuseStart(start, name + " has several times"));
+        Optional<FileTime> start = FileTime.findInAttributes(fileAttributes);
+        if (start.isPresent()) {
+          throw createStartAmbiguity(start.get(), name + " has several times");
+        }
       }
     }
   }
 
-  /** Throws, since {@code evidence} shows that {@code start} is that of a whole series. */
-  public static void refuseStart(FileTime start, String evidence) {
-    throw Failures.createInvalid(
+  /** Refuses {@code start}, which {@code evidence} shows to be that of a whole series. */
+  public static KelvinException createStartAmbiguity(FileTime start, String evidence) {
+    return Failures.createInvalid(
         "the time is ambiguous: %s is the start of a series (%s), and the conversion by GDAL lost the time of the step; give --time with the readings' instant"
             .formatted(start, evidence));
   }
