@@ -88,8 +88,13 @@ public final class Exporter {
       return false;
     }
     try (FileChannel channel = FileChannel.open(file)) {
-      return isSupported(file)
-          && ExportChecksum.hasValidTrailer(channel, ExportFormat.requireFormat(file));
+      // The target of a symbolic link can have any extension.
+      for (ExportFormat format : ExportFormat.values()) {
+        if (ExportChecksum.hasValidTrailer(channel, format)) {
+          return true;
+        }
+      }
+      return false;
     } catch (IOException unreadable) {
       return false;
     }

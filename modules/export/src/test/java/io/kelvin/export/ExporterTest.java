@@ -155,6 +155,7 @@ class ExporterTest {
     assertFalse(
         Exporter.isExport(Files.write(output, Arrays.copyOf(original, original.length + 4))));
     assertTrue(Exporter.isExport(Files.write(output, original)));
+    assertTrue(Exporter.isExport(Files.write(directory.resolve(name + ".2026"), original)));
   }
 
   @ParameterizedTest
