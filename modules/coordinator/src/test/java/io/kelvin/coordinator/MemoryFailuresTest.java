@@ -61,6 +61,19 @@ class MemoryFailuresTest {
   }
 
   @Test
+  void uncaughtErrorsOfOneNodeFailTheQueryOnlyIfNoOtherNodeIsLive() {
+    FakeNode node = executors.getFirst();
+    for (int exitCount = 0; exitCount < 3; exitCount++) {
+      exitAfterUncaughtError(node);
+    }
+    assertEquals("", query.getRecord().getErrorCode());
+    cluster.computeNodes.stream().filter(other -> !other.equals(node)).forEach(FakeNode::kill);
+    cluster.loop.runFor(20_000);
+    exitAfterUncaughtError(node);
+    assertEquals("internal", query.getRecord().getErrorCode());
+  }
+
+  @Test
   void recomputationThatMadeNodesExitIsNotRepeatedWithoutAReader() {
     FakeNode holder = cluster.storageNodes.getFirst();
     cluster.await(query.finish(1, query.writeSlice(0, holder)));
@@ -73,6 +86,14 @@ class MemoryFailuresTest {
     cluster.loop.runFor(20_000);
     assertFalse(query.getRecord().getIsReleased());
     assertFalse(query.getStatus().isRecomputing());
+  }
+
+  private void exitAfterUncaughtError(FakeNode node) {
+    node.reservations.put(query.id, 1L);
+    cluster.loop.runFor(1_000);
+    cluster.await(cluster.callLeader(LeaderMethods.REPORT_UNCAUGHT_ERROR, node.getInfo()));
+    cluster.loop.runFor(100);
+    node.start();
   }
 
   private void exitOutOfMemory(FakeNode node) {

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.kelvin.protocol.LeaderMethods;
 import io.kelvin.protocol.proto.NodeInfo;
+import io.kelvin.protocol.proto.RecoverSliceRequest;
 import io.kelvin.protocol.proto.ReserveMemoryRequest;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -44,6 +45,24 @@ class MixedNodeSizesTest {
     smallNodes.forEach(node -> node.needsLargerNode = true);
     largeNode.kill();
     assertQueryFailsNamingTheLargeNode();
+  }
+
+  @Test
+  void readerWaitsForTheLargeNodeToRecomputeItsSlice() {
+    FakeNode holder = cluster.storageNodes.getFirst();
+    cluster.await(query.finish(1, query.writeSlice(0, holder)));
+    RecoverSliceRequest request =
+        RecoverSliceRequest.newBuilder().setBlob(holder.results.iterator().next()).build();
+    smallNodes.forEach(node -> node.needsLargerNode = true);
+    largeNode.kill();
+    holder.kill();
+    for (int requestCount = 0; requestCount < 40; requestCount++) {
+      cluster.loop.runFor(1_000);
+      cluster.await(cluster.callLeader(LeaderMethods.RECOVER_SLICE, request));
+    }
+    largeNode.start();
+    cluster.loop.runUntil(() -> largeNode.drivers.containsKey(query.id), 10_000);
+    assertTrue(query.getStatus().isRecomputing());
   }
 
   @Test

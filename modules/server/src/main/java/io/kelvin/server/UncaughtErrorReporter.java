@@ -27,7 +27,9 @@ record UncaughtErrorReporter(Leader leader, NodeInfo process) {
   /** Blocks until the leader has responded, or for {@link #TIMEOUT_MILLIS}. */
   void reportError(String threadName, Throwable error) {
     boolean isOutOfMemory = error instanceof OutOfMemoryError;
-    if (!isOutOfMemory && !QUERY_THREAD_NAME.matcher(threadName).matches()) {
+    // The JVM throws InternalError for an I/O error in a mapped file, which is the disk's fault.
+    if (error instanceof InternalError
+        || (!isOutOfMemory && !QUERY_THREAD_NAME.matcher(threadName).matches())) {
       return;
     }
     try {

@@ -17,7 +17,8 @@ class UncaughtErrorReporterTest implements Leader {
   @Test
   void reportsOnlyErrorsThatAQueryMayHaveCaused() {
     UncaughtErrorReporter reporter = new UncaughtErrorReporter(this, NodeInfo.getDefaultInstance());
-    reporter.reportError("disk-0", new InternalError());
+    reporter.reportError("disk-0", new StackOverflowError());
+    reporter.reportError("worker-0", new InternalError());
     reporter.reportError("worker-0", new StackOverflowError());
     reporter.reportError("bulk-io-3-1", new OutOfMemoryError());
     assertEquals(List.of("report_uncaught_error", "report_out_of_memory"), methodNames);

@@ -387,11 +387,21 @@ final class DriverSupervisor {
   }
 
   /**
-   * After INSUFFICIENT_NODES, readers would restart a recomputation on the small nodes for ever.
+   * After INSUFFICIENT_NODES, readers restart a recomputation until a larger node returns. That
+   * would never end once the node is removed.
    */
   private KelvinException createNoLargeNodeError(ActiveQuery query) {
+    boolean isLargestNodeAvailable =
+        membership.getNodes(node -> !node.isStorage()).stream()
+            .max(
+                Comparator.comparingLong((Node node) -> node.getInfo().getMemoryBudgetBytes())
+                    .thenComparing(membership::acceptsQueries))
+            .filter(membership::acceptsQueries)
+            .isPresent();
     return new KelvinException(
-        query.isRecomputation ? ErrorCode.REFUSED : ErrorCode.INSUFFICIENT_NODES,
+        query.isRecomputation && isLargestNodeAvailable
+            ? ErrorCode.REFUSED
+            : ErrorCode.INSUFFICIENT_NODES,
         "no available compute node can hold the query's plan and one slice; "
             + membership.describeUnavailableNodes(false));
   }

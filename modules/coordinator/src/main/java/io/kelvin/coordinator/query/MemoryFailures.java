@@ -68,8 +68,15 @@ final class MemoryFailures {
         .anyMatch(presenceByNode -> wasOnNode(presenceByNode, node))) {
       return;
     }
+    // A node's repeated errors may be its own, so another node must confirm them if one can.
+    boolean countsRepetition =
+        isOutOfMemory
+            || membership.getNodes(membership::acceptsQueries).stream().allMatch(node::equals);
     List<ActiveQuery> suspects =
-        queries.stream().filter(query -> wasOnNode(query.presenceByNode, node)).toList();
+        queries.stream()
+            .filter(query -> wasOnNode(query.presenceByNode, node))
+            .filter(query -> countsRepetition || !query.exhaustedNodeIds.contains(nodeId))
+            .toList();
     suspects.forEach(query -> query.exhaustedNodeIds.add(nodeId));
     // Of equal suspects, those that the node had longer have shown that they fit.
     suspects.stream()
