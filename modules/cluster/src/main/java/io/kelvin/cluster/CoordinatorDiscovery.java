@@ -9,9 +9,12 @@ import io.kelvin.transport.Transport;
  * Tells a {@link LeaderClient} of coordinators that joined after the node read its configuration.
  * It asks the leader rarely, and every known coordinator while the leader is unknown.
  */
-final class CoordinatorDiscovery {
+public final class CoordinatorDiscovery {
   private static final long TICK_MILLIS = 500;
   private static final int TICKS_PER_REFRESH = 10;
+
+  /** A node that reaches the leader learns of a new coordinator within this time. */
+  public static final long MAX_DELAY_MILLIS = TICK_MILLIS * TICKS_PER_REFRESH + 2_000;
 
   private final LeaderClient client;
   private final Transport transport;

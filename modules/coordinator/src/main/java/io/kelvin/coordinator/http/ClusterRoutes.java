@@ -4,6 +4,7 @@ import static io.kelvin.protocol.proto.UserRole.USER_ROLE_QUERY;
 
 import io.kelvin.catalog.Catalog;
 import io.kelvin.cluster.ClusterConfig;
+import io.kelvin.cluster.CoordinatorDiscovery;
 import io.kelvin.consensus.RaftMember;
 import io.kelvin.consensus.ReplicatedLog;
 import io.kelvin.coordinator.leader.LeaderServices;
@@ -12,6 +13,7 @@ import io.kelvin.coordinator.replication.ReplicaSets;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
+import io.kelvin.transport.EventLoop;
 import io.kelvin.transport.HostPort;
 import io.kelvin.transport.http.HttpResponse;
 import java.util.ArrayList;
@@ -170,8 +172,22 @@ final class ClusterRoutes {
         .thenApply(body -> Json.getObject(Json.parseObject(body), "coordinators"))
         .thenCompose(
             addresses ->
-                log.setMembers(parseMembers(addresses))
+                setMembers(log, call.leader().term().getLoop(), parseMembers(addresses))
                     .thenApply(_ -> HttpResponse.json(200, Map.of("coordinators", addresses))));
+  }
+
+  /**
+   * Delays a change that removes a member until running nodes have discovered the current members.
+   * A removed member exits, and can be the only one that a node knows.
+   */
+  static CompletableFuture<Void> setMembers(
+      ReplicatedLog<?, ?> log, EventLoop loop, List<RaftMember> members) {
+    List<String> ids = members.stream().map(RaftMember::id).toList();
+    if (log.getMembers().stream().allMatch(member -> ids.contains(member.id()))) {
+      return log.setMembers(members);
+    }
+    return Delays.createDelay(loop, CoordinatorDiscovery.MAX_DELAY_MILLIS)
+        .thenCompose(_ -> log.setMembers(members));
   }
 
   private static List<RaftMember> parseMembers(Map<String, Object> addresses) {
