@@ -145,7 +145,18 @@ final class BlobIds {
 
   /** Returns whether the node can delete a blob with this id if no retained tile has it. */
   boolean isInCollectionRange(long blobId, int nodeNumber) {
-    return !isCollectionDisabled && blobId < watermark && !needsConfirmation(blobId, nodeNumber);
+    return !isCollectionDisabled
+        && blobId < watermark
+        && !needsConfirmation(blobId, nodeNumber)
+        && (ownIds.contains(blobId) || hasConfirmationDelayElapsed());
+  }
+
+  /**
+   * The leader reserves a range when it confirms a deletion, and the watermark reaches the start of
+   * that range one upload timeout later.
+   */
+  private boolean hasConfirmationDelayElapsed() {
+    return watermark >= confirmedEndId - Catalog.BLOB_ID_RANGE_LENGTH;
   }
 
   void save(StoredCatalog.Builder stored) {

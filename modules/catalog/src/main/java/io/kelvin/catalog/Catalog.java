@@ -114,6 +114,9 @@ public interface Catalog {
    */
   long countTiles(Predicate<int[]> replicaFilter);
 
+  /** Counts the retained tiles that are deleted or replaced, and have no recorded replica. */
+  long countLostEndedTiles();
+
   /** Starts a pass over the retained tiles that pass the filter when the pass reaches them. */
   TileCursor scanTiles(Predicate<int[]> replicaFilter);
 

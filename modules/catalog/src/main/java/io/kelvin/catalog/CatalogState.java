@@ -314,6 +314,11 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
   }
 
   @Override
+  public long countLostEndedTiles() {
+    return tables.tiles.getLostEndedTileCount();
+  }
+
+  @Override
   public TileCursor scanTiles(Predicate<int[]> replicaFilter) {
     return new ReplicaCursor(() -> tables.tiles, replicaFilter);
   }

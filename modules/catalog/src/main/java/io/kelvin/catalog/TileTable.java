@@ -40,6 +40,7 @@ final class TileTable {
   private final Queue<EndedTile> endedTiles =
       new PriorityQueue<>(Comparator.comparingLong(EndedTile::endVersion));
   private long compactionCount;
+  private long lostEndedTileCount;
 
   NavigableMap<String, Dataset> getDatasets() {
     return datasets;
@@ -146,7 +147,7 @@ final class TileTable {
     int row =
         owner.segment().append(version, commit.getBlobId(), bounds, tileIdHash, record, setId);
     Tile tile = new Tile(owner, row);
-    replicaSets.addTiles(setId, 1);
+    updateCounts(tile, 1);
     blobIndex.add(Hashes.hashBlobId(commit.getBlobId()), tile.getHandle());
     if (previous != null) {
       tileIdIndex.remove(tileIdHash, previous.getHandle());
@@ -172,7 +173,9 @@ final class TileTable {
   void markEnded(Tile tile, long endVersion, long oldestVersion, long requestHash) {
     positionIndex.removeTile(tile);
     sampleIndex.removeTile(tile);
+    updateCounts(tile, -1);
     tile.getSegment().setEndVersion(tile.row(), endVersion, requestHash);
+    updateCounts(tile, 1);
     tile.owner()
         .dataset()
         .summary()
@@ -185,9 +188,21 @@ final class TileTable {
   }
 
   void setReplicas(Tile tile, int[] nodeNumbers) {
-    replicaSets.addTiles(tile.getReplicaSetId(), -1);
+    updateCounts(tile, -1);
     tile.getSegment().setReplicaSetId(tile.row(), replicaSets.intern(nodeNumbers));
-    replicaSets.addTiles(tile.getReplicaSetId(), 1);
+    updateCounts(tile, 1);
+  }
+
+  long getLostEndedTileCount() {
+    return lostEndedTileCount;
+  }
+
+  /** Adds {@code delta} to each count that includes {@code tile} in its current state. */
+  private void updateCounts(Tile tile, int delta) {
+    replicaSets.addTiles(tile.getReplicaSetId(), delta);
+    if (!tile.isLive() && getReplicas(tile).length == 0) {
+      lostEndedTileCount += delta;
+    }
   }
 
   /** Returns the tile that ended first, if its end version is at most {@code maxEndVersion}. */
@@ -201,7 +216,7 @@ final class TileTable {
   /** Removes the tile that {@link #findPurgeable} returned. */
   void purge(Tile tile) {
     endedTiles.remove();
-    replicaSets.addTiles(tile.getReplicaSetId(), -1);
+    updateCounts(tile, -1);
     blobIndex.remove(Hashes.hashBlobId(tile.getBlobId()), tile.getHandle());
     tileIdIndex.remove(tile.getTileIdHash(), tile.getHandle());
     Segment segment = tile.getSegment();
@@ -251,7 +266,7 @@ final class TileTable {
         continue;
       }
       Tile tile = new Tile(owner, row);
-      replicaSets.addTiles(tile.getReplicaSetId(), 1);
+      updateCounts(tile, 1);
       blobIndex.add(Hashes.hashBlobId(tile.getBlobId()), tile.getHandle());
       Tile previous =
           find(

@@ -21,9 +21,11 @@ class BlobIdsTest {
             .setIsCollectionDisabled(wasRestored)
             .build());
     ids.endGeneration();
-    ids.reserveRange(ReserveBlobRange.getDefaultInstance(), 0);
+    long firstId = ids.reserveRange(ReserveBlobRange.getDefaultInstance(), 0);
     assertEquals(wasRestored, ids.needsConfirmation(150, 1));
     ids.enableCollection(1);
+    assertEquals(!wasRestored, ids.isInCollectionRange(150, 1));
+    ids.advanceWatermark(firstId);
     assertTrue(ids.isInCollectionRange(150, 1));
   }
 }

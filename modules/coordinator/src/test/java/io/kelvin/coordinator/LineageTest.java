@@ -16,6 +16,8 @@ import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.LeaderMethods;
 import io.kelvin.protocol.proto.AcceptQuery;
 import io.kelvin.protocol.proto.CatalogPosition;
+import io.kelvin.protocol.proto.Command;
+import io.kelvin.protocol.proto.DeleteTile;
 import io.kelvin.protocol.proto.HeartbeatRequest;
 import io.kelvin.protocol.proto.Lineage;
 import io.kelvin.protocol.proto.TileAcknowledgement;
@@ -243,6 +245,48 @@ class LineageTest {
   }
 
   @Test
+  void confirmedTilesAreKeptForTheUploadTimeout() throws IOException {
+    byte[] backup = captureCatalog(cluster.catalog);
+    cluster.ingestTiles(3);
+    restoreBackup(backup);
+    cluster.loop.runFor(COLLECTION_MILLIS);
+    cluster.await(enableCollection(3));
+    cluster.electLeader(1);
+    cluster.loop.runFor(TestCluster.UPLOAD_TIMEOUT_MILLIS - 5_000);
+    // A restart triggers an inventory.
+    node.start();
+    cluster.loop.runFor(4_000);
+    assertEquals(3, node.tiles.size());
+    cluster.loop.runFor(COLLECTION_MILLIS);
+    assertEquals(Set.of(), node.tiles);
+  }
+
+  @Test
+  void deletedTileWithoutReplicasIsNotCountedInTheStatus() throws IOException {
+    cluster.ingestTiles(2);
+    deleteTile("tile-0");
+    byte[] backup = captureCatalog(cluster.catalog);
+    Set<Long> blobIds = Set.copyOf(node.tiles);
+    cluster.storageNodes.forEach(other -> other.tiles.clear());
+    restoreBackup(backup);
+    assertTileCounts(1, 1);
+    deleteTile("tile-1");
+    assertTileCounts(0, 0);
+    replaceCatalog(captureCatalog(cluster.catalog));
+    assertTileCounts(0, 0);
+
+    cluster.await(enableCollection(0));
+    cluster.storageNodes.getLast().kill();
+    node.tiles.add(blobIds.iterator().next());
+    node.start();
+    cluster.loop.runFor(4_000);
+    assertTileCounts(1, 0);
+    cluster.loop.runFor(COLLECTION_MILLIS);
+    assertEquals(0, cluster.catalog.countTiles(_ -> true));
+    assertTileCounts(0, 0);
+  }
+
+  @Test
   void confirmationDoesNotCoverANodeThatWasDown() throws IOException {
     byte[] backup = captureCatalog(cluster.catalog);
     FakeNode added = cluster.addStorageNode("new-host");
@@ -283,6 +327,23 @@ class LineageTest {
     }
     assertEquals(epochs.size(), Set.copyOf(epochs).size(), epochs::toString);
     assertTrue(epochs.get(0) < epochs.get(1) && epochs.get(1) < epochs.get(2), epochs::toString);
+  }
+
+  private void deleteTile(String tileId) {
+    DeleteTile.Builder command =
+        DeleteTile.newBuilder()
+            .setDataset(TestCluster.DATASET)
+            .setTileId(tileId)
+            .setRequestId("delete-" + tileId)
+            .setBaseVersion(cluster.catalog.getVersion());
+    cluster.await(cluster.getLeader().term().submit(Command.newBuilder().setDeleteTile(command)));
+  }
+
+  private void assertTileCounts(long underReplicatedCount, long unavailableCount) {
+    assertEquals(underReplicatedCount, cluster.countUnderReplicatedTiles());
+    assertEquals(
+        unavailableCount,
+        cluster.getLeader().replication().getReplicaSets().countUnavailableTiles());
   }
 
   private void checkVersion(long version) {

@@ -222,7 +222,7 @@ final class Inventory {
 
     /** A query waits for an unavailable tile no longer than a lost request takes to time out. */
     private boolean isUrgent() {
-      return running.get(node) == this && replicaSets.countUnavailableTiles() > 0;
+      return running.get(node) == this && replicaSets.hasUnreadableTiles();
     }
 
     private CompletableFuture<?> comparePage(ListBlobsResponse page) {

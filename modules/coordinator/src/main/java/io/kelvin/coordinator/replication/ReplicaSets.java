@@ -33,16 +33,22 @@ public final class ReplicaSets {
 
   /**
    * Counts the retained tiles that have fewer replicas than the replica count on live nodes without
-   * a disk fault.
+   * a disk fault, except those of {@link Catalog#countLostEndedTiles}, which have no remedy.
    */
   public long countUnderReplicatedTiles() {
     return countTilesWithFewerReplicas(
-        term.getOptions().replicaCount(), Node::isLiveWithoutDiskFault);
+            term.getOptions().replicaCount(), Node::isLiveWithoutDiskFault)
+        - term.getCatalog().countLostEndedTiles();
   }
 
-  /** Counts the retained tiles that have no live replica. */
+  /** Counts the under-replicated tiles that have no live replica. */
   public long countUnavailableTiles() {
-    return countTilesWithFewerReplicas(1, Node::isLive);
+    return countTilesWithFewerReplicas(1, Node::isLive) - term.getCatalog().countLostEndedTiles();
+  }
+
+  /** Returns whether any retained tile, even a deleted or replaced one, has no live replica. */
+  boolean hasUnreadableTiles() {
+    return countTilesWithFewerReplicas(1, Node::isLive) > 0;
   }
 
   /** Returns the tile's replicas that pass {@code filter}, as a mutable list. */

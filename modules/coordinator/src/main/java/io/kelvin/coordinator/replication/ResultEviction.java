@@ -218,7 +218,7 @@ final class ResultEviction {
   }
 
   private List<QueryRecord> listEvictableResults(Node node) {
-    return replicaSets.countUnavailableTiles() > 0
+    return replicaSets.hasUnreadableTiles()
         ? List.of()
         : term.getCatalog().getQueries().stream()
             .filter(query -> isEvictable(query, node))
@@ -228,7 +228,7 @@ final class ResultEviction {
   private Optional<QueryRecord> findEvictableResult(long queryId, Node node) {
     return term.getCatalog()
         .findQuery(queryId)
-        .filter(query -> isEvictable(query, node) && replicaSets.countUnavailableTiles() == 0);
+        .filter(query -> isEvictable(query, node) && !replicaSets.hasUnreadableTiles());
   }
 
   /** A deletion takes all of a result's packs from a node, so each needs its other copy. */
