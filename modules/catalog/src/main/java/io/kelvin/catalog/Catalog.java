@@ -81,6 +81,9 @@ public interface Catalog {
    */
   Optional<TileRecord> findAcknowledgement(CommitTile command);
 
+  /** Returns whether the command's metadata needs a new version, even for equal content. */
+  boolean replacesMetadata(CommitTile command);
+
   /** Returns whether {@code command} would either change the catalog or be rejected. */
   boolean hasUnrecordedSources(RecordSources command);
 

@@ -256,6 +256,11 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
   }
 
   @Override
+  public boolean replacesMetadata(CommitTile command) {
+    return tables.tileCommands.replacesMetadata(command);
+  }
+
+  @Override
   public List<TileRecord> findUnhashedTiles(CommitTile command) {
     return tables.tileCommands.findUnhashedTiles(command).stream()
         .map(tables.tiles::toRecord)

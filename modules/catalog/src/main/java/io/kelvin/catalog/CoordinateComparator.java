@@ -57,6 +57,23 @@ final class CoordinateComparator {
             name -> statedHashes.containsKey(name) && !schema.coordinateNames().contains(name));
   }
 
+  /**
+   * Returns whether the commit changes or omits an attribute or a coordinate of {@code tile} that
+   * is not a variable. The content hash does not cover these.
+   */
+  boolean changesMetadataOf(Tile tile) {
+    TileDetails details = tile.getDetails();
+    TileSchema schema = tile.getSummary().getSchema(details);
+    for (int index = 0; index < schema.coordinateNames().size(); index++) {
+      String name = schema.coordinateNames().get(index);
+      if (!schema.variableNames().contains(name)
+          && getHash(name) != details.coordinateHashes().get(index)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   Comparison compareWith(Tile tile, List<CoordinateHash> computedHashes) {
     TileDetails details = tile.getDetails();
     TileSchema schema = tile.getSummary().getSchema(details);

@@ -115,7 +115,7 @@ final class TileCommands {
     }
     if (latest != null && latest.isLive()) {
       boolean isSameContent = latest.getDetails().contentHash().equals(commit.getContentHash());
-      if (isSameContent && tiles.getReplicas(latest).length > 0) {
+      if (isSameContent && !replacesMetadata(commit) && tiles.getReplicas(latest).length > 0) {
         return latest;
       }
       if (!isSameContent && !commit.getReplace()) {
@@ -134,6 +134,14 @@ final class TileCommands {
       checkBaseVersion(dataset, tileId, lastChange, commit.getBaseVersion());
     }
     return null;
+  }
+
+  boolean replacesMetadata(CommitTile commit) {
+    Tile latest = tiles.findLatest(commit.getDataset(), commit.getTileId());
+    return commit.getReplace()
+        && commit.getComparesReplacedLevel()
+        && latest != null
+        && new CoordinateComparator(commit).changesMetadataOf(latest);
   }
 
   /** Searches {@code latest} and its predecessors for the hash of {@code requestId}. */

@@ -276,6 +276,24 @@ class MixedTilesTest {
   }
 
   @Test
+  void replacementWithEqualContentCorrectsAnAttribute() {
+    TileRecord original =
+        catalog.commitTile(addCoordinate(createSampledCommit("a", 10, 63_000), ":platform", 1));
+    CommitTile.Builder correction =
+        addCoordinate(createSampledCommit("a", 10, 63_000), ":platform", 2)
+            .clearRequestId()
+            .setReplace(true);
+    assertEquals(
+        original.getVersion(),
+        catalog.commitTile(correction.setComparesReplacedLevel(false)).getVersion());
+    correction.setComparesReplacedLevel(true);
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertEquals(original.getVersion() + 1, catalog.commitTile(correction).getVersion());
+    }
+    assertConflict(addCoordinate(createSampledCommit("b", 10.001f, 63_000), ":platform", 2));
+  }
+
+  @Test
   void relabelledVariableCanBeQueriedOnceAllTilesAgree() throws IOException {
     catalog.commitTile(createCommit("a", 0, "K").clearPositionHash().setReadingCount(7));
     catalog.commitTile(createCommit("b", 2, "K"));

@@ -23,6 +23,19 @@ import org.junit.jupiter.api.Test;
 
 class IngestTest {
   @Test
+  void replacementAddsAVersionOnlyIfAnAttributeDiffers() {
+    for (long platformHash : List.of(1L, 2L, 2L)) {
+      TileUpload.Builder upload = cluster.createUpload("a", "00").toBuilder().setReplace(true);
+      upload
+          .getMetadataBuilder()
+          .addCoordinatesBuilder()
+          .setName(":platform")
+          .setHash(platformHash);
+      assertEquals(platformHash, cluster.await(cluster.uploadTile(upload.build())).getVersion());
+    }
+  }
+
+  @Test
   void everyRunOfTilesIsSpreadEvenly() {
     TestCluster cluster = new TestCluster(7, 0);
     for (int run = 1; run <= 10; run++) {

@@ -315,7 +315,8 @@ public final class TileIngest {
         .filter(
             tile ->
                 tile.getContentHash().equals(upload.getContentHash())
-                    && tile.getLength() == length);
+                    && tile.getLength() == length
+                    && !term.getCatalog().replacesMetadata(createCommit(upload).build()));
   }
 
   private CompletableFuture<PlaceTileResponse> chooseTargets(PlaceTileRequest request) {

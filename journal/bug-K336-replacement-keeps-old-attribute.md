@@ -1,0 +1,12 @@
+# K336: `--replace` kept the old attributes of a file with equal readings
+
+- **Found by** a developer (a model), from a lead.
+- **How it showed.** A file whose `platform` had been corrected was acknowledged with its old version. A later revision with slightly shifted positions then
+  counted as another satellite's granule, and a query counted 200 readings instead of 100.
+- **Cause.** The content hash covers the tile and the options, but not the attributes and coordinates that only the upload's metadata has.
+- **Fix.** With `--replace`, an upload that changes or omits one that the live tile states adds a version. The hash is unchanged, so that repeating
+  an earlier release's ingest stays a no-op. Log entries of earlier releases apply as before.
+- **Failed attempt.** A change of the catalog alone passed its unit test, but the leader took the upload for a restoration of the old blob.
+- **Cost.** The tile is stored again. An attribute that the live tile lacks is still not added: delete the tile first.
+- **Test.** `MixedTilesTest.replacementWithEqualContentCorrectsAnAttribute`, `IngestTest.replacementAddsAVersionOnlyIfAnAttributeDiffers`.
+- **Rerun.** On a cluster, the revision is a conflict and the count is 100.
