@@ -21,11 +21,13 @@ import io.kelvin.protocol.proto.TileAcknowledgement;
 import io.kelvin.protocol.proto.TileRecord;
 import io.kelvin.protocol.proto.TileUpload;
 import io.kelvin.transport.Failures;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /** The leader's part of an upload: placement before the copies are written, and the commit. */
 public final class TileIngest {
@@ -163,7 +165,10 @@ public final class TileIngest {
         .exceptionally(_ -> null)
         .thenCompose(_ -> term.awaitReadBarrier())
         .thenCompose(
-            _ -> acknowledgeKnownTile(term.getCatalog().findTile(known.getBlobId()).orElse(known)));
+            _ ->
+                acknowledgeKnownTile(
+                    request.getUpload(),
+                    term.getCatalog().findTile(known.getBlobId()).orElse(known)));
   }
 
   /** Acknowledges {@code tile} or, if no copy is intact, has the upload restore its blob. */
@@ -232,9 +237,14 @@ public final class TileIngest {
             .containsAll(acknowledgement.getReplicaNodeIdsList());
   }
 
-  /** Fails with FENCED, which restarts the upload, if no copy of {@code tile} is intact. */
-  private CompletableFuture<TileAcknowledgement> acknowledgeKnownTile(TileRecord tile) {
-    return confirmTile(tile)
+  /**
+   * Checks the sources of {@code upload}, whose placement can precede the commit of {@code tile}.
+   * Fails with FENCED, which restarts the upload, if no copy of {@code tile} is intact.
+   */
+  private CompletableFuture<TileAcknowledgement> acknowledgeKnownTile(
+      TileUpload upload, TileRecord tile) {
+    return recordSources(upload, tile)
+        .thenCompose(_ -> confirmTile(tile))
         .thenApply(
             acknowledgement ->
                 acknowledgement.orElseThrow(
@@ -294,7 +304,7 @@ public final class TileIngest {
             tile ->
                 tile.getBlobId() == request.getBlobId() && isNewBlob
                     ? CompletableFuture.completedFuture(toAcknowledgement(tile))
-                    : acknowledgeKnownTile(tile));
+                    : acknowledgeKnownTile(request.getUpload(), tile));
   }
 
   private boolean wouldAddVersion(CommitTile commit) {
@@ -336,10 +346,13 @@ public final class TileIngest {
   }
 
   private List<Node> getCandidates(long length, List<String> excludedNodeIds) {
+    Predicate<Node> isAllowed = node -> !excludedNodeIds.contains(node.getId());
     List<Node> candidates =
-        placement.getCandidates(length).stream()
-            .filter(node -> !excludedNodeIds.contains(node.getId()))
-            .toList();
+        new ArrayList<>(placement.getCandidates(length).stream().filter(isAllowed).toList());
+    // A drained node can be erased at any time, so one replica must be on a node that stays.
+    if (candidates.size() == 1) {
+      placement.findFallbackTarget(length, isAllowed).ifPresent(candidates::add);
+    }
     if (candidates.size() < MIN_REPLICA_COUNT) {
       throw createCapacityError(length, candidates.size(), excludedNodeIds);
     }
