@@ -81,6 +81,9 @@ public interface Catalog {
    */
   Optional<TileRecord> findAcknowledgement(CommitTile command);
 
+  /** Returns whether the command's metadata needs a new version, even for equal content. */
+  boolean replacesMetadata(CommitTile command);
+
   /** Returns whether {@code command} would either change the catalog or be rejected. */
   boolean hasUnrecordedSources(RecordSources command);
 
@@ -113,6 +116,9 @@ public interface Catalog {
    * Counts the retained tiles that pass the filter, in time linear in the distinct replica sets.
    */
   long countTiles(Predicate<int[]> replicaFilter);
+
+  /** Counts the retained tiles that are deleted or replaced, and have no recorded replica. */
+  long countLostEndedTiles();
 
   /** Starts a pass over the retained tiles that pass the filter when the pass reaches them. */
   TileCursor scanTiles(Predicate<int[]> replicaFilter);
