@@ -19,3 +19,5 @@ An independent tester (a model): On 8c01bc3c, the fix held after upgrades from b
 Two paths still skipped the check, and are fixed without a further retest: a file that gained a level coordinate (`repeatedUploadAddsLabelsToUnlabelledSources`),
 and an upload that restores a tile without replicas (`restoringUploadMustAgreeWithTheSources`). A catalog written by efe81a3a, which was never released,
 does not open correctly. Concurrent identical uploads skipped the check too: [K315](bug-K315-concurrent-upload-skips-sources.md).
+
+An independent tester (a model): On bf38bb59, a corrected level was a conflict. Tiles of 61d18a1 were not tried.

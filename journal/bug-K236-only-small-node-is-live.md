@@ -13,3 +13,7 @@
 - **Unchanged.** A plan of which the leader has no shape must fit every available compute node.
 - **Tests.** `MixedNodeSizesTest`, `DriverServiceTest.nodeThatCannotHoldAnEarlierPlanFailsTheQueryOnlyIfNoNodeIsLarger`.
 - **Rerun.** The tester's script passes. Beside ten small nodes, the query succeeded after six alternating restarts of the large ones and an outage of both for 8 s.
+
+## Retest
+
+An independent tester (a model): On 11c081f0, no query failed in four outages of the large nodes, and 15 recoveries on mixed nodes were exact. K341 remained. The path through admission was not confirmed.

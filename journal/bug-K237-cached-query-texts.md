@@ -11,3 +11,7 @@
 - **Cost.** Each page of tiles hashes the text. A heap below 2 GiB caches fewer large selections.
 - **Test.** `TileSelectorTest.cachedSelectionDoesNotRetainTheQueryText`. The three further changes have no test of their own.
 - **Rerun.** No coordinator exits under the tester's script: 30 retained queries and 118 explanations of 1 MB.
+
+## Retest
+
+An independent tester (a model): On 11c081f0, coordinators of 128 MiB survived 30 retained queries and 120 explanations of 1 MB, and 80 with about 98,000 time steps.

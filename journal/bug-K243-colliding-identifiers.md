@@ -13,3 +13,5 @@
 An independent tester (a model): On efe81a3a, the fix held, but `r[1]` and `r(1)` still mixed, because brackets were taken for a label. Whole sources are now compared too (`test_brackets_of_a_name_are_compared`).
 
 An independent tester (a model): On 8c01bc3c, that comparison made a flattened `night_sst` conflict with `night/sst`. It now omits the group (`flattenedNameDoesNotCollideWithItsPath`).
+
+An independent tester (a model): On bf38bb59, `a+b` against `a-b` was a conflict.

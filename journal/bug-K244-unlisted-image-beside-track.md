@@ -14,3 +14,7 @@
 - **Cost.** 3,120 of the 173,351 right reads need `--lat`. So does a Jason file in which xarray lists both pairs on the 20 Hz variables, which were stored at the
   1 Hz positions. 326 reads of the real files, failing inputs and fixtures have the same descriptions as on c391550f.
 - **Tests.** `PlacementCheckTest.refusesTrackThatOnlyAnotherVariableLists`, `keepsImageOfOneStepWithoutTimeVariable`, `acceptsListedPairBesideMetadata`.
+
+## Retest
+
+An independent tester (a model): On bf38bb59, the script passed, and none of over 1,300 files that both builds accept changed its positions or time. The fix caused the false refusals of K347.

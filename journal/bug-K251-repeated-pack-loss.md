@@ -14,3 +14,7 @@
 - **Tests.** `SliceRecoveryTest.readersWaitForASliceHoweverOftenItsIntactPackIsDamaged` and the two `readersStopWaiting` tests,
   `ResultDownloaderTest.waitsForARecomputationThatItsLastAttemptStarted`, and three in `python/tests/test_connections.py`.
 - **Rerun.** A new script truncated the packs of a real cluster seven times. `is_recomputing` was true in 3 rounds before the fix, and in all 7 after it.
+
+## Retest
+
+An independent tester (a model): On 11c081f0, all 32 reads were exact in 13 rounds of truncated packs, six of them with crashes.

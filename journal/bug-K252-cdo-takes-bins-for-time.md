@@ -11,3 +11,7 @@
   from the Zarr or Python result has the original units, which CDO still misreads.
 - **Test.** `ExternalToolsTest.cdoReadsBinsAsLevels`.
 - **Rerun.** `cdo infon` lists the four bins of a cluster's histogram of `time`, without a warning.
+
+## Retest
+
+An independent tester (a model): On bf38bb59, CDO read all bins of histograms of `time`, a duration, `lat` and `lon`, with and without `time_step`.

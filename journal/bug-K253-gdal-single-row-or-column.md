@@ -13,3 +13,7 @@
   transform, which is then wrong. For both reasons the Python client removes the attributes.
 - **Tests.** `ExternalToolsTest.gdalLocatesCellsOfASingleRowOrColumn`, `test_gdal_locates_a_single_row_or_column`.
 - **Rerun.** `gdal_translate -of XYZ` gives the same points for the NetCDF and GeoTIFF outputs of a cluster's 1 x 180 result.
+
+## Retest
+
+An independent tester (a model): On bf38bb59, one row, one column and one cell across the antimeridian matched GeoTIFF, in NetCDF (GDAL 3.12.2) and Zarr (3.13.3). `check_exports.py` is as strict as before.

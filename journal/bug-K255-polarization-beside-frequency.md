@@ -13,3 +13,5 @@
 An independent tester (a model): On 8c01bc3c, the original cases were conflicts. Files that share a mask, name a file as their band, or state one polarization in two layouts
 were falsely refused (`test_files_of_single_bands_are_accepted`), and `polarization(time)` and `polarization_name` still mixed. These are fixed, and the tester's
 scripts pass. [K256](bug-K256-label-of-two-dimensions.md) remains.
+
+An independent tester (a model): On bf38bb59, V against H was a conflict.

@@ -11,3 +11,7 @@
 - **Tests.** `test_polarizations_of_two_dimensions_identify_bands`, `test_coordinate_of_any_rank_identifies_components`,
   `MixedTilesTest.repeatedUploadAddsDetailToLabelledSource`, `GroupedNamesTest.comparesDetailsOnlyIfBothSourcesStateThem`.
 - **Rerun.** After an upgrade of a cluster from c391550f, five reruns got their first versions, five further files were accepted, and two of other polarizations were conflicts.
+
+## Retest
+
+An independent tester (a model): On bf38bb59, swapped polarizations were renamed or refused in all 21 cases, also after an upgrade. The fix caused K345 and K346, and widened K348.

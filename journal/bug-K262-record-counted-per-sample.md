@@ -8,3 +8,7 @@
 - **Failed attempts.** None.
 - **Cost.** A pixel's series with scalar metadata and such a time needs `--variables` beside `--lat`. [K307](bug-K307-record-without-time-repeated.md) remains.
 - **Test.** `PlacementCheckTest.refusesToRepeatRecordAtTimesOfPlatformTrack`. The tester's script passes.
+
+## Retest
+
+An independent tester (a model): On bf38bb59, the script passed; see also K244.

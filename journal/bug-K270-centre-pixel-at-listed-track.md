@@ -7,3 +7,7 @@
 - **Failed attempts.** None.
 - **Cost.** A true track without plain names needs `--lat` beside a scalar `center_lat`, unless its measurements list only the track or share its qualifier.
 - **Test.** `PlacementCheckTest.refusesTrackForSeriesOfPixel`. The tester's script passes.
+
+## Retest
+
+An independent tester (a model): On bf38bb59, the script passed; see also K244.

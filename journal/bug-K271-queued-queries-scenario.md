@@ -11,3 +11,5 @@
 An independent reviewer (a model) confirmed the cause, and found the assertions as strict. The last one can now always be met by the new driver, so nothing
 requires that a query in passes evicts a node. The reviewer would rather keep one kill, and wait until such a query has progressed on that node; that is untried.
 A chance failure remains possible if the queue empties, or the first query ends, before the kill.
+
+An independent tester (a model): the scenario now keeps the queued query that it waited for, instead of listing the queue again. By reading, that is as strict.

@@ -11,3 +11,7 @@
   of the earlier tiles at its other levels, and needs `--keep-both` if one of them is lost.
 - **Tests.** In `MixedTilesTest`: `replacementWithTheLevelOfAnotherTileIsAConflict`, `replacementWithTheMemberOfAnotherTileIsAConflict` and
   `levelOfAReplacedTileWithoutCoordinateHashesIsRead`.
+
+## Retest
+
+An independent tester (a model): On bf38bb59, the fix held on clusters of c391550f and d6359ce, and in 150 concurrent replacements under 11 kills and pauses. c391550f refused the upgraded log. K350 remained.

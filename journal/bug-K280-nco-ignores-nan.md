@@ -7,3 +7,7 @@
   behaves as before.
 - **Cost.** The export decodes each such array twice. A program that ignores `_FillValue` sees 9.96921e36 instead of NaN.
 - **Tests.** `ExternalToolsTest.ncoSkipsEmptyCells`. `ExporterTest.netcdfFillValueIsNoValueOfItsArray` guards the exception.
+
+## Retest
+
+An independent tester (a model): On bf38bb59, `ncra`, `ncra -y max`, `ncwa`, `cdo timmean` and xarray matched NumPy.

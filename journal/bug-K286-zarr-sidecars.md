@@ -6,3 +6,7 @@
 - **Fix.** The checksum skips `pam.aux.xml` and the sidecars of a `zarr.json`. They go with the replaced result, as those of other formats do.
 - **Cost.** None.
 - **Test.** `StagedOutputTest.onlyGdalSidecarsLeaveAZarrResultUnchanged`.
+
+## Retest
+
+An independent tester (a model): On bf38bb59, reruns succeeded after 11 GDAL and rasterio commands. A foreign file still protected the output.

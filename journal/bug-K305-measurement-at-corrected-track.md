@@ -7,3 +7,7 @@
 - **Failed attempts.** None.
 - **Cost.** Such a file needs `--lat`, unless both pairs have the same values.
 - **Tests.** `PlacementCheckTest.refusesTrackThatOnlyAnotherVariableLists`, `acceptsSecondPairWithEqualPositions`.
+
+## Retest
+
+An independent tester (a model): On bf38bb59, the ambiguous file was refused; see also K244.

@@ -8,3 +8,7 @@
 - **Failed attempts.** None.
 - **Cost.** Such a tile no longer has `vmax`, so a rerun needs `--replace`. `--lat` with `--variables` still overrides a listing.
 - **Tests.** `PlacementCheckTest.refusesTrackThatOnlyAnotherVariableLists`, `skipsVariableThatListsAnotherPairInFileOfOneReading`.
+
+## Retest
+
+An independent tester (a model): On bf38bb59, `--lat /lat` no longer stored `vmax`.

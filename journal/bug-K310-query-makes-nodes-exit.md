@@ -13,3 +13,7 @@
 - **Cost.** Such a node halts up to 500 ms later, and its other threads answer meanwhile.
 - **Tests.** `MemoryFailuresTest`, `UncaughtErrorReporterTest`, `DriverServiceTest.replacementExecutorIsReportedToTheLeader`. No test covers the call in `NodeMain`.
 - **Rerun.** The query fails as `internal` after 2 exits. With heaps of 20 MiB, a query fails as `refused` after 3.
+
+## Retest
+
+An independent tester (a model): On 11c081f0, the limit worked for uncaught errors and exhausted heaps, but caused K340.

@@ -7,3 +7,7 @@
 - **Failed attempts.** None.
 - **Cost.** None.
 - **Test.** `MemoryFailuresTest.restartedNodeWithAnEqualProcessIdCountsAgain`.
+
+## Retest
+
+An independent tester (a model): On 11c081f0, with process id 1 at every start, the query was `refused` after two exits; on c391550f it still ran after seven.

@@ -15,3 +15,7 @@
 | Status, at the leader | 60.2 | 2.6 | 30.6 | 0.15 |
 | Status, at a follower | 61.2 | 3.6 | 57.9 | 1.28 |
 | Slice map | 22.0 | 3.0 | 0.25 | 0.10 |
+
+## Retest
+
+An independent tester (a model): On 11c081f0, the fix held for 14 unusual texts through HTTP, Python and `--json`, and for 1,200 status requests of 1 MB.

@@ -6,3 +6,7 @@
 - **Fix.** It tries up to three nodes while they are unavailable, as it does for an explanation. A call that times out is not repeated.
 - **Test.** `HttpApiTest.previewComesFromAReachableComputeNode`.
 - **Rerun.** 12 of 12 previews after two kills succeeded, against 10 before.
+
+## Retest
+
+An independent tester (a model): On 11c081f0, with four of five compute nodes killed, the first preview got 503 after its three attempts, and the next seven succeeded.

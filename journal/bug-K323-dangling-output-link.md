@@ -9,3 +9,7 @@
 - **Tests.** `StagedOutputTest.writesThroughDanglingSymbolicLinks` and `refusesSymbolicLinkToItselfOrIntoAbsentDirectory`,
   `AdminCommandsTest.backupDoesNotReplaceADanglingSymbolicLink`.
 - **Rerun.** All three commands keep the link.
+
+## Retest
+
+An independent tester (a model): On bf38bb59, the fix held for dangling links, a loop, a missing directory and a backup, but exposed K349.

@@ -5,3 +5,7 @@
 - **Cause.** The parameter was compared with each query's state, and never validated.
 - **Fix.** An unknown state is 400, with the valid names. Parameters that the API does not define are still ignored.
 - **Test.** `HttpApiTest.listOfQueriesRefusesAnUnknownState`.
+
+## Retest
+
+An independent tester (a model): On 11c081f0, five valid and five invalid states were answered correctly. An empty `state=` is 400 too.

@@ -83,7 +83,10 @@ final class DuplicateRules {
         unhashedReplacedTile = replacedTile;
         return;
       }
-      if (isOtherLevel(compareCoordinates(replacedTile).relation())) {
+      Relation relation = compareCoordinates(replacedTile).relation();
+      boolean addsCoordinates =
+          relation == Relation.UNKNOWN && replacedTile.getDetails().coordinateHashes().isEmpty();
+      if (relation != Relation.EQUAL && !addsCoordinates) {
         return;
       }
     }

@@ -118,6 +118,8 @@ class MixedTilesTest {
     catalog.commitTile(createLevelCommit("b", 10));
     CommitTile.Builder commit = createLevelCommit("a", 10).setContentHash("01").setReplace(true);
     assertConflict(commit);
+    assertConflict(createCommit("a", 1, "K").setContentHash("01").setReplace(true));
+    assertConflict(commit.clone().setVariables(2, commit.getVariables(2).toBuilder().setMin(2)));
     catalog.commitTile(commit.clearComparesReplacedLevel());
     catalog.commitTile(createLevelCommit("a", 10).setContentHash("02").setReplace(true));
     catalog.commitTile(createLevelCommit("b", 50).setContentHash("03").setReplace(true));
