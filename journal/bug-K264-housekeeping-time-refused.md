@@ -8,3 +8,7 @@
 - **Cost.** None.
 - **Tests.** `TimeComparisonTest.acceptsUnrelatedAndAgreeingSources`.
 - **Rerun.** The tester's case passes.
+
+## Retest
+
+An independent tester (a model): On e23543c9, the original script passed. The shared comparison of times caused K352, K353, K354 and K356.

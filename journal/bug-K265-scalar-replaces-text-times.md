@@ -28,3 +28,7 @@ with seconds, and 42 list a scalar `scan_time` in seconds. 79 get another source
 - A source with unusable units or format that adds only the seconds to calendar fields.
 
 The 83 files of the fixtures and of the real and once misread inputs give the same tile or error with both builds.
+
+## Retest
+
+An independent tester (a model): On e23543c9, the original script passed. The shared comparison of times caused K352, K353, K354 and K356.

@@ -8,3 +8,7 @@
 - **Cost.** Such a file needs `--time`, unless the attribute has that time of day. `00:00:00` among ISO 8601 instants is refused, and no longer missing.
 - **Tests.** `TimeComparisonTest.refusesAmbiguityWithFlagThatResolvesIt`, `refusesFlagForTextWithUnitsOrWithoutDate`.
 - **Rerun.** The tester's case passes.
+
+## Retest
+
+An independent tester (a model): On e23543c9, the original script passed. The shared comparison of times caused K352, K353, K354 and K356.

@@ -8,3 +8,7 @@
 - **Cost.** A text date beside `hour` without date fields is refused, and no option combines the two.
 - **Tests.** `TimeComparisonTest.usesFinerSource`.
 - **Rerun.** The tester's case passes.
+
+## Retest
+
+An independent tester (a model): On e23543c9, the original script passed. The shared comparison of times caused K352, K353, K354 and K356.

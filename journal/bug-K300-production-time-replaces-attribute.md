@@ -7,3 +7,7 @@
 - **Failed attempts.** None.
 - **Cost.** A file with no other time needs `--time`.
 - **Tests.** `TimeComparisonTest.acceptsUnrelatedAndAgreeingSources`.
+
+## Retest
+
+An independent tester (a model): On e23543c9, the start attribute applied beside `processing_time`.

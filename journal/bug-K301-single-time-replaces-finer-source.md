@@ -7,3 +7,7 @@
 - **Failed attempts.** None.
 - **Cost.** A single time beside a varying one with an unknown name, such as `acq_time`, needs `--time`.
 - **Tests.** `TimeComparisonTest.usesFinerSource`, `refusesAmbiguityWithFlagThatResolvesIt`.
+
+## Retest
+
+An independent tester (a model): On e23543c9, each reading got its `obs_time` beside a scalar `time`.

@@ -7,3 +7,7 @@
 - **Failed attempts.** None.
 - **Cost.** Such a file needs `--time 'mjd=days since 1858-11-17'`.
 - **Tests.** `TimeComparisonTest.refusesAmbiguityWithFlagThatResolvesIt`.
+
+## Retest
+
+An independent tester (a model): On e23543c9, a scalar `mjd` that differs from the attribute was refused.

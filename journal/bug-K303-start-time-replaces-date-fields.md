@@ -7,3 +7,7 @@
 - **Failed attempts.** None.
 - **Cost.** A listed numeric `start_time` that contradicts the fields needs `--time`.
 - **Tests.** `TimeComparisonTest.keepsDateOfStepBesideStartOnPreviousDay`, `refusesAmbiguityWithFlagThatResolvesIt`.
+
+## Retest
+
+An independent tester (a model): On e23543c9, date fields applied beside a start on the previous day.

@@ -7,3 +7,7 @@
 - **Failed attempts.** None.
 - **Cost.** None.
 - **Tests.** `TimeComparisonTest.acceptsUnrelatedAndAgreeingSources`.
+
+## Retest
+
+An independent tester (a model): On e23543c9, two equal text times were accepted.
