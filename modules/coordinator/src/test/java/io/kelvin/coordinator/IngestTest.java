@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 class IngestTest {
   @Test
   void replacementAddsAVersionOnlyIfAnAttributeDiffers() {
+    TestCluster cluster = new TestCluster(2, 0);
     for (long platformHash : List.of(1L, 2L, 2L)) {
       TileUpload.Builder upload = cluster.createUpload("a", "00").toBuilder().setReplace(true);
       upload
