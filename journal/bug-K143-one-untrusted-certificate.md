@@ -23,3 +23,5 @@ An independent tester (a model): On 4232225, reran the original case; it passed.
 - **Limit.** Without TLS between nodes only the period is checked, since a node does not know what its clients trust.
 - **Tests.** `CertificateCheckTest`, and the last checks of `test_nodes_with_untrusted_certificates_fail_no_request`.
 - **Rerun.** On a cluster, the state followed certificates that were expired, became valid, and expired while a compute node and a coordinator ran.
+
+An independent tester (a model): On 8f3705ca, the documented installation showed no false fault with IP addresses, DNS names or RSA chains, and an expiry at run time was shown. It found K360 and K363.

@@ -54,3 +54,7 @@ Real processes, `tbf` at 1 Mbit/s in both directions, and queries of about 3 MB:
 - By the code, a second replica goes to a hung disk on another host rather than to the first one's host, until the node is `disk_fault` after 60 s.
 
 These delays break no promise of the guarantees, which say that "a tolerated one costs only time" and "No time limit is promised".
+
+## Retest
+
+An independent tester (a model): On 8f3705ca, three queries of a sole compute node at 1 Mbit/s were exact, in 74 to 86 s. With four of six storage nodes paused, the explicit error took 87 s.

@@ -9,3 +9,7 @@
 - **Cost.** One log entry if the loser's sources are not yet recorded.
 - **Tests.** `IngestTest.concurrentIdenticalUploadWithOtherSourcesConflicts` and `concurrentIdenticalUploadRecordsItsSources`.
 - **Rerun.** On real processes the loser with another level gets `conflict`, and one with the same level the first acknowledgement.
+
+## Retest
+
+An independent tester (a model): On 8f3705ca, each of 40 rounds of eight simultaneous uploads with two levels acknowledged one level and one version, also under leader kills.

@@ -10,3 +10,7 @@
 - **Test.** `ReplicaReaderTest.readOfTheLastReplicaTimesOutWhileTheBulkThreadIsBlocked`.
 - **Rerun.** The query failed with `data_unavailable` after 72 s, and the next one succeeded once the disk had returned.
 - **Not changed.** The error names the tiles, not the compute node. By the code, the write of a slice pack to its last target still has no timeout while that thread is blocked.
+
+## Retest
+
+An independent tester (a model): On 8f3705ca, a query succeeded in 32 s with one of three compute nodes hung and a storage node dead. K361 is the case of a write. The original case was not rerun.

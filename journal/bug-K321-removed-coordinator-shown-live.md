@@ -6,3 +6,7 @@
 - **Fix.** The probe names the expected id, and a coordinator with another id rejects it.
 - **Test.** `HttpApiTest.removedCoordinatorWhoseAddressIsReusedIsNotListed`.
 - **Rerun.** The same steps on a cluster list three.
+
+## Retest
+
+An independent tester (a model): On 8f3705ca, a new id at the address of a removed coordinator gave a status of three coordinators, also after a leader kill.

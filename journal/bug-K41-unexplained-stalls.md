@@ -36,3 +36,7 @@ is only its likely explanation. Start a test that pauses nodes from a shell that
   a late heartbeat, starvation cannot be told from their failure. The drivers' eviction timeouts are unchanged.
 - **Promises.** None is broken. The guarantees tolerate that "one coordinator, one storage node and any but one of the compute nodes may fail at the same time";
   here all nodes pause, and a query that fails does so with an explicit error (P4).
+
+## Retest
+
+An independent tester (a model): On 8f3705ca, one death was detected in 2.3 s, and five of eight in 14.1 s. The fix caused K362. A starved host was not tried.
