@@ -1,6 +1,8 @@
 package io.kelvin.cluster;
 
+import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
+import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.proto.NodeRole;
 import io.kelvin.transport.CertificateCheck;
 import io.kelvin.transport.HostPort;
@@ -164,7 +166,9 @@ public record NodeConfig(
     try {
       return InetAddress.getByName(host).isLoopbackAddress();
     } catch (UnknownHostException _) {
-      throw ConfigValues.createError("cannot resolve the node's host " + Json.describe(host));
+      // The failure can be transient, and a supervisor does not restart after INVALID_INPUT.
+      throw new KelvinException(
+          ErrorCode.UNAVAILABLE, "cannot resolve the node's host " + Json.describe(host));
     }
   }
 }

@@ -50,6 +50,15 @@ class NodeConfigTest {
   }
 
   @Test
+  void reportsUnresolvedHostWithRestartableExitStatus() {
+    // An address on an absent interface fails to resolve without a DNS query.
+    KelvinException failure =
+        assertThrows(KelvinException.class, () -> load(FILE_TEXT, "node.host=fe80::1%absent0"));
+    assertTrue(String.valueOf(failure.getMessage()).contains("cannot resolve"));
+    assertEquals(1, failure.getCode().getExitStatus());
+  }
+
+  @Test
   void ignoresByteOrderMarksLineEndingsAndTrailingSpaces() throws IOException {
     NodeConfig config = load("\uFEFF" + FILE_TEXT.replace("\n", " \r\n"));
     assertEquals(load(FILE_TEXT).cluster().coordinators(), config.cluster().coordinators());
