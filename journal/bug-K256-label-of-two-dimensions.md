@@ -8,6 +8,7 @@
 - **Rejected.** Extending the label: datasets of c391550f would have refused their product's further files.
 - **Cost.** A product whose nominal values change needs `--assume-same-groups`. Numbers that vary within a file, a single row of more than 3 significant digits
   (5 for a frequency or wavelength), and coordinates of more than 4,194,304 elements still do not identify components.
+- **Remains.** Those components are matched by index. `AmbiguousFilesTest.distinguishesSources` is expected to fail.
 - **Tests.** `test_polarizations_of_two_dimensions_identify_bands`, `test_coordinate_of_any_rank_identifies_components`,
   `MixedTilesTest.repeatedUploadAddsDetailToLabelledSource`, `GroupedNamesTest.comparesDetailsOnlyIfBothSourcesStateThem`.
 - **Rerun.** After an upgrade of a cluster from c391550f, five reruns got their first versions, five further files were accepted, and two of other polarizations were conflicts.

@@ -8,6 +8,13 @@
   removes, or if it has only whole numbers and one exceeds what 16 bits can unpack to.
 - **Cost.** Integer output of `gdal_translate -unscale` has the same items as a rasterio copy of packed values, so it needs `--scale band_1=1`, which changes
   its hash. `doesNotApplyStaleOrAmbiguousScalingItems` expected such a band to be read; it now expects that of a floating-point band, and a refusal of integers.
-- **Remains.** Packed floating-point values without GDAL's units pass as unpacked if they are interpolated or small. A mosaic that GDAL writes as NetCDF has no trace of the scale.
-- **Tests.** `GdalConversionsTest.refusesBandThatMayStillBePacked`, `readsUnpackedBandWithScalingItems`.
+- **Second fix.** Without GDAL's units, interpolated and small values still passed. Whole numbers are now refused beside a fractional factor or offset, and
+  fractions if most exceed what the 16-bit type of the `_FillValue` item can unpack to. `readsUnpackedBandWithScalingItems` used whole numbers for an unpacked
+  band with the factor 0.02; it now uses fractions, and the former case expects a refusal.
+- **Failed attempt.** Refusing whole numbers that are no multiples of a whole factor refused bands that two tests of `MaskAndSidecarTest` expect to be read.
+- **Remains.** Without GDAL's units: interpolated values within that range or without such a fill value, a whole factor and offset, and fewer than 8 distinct values.
+  `valid_range` can indicate packed values, but products also state it in unpacked ones. `AmbiguousFilesTest.refusesFileWithoutFlag` is expected to fail.
+- **No fix is possible** for a mosaic that GDAL writes as NetCDF. With GDAL 3.12.2, the mosaics of two files with `scale_factor` and of the same files without it
+  have the same bytes, except for the clock in `history`.
+- **Tests.** `GdalConversionsTest.refusesBandThatMayStillBePacked`, `refusesInterpolatedValuesBeyondRangeOfPackedType`, `readsUnpackedBandWithScalingItems`.
 - **Rerun.** The tester's script exits 0. Output of `-unscale -ot Float32` keeps the acknowledgement that it got from c391550f's command.

@@ -6,4 +6,6 @@
 - **Fix.** The comparison of [K265](bug-K265-scalar-replaces-text-times.md).
 - **Failed attempts.** None.
 - **Cost.** A single time beside a varying one with an unknown name, such as `acq_time`, needs `--time`.
+- **Remains.** Beside a time that already varies, a finer one with an unknown name is ignored, since it can be a measurement.
+  `AmbiguousFilesTest.refusesFileWithoutFlag` is expected to fail.
 - **Tests.** `TimeComparisonTest.usesFinerSource`, `refusesAmbiguityWithFlagThatResolvesIt`.

@@ -1,10 +1,10 @@
 package io.kelvin.export;
 
+import io.kelvin.core.ExportTrailer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
-import java.util.HexFormat;
 import java.util.zip.CRC32C;
 
 /**
@@ -40,9 +40,7 @@ final class ExportChecksum {
   }
 
   private static ByteBuffer createTrailer(ExportFormat format, int checksum) {
-    byte[] text =
-        (Exporter.PRODUCER + " crc32c " + HexFormat.of().toHexDigits(checksum))
-            .getBytes(StandardCharsets.US_ASCII);
+    byte[] text = ExportTrailer.formatTrailer(checksum).getBytes(StandardCharsets.US_ASCII);
     return format == ExportFormat.PNG ? PngWriter.encodeTrailer(text) : ByteBuffer.wrap(text);
   }
 

@@ -1,6 +1,7 @@
 package io.kelvin.export;
 
 import io.kelvin.core.ErrorCode;
+import io.kelvin.core.ExportTrailer;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
 import java.io.IOException;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** Converts a Zarr result to the format that the output's extension names, in bounded memory. */
 public final class Exporter {
   /** Every format records this near the start of the file, as the name of its producer. */
-  static final String PRODUCER = "Kelvin export";
+  static final String PRODUCER = ExportTrailer.PRODUCER;
 
   private Exporter() {}
 

@@ -115,8 +115,8 @@ public final class TileSource implements AutoCloseable {
             ? ClassicReader.parse(file, options.assumesComplete())
             : Hdf5Reader.parse(file)
                 .orElseThrow(() -> Failures.createInvalid(describeUnsupported(magic)));
-    TilePlan plan = new CfTilePlan(container, String.valueOf(path.getFileName()), options);
-    if (plan.getDescription().time().contains(" from attribute ")) {
+    CfTilePlan plan = new CfTilePlan(container, String.valueOf(path.getFileName()), options);
+    if (plan.usesStartAttribute()) {
       GdalSeries.checkStartOfSingleStep(container.groupAttributes().getFirst().get());
     }
     return plan;

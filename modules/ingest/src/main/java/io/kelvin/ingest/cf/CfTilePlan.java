@@ -141,6 +141,11 @@ public final class CfTilePlan implements TilePlan {
         };
   }
 
+  /** Returns whether the times of the readings depend on a start time in an attribute. */
+  public boolean usesStartAttribute() {
+    return timeRule.usesStartAttribute();
+  }
+
   /** Throws if the time steps of one of {@code pairs} would become components of a variable. */
   private static void checkNoStepsAsComponents(
       VariableCatalog catalog, List<Selection> selections, List<Geolocation> pairs) {

@@ -5,10 +5,9 @@ import io.kelvin.core.Units;
 import io.kelvin.ingest.source.Container;
 import io.kelvin.ingest.source.Container.Unreadable;
 import io.kelvin.ingest.source.Dimension;
+import io.kelvin.ingest.source.LabelNumbers;
 import io.kelvin.ingest.source.SourceVariable;
 import io.kelvin.ingest.source.TextArray;
-import java.math.BigDecimal;
-import java.math.MathContext;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -28,7 +27,7 @@ final class ComponentLabels {
   /**
    * A calibrated wavelength varies slightly between files, so the fewest digits that suffice count.
    */
-  private static final List<Integer> DIGIT_COUNTS = List.of(4, 6);
+  private static final List<Integer> DIGIT_COUNTS = List.of(LabelNumbers.MIN_DIGIT_COUNT, 6);
 
   /** A label states a coordinate in the one of these units that has its dimension. */
   private static final List<String> LABEL_UNITS = List.of("Pa", "m", "s", "Hz");
@@ -261,13 +260,14 @@ final class ComponentLabels {
       if (labelUnits.exponents().equals(units.exponents())
           && units.epoch().isEmpty()
           && Double.isFinite(units.factor())) {
-        BigDecimal factor =
-            BigDecimal.valueOf(units.factor() / labelUnits.factor()).round(MathContext.DECIMAL32);
+        double factor = units.factor() / labelUnits.factor();
         return Arrays.stream(values)
             .mapToObj(
                 value ->
                     Double.isFinite(value)
-                        ? formatNumber(roundValue(value, digitCount).multiply(factor))
+                        ? LabelNumbers.formatNumber(
+                                LabelNumbers.convertUnits(
+                                    LabelNumbers.roundValue(value, digitCount), factor))
                             + " "
                             + symbol
                         : "")
@@ -281,17 +281,6 @@ final class ComponentLabels {
     if (!Double.isFinite(value)) {
       return "";
     }
-    return formatNumber(
-        value == Math.rint(value) ? BigDecimal.valueOf(value) : roundValue(value, digitCount));
-  }
-
-  static BigDecimal roundValue(double value, int digitCount) {
-    float single = (float) value;
-    return BigDecimal.valueOf(Float.isFinite(single) ? single : value)
-        .round(new MathContext(digitCount));
-  }
-
-  private static String formatNumber(BigDecimal number) {
-    return number.stripTrailingZeros().toPlainString();
+    return LabelNumbers.formatNumber(LabelNumbers.roundFractionalValue(value, digitCount));
   }
 }

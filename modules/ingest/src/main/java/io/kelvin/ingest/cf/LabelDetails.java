@@ -4,6 +4,7 @@ import io.kelvin.core.KelvinException;
 import io.kelvin.ingest.source.Container;
 import io.kelvin.ingest.source.Container.Unreadable;
 import io.kelvin.ingest.source.Dimension;
+import io.kelvin.ingest.source.LabelNumbers;
 import io.kelvin.ingest.source.SourceVariable;
 import io.kelvin.ingest.source.TextArray;
 import java.util.Arrays;
@@ -187,8 +188,7 @@ final class LabelDetails {
         Arrays.stream(values)
             .filter(Double::isFinite)
             .allMatch(
-                value ->
-                    ComponentLabels.roundValue(value, digitCount).floatValue() == (float) value);
+                value -> LabelNumbers.roundValue(value, digitCount).floatValue() == (float) value);
     return table.isConstant() && (isRepeated || isNominal)
         ? ComponentLabels.formatCoordinate(coordinate, values)
         : List.of();

@@ -582,7 +582,9 @@ final class TimeFinder {
         values -> {
           double millis = midnight + Math.rint(values[0] * 1000);
           return millis < earliest ? millis + MILLIS_PER_DAY : millis;
-        });
+        },
+        1,
+        start.isStartAttribute());
   }
 
   /** Throws if a time that does not fit has the name, or the length, of a time per reading. */

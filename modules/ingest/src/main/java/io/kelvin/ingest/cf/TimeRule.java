@@ -17,19 +17,21 @@ import java.util.stream.Stream;
  * @param inputs the variables that it depends on
  * @param formula maps the decoded values of the inputs to whole Unix milliseconds, or to NaN
  * @param usedInputCount the number of leading inputs that affect the formula
+ * @param usesStartAttribute whether the formula depends on a start time in an attribute
  */
 record TimeRule(
     String description,
     List<SourceVariable> inputs,
     ToDoubleFunction<double[]> formula,
-    int usedInputCount) {
+    int usedInputCount,
+    boolean usesStartAttribute) {
   /** The years 0000 to 9999. Times outside them come from undeclared fill values. */
   private static final double MIN_MILLIS = -62_167_219_200_000.0;
 
   private static final double MAX_MILLIS = 253_402_300_799_999.0;
 
   TimeRule(String description, List<SourceVariable> inputs, ToDoubleFunction<double[]> formula) {
-    this(description, inputs, formula, inputs.size());
+    this(description, inputs, formula, inputs.size(), false);
   }
 
   List<SourceVariable> getUsedInputs() {
@@ -38,7 +40,7 @@ record TimeRule(
 
   static TimeRule ofConstant(FileTime time) {
     long millis = Instants.roundToMillis(time.instant());
-    return new TimeRule(time.toString(), List.of(), _ -> millis);
+    return new TimeRule(time.toString(), List.of(), _ -> millis, 0, time.isStartAttribute());
   }
 
   static boolean isInRange(double millis) {
@@ -57,7 +59,8 @@ record TimeRule(
         description,
         Stream.concat(inputs.stream(), replaced.stream()).distinct().toList(),
         values -> formula.applyAsDouble(Arrays.copyOf(values, inputs.size())),
-        usedInputCount);
+        usedInputCount,
+        usesStartAttribute);
   }
 
   /** Returns whether the inputs are a reference time and a duration. */

@@ -2,25 +2,26 @@ package io.kelvin.ingest.geotiff;
 
 import io.kelvin.core.Sources;
 import io.kelvin.core.Units;
+import io.kelvin.ingest.source.Attributes;
 import io.kelvin.ingest.source.GdalSeries;
+import io.kelvin.ingest.source.LabelNumbers;
 import java.math.BigDecimal;
-import java.math.MathContext;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** The {@link Sources} of bands, which keep one name from denoting two levels or quantities. */
 final class BandSources {
-  private static final List<String> TEXT_ITEMS =
-      List.of("NETCDF_VARNAME", "GRIB_ELEMENT", "GRIB_SHORT_NAME");
+  private static final List<String> GRIB_ITEMS = List.of("GRIB_ELEMENT", "GRIB_SHORT_NAME");
 
-  /** As in a NetCDF file, a fractional coordinate may vary between files beyond these digits. */
-  private static final MathContext COORDINATE_PRECISION = new MathContext(4);
+  private static final Pattern VERTICAL_NAME =
+      Pattern.compile("(?i)z|[pz]?lev(el)?|height|depth|alt(itude)?");
 
   private static final Units PASCAL = Units.parse("Pa");
 
@@ -34,20 +35,20 @@ final class BandSources {
     this.metadata = metadata;
     this.bandCount = bandCount;
     List<List<String>> coordinates = new ArrayList<>();
-    TEXT_ITEMS.forEach(item -> coordinates.add(listValues(item)));
+    addCoordinate(coordinates, listValues("NETCDF_VARNAME"), 2);
+    GRIB_ITEMS.forEach(item -> addCoordinate(coordinates, listValues(item), 1));
     for (String dimension : metadata.listDimensionNames()) {
       if (!GdalSeries.isTimeDimension(dimension, metadata.getFileAttributes())) {
         Units units = Units.parse(metadata.getFileAttributes().getText(dimension + "#units"));
-        coordinates.add(
+        // Another constant, such as an orbit number, can differ between the files of one quantity.
+        addCoordinate(
+            coordinates,
             listValues("NETCDF_DIM_" + dimension).stream()
                 .map(text -> formatCoordinate(text, units))
-                .toList());
+                .toList(),
+            isVertical(dimension, units) ? 1 : 2);
       }
     }
-    coordinates.removeIf(
-        values ->
-            values.contains(GdalSeries.CONFLICT_VALUE)
-                || values.stream().filter(value -> !value.isEmpty()).distinct().count() <= 1);
     // A level repeats for each time step, and an alpha band has no items.
     Map<String, Integer> counts = new HashMap<>();
     for (int band = 0; band < bandCount; band++) {
@@ -62,11 +63,35 @@ final class BandSources {
     }
   }
 
+  private static void addCoordinate(
+      List<List<String>> coordinates, List<String> values, int minDistinctCount) {
+    if (!values.contains(GdalSeries.CONFLICT_VALUE)
+        && values.stream().filter(value -> !value.isEmpty()).distinct().count()
+            >= minDistinctCount) {
+      coordinates.add(values);
+    }
+  }
+
+  private boolean isVertical(String dimension, Units units) {
+    Attributes file = metadata.getFileAttributes();
+    return VERTICAL_NAME.matcher(dimension).matches()
+        || units.exponents().equals(PASCAL.exponents())
+        || file.getText(dimension + "#axis").equalsIgnoreCase("Z")
+        || !file.getText(dimension + "#positive").isEmpty();
+  }
+
+  Optional<String> findSource(int band, String name) {
+    Optional<String> source = findLabelledSource(band, name);
+    return SpectralRegions.findRegion(metadata, band)
+        .map(region -> source.orElse(name) + Sources.formatDetail(region))
+        .or(() -> source);
+  }
+
   /**
    * The file's item {@code units} is in the source instead of the tile, since the tile's bytes must
    * stay those that earlier releases acknowledged.
    */
-  Optional<String> findSource(int band, String name) {
+  private Optional<String> findLabelledSource(int band, String name) {
     if (!labels.get(band).isEmpty()) {
       return Optional.of(Sources.addLabel("band", labels.get(band)));
     }
@@ -87,10 +112,7 @@ final class BandSources {
       return text;
     }
     return formatQuantity(
-        value == Math.rint(value)
-            ? BigDecimal.valueOf(value)
-            : BigDecimal.valueOf((float) value).round(COORDINATE_PRECISION),
-        units);
+        LabelNumbers.roundFractionalValue(value, LabelNumbers.MIN_DIGIT_COUNT), units);
   }
 
   /** Returns a text that is independent of the prefixes and spelling of {@code units}. */
@@ -98,10 +120,8 @@ final class BandSources {
     boolean isPressure = units.exponents().equals(PASCAL.exponents());
     double factor = isPressure ? units.factor() / PASCAL.factor() : units.factor();
     BigDecimal converted =
-        Double.isFinite(factor)
-            ? value.multiply(BigDecimal.valueOf(factor).round(MathContext.DECIMAL32))
-            : value;
-    StringBuilder text = new StringBuilder(converted.stripTrailingZeros().toPlainString());
+        Double.isFinite(factor) ? LabelNumbers.convertUnits(value, factor) : value;
+    StringBuilder text = new StringBuilder(LabelNumbers.formatNumber(converted));
     new TreeMap<>(isPressure ? Map.of("Pa", 1) : units.exponents())
         .forEach(
             (symbol, exponent) -> {

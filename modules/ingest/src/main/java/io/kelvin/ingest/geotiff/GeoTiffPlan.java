@@ -184,7 +184,7 @@ public final class GeoTiffPlan implements TilePlan {
    */
   private void checkScalingItems(int index, String name, Packing packing) {
     if (packing.scale() != 1 || packing.offset() != 0) {
-      throw new ScalingItems(name, packing.scale(), packing.offset()).createAmbiguity();
+      throw new ScalingItems(name, packing.scale(), packing.offset(), false).createAmbiguity();
     }
     Optional<ScalingItems> items = ScalingItems.find(metadata, index, name);
     if (items.isEmpty()) {

@@ -5,8 +5,10 @@ import io.kelvin.format.PackedColumn;
 import io.kelvin.ingest.source.Attributes;
 import io.kelvin.ingest.source.Failures;
 import io.kelvin.ingest.source.GdalSeries;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /**
@@ -14,9 +16,16 @@ import java.util.function.UnaryOperator;
  * {@code gdal_translate -unscale}, which applies them, and in a mosaic or a copy of packed values.
  *
  * @param scale NaN if it differs between the sources of a mosaic; likewise {@code offset}
+ * @param hasShortFillValue whether the item _FillValue indicates a packed type of at most 16 bits
  */
-record ScalingItems(String bandName, double scale, double offset) {
+record ScalingItems(String bandName, double scale, double offset, boolean hasShortFillValue) {
   private static final double MAX_PACKED_MAGNITUDE = 65536;
+
+  private static final Set<Double> SHORT_FILL_MAGNITUDES =
+      Set.of(127.0, 128.0, 255.0, 32767.0, 32768.0, 65535.0);
+
+  /** Fewer distinct unpacked values, such as only 0 and 100, can all be integers by chance. */
+  private static final int MIN_DISTINCT_INTEGER_COUNT = 8;
 
   /** Returns nothing if the items are absent, or do not change a value. */
   static Optional<ScalingItems> find(GdalMetadata metadata, int band, String bandName) {
@@ -29,9 +38,11 @@ record ScalingItems(String bandName, double scale, double offset) {
                 : metadata.getItem(band, name);
     double scale = parseItem(getText.apply("scale_factor"), 1);
     double offset = parseItem(getText.apply("add_offset"), 0);
+    boolean hasShortFillValue =
+        SHORT_FILL_MAGNITUDES.contains(Math.abs(parseItem(getText.apply("_FillValue"), 0)));
     return scale == 1 && offset == 0
         ? Optional.empty()
-        : Optional.of(new ScalingItems(bandName, scale, offset));
+        : Optional.of(new ScalingItems(bandName, scale, offset, hasShortFillValue));
   }
 
   /** In a copy without band items, the nodata value identifies the items VARIABLE#NAME. */
@@ -55,23 +66,48 @@ record ScalingItems(String bandName, double scale, double offset) {
         : GdalMetadata.findNumber(text).orElse(defaultValue);
   }
 
-  /** Throws if all values are whole numbers, and one exceeds what 16 bits can unpack to. */
+  /** Throws if the values of {@code column} are unlikely to be the result of unpacking. */
   void checkUnpacked(PackedColumn column) {
-    if (!(Math.abs(scale) < 1)) {
-      return;
+    double[] values = column.decodeValues();
+    long fractionCount = Arrays.stream(values).filter(ScalingItems::hasFraction).count();
+    boolean mayBePacked;
+    if (fractionCount == 0) {
+      mayBePacked = mayBePackedIntegers(values);
+    } else {
+      // A minority can result from interpolation with an undeclared fill value.
+      long outlierCount =
+          Arrays.stream(values)
+              .filter(value -> hasFraction(value) && exceedsUnpackedRange(value))
+              .count();
+      mayBePacked = hasShortFillValue && outlierCount > fractionCount / 2;
     }
-    boolean exceedsUnpackedRange = false;
-    for (double value : column.decodeValues()) {
-      if (Double.isFinite(value)) {
-        if (value != Math.rint(value)) {
-          return;
-        }
-        exceedsUnpackedRange |= Math.abs((value - offset) / scale) > MAX_PACKED_MAGNITUDE;
-      }
-    }
-    if (exceedsUnpackedRange) {
+    if (mayBePacked) {
       throw createAmbiguity();
     }
+  }
+
+  private boolean mayBePackedIntegers(double[] values) {
+    if (Math.abs(scale) < 1 && Arrays.stream(values).anyMatch(this::exceedsUnpackedRange)) {
+      return true;
+    }
+    boolean isUnpackingUnlikely =
+        Double.isNaN(scale + offset) || hasFraction(scale) || hasFraction(offset);
+    return isUnpackingUnlikely
+        && Arrays.stream(values)
+                // A large float32 is an integer regardless of its origin.
+                .filter(value -> Math.abs(value) <= MAX_PACKED_MAGNITUDE)
+                .distinct()
+                .limit(MIN_DISTINCT_INTEGER_COUNT)
+                .count()
+            == MIN_DISTINCT_INTEGER_COUNT;
+  }
+
+  private boolean exceedsUnpackedRange(double value) {
+    return Double.isFinite(value) && Math.abs((value - offset) / scale) > MAX_PACKED_MAGNITUDE;
+  }
+
+  private static boolean hasFraction(double value) {
+    return Double.isFinite(value) && value != Math.rint(value);
   }
 
   KelvinException createAmbiguity() {

@@ -1,5 +1,6 @@
 package io.kelvin.ingest.netcdf3;
 
+import io.kelvin.core.ExportTrailer;
 import io.kelvin.format.PackedType;
 import io.kelvin.ingest.source.Attributes;
 import io.kelvin.ingest.source.Container;
@@ -19,7 +20,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Parses the header of a classic NetCDF file, and checks that all its data is present. */
@@ -28,9 +28,6 @@ public final class ClassicReader {
   private static final int VARIABLE_TAG = 11;
   private static final int ATTRIBUTE_TAG = 12;
   private static final int SCAN_BYTES = 64 << 10;
-
-  /** The checksum that Kelvin appends to its own output, after the last record. */
-  private static final Pattern EXPORT_TRAILER = Pattern.compile("Kelvin export crc32c [0-9a-f]{8}");
 
   /**
    * A variable as the header has it.
@@ -142,9 +139,8 @@ public final class ClassicReader {
     long length = file.getSize() - offset;
     return length > 0
         && length <= SCAN_BYTES
-        && EXPORT_TRAILER
-            .matcher(StandardCharsets.ISO_8859_1.decode(file.readMetadata(offset, length)))
-            .matches();
+        && ExportTrailer.isTrailer(
+            StandardCharsets.ISO_8859_1.decode(file.readMetadata(offset, length)));
   }
 
   /** Each variable's part of a record is padded to 4 bytes, unless it is the only one. */

@@ -18,8 +18,9 @@ import java.util.regex.Pattern;
  * One time for a whole file.
  *
  * @param origin where it was found
+ * @param isStartAttribute whether it is from {@link #findInAttributes}
  */
-public record FileTime(Instant instant, String origin) {
+public record FileTime(Instant instant, String origin, boolean isStartAttribute) {
   /** Attributes for the start of the data, in order of preference; a pair is a date and a time. */
   private static final List<List<String>> ATTRIBUTE_NAMES =
       List.of(
@@ -74,6 +75,10 @@ public record FileTime(Instant instant, String origin) {
   /** An entry of the attribute FileHeader, which holds the metadata of a GPM product. */
   private static final Pattern HEADER_ENTRY = Pattern.compile("\\b(\\w+)=([^;=]*);");
 
+  public FileTime(Instant instant, String origin) {
+    this(instant, origin, false);
+  }
+
   /** Returns the value of {@code --time} if it is an instant. */
   public static Optional<FileTime> parseFlag(String text) {
     return Instants.parse(text).map(instant -> new FileTime(instant, "--time"));
@@ -103,7 +108,7 @@ public record FileTime(Instant instant, String origin) {
             checkSubstitute(name, texts.getOrDefault(name, ""), names, last);
           }
           return Optional.of(
-              new FileTime(instant.get(), "attribute " + String.join(" and ", names)));
+              new FileTime(instant.get(), "attribute " + String.join(" and ", names), true));
         }
         if (names.size() == 1) {
           unparsedNames.add(names.getFirst());

@@ -72,6 +72,8 @@ class GdalConversionsTest {
     "plain, NETCDF_VARNAME=sst;add_offset=273, --scale band_1=1.0:273.0",
     "plain, NETCDF_VARNAME=sst;scale_factor=*, mosaic",
     "lzw, NETCDF_VARNAME=sst;scale_factor=0.02;UNITTYPE=K, --scale band_1=0.02:0.0",
+    "lzw, NETCDF_VARNAME=sst;scale_factor=0.02;units=K, --scale band_1=0.02:0.0",
+    "lzw, NETCDF_VARNAME=sst;add_offset=273.15, --scale band_1=1.0:273.15",
     "lzw, NETCDF_VARNAME=ndvi;scale_factor=0.001, --scale band_1=0.001:0.0"
   })
   void refusesBandThatMayStillBePacked(String encoding, String items, String expected)
@@ -81,11 +83,47 @@ class GdalConversionsTest {
     assertEquals(3.5, decode(readFile(path, "--scale", "band_1=0.5"), "band_1")[1]);
   }
 
+  @Test
+  void refusesInterpolatedValuesBeyondRangeOfPackedType() throws IOException {
+    Path path = createImage("fractional", START, "scale_factor=0.0001;_FillValue=-32768");
+    assertRefused(() -> readFile(path), "--scale band_1=1.0E-4:0.0");
+  }
+
   @ParameterizedTest
-  @CsvSource({"lzw, scale_factor=0.02;units=K", "plain, scale_factor=1;add_offset=0;UNITTYPE=K"})
-  void readsUnpackedBandWithScalingItems(String encoding, String items) throws IOException {
+  @CsvSource({
+    "fractional, scale_factor=0.02;units=K;_FillValue=-32768, 7.5",
+    "fractional, scale_factor=0.0001;_FillValue=-2147483647, 7.5",
+    "lzw, add_offset=5, 7",
+    "plain, scale_factor=1;add_offset=0;UNITTYPE=K, 7"
+  })
+  void readsUnpackedBandWithScalingItems(String encoding, String items, double expected)
+      throws IOException {
     Path path = createImage(encoding, START, "NETCDF_VARNAME=sst;" + items);
-    assertEquals(7, decode(readFile(path), "band_1")[1]);
+    assertEquals(expected, decode(readFile(path), "band_1")[1]);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "NETCDF_DIM_level=500, NETCDF_DIM_level=850, true",
+    "NETCDF_DIM_level=500, NETCDF_DIM_level=500.0, false",
+    "NETCDF_DIM_depth=0.5, NETCDF_DIM_depth=10, true",
+    "NETCDF_DIM_member=1, NETCDF_DIM_member=2, false",
+    "GRIB_SHORT_NAME=50000-ISBL, GRIB_SHORT_NAME=85000-ISBL, true",
+    "CENTRAL_WAVELENGTH_UM=0.665, CENTRAL_WAVELENGTH_UM=0.842, true",
+    "CENTRAL_WAVELENGTH_UM=0.665, wavelength=490;wavelength_units=Nanometers, true",
+    "CENTRAL_WAVELENGTH_UM=0.665, wavelength=655;wavelength_units=nm, false",
+    "CENTRAL_WAVELENGTH_UM=2.2024, CENTRAL_WAVELENGTH_UM=2.1857, false",
+    "CENTRAL_WAVELENGTH_UM=0.599, CENTRAL_WAVELENGTH_UM=0.601, false"
+  })
+  void comparesLevelAndWavelengthOfOnlyBand(
+      String firstItems, String secondItems, boolean expectsConflict) throws IOException {
+    assertEquals(
+        expectsConflict,
+        Sources.haveOtherLabels(
+            readSources(createImage("fractional", "level#units=hPa", firstItems))
+                .getOrDefault("band_1", ""),
+            readSources(createImage("fractional", "level#units=hPa", secondItems))
+                .getOrDefault("band_1", "")));
   }
 
   @Test

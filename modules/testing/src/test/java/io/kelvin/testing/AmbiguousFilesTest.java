@@ -1,0 +1,52 @@
+package io.kelvin.testing;
+
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.kelvin.core.KelvinException;
+import io.kelvin.core.Sources;
+import io.kelvin.ingest.IngestOptions;
+import io.kelvin.ingest.TileReader;
+import io.kelvin.ingest.TileSource;
+import java.nio.file.Path;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Files that ingest accepts although their content indicates another interpretation. */
+class AmbiguousFilesTest {
+  private static final Path FIXTURES = Path.of("../ingest/src/test/resources/fixtures");
+
+  @ParameterizedTest
+  @CsvSource({"K281, interpolated_mosaic.tif, --scale", "K301, finer_time.nc, --time"})
+  void refusesFileWithoutFlag(String bugId, String fileName, String expectedFlag) {
+    boolean isAccepted = true;
+    try {
+      TileReader.read(FIXTURES.resolve(fileName), IngestOptions.DEFAULTS);
+    } catch (KelvinException failure) {
+      assertTrue(String.valueOf(failure.getMessage()).contains(expectedFlag), failure::toString);
+      isAccepted = false;
+    }
+    KnownBugs.expectFailure(bugId, isAccepted, fileName + " is accepted without " + expectedFlag);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "K287, wavelength_0.705.tif, wavelength_0.740.tif, band_1",
+    "K256, heights_ascending.nc, heights_descending.nc, t_0"
+  })
+  void distinguishesSources(
+      String bugId, String firstFileName, String secondFileName, String variable) {
+    KnownBugs.expectFailure(
+        bugId,
+        !Sources.haveOtherLabels(
+            readSource(firstFileName, variable), readSource(secondFileName, variable)),
+        "%s and %s share %s".formatted(firstFileName, secondFileName, variable));
+  }
+
+  private static String readSource(String fileName, String variable) {
+    try (TileSource source = TileReader.open(FIXTURES.resolve(fileName), IngestOptions.DEFAULTS)) {
+      var data = source.read();
+      assertTrue(data.variables().stream().anyMatch(column -> column.name().equals(variable)));
+      return source.readMetadata(data).sources().getOrDefault(variable, variable);
+    }
+  }
+}
