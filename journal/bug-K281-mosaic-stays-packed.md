@@ -18,3 +18,7 @@
   have the same bytes, except for the clock in `history`.
 - **Tests.** `GdalConversionsTest.refusesBandThatMayStillBePacked`, `refusesInterpolatedValuesBeyondRangeOfPackedType`, `readsUnpackedBandWithScalingItems`.
 - **Rerun.** The tester's script exits 0. Output of `-unscale -ot Float32` keeps the acknowledgement that it got from c391550f's command.
+
+## Retest
+
+An independent tester (a model): On e23543c9, the script passed, as did about 50 conversions by GDAL and CDO, except that of K355.

@@ -10,3 +10,7 @@
 - **Cost.** A rotated grid that was resampled is refused until the attribute is removed.
 - **Tests.** `GridRotationTest`.
 - **Rerun.** The tester's script measures 0 m. A subset by `ncks` and a geographic raster get the positions of their GeoTIFFs.
+
+## Retest
+
+An independent tester (a model): On e23543c9, the script passed; nothing else was tried.

@@ -7,3 +7,7 @@
 - **Cost.** None.
 - **Test.** `UnfinishedFilesTest.acceptsOnlyExportChecksumAfterLastRecord`.
 - **Rerun.** The tester's script exits 0.
+
+## Retest
+
+An independent tester (a model): On e23543c9, the script passed; nothing else was tried.

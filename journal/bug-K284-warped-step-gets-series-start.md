@@ -10,3 +10,7 @@
   three-day composite without a time axis, except for the clock in `history`. The start attribute is the right time of that composite.
 - **Tests.** `GdalConversionsTest.refusesStartOfSeriesForStepWithoutTime`, `takesTimeOfOnlyStepFromFileItems`, `takesStartTimeBesideSeveralLevels`.
 - **Rerun.** The tester's script exits 0. A warped series and a mosaic of two days are refused too.
+
+## Retest
+
+An independent tester (a model): On e23543c9, the script, an alpha warp and a rasterio copy passed.

@@ -8,3 +8,7 @@
 - **Cost.** A true HDF4 variable with such an offset and a fitted factor needs `--scale`, which changes its hash.
 - **Test.** `PackingConventionsTest.doesNotSubtractOffsetOfRepackedNegativeValues`.
 - **Rerun.** The tester's script reads -35.
+
+## Retest
+
+An independent tester (a model): On e23543c9, the script passed; nothing else was tried.

@@ -13,3 +13,7 @@
 - **Cost.** A product that changed its levels needs `--assume-same-groups`, as do single-band files of several levels in one dataset.
 - **Tests.** `GdalConversionsTest.givesLevelOneSourceInAnyOrderAndUnits`, `comparesLevelAndWavelengthOfOnlyBand`.
 - **Rerun.** Over tiles from c391550f's command, the first file kept its acknowledgement, the second was a conflict, and `--replace` made the mean 500.
+
+## Retest
+
+An independent tester (a model): On e23543c9, two files with swapped levels had the same `band_1`.

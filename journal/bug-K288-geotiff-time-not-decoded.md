@@ -7,3 +7,7 @@
 - **Cost.** None for correct files.
 - **Tests.** `GdalConversionsTest.refusesFillValueAsBandTime`, `unpacksBandTime`.
 - **Rerun.** Of two files from `gdal_translate`, the first is refused and the second has its true time.
+
+## Retest
+
+An independent tester (a model): On e23543c9, a packed band time was right. Fill values were not tried.

@@ -8,3 +8,7 @@
 - **Cost.** Results still have no units unless `--units` gives them. A file that states no units is accepted beside one with this item.
 - **Test.** `GdalConversionsTest.givesConflictingSourcesToOtherFileUnits`.
 - **Rerun.** Over tiles from c391550f's command, the file in `K` kept its acknowledgement, and the one in `degC` was a conflict.
+
+## Retest
+
+An independent tester (a model): On e23543c9, `K` beside `degC` was a conflict, and three sets of equivalent spellings were not.

@@ -45,11 +45,14 @@ record ScalingItems(String bandName, double scale, double offset, boolean hasSho
         : Optional.of(new ScalingItems(bandName, scale, offset, hasShortFillValue));
   }
 
-  /** In a copy without band items, the nodata value identifies the items VARIABLE#NAME. */
+  /**
+   * In a copy without band items, the items VARIABLE#NAME are those of the variable that has the
+   * nodata value, or else of a packed one that is no coordinate.
+   */
   private static String findVariableName(GdalMetadata metadata, int band) {
     Attributes file = metadata.getFileAttributes();
     Optional<Double> nodata = GdalMetadata.findNumber(metadata.getNodata(band));
-    if (nodata.isEmpty() || !metadata.getItem(band, "NETCDF_VARNAME").isEmpty()) {
+    if (!metadata.getItem(band, "NETCDF_VARNAME").isEmpty()) {
       return "";
     }
     List<String> names =
@@ -57,7 +60,21 @@ record ScalingItems(String bandName, double scale, double offset, boolean hasSho
             .filter(name -> name.endsWith("#_FillValue"))
             .filter(name -> GdalMetadata.findNumber(file.getText(name)).equals(nodata))
             .toList();
-    return names.size() == 1 ? names.getFirst().replace("#_FillValue", "") : "";
+    if (nodata.isPresent() && names.size() == 1) {
+      return names.getFirst().replace("#_FillValue", "");
+    }
+    return file.values().keySet().stream()
+        .filter(name -> name.endsWith("#scale_factor") || name.endsWith("#add_offset"))
+        .map(name -> name.substring(0, name.lastIndexOf('#')))
+        .filter(name -> !isCoordinate(file, name))
+        .sorted()
+        .findFirst()
+        .orElse("");
+  }
+
+  private static boolean isCoordinate(Attributes file, String name) {
+    return name.matches("(?i)(.*/)?(x|y|lat(itude)?|lon(gitude)?|time)")
+        || !file.getText(name + "#axis", "NETCDF_DIM_" + name + "_DEF").isEmpty();
   }
 
   private static double parseItem(String text, double defaultValue) {

@@ -84,6 +84,16 @@ class GdalConversionsTest {
   }
 
   @Test
+  void findsScalingItemsWithoutBandItemsOrNodata() throws IOException {
+    String axes =
+        START
+            + "x#scale_factor=2;row#axis=Y;row#scale_factor=2;NETCDF_DIM_z_DEF={1,6};z#add_offset=5;";
+    assertEquals(7, decode(readFile(createImage("plain", axes)), "band_1")[1]);
+    Path path = createImage("plain", axes + "sst#scale_factor=0.02;sst#add_offset=273");
+    assertRefused(() -> readFile(path), "--scale band_1=0.02:273.0");
+  }
+
+  @Test
   void refusesInterpolatedValuesBeyondRangeOfPackedType() throws IOException {
     Path path = createImage("fractional", START, "scale_factor=0.0001;_FillValue=-32768");
     assertRefused(() -> readFile(path), "--scale band_1=1.0E-4:0.0");
