@@ -7,3 +7,7 @@
 - **Cost.** A node that was reported as drained can get queries again. Stopping it then makes them redo its work.
 - **Limits**, from the code. There is no fallback while a node that is not draining is live, even if it cannot work or is too small for the query.
 - **Test.** `DrainFaultsTest.queriesFallBackOnADrainedNodeUntilTheDeadNodeReturns`. The tester's script passes.
+
+## Retest
+
+An independent tester (a model): On dd03b451, the script passed, as did the load runs of K275.

@@ -13,3 +13,7 @@
 - **Limit**, from the code. If a write also fails on one of the two remaining nodes, and the third has been dead for 15 s, the upload fails with `insufficient_nodes`
   instead of `unavailable`.
 - **Tests.** The repair and upload tests of `DrainFaultsTest`. The tester's script passes.
+
+## Retest
+
+An independent tester (a model): On dd03b451, 155 batches of replacements and 570 snapshot queries succeeded exactly under drains, kills, pauses and erased disks. The fix caused K374.

@@ -6,3 +6,7 @@
 - **Fix.** For the tiles of a draining node, and for obstacles, the grace lasts at most 15 s (`Membership.isBrieflyUnavailable`). The obstacle names the unavailable nodes.
 - **Cost.** The tiles that the two nodes share are copied once more. A drain that needs a node that stays `starting` fails with that reason instead of waiting for it.
 - **Tests.** `drainEndsDuringAnotherNodesRepairGrace` and `drainThatNeedsANodeInItsRepairGraceNamesIt` of `DrainFaultsTest`. The tester's script passes.
+
+## Retest
+
+An independent tester (a model): On dd03b451, the script passed, as did the load runs of K275.

@@ -7,3 +7,7 @@
 - **Cost.** Those 7 s. The leader does not check what each node knows: one that is paused or cut off until all the coordinators that it knows have left needs a restart.
 - **Test.** `ClusterRoutesTest.removalOfACoordinatorWaitsForDiscovery`.
 - **Rerun.** The tester's script passed 3 of 3 runs.
+
+## Retest
+
+An independent tester (a model): On dd03b451, a removal completed although the leader was killed 4 s into it. The fix caused K371.

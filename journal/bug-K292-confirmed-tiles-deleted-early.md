@@ -7,3 +7,7 @@
 - **Cost.** Another confirmation restarts the delay. A restore by a release without generations does not record which ids are the backup's own, so it can still lack the delay.
 - **Test.** `LineageTest.confirmedTilesAreKeptForTheUploadTimeout`. `BlobIdsTest` expected collection at once, and now expects it only after the watermark.
 - **Rerun.** The tester's script passes.
+
+## Retest
+
+An independent tester (a model): On dd03b451, with a delay of 60 s and restarts after the command, all files remained at 55 s, and the unknown ones were gone at 70 s.

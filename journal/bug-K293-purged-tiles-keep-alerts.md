@@ -9,3 +9,7 @@
 - **Cost.** No alert shows the loss of all copies of a deleted or replaced tile. A query of an old snapshot that needs it still fails.
 - **Test.** `LineageTest.deletedTileWithoutReplicasIsNotCountedInTheStatus`, for both cases.
 - **Rerun.** The tester's script passes.
+
+## Retest
+
+An independent tester (a model): On dd03b451, the script passed, and the counts stayed the same across a replay and a restore.

@@ -10,3 +10,7 @@
 - **Cost.** The tile is stored again. An attribute that the live tile lacks is still not added: delete the tile first.
 - **Test.** `MixedTilesTest.replacementWithEqualContentCorrectsAnAttribute`, `IngestTest.replacementAddsAVersionOnlyIfAnAttributeDiffers`.
 - **Rerun.** On a cluster, the revision is a conflict and the count is 100.
+
+## Retest
+
+An independent tester (a model): On dd03b451, a changed attribute added one version and a repetition none, also under faults. Logs of c391550f and d6359ce replayed to the same tiles.

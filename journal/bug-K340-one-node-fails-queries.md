@@ -6,3 +6,7 @@
 - **Fix.** An `InternalError` is not reported. Any other uncaught error but `OutOfMemoryError` counts once per node and query while another compute node accepts queries.
 - **Cost.** A query that makes one node exit, and fits on none of the other live ones, is retried without bound.
 - **Tests.** `UncaughtErrorReporterTest`, `MemoryFailuresTest.uncaughtErrorsOfOneNodeFailTheQueryOnlyIfNoOtherNodeIsLive`.
+
+## Retest
+
+An independent tester (a model): On dd03b451, both variants of the script passed, after an error of the script itself was suppressed.

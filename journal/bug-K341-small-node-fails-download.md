@@ -7,3 +7,7 @@
 - **Fix.** It fails as `insufficient_nodes`, which readers retry, while a larger node than every available one is a member.
 - **Cost.** Readers wait for a dead large node until it is removed, or their timeout ends.
 - **Test.** `MixedNodeSizesTest.readerWaitsForTheLargeNodeToRecomputeItsSlice`.
+
+## Retest
+
+An independent tester (a model): On dd03b451, the download waited for the large node and succeeded. By the code, it may wait indefinitely while that node is live but draining.

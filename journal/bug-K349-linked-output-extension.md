@@ -6,3 +6,7 @@
 - **Fix.** The trailer of each format is tried.
 - **Cost.** None.
 - **Test.** `ExporterTest.anEditedFileIsNoExport`.
+
+## Retest
+
+An independent tester (a model): On dd03b451, the fix held for all four formats. Empty, short and edited files were refused and left unchanged.

@@ -6,3 +6,7 @@
 - **Fix.** The coordinates must be equal, unless the replaced tile has none.
 - **Cost.** Beside kept duplicates, a replacement that changes or drops a coordinate needs `--keep-both` again.
 - **Test.** `MixedTilesTest.replacementWithTheLevelOfAnotherTileIsAConflict`.
+
+## Retest
+
+An independent tester (a model): On dd03b451, the script passed, also on tiles of c391550f. K372 and K373 remained.
