@@ -3,11 +3,12 @@
 - **Found by** reading the code, after the retest of [K255](bug-K255-polarization-beside-frequency.md).
 - **How it shows.** Files with `polarization(time, frequency)` of `[["V", "H"]]` and `[["H", "V"]]` are both accepted, and `bt_0` mixes V and H.
 - **Cause.** `ComponentLabels` reads a coordinate by index only if it has just that dimension. Of any other, it uses only a text that all elements share.
-- **Fix.** `LabelDetails` reduces a coordinate of any rank to its values per component. They are a detail of the source, as in `bt[19.35] {V}`, and are compared only
+- **Fix.** `LabelDetails` reduces a coordinate of any rank to its values per component. They are a detail of the source, as in `bt[19.35] {polarization=V}`, and are compared only
   if both sources have one, so recorded labels stay valid. A rerun records the detail. The Python client runs the command, and has no labels of its own.
 - **Rejected.** Extending the label: datasets of c391550f would have refused their product's further files.
 - **Cost.** A product whose nominal values change needs `--assume-same-groups`. Numbers that vary within a file, a single row of more than 3 significant digits
   (5 for a frequency or wavelength), and coordinates of more than 4,194,304 elements still do not identify components.
+- **Regressions.** [K345](bug-K345-measured-depths-conflict.md), [K346](bug-K346-one-step-file-conflicts.md) and [K348](bug-K348-flags-not-reordered.md).
 - **Tests.** `test_polarizations_of_two_dimensions_identify_bands`, `test_coordinate_of_any_rank_identifies_components`,
   `MixedTilesTest.repeatedUploadAddsDetailToLabelledSource`, `GroupedNamesTest.comparesDetailsOnlyIfBothSourcesStateThem`.
 - **Rerun.** After an upgrade of a cluster from c391550f, five reruns got their first versions, five further files were accepted, and two of other polarizations were conflicts.

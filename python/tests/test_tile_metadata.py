@@ -237,6 +237,60 @@ def test_measured_heights_do_not_identify_levels(client: kelvin.Client, tmp_path
     assert len(client.ingest("measured_heights", tmp_path)) == 2
 
 
+@pytest.mark.filterwarnings("ignore:.*is named")
+@pytest.mark.parametrize("kind", ["vector", "table", "repeated", "levels"])
+def test_flag_keeps_the_band_of_its_measurement(client: kelvin.Client, tmp_path: Path, kind: str) -> None:
+    for day, order in [(1, [0, 1]), (2, [1, 0])]:
+        bands = (create_grid(day, bt=1, qc=1) * xr.DataArray([1, 100], dims="band")).expand_dims("time")
+        layouts = {
+            "vector": bands.assign_coords(frequency=("band", [19.35, 37])),
+            "table": bands.assign_coords(frequency=(("time", "band"), [[19.35, 37]])),
+            "repeated": bands.assign_coords(band=[183.31, 183.31], sideband=("band", [3, 7])),
+            "levels": bands.assign_coords(frequency=("band", [19.35, 37])).expand_dims(level=[500, 850]),
+        }
+        with netCDF4.Dataset(write_file(layouts[kind].isel(band=order), tmp_path / f"{day}.nc"), "a") as file:
+            file["qc"].delncattr("coordinates")
+    dataset = f"flags_{kind}"
+    client.ingest(dataset, tmp_path / "1.nc")
+    if kind in ("repeated", "levels"):
+        with pytest.raises(kelvin.IngestError, match="would be named qc_"):
+            client.ingest(dataset, tmp_path / "2.nc")
+    else:
+        client.ingest(dataset, tmp_path / "2.nc")
+        assert query_sum(client, dataset, "bt_0", where="qc_0 == 1").item() == 12
+
+
+@pytest.mark.parametrize("kind", ["cast", "padded", "satellites"])
+def test_constant_measured_coordinate_may_differ(client: kelvin.Client, tmp_path: Path, kind: str) -> None:
+    for day, values in [(1, [3.0, 17]), (2, [5.0, 22])]:
+        rows = {"cast": [values], "padded": [values, [np.nan] * 2], "satellites": [values] * 2}[kind]
+        indices = np.arange(len(rows))
+        coordinates = {
+            "prn" if kind == "satellites" else "z": (("profile", "obs"), rows),
+            "lat": ("profile", 1.0 + indices),
+            "lon": ("profile", 1.0 + indices),
+            "time": ("profile", create_grid(day).time.values + indices.astype("m8[h]")),
+        }
+        write_file(xr.Dataset({"t": (("profile", "obs"), rows)}, coordinates), tmp_path / f"{day}.nc")
+    assert len(client.ingest(f"measured_{kind}", tmp_path)) == 2
+
+
+@pytest.mark.parametrize("has_band_numbers", [False, True])
+def test_concatenations_of_any_length_agree(client: kelvin.Client, tmp_path: Path, has_band_numbers: bool) -> None:
+    def create_step(day: int, polarizations: str = "VH") -> xr.Dataset:
+        bands = create_grid(day, bt=1).expand_dims(band=[1, 2] if has_band_numbers else 2)
+        return bands.assign_coords(frequency=("band", [23.8, 57.290344]), polarization=("band", list(polarizations)))
+
+    dataset = f"concatenations_{int(has_band_numbers)}"
+    for days in ([1, 2], [3]):
+        series = xr.concat([create_step(day) for day in days], "time", coords="all")
+        client.ingest(dataset, write_file(series, tmp_path / f"{days[0]}.nc"))
+    client.ingest(dataset, write_file(create_step(4), tmp_path / "4.nc"))
+    other = xr.concat([create_step(5, "RL")], "time", coords="all")
+    with pytest.raises(kelvin.IngestError, match="would be named"):
+        client.ingest(dataset, write_file(other, tmp_path / "5.nc"))
+
+
 def test_brackets_of_a_name_are_compared(client: kelvin.Client, tmp_path: Path) -> None:
     client.ingest("brackets", write_file(create_grid(1, r=1).rename(r="r[1]"), tmp_path / "1.nc"))
     with pytest.raises(kelvin.IngestError, match="would be named r_1_"):

@@ -233,12 +233,23 @@ class MixedTilesTest {
   @Test
   void repeatedUploadAddsDetailToLabelledSource() throws IOException {
     recordSource(
-        catalog.commitTile(createSourceCommit("a", "sst", "sst[19]")), "sst", "sst[19] {V}");
+        catalog.commitTile(createSourceCommit("a", "sst", "sst[19]")), "sst", "sst[19] {pol=V}");
     catalog.reloadState();
-    assertConflict(createSourceCommit("b", "sst", "sst[19] {H}"));
-    assertConflict(createSourceCommit("b", "sst", "sst[37] {V}"));
+    assertConflict(createSourceCommit("b", "sst", "sst[19] {pol=H}"));
+    assertConflict(createSourceCommit("b", "sst", "sst[37] {pol=V}"));
     catalog.commitTile(createSourceCommit("b", "sst", "sst[19]"));
-    catalog.commitTile(createSourceCommit("c", "sst", "sst[19] {V}"));
+    catalog.commitTile(createSourceCommit("c", "sst", "sst[19] {pol=V}"));
+  }
+
+  @Test
+  void detailsAreComparedPerCoordinate() {
+    catalog.commitTile(createSourceCommit("a", "sst", "sst[19;V] {frequency=19;pol=V}"));
+    assertConflict(createSourceCommit("b", "sst", "sst[H] {pol=H}"));
+    assertConflict(createSourceCommit("b", "sst", "sst[37] {pol=V}"));
+    assertConflict(createSourceCommit("b", "sst", "sst[19;H]"));
+    catalog.commitTile(createSourceCommit("b", "sst", "sst[V] {pol=V}"));
+    catalog.commitTile(createSourceCommit("c", "sst", "sst[19] {pol=V}"));
+    catalog.commitTile(createSourceCommit("d", "sst", "sst[19;V]"));
   }
 
   @Test

@@ -1,10 +1,18 @@
 package io.kelvin.core;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
 /**
  * The syntax of a {@link TileMetadata#sources source}: {@code GROUP/NAME[LABEL] {DETAIL}}. The
- * label holds the values of a component's one-dimensional coordinates, and the detail those of its
- * others; neither has a slash. All but the name are optional, and are compared only if both sources
- * state them, so that tiles without a recorded detail agree with further files of their product.
+ * label holds the values of a component's one-dimensional coordinates, or else repeats those of the
+ * detail. The detail holds its other coordinates as {@code NAME=VALUE;...}; neither has a slash.
+ * All but the name are optional, and are compared only if both sources state them, as is each
+ * coordinate of a detail.
  */
 public final class Sources {
   private static final String DETAIL_PREFIX = " {";
@@ -15,9 +23,34 @@ public final class Sources {
     return path + "[" + escapeText(label) + "]";
   }
 
-  /** Returns the suffix that states {@code detail} in a source. */
-  public static String formatDetail(String detail) {
-    return DETAIL_PREFIX + escapeText(detail).replace("{", "%7B") + "}";
+  /** Returns the suffix that states {@code valuesByCoordinate}, which is empty if they are. */
+  public static String formatDetail(Map<String, String> valuesByCoordinate) {
+    return valuesByCoordinate.isEmpty()
+        ? ""
+        : valuesByCoordinate.entrySet().stream()
+            .map(entry -> escapeDetail(entry.getKey()) + "=" + escapeDetail(entry.getValue()))
+            .collect(Collectors.joining(";", DETAIL_PREFIX, "}"));
+  }
+
+  private static String escapeDetail(String text) {
+    return escapeText(text).replace("{", "%7B").replace(";", "%3B").replace("=", "%3D");
+  }
+
+  /** Returns the values by coordinate, escaped as in a label. */
+  private static Map<String, String> parseDetail(String source) {
+    Map<String, String> values = new LinkedHashMap<>();
+    String detail = getDetail(source);
+    if (!detail.isEmpty()) {
+      for (String entry :
+          detail.substring(DETAIL_PREFIX.length(), detail.length() - 1).split(";", -1)) {
+        String[] parts = entry.split("=", 2);
+        if (parts.length == 2) {
+          values.put(
+              parts[0], parts[1].replace("%7B", "{").replace("%3B", ";").replace("%3D", "="));
+        }
+      }
+    }
+    return values;
   }
 
   private static String escapeText(String text) {
@@ -52,10 +85,55 @@ public final class Sources {
     return areStatedAndDifferent(getGroup(first), getGroup(second));
   }
 
-  /** Returns whether both state a label, or both a detail, and these differ. */
+  /** Returns whether the labels or details denote different components. */
   public static boolean haveOtherLabels(String first, String second) {
-    return areStatedAndDifferent(getLabel(removeDetail(first)), getLabel(removeDetail(second)))
-        || areStatedAndDifferent(getDetail(first), getDetail(second));
+    Map<String, String> firstDetail = parseDetail(first);
+    Map<String, String> secondDetail = parseDetail(second);
+    if (firstDetail.entrySet().stream()
+        .anyMatch(
+            entry ->
+                areStatedAndDifferent(
+                    entry.getValue(), secondDetail.getOrDefault(entry.getKey(), "")))) {
+      return true;
+    } else if (!Collections.disjoint(firstDetail.keySet(), secondDetail.keySet())
+        && isLabelledByDetail(first)
+        && isLabelledByDetail(second)) {
+      return false;
+    }
+    // A coordinate can be in the label of one file, and in the detail of its concatenation.
+    return areStatedAndDifferent(extractLabel(first), extractLabel(second))
+        && (firstDetail.isEmpty() || !isSubsequence(listValues(first), listValues(second)))
+        && (secondDetail.isEmpty() || !isSubsequence(listValues(second), listValues(first)));
+  }
+
+  private static boolean isLabelledByDetail(String source) {
+    return extractLabel(source).equals("[" + String.join(";", parseDetail(source).values()) + "]");
+  }
+
+  /** Returns the coordinate values of {@code source}, which must have a label. */
+  private static List<String> listValues(String source) {
+    String label = extractLabel(source);
+    List<String> values =
+        new ArrayList<>(List.of(label.substring(1, label.length() - 1).split(";", -1)));
+    if (!isLabelledByDetail(source)) {
+      values.addAll(parseDetail(source).values());
+    }
+    return values;
+  }
+
+  private static boolean isSubsequence(List<String> values, List<String> sequence) {
+    int matchCount = 0;
+    for (String value : sequence) {
+      if (matchCount < values.size() && values.get(matchCount).equals(value)) {
+        matchCount++;
+      }
+    }
+    return matchCount == values.size();
+  }
+
+  /** Returns the label with its brackets, or an empty string. */
+  public static String extractLabel(String source) {
+    return getLabel(removeDetail(source));
   }
 
   /** Returns whether the names differ but give the same identifier, as a+b and a-b do. */

@@ -13,6 +13,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -115,6 +117,17 @@ public final class GroupedNames {
                 unknownSources.remove(name);
               }
             });
+    findReorderedNames(sources, newNames)
+        .forEach(
+            (name, newName) -> {
+              String source = sources.getOrDefault(name, "");
+              checkUnknownGroup(name, sources, stored);
+              checkLabel(newName, source, stored);
+              if (!hasOtherGroup(stored, newName, source) && usedNames.add(newName)) {
+                newNames.put(name, newName);
+                unknownSources.remove(name);
+              }
+            });
     unknownSources.forEach(
         (name, source) -> {
           checkUnknownGroup(name, sources, stored);
@@ -137,6 +150,42 @@ public final class GroupedNames {
         });
     newNames.entrySet().removeIf(entry -> entry.getKey().equals(entry.getValue()));
     return newNames;
+  }
+
+  /**
+   * Returns names for the components whose source the dataset lacks, with the index that their
+   * label has in {@code storedNames}: if bt[37] becomes bt_1, then qc[37] becomes qc_1.
+   */
+  private static Map<String, String> findReorderedNames(
+      Map<String, String> sources, Map<String, String> storedNames) {
+    Map<String, String> suffixesByComponent = new HashMap<>();
+    storedNames.forEach(
+        (name, storedName) -> {
+          String label = Sources.extractLabel(sources.getOrDefault(name, ""));
+          String suffix = getIndexSuffix(name, label);
+          String storedSuffix = getIndexSuffix(storedName, label);
+          if (!label.isEmpty() && !suffix.isEmpty() && !storedSuffix.isEmpty()) {
+            suffixesByComponent.putIfAbsent(label + suffix, storedSuffix);
+          }
+        });
+    Map<String, String> newNames = new TreeMap<>();
+    sources.forEach(
+        (name, source) -> {
+          String label = Sources.extractLabel(source);
+          String suffix = getIndexSuffix(name, label);
+          String newSuffix = suffixesByComponent.getOrDefault(label + suffix, suffix);
+          if (!storedNames.containsKey(name) && !newSuffix.equals(suffix)) {
+            newNames.put(name, name.substring(0, name.length() - suffix.length()) + newSuffix);
+          }
+        });
+    return newNames;
+  }
+
+  /** Returns the indices that end {@code name}, at most one per dimension of {@code label}. */
+  private static String getIndexSuffix(String name, String label) {
+    Matcher matcher =
+        Pattern.compile("(_\\d+){1," + label.split(",", -1).length + "}$").matcher(name);
+    return matcher.find() ? matcher.group() : "";
   }
 
   /** Throws if the dataset has one variable of unknown group where the file has two siblings. */

@@ -43,16 +43,38 @@ class GroupedNamesTest {
 
   @Test
   void comparesDetailsOnlyIfBothSourcesStateThem() {
-    Map<String, String> file = Map.of("bt_0", "bt[37] {H}", "bt_1", "bt[19] {V}");
+    Map<String, String> file = Map.of("bt_0", "bt[37] {pol=H}", "bt_1", "bt[19] {pol=V}");
     GroupedNames names =
         new GroupedNames(() -> Map.of("bt_0", List.of("bt[19]"), "bt_1", List.of("bt[37]")));
     assertTrue(names.refreshNames(file));
     assertEquals(Map.of("bt_0", "bt_1", "bt_1", "bt_0"), names.findNewNames(file));
-    Map<String, List<String>> stored = Map.of("bt_0", List.of("bt[37]", "bt[37] {V}"));
+    Map<String, List<String>> stored = Map.of("bt_0", List.of("bt[37]", "bt[37] {pol=V}"));
     assertEquals(
         ErrorCode.CONFLICT,
         assertThrows(KelvinException.class, () -> new GroupedNames(() -> stored).refreshNames(file))
             .getCode());
+  }
+
+  @Test
+  void componentWithoutRecordedLabelIsReorderedWithOthers() {
+    Map<String, String> file =
+        Map.of("bt_0", "bt[37]", "bt_1", "bt[19]", "qc_2_0", "qc_2[37]", "qc_2_1", "qc_2[19]");
+    GroupedNames names =
+        new GroupedNames(
+            () ->
+                Map.of(
+                    "bt_0",
+                    List.of("bt[19]"),
+                    "bt_1",
+                    List.of("bt[37]"),
+                    "qc_2_0",
+                    List.of("qc_2_0"),
+                    "qc_2_1",
+                    List.of("qc_2_1")));
+    assertTrue(names.refreshNames(file));
+    assertEquals(
+        Map.of("bt_0", "bt_1", "bt_1", "bt_0", "qc_2_0", "qc_2_1", "qc_2_1", "qc_2_0"),
+        names.findNewNames(file));
   }
 
   @Test

@@ -11,6 +11,7 @@ import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -63,6 +65,8 @@ final class ComponentLabels {
   /** By a variable's path and a dimension; empty if no coordinate identifies the indices. */
   private final Map<String, List<String>> chosenLabelsByPath = new HashMap<>();
 
+  private final Map<String, List<String>> inheritedLabelsByPath = new HashMap<>();
+
   ComponentLabels(
       Container container, VariableCatalog catalog, Function<SourceVariable, double[]> decoder) {
     this.container = container;
@@ -71,8 +75,23 @@ final class ComponentLabels {
     details = new LabelDetails(container, catalog, decoder);
   }
 
-  Optional<String> findDetail(Binding binding, int component) {
-    return details.findDetail(binding, component);
+  /**
+   * Returns values by coordinate. If the label has only an index for a dimension, as in #0,500 or
+   * 19#2, they include the label that another variable has for that index.
+   */
+  Map<String, String> findDetail(Binding binding, int component, boolean isAuxiliary) {
+    Map<String, String> detail = new TreeMap<>(details.getDetail(binding, component));
+    if (findOwnLabel(binding, component, isAuxiliary).isPresent()) {
+      List<Dimension> dimensions = binding.getExtraDimensions();
+      for (int axis = 0; axis < dimensions.size(); axis++) {
+        List<String> labels = getInheritedLabels(binding.variable(), dimensions.get(axis));
+        if (!labels.isEmpty()) {
+          detail.put(
+              "#" + dimensions.get(axis).name(), labels.get(getIndex(dimensions, axis, component)));
+        }
+      }
+    }
+    return detail;
   }
 
   static boolean hasBandName(String path) {
@@ -80,36 +99,90 @@ final class ComponentLabels {
         || POLARIZATION_PATH.matcher(path).matches();
   }
 
+  /** A variable without coordinates inherits labels, so that all of a dimension have one order. */
+  Optional<String> findLabel(Binding binding, int component, boolean isAuxiliary) {
+    return findOwnLabel(binding, component, isAuxiliary)
+        .or(() -> joinLabels(binding, component, this::getInheritedLabels, List.of()))
+        .or(() -> details.findUniqueDetail(binding, component));
+  }
+
   /**
    * Returns nothing if no further dimension has a coordinate variable, and no band is named. An
    * auxiliary variable, such as a mask, can be shared by the files of several bands.
    */
-  Optional<String> findLabel(Binding binding, int component, boolean isAuxiliary) {
-    List<String> parts = new ArrayList<>();
-    boolean hasCoordinate = false;
-    long remaining = component;
-    for (Dimension dimension : binding.getExtraDimensions().reversed()) {
-      int index = (int) (remaining % dimension.length());
-      remaining /= dimension.length();
-      List<String> labels =
-          chosenLabelsByPath.computeIfAbsent(
-              binding.variable().path() + dimension,
-              _ -> chooseLabels(binding.variable(), dimension));
-      hasCoordinate |= !labels.isEmpty();
-      parts.addFirst(labels.isEmpty() ? "#" + index : labels.get(index));
-    }
+  private Optional<String> findOwnLabel(Binding binding, int component, boolean isAuxiliary) {
     List<String> bands =
         isAuxiliary
             ? List.of()
             : chosenLabelsByPath.computeIfAbsent(
                 binding.variable().path(), _ -> readSingleBandLabels(binding));
+    return joinLabels(binding, component, this::getChosenLabels, bands);
+  }
+
+  private static Optional<String> joinLabels(
+      Binding binding,
+      int component,
+      BiFunction<SourceVariable, Dimension, List<String>> labelFinder,
+      List<String> bands) {
+    List<Dimension> dimensions = binding.getExtraDimensions();
+    List<String> parts = new ArrayList<>();
+    boolean hasCoordinate = false;
+    for (int axis = 0; axis < dimensions.size(); axis++) {
+      int index = getIndex(dimensions, axis, component);
+      List<String> labels = labelFinder.apply(binding.variable(), dimensions.get(axis));
+      hasCoordinate |= !labels.isEmpty();
+      parts.add(labels.isEmpty() ? "#" + index : labels.get(index));
+    }
     if (!bands.isEmpty()) {
       return Optional.of(
           (parts.isEmpty() ? "" : String.join(",", parts) + ";") + String.join(";", bands));
     }
-    return hasCoordinate
-        ? Optional.of(String.join(",", parts))
-        : details.findUniqueDetail(binding, component);
+    return hasCoordinate ? Optional.of(String.join(",", parts)) : Optional.empty();
+  }
+
+  /** Returns the index along {@code axis} of the row-major {@code component}. */
+  private static int getIndex(List<Dimension> dimensions, int axis, int component) {
+    long stride = CoordinateTable.countElements(dimensions.subList(axis + 1, dimensions.size()));
+    return (int) (component / stride % dimensions.get(axis).length());
+  }
+
+  private List<String> getChosenLabels(SourceVariable variable, Dimension dimension) {
+    return chosenLabelsByPath.computeIfAbsent(
+        variable.path() + dimension, _ -> chooseLabels(variable, dimension));
+  }
+
+  private List<String> getInheritedLabels(SourceVariable variable, Dimension dimension) {
+    return inheritedLabelsByPath.computeIfAbsent(
+        variable.path() + dimension, _ -> inheritLabels(variable, dimension));
+  }
+
+  /**
+   * Returns the labels of the nearest other variable of {@code dimension}, or none if those of
+   * {@code variable} identify each index.
+   */
+  private List<String> inheritLabels(SourceVariable variable, Dimension dimension) {
+    List<String> own = getChosenLabels(variable, dimension);
+    if (dimension.isAnonymous() || areIndependentOfOrder(own)) {
+      return List.of();
+    }
+    List<SourceVariable> labelled =
+        catalog.findAll(
+            other ->
+                other.dimensions().contains(dimension)
+                    && !getChosenLabels(other, dimension).isEmpty());
+    return VariableCatalog.prefer(
+            VariableCatalog.preferHighest(labelled, variable::countSharedGroups),
+            other -> areIndependentOfOrder(getChosenLabels(other, dimension)))
+        .stream()
+        .min(Comparator.comparing(SourceVariable::path))
+        .map(other -> getChosenLabels(other, dimension))
+        .filter(labels -> !labels.equals(own))
+        .orElse(List.of());
+  }
+
+  /** Is false if {@link #combineLabels} numbered a repetition. */
+  private static boolean areIndependentOfOrder(List<String> labels) {
+    return !labels.isEmpty() && labels.stream().noneMatch(label -> label.endsWith("#2"));
   }
 
   /** Returns the texts that name the only band or polarization of the variable. */

@@ -3,8 +3,10 @@ package io.kelvin.ingest.cf;
 import io.kelvin.ingest.source.Dimension;
 import io.kelvin.ingest.source.NumericArray;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.IntFunction;
@@ -18,6 +20,7 @@ final class CoordinateTable<T extends Comparable<T>> {
   private final List<Dimension> componentDimensions;
   private final List<Dimension> sharedDimensions;
   private final Map<Long, SortedSet<T>> valuesByIndex = new HashMap<>();
+  private final Set<Long> repeatedIndices = new HashSet<>();
 
   /**
    * Groups the elements of a coordinate by their indices along {@code componentDimensions}.
@@ -36,9 +39,11 @@ final class CoordinateTable<T extends Comparable<T>> {
     for (int index = 0; index < elementCount; index++) {
       T value = elements.apply(index);
       if (!isMissing.test(value)) {
-        SortedSet<T> values =
-            valuesByIndex.computeIfAbsent(projectIndex(index, dimensions), _ -> new TreeSet<>());
-        if (values.add(value) && values.size() > MAX_VALUE_COUNT) {
+        long sharedIndex = projectIndex(index, dimensions);
+        SortedSet<T> values = valuesByIndex.computeIfAbsent(sharedIndex, _ -> new TreeSet<>());
+        if (!values.add(value)) {
+          repeatedIndices.add(sharedIndex);
+        } else if (values.size() > MAX_VALUE_COUNT) {
           values.removeLast();
         }
       }
@@ -58,6 +63,11 @@ final class CoordinateTable<T extends Comparable<T>> {
   /** Returns whether no component has several values. */
   boolean isConstant() {
     return valuesByIndex.values().stream().allMatch(values -> values.size() == 1);
+  }
+
+  /** Returns whether each component that has values has one of them more than once. */
+  boolean isRepeated() {
+    return repeatedIndices.size() == valuesByIndex.size();
   }
 
   /** Converts a row-major {@code index} of {@code dimensions} to one of the shared dimensions. */

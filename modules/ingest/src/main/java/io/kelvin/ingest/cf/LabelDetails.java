@@ -17,7 +17,6 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -26,7 +25,10 @@ import java.util.stream.IntStream;
  */
 final class LabelDetails {
   private static final Pattern SPECTRAL_NAME =
-      Pattern.compile("(?i).*(freq|wave_?(length|number)).*");
+      Pattern.compile("(?i).*(freq|wave_?(length|number)|band|chan).*");
+
+  private static final Pattern VERTICAL_NAME =
+      Pattern.compile("(?i)[pz]|.*(pres|lev|depth|height|alt).*");
 
   /** The significant digits of a nominal level, such as 925, and of a frequency such as 183.31. */
   private static final int LEVEL_DIGIT_COUNT = 3;
@@ -45,7 +47,8 @@ final class LabelDetails {
   /** One text per component; empty if the coordinate does not identify components. */
   private final Map<TableKey, List<String>> textsByKey = new HashMap<>();
 
-  private final Map<SourceVariable, List<String>> detailsByVariable = new HashMap<>();
+  private final Map<SourceVariable, List<Map<String, String>>> detailsByVariable = new HashMap<>();
+  private final Map<String, Boolean> isListedByPath = new HashMap<>();
 
   LabelDetails(
       Container container, VariableCatalog catalog, Function<SourceVariable, double[]> decoder) {
@@ -54,36 +57,47 @@ final class LabelDetails {
     this.decoder = decoder;
   }
 
-  Optional<String> findDetail(Binding binding, int component) {
-    return Optional.of(getDetails(binding).get(component)).filter(detail -> !detail.isEmpty());
+  /** Returns the values of {@code component}, sorted by the names of their coordinates. */
+  Map<String, String> getDetail(Binding binding, int component) {
+    return getDetails(binding).get(component);
   }
 
-  /** Returns the detail if no other component has it, so that it can serve as a label. */
+  /** Returns the values of the detail if no other component has it, so that they form a label. */
   Optional<String> findUniqueDetail(Binding binding, int component) {
-    return findDetail(binding, component)
-        .filter(detail -> Collections.frequency(getDetails(binding), detail) == 1);
+    return Optional.of(getDetail(binding, component))
+        .filter(
+            detail -> !detail.isEmpty() && Collections.frequency(getDetails(binding), detail) == 1)
+        .map(detail -> String.join(";", detail.values()));
   }
 
-  private List<String> getDetails(Binding binding) {
+  private List<Map<String, String>> getDetails(Binding binding) {
     return detailsByVariable.computeIfAbsent(binding.variable(), _ -> readDetails(binding));
   }
 
-  private List<String> readDetails(Binding binding) {
+  private List<Map<String, String>> readDetails(Binding binding) {
     if (binding.getExtraDimensions().isEmpty()) {
-      return List.of("");
+      return List.of(Map.of());
     }
-    List<List<String>> coordinates = readCoordinates(binding);
+    Map<String, List<String>> textsByPath = readCoordinates(binding);
     return streamComponents(binding)
         .mapToObj(
-            component ->
-                coordinates.stream()
-                    .map(texts -> texts.get(component))
-                    .filter(text -> !text.isEmpty())
-                    .collect(Collectors.joining(";")))
+            component -> {
+              Map<String, String> detail = new TreeMap<>();
+              textsByPath.forEach(
+                  (path, texts) -> {
+                    String name = VariableCatalog.getLastSegment(path);
+                    if (!texts.isEmpty()
+                        && !texts.get(component).isEmpty()
+                        && (!detail.containsKey(name) || isInScope(binding.variable(), path))) {
+                      detail.put(name, texts.get(component));
+                    }
+                  });
+              return detail;
+            })
         .toList();
   }
 
-  private List<List<String>> readCoordinates(Binding binding) {
+  private Map<String, List<String>> readCoordinates(Binding binding) {
     Map<String, List<String>> textsByPath = new TreeMap<>();
     for (SourceVariable coordinate : catalog.getAll()) {
       if (isCoordinateOf(binding, coordinate.path(), coordinate.dimensions(), false)
@@ -107,29 +121,54 @@ final class LabelDetails {
             getTexts(object.path(), binding, () -> readTexts(object.path(), text, binding)));
       }
     }
-    return textsByPath.values().stream().filter(texts -> !texts.isEmpty()).distinct().toList();
+    return textsByPath;
   }
 
-  /** A text with a name such as polarization counts even if the variable does not list it. */
+  /**
+   * A coordinate that any variable lists applies to all that share its named dimension. A text with
+   * a name such as polarization counts even if none lists it.
+   */
   private boolean isCoordinateOf(
       Binding binding, String path, List<Dimension> dimensions, boolean isText) {
     SourceVariable variable = binding.variable();
     if (Collections.disjoint(dimensions, binding.getExtraDimensions())
-        || !variable.dimensions().containsAll(dimensions)
         || CoordinateTable.countElements(dimensions) > MAX_ELEMENT_COUNT) {
       return false;
     }
+    boolean isAnonymous = dimensions.stream().anyMatch(Dimension::isAnonymous);
+    if (isAnonymous && !variable.dimensions().containsAll(dimensions)) {
+      return false;
+    }
     String name = VariableCatalog.getLastSegment(path);
-    boolean isInScope =
-        variable.path().startsWith(path.substring(0, path.length() - name.length()));
     boolean isDeclared =
         VariableCatalog.listsCoordinatePath(variable, path)
-            || (path.equals(variable.path()) && catalog.isListedAsCoordinate(variable))
-            || (isInScope
+            || ((!isAnonymous || path.equals(variable.path())) && isListed(path))
+            || (isInScope(variable, path)
                 && dimensions.stream().anyMatch(dimension -> dimension.name().equals(name)));
     return isDeclared
         ? dimensions.size() > 1
-        : isText && isInScope && ComponentLabels.hasBandName(path);
+        : isText && isInScope(variable, path) && ComponentLabels.hasBandName(path);
+  }
+
+  private boolean isListed(String path) {
+    return isListedByPath.computeIfAbsent(
+        path,
+        _ ->
+            catalog.getAll().stream()
+                .anyMatch(variable -> VariableCatalog.listsCoordinatePath(variable, path)));
+  }
+
+  private static boolean isInScope(SourceVariable variable, String path) {
+    return variable.path().startsWith(path.substring(0, path.lastIndexOf('/') + 1));
+  }
+
+  /**
+   * Along a short track or series, a varying coordinate such as prn(time, slot) is constant too.
+   */
+  private static boolean mayIdentifyComponents(String name, Binding binding) {
+    return binding.space().geolocation().getRank() > 1
+        || SPECTRAL_NAME.matcher(name).matches()
+        || VERTICAL_NAME.matcher(name).matches();
   }
 
   private List<String> getTexts(String path, Binding binding, Supplier<List<String>> reader) {
@@ -155,13 +194,17 @@ final class LabelDetails {
             .mapToObj(component -> String.join("|", table.getValues(component)))
             .toList();
     boolean identifiesComponents =
-        ComponentLabels.hasBandName(path) || (table.isConstant() && Set.copyOf(texts).size() > 1);
+        ComponentLabels.hasBandName(path)
+            || (mayIdentifyComponents(VariableCatalog.getLastSegment(path), binding)
+                && table.isConstant()
+                && Set.copyOf(texts).size() > 1);
     return identifiesComponents && !ComponentLabels.describesFile(path, texts) ? texts : List.of();
   }
 
   /**
    * A number that is measured per file, such as height(time=1, level), is constant too. So values
-   * count only if they repeat along the readings or are nominal, with few significant digits.
+   * count only if they repeat or are nominal, with few significant digits. Nominal levels apply to
+   * several readings, unlike the depths of a single profile.
    */
   private List<String> readNumbers(SourceVariable coordinate, Binding binding) {
     double[] elements = decoder.apply(coordinate);
@@ -181,15 +224,24 @@ final class LabelDetails {
             || SPECTRAL_NAME.matcher(coordinate.getName()).matches()
             || SPECTRAL_NAME.matcher(coordinate.attributes().getText("standard_name")).matches();
     int digitCount = isSpectral ? SPECTRAL_DIGIT_COUNT : LEVEL_DIGIT_COUNT;
-    boolean isRepeated =
-        coordinate.dimensions().stream().anyMatch(binding.space().dimensions()::contains);
+    boolean isCandidate =
+        isSpectral
+            || mayIdentifyComponents(coordinate.getName(), binding)
+            || coordinate.attributes().contains("positive")
+            || coordinate.attributes().getText("axis").equals("Z");
+    List<Dimension> readingDimensions = binding.space().dimensions();
+    boolean isShared =
+        !readingDimensions.isEmpty()
+            && Collections.disjoint(coordinate.dimensions(), readingDimensions);
     boolean isNominal =
         Arrays.stream(values)
             .filter(Double::isFinite)
             .allMatch(
                 value ->
                     ComponentLabels.roundValue(value, digitCount).floatValue() == (float) value);
-    return table.isConstant() && (isRepeated || isNominal)
+    return isCandidate
+            && table.isConstant()
+            && (table.isRepeated() || (isNominal && (isSpectral || isShared)))
         ? ComponentLabels.formatCoordinate(coordinate, values)
         : List.of();
   }

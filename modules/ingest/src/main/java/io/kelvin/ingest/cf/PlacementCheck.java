@@ -9,7 +9,9 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /**
  * Checks the final variables and dimensions of a tile against each other pair of the file: no
@@ -20,6 +22,11 @@ final class PlacementCheck {
   private static final Pattern ALTITUDE_NAME = Pattern.compile("(?i)(.*_)?(alt(itude)?|elevation)");
 
   private static final Pattern GRID_MAPPING_NAME = Pattern.compile("(?i)crs|spatial_ref");
+
+  private static final Pattern FLAG_WORD = Pattern.compile("qc|flags?|quality");
+
+  /** The latitude of a model's cell faces or corners, such as lat_u. */
+  private static final Pattern STAGGERED_NAME = Pattern.compile("(?i).*_([cquv]|psi)");
 
   private final VariableCatalog catalog;
   private final ReadingSpace space;
@@ -68,6 +75,7 @@ final class PlacementCheck {
         measurements.stream()
             .filter(variable -> hasDimensionsOf(variable, other))
             .filter(variable -> otherGeolocations.isOwnedBy(variable, other))
+            .filter(Predicate.not(findAuxiliaryVariables(other)::contains))
             .toList();
     List<SourceVariable> shared =
         skipped.stream().filter(variable -> fitsBothPairs(variable, other)).toList();
@@ -87,6 +95,57 @@ final class PlacementCheck {
     }
   }
 
+  /**
+   * Returns the measurements that list the chosen pair, or none if {@code other} is listed or
+   * plain.
+   */
+  private List<SourceVariable> findExclusiveListers(Geolocation other) {
+    return other.hasPlainNames() || catalog.isListedAsCoordinate(other.lat())
+        ? List.of()
+        : located.stream()
+            .filter(variable -> listsCoordinate(variable, chosen.lat()) && !isFlag(variable))
+            .toList();
+  }
+
+  /**
+   * Returns the flags, masks, ancillary variables and static fields that do not indicate {@code
+   * other}.
+   */
+  private Set<SourceVariable> findAuxiliaryVariables(Geolocation other) {
+    List<SourceVariable> listers = findExclusiveListers(other);
+    // An image beside a track or a site is a main measurement, even if it is a cloud mask.
+    if (listers.isEmpty() || (!isImage() && other.getRank() > 1)) {
+      return Set.of();
+    }
+    Set<String> referencedNames = new HashSet<>();
+    listers.forEach(
+        variable -> referencedNames.addAll(VariableRoles.listReferencedNames(variable)));
+    boolean isImageSeries =
+        isImage()
+            && listers.stream()
+                .anyMatch(
+                    variable -> variable.dimensions().size() > 2 && hasTimeDimension(variable));
+    return measurements.stream()
+        .filter(
+            variable ->
+                isFlag(variable)
+                    || referencedNames.contains(variable.getName())
+                    || (isImageSeries
+                        && variable.dimensions().size() > 1
+                        && !hasTimeDimension(variable)))
+        .collect(Collectors.toSet());
+  }
+
+  private boolean hasTimeDimension(SourceVariable variable) {
+    return variable.dimensions().stream().anyMatch(this::isTimeDimension);
+  }
+
+  private static boolean isFlag(SourceVariable variable) {
+    return VariableRoles.isFlagOrStaticField(variable)
+        || VariableCatalog.splitWords(variable.getName()).stream()
+            .anyMatch(FLAG_WORD.asMatchPredicate());
+  }
+
   /** For example, bt(t, site) beside lat(site) and storm_lat(t), if it lists neither. */
   private boolean fitsBothPairs(SourceVariable variable, Geolocation other) {
     return !chosen.sharesDimension(other.lat())
@@ -99,7 +158,10 @@ final class PlacementCheck {
 
   /** Returns whether more than a listing ranks the chosen pair above {@code other}. */
   private boolean isMainPair(Geolocation other, List<SourceVariable> skipped) {
-    if (located.isEmpty() || (!isImage() && findOwnDimensions(other, chosen).size() > 1)) {
+    if (STAGGERED_NAME.matcher(other.lat().getName()).matches()
+        && !findExclusiveListers(other).isEmpty()) {
+      return true;
+    } else if (located.isEmpty() || (!isImage() && findOwnDimensions(other, chosen).size() > 1)) {
       return false;
     }
     return chosen.hasPlainNames()
@@ -110,7 +172,10 @@ final class PlacementCheck {
   /** Throws if {@code other} has different positions and fits a stored measurement as well. */
   private void checkPositions(Geolocation other) {
     List<SourceVariable> ambiguous =
-        stored.stream().filter(variable -> isAmbiguous(variable, other)).toList();
+        stored.stream()
+            .filter(Predicate.not(findAuxiliaryVariables(other)::contains))
+            .filter(variable -> isAmbiguous(variable, other))
+            .toList();
     if (!ambiguous.isEmpty() && !PositionValues.haveEqualPositions(chosen, other)) {
       throw PositionAmbiguity.createFailure(ambiguous, List.of(other), chosen);
     }

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Describes the selected variables of a file for {@link io.kelvin.core.TileMetadata}. */
 record VariableRoles(List<Selection> selections) {
@@ -33,12 +34,10 @@ record VariableRoles(List<Selection> selections) {
       int sharedCount = variable.countSharedGroups(lat);
       String path = variable.path().split("/", sharedCount + 2)[sharedCount + 1];
       for (int component = 0; component < selection.names().size(); component++) {
+        boolean isAuxiliary = auxiliaryNames.contains(selection.names().get(component));
         String suffix =
             labels
-                .findLabel(
-                    selection.binding(),
-                    component,
-                    auxiliaryNames.contains(selection.names().get(component)))
+                .findLabel(selection.binding(), component, isAuxiliary)
                 .map(label -> Sources.addLabel("", label))
                 .orElse(selection.binding().getComponentSuffix(component));
         String source =
@@ -47,11 +46,29 @@ record VariableRoles(List<Selection> selections) {
           source = "/" + source;
         }
         String detail =
-            labels.findDetail(selection.binding(), component).map(Sources::formatDetail).orElse("");
+            Sources.formatDetail(labels.findDetail(selection.binding(), component, isAuxiliary));
         sources.put(selection.names().get(component), source + detail);
       }
     }
     return sources;
+  }
+
+  static boolean isFlagOrStaticField(SourceVariable variable) {
+    Attributes attributes = variable.attributes();
+    return attributes.contains("flag_values")
+        || attributes.contains("flag_masks")
+        || STATIC_FIELD_NAME.matcher(VariableCatalog.getLowerCaseName(variable)).matches()
+        || STATIC_FIELD_NAME.matcher(attributes.getText("standard_name")).matches();
+  }
+
+  /**
+   * Returns the names of the coordinates, ancillary variables and cell measures of {@code
+   * variable}.
+   */
+  static List<String> listReferencedNames(SourceVariable variable) {
+    return Stream.of("coordinates", "ancillary_variables", "cell_measures")
+        .flatMap(name -> Stream.of(variable.attributes().getText(name).split("[\\s,]+", -1)))
+        .toList();
   }
 
   /** Returns the flags, masks, and variables that repeat along a dimension of the measurements. */
@@ -60,9 +77,7 @@ record VariableRoles(List<Selection> selections) {
     Set<Dimension> timeDimensions = new HashSet<>();
     for (Selection selection : selections) {
       SourceVariable variable = selection.binding().variable();
-      for (String name : List.of("coordinates", "ancillary_variables", "cell_measures")) {
-        referencedNames.addAll(List.of(variable.attributes().getText(name).split("[\\s,]+", -1)));
-      }
+      referencedNames.addAll(listReferencedNames(variable));
       timeDimensions.addAll(variable.dimensions());
     }
     timeDimensions.retainAll(
@@ -71,14 +86,10 @@ record VariableRoles(List<Selection> selections) {
         .filter(
             selection -> {
               SourceVariable variable = selection.binding().variable();
-              Attributes attributes = variable.attributes();
               return !selection.binding().hasAllAxes()
                   || !variable.dimensions().containsAll(timeDimensions)
                   || referencedNames.contains(variable.getName())
-                  || attributes.contains("flag_values")
-                  || attributes.contains("flag_masks")
-                  || STATIC_FIELD_NAME.matcher(VariableCatalog.getLowerCaseName(variable)).matches()
-                  || STATIC_FIELD_NAME.matcher(attributes.getText("standard_name")).matches();
+                  || isFlagOrStaticField(variable);
             })
         .flatMap(selection -> selection.names().stream())
         .collect(Collectors.toSet());

@@ -157,6 +157,42 @@ class PlacementCheckTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "t=3, '', 3, ins_lat, t=3, bt_error",
+    "t=3, '', 3, ins_lat, t=3, bt_qc",
+    "t=3, '', 3, ins_lat, n=4, land_mask",
+    "y=2 x=2, time=1, 4, corner_lat, y=2 x=2, angle",
+    "y=2 x=2, time=1, 4, corner_lat, j=2 i=3, coriolis",
+    "x=3, '', 3, lat_u, j=2 i=3, mask_u"
+  })
+  void acceptsAuxiliaryVariableBesideUnlistedPair(
+      String pixels,
+      String steps,
+      int elementCount,
+      String otherLat,
+      String otherDimensions,
+      String name) {
+    MemoryFile file =
+        createFile("gps_lat", pixels, otherLat, otherDimensions)
+            .add("/" + name, otherDimensions)
+            .add("/bt", (steps + " " + pixels).strip())
+            .set("coordinates", "gps_lat gps_lon")
+            .set("ancillary_variables", "bt_error");
+    assertStoredOnceAtOwnPair(file.read(), elementCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"nav_lat, y=2 x=2", "lat, t=3"})
+  void refusesTrackBesideMaskProduct(String lat, String pixels) {
+    MemoryFile file =
+        createFile(lat, pixels, "storm_lat", "t=3")
+            .add("/cloud_mask", pixels)
+            .add("/vmax", "t=3")
+            .set("coordinates", "storm_lat");
+    assertRefused(file::read, "/cloud_mask", "--lat /" + lat);
+  }
+
   @Test
   void acceptsSecondPairWithEqualPositions() {
     MemoryFile file = addPair(MemoryFile.createWithStartTime(), "nav_lat", "t=3", 11);

@@ -1,0 +1,11 @@
+# K348: a measurement's components were reordered, but not its flags
+
+- **Found by** an independent tester (a model), on bf38bb59. c391550f has it for coordinates of one dimension.
+- **How it showed.** `bt` lists `frequency` and `qc` does not. In a file with another band order, `bt_0` got the flag of the other band, so `qc_0 == 0` let a flagged value pass.
+- **Cause.** Labels were found per variable, and only labelled sources are renamed.
+- **Fix.** A variable without labels inherits those of its named dimension. One with partial labels, such as `#0,500`, keeps them and gets the rest as a detail,
+  so another order is a `conflict`. `GroupedNames` gives a source that the dataset lacks the index of the others with its label, which covers datasets of c391550f.
+- **Failed attempts.** None.
+- **Cost.** Tiles that were stored so need `--replace`. A partially labelled variable is compared only once one tile records its detail.
+  Dimensions without names inherit nothing, since equal lengths do not show that they are the same.
+- **Tests.** `test_flag_keeps_the_band_of_its_measurement`, `GroupedNamesTest.componentWithoutRecordedLabelIsReorderedWithOthers`. The tester's script passes.
