@@ -118,6 +118,8 @@ class MixedTilesTest {
     catalog.commitTile(createLevelCommit("b", 10));
     CommitTile.Builder commit = createLevelCommit("a", 10).setContentHash("01").setReplace(true);
     assertConflict(commit);
+    assertConflict(createCommit("a", 1, "K").setContentHash("01").setReplace(true));
+    assertConflict(commit.clone().setVariables(2, commit.getVariables(2).toBuilder().setMin(2)));
     catalog.commitTile(commit.clearComparesReplacedLevel());
     catalog.commitTile(createLevelCommit("a", 10).setContentHash("02").setReplace(true));
     catalog.commitTile(createLevelCommit("b", 50).setContentHash("03").setReplace(true));
@@ -284,6 +286,24 @@ class MixedTilesTest {
     }
     catalog.commitTile(createSampledCommit("b", -179.999f, 63_000));
     assertEquals(List.of("beside", "tandem", "first", "second", "b"), listTileIds());
+  }
+
+  @Test
+  void replacementWithEqualContentCorrectsAnAttribute() {
+    TileRecord original =
+        catalog.commitTile(addCoordinate(createSampledCommit("a", 10, 63_000), ":platform", 1));
+    CommitTile.Builder correction =
+        addCoordinate(createSampledCommit("a", 10, 63_000), ":platform", 2)
+            .clearRequestId()
+            .setReplace(true);
+    assertEquals(
+        original.getVersion(),
+        catalog.commitTile(correction.setComparesReplacedLevel(false)).getVersion());
+    correction.setComparesReplacedLevel(true);
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertEquals(original.getVersion() + 1, catalog.commitTile(correction).getVersion());
+    }
+    assertConflict(addCoordinate(createSampledCommit("b", 10.001f, 63_000), ":platform", 2));
   }
 
   @Test
