@@ -10,6 +10,8 @@
 - **Cost.** The tile is stored again. An attribute that the live tile lacks is still not added: delete the tile first.
 - **Test.** `MixedTilesTest.replacementWithEqualContentCorrectsAnAttribute`, `IngestTest.replacementAddsAVersionOnlyIfAnAttributeDiffers`.
 - **Rerun.** On a cluster, the revision is a conflict and the count is 100.
+- **Regression.** At first, correcting the level coordinate of a dataset's only tile gave `t_0` to another level, which failed
+  `test_corrected_level_coordinate_is_other_content`. Such a replacement is now checked against the replaced tile's sources too.
 
 ## Retest
 

@@ -77,7 +77,12 @@ final class TileCommands {
     Dataset dataset = tiles.getDatasets().get(commit.getDataset());
     if (commit.hasPositionHash() && dataset != null) {
       List<TileDetails> endedDetails = endedTiles.stream().map(Tile::getDetails).toList();
-      dataset.summary().checkSources(commit, endedTiles);
+      // A corrected coordinate must not give the names of the replaced tile to other levels.
+      boolean changesOnlyMetadata =
+          latest != null
+              && replacesMetadata(commit)
+              && latest.getDetails().contentHash().equals(commit.getContentHash());
+      dataset.summary().checkSources(commit, changesOnlyMetadata ? List.of() : endedTiles);
       dataset.summary().checkUnits(commit, endedDetails);
     }
     long version = history.incrementVersion(timeMillis);
