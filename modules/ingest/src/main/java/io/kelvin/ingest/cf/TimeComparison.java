@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.PrimitiveIterator;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -72,7 +73,8 @@ final class TimeComparison {
           remaining.stream()
               .collect(
                   Collectors.groupingBy(
-                      other -> new TimeComparison(chosen, other).computeOutcome(isPreferred)));
+                      other ->
+                          new TimeComparison(chosen, other).computeCheckedOutcome(isPreferred)));
       List<TimeSource> ambiguous = outcomes.getOrDefault(Outcome.AMBIGUOUS, List.of());
       Optional<TimeSource> replacement =
           outcomes.getOrDefault(Outcome.REPLACE, List.of()).stream()
@@ -108,6 +110,25 @@ final class TimeComparison {
         : isWithin(Math.max(chosen.getResolutionMillis(), other.getResolutionMillis()));
   }
 
+  /**
+   * A replacement never drops a reading that has a time. It adds a dimension only to a single time
+   * that is marked less strongly.
+   */
+  private Outcome computeCheckedOutcome(boolean isPreferred) {
+    Outcome outcome = computeOutcome(isPreferred);
+    if (outcome == Outcome.REPLACE
+        && ((addsDimension() && (!chosen.isScalar() || chosen.hasMinRank(other.getRank())))
+            || getDifferences().hasGaps())) {
+      outcome = Outcome.AMBIGUOUS;
+    }
+    other.releaseInputs();
+    return outcome;
+  }
+
+  private boolean addsDimension() {
+    return space.timeRank() > chosen.getSpace().timeRank();
+  }
+
   /** {@code isPreferred} is whether the order of preference, not a comparison, made the choice. */
   private Outcome computeOutcome(boolean isPreferred) {
     if (other.getRank() == Rank.FILE_START) {
@@ -130,8 +151,10 @@ final class TimeComparison {
       return Outcome.KEEP;
     } else if (!chosen.hasValues()) {
       return other.hasMinRank(Rank.OBSERVATION_NAME) ? replaceOrRefuse(true) : Outcome.KEEP;
-    } else if (space.timeRank() > chosen.getSpace().timeRank()) {
+    } else if (addsDimension()) {
       return compareWithSeries();
+    } else if (isMeasurement()) {
+      return Outcome.KEEP;
     }
     boolean hasMoreValues = hasFinerShape || (chosen.isConstant() && !other.isConstant());
     if (hasAgreement()) {
@@ -169,9 +192,30 @@ final class TimeComparison {
             && !isWithin(Double.NEGATIVE_INFINITY, MAX_NEAR_MILLIS));
   }
 
+  /** Returns whether {@code space} is a latitude-longitude grid, or one row or column of one. */
+  static boolean isGridSubset(ReadingSpace space) {
+    Geolocation pair = space.geolocation();
+    return space.isGrid()
+        || (pair.lat().getElementCount() == 1) != (pair.lon().getElementCount() == 1);
+  }
+
+  /**
+   * Returns whether the other number is a measurement beside a declared step: in one selected cell,
+   * or in an image where it has an unknown name or missing values.
+   */
+  private boolean isMeasurement() {
+    if (!areNumbers() || !chosen.hasMinRank(Rank.DECLARED) || !chosen.hasMinRank(other.getRank())) {
+      return false;
+    }
+    return space.dimensions().isEmpty()
+        ? space.geolocation().isScalar()
+        : otherAxes.size() > 1
+            && (other.getRank() == Rank.UNKNOWN_NAME || getDifferences().hasGaps());
+  }
+
   /** A grid's time step applies even if a measurement holds each cell's time of observation. */
   private boolean isTimePerCell() {
-    return space.isGrid()
+    return (space.isGrid() || (isGridSubset(space) && chosen.hasMinRank(Rank.DECLARED)))
         && otherAxes.stream()
             .anyMatch(axis -> axis >= space.timeRank() && !chosenAxes.contains(axis))
         && (other.isUsable()
@@ -182,10 +226,13 @@ final class TimeComparison {
   /** The other source has a dimension that gives components under the chosen one. */
   private Outcome compareWithSeries() {
     boolean isStated = other.hasMinRank(Rank.OBSERVATION_NAME);
-    boolean isUnrelated =
-        chosen.isScalar()
-            ? !isStated && chosen.getSpace().dimensions().isEmpty()
-            : !isStated && !chosen.isDateOnly();
+    if (!chosen.isScalar()) {
+      return refuseIf(
+          !chosen.hasMinRank(Rank.DECLARED)
+              && ((isStated && !chosen.hasMinRank(other.getRank()))
+                  || (chosen.isDateOnly() && !other.isDateOnly())));
+    }
+    boolean isUnrelated = !isStated && chosen.getSpace().dimensions().isEmpty();
     if (isUnrelated || (other.isDateOnly() && hasAgreement())) {
       return Outcome.KEEP;
     }
@@ -298,14 +345,15 @@ final class TimeComparison {
     if (differences == null) {
       Set<Integer> axes = new HashSet<>(chosenAxes);
       axes.addAll(otherAxes);
-      double[] chosenTimes = chosen.evaluate(space, axes);
-      double[] otherTimes = other.evaluate(space, axes);
+      PrimitiveIterator.OfDouble chosenTimes = chosen.evaluate(space, axes).iterator();
+      PrimitiveIterator.OfDouble otherTimes = other.evaluate(space, axes).iterator();
       DoubleSummaryStatistics range = new DoubleSummaryStatistics();
       boolean hasGaps = false;
-      for (int index = 0; index < chosenTimes.length; index++) {
-        double millis = otherTimes[index] - chosenTimes[index];
+      while (chosenTimes.hasNext()) {
+        double chosenMillis = chosenTimes.nextDouble();
+        double millis = otherTimes.nextDouble() - chosenMillis;
         if (Double.isNaN(millis)) {
-          hasGaps |= !Double.isNaN(chosenTimes[index]);
+          hasGaps |= !Double.isNaN(chosenMillis);
         } else {
           range.accept(
               other.getKind() == Kind.CLOCK ? Math.IEEEremainder(millis, MILLIS_PER_DAY) : millis);

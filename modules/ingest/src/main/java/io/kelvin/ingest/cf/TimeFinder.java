@@ -69,11 +69,37 @@ final class TimeFinder {
     }
     TimeRule preferred = detectRule();
     checkSeriesOfSinglePosition(preferred);
-    TimeRule rule =
-        TimeComparison.reconcileSources(
-            sourceFactory.createFromRule(preferred), findAlternatives(preferred));
+    if (sourceFactory.isAuthoritative(preferred)) {
+      checkNoFinerTime(preferred);
+      return preferred;
+    }
+    TimeSource source = sourceFactory.createFromRule(preferred);
+    List<TimeSource> alternatives = findAlternatives(preferred);
+    if (source.hasMinRank(TimeSource.Rank.DECLARED)) {
+      // Such a source is the time of other measurements.
+      alternatives.removeIf(
+          other ->
+              source.hasMinRank(other.getRank())
+                  && sourceFactory.repeatsMeasurement(preferred, other.getRule())
+                  && other.isUsable());
+    }
+    TimeRule rule = TimeComparison.reconcileSources(source, alternatives);
     checkSeriesOfSinglePosition(rule);
     return rule;
+  }
+
+  /** Throws if a time variable that cannot be parsed has more values than {@code rule} uses. */
+  private void checkNoFinerTime(TimeRule rule) {
+    long usedCount =
+        rule.inputs().stream().mapToLong(SourceVariable::getElementCount).max().orElse(0);
+    boolean usesNamedTime = rule.inputs().stream().anyMatch(TimeNames::isNamedTime);
+    for (SourceVariable time :
+        findFitting(isReferenceTime(rule) ? TimeNames::isLikelyTime : TimeNames::isDeclaredTime)) {
+      long minCount = isNamedTime(time) && !usesNamedTime ? usedCount : usedCount + 1;
+      if (!TimeUnits.isAbsolute(time) && time.getElementCount() >= minCount) {
+        throw TimeUnits.createUnitsFailure(time);
+      }
+    }
   }
 
   /** Returns the first rule in the order of preference, which other sources can still overrule. */
@@ -106,7 +132,8 @@ final class TimeFinder {
                   time ->
                       time.getElementCount() > 1
                           && TimeNames.isDeclaredTime(time)
-                          && !isForecastReference(time))
+                          && !isForecastReference(time)
+                          && !(TimeComparison.isGridSubset(space) && TimeNames.hasEventName(time)))
               .toList();
       rule = finer.isEmpty() ? rule : createAbsolute(choose(finer));
     }

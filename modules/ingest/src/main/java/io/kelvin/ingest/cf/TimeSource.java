@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One statement of time in a file, in a form that is comparable with others. Decodes lazily. */
@@ -52,7 +53,7 @@ final class TimeSource {
   private final ReadingSpace space;
   private final Function<SourceVariable, double[]> decoder;
   private double @Nullable [][] decodedInputs;
-  private double @Nullable [] values;
+  private @Nullable Boolean isDecodable;
 
   TimeSource(
       TimeRule rule,
@@ -99,12 +100,20 @@ final class TimeSource {
   }
 
   boolean isDecodable() {
-    try {
-      decodeValues();
-      return true;
-    } catch (KelvinException _) {
-      return false;
+    if (isDecodable == null) {
+      try {
+        streamValues().forEach(_ -> {});
+        isDecodable = true;
+      } catch (KelvinException _) {
+        isDecodable = false;
+      }
     }
+    return isDecodable;
+  }
+
+  /** Frees the decoded arrays; a later call decodes them again. */
+  void releaseInputs() {
+    decodedInputs = null;
   }
 
   boolean hasValues() {
@@ -152,7 +161,7 @@ final class TimeSource {
   }
 
   /** Returns the times along {@code axes} of {@code target}, which include this source's axes. */
-  double[] evaluate(ReadingSpace target, Set<Integer> axes) {
+  DoubleStream evaluate(ReadingSpace target, Set<Integer> axes) {
     if (decodedInputs == null) {
       decodedInputs = rule.getUsedInputs().stream().map(decoder).toArray(double[][]::new);
     }
@@ -160,33 +169,36 @@ final class TimeSource {
         rule.getUsedInputs().stream().map(input -> target.bind(input).axes()).toArray(int[][]::new);
     long[] lengths = target.getLengths();
     Arrays.setAll(lengths, axis -> axes.contains(axis) ? lengths[axis] : 1);
-    double[] times = new double[TilePlan.checkReadingCount(lengths)];
     int[] indices = new int[lengths.length];
     double[] arguments = new double[inputAxes.length];
-    for (int index = 0; index < times.length; index++) {
-      for (int input = 0; input < arguments.length; input++) {
-        long offset = 0;
-        for (int axis : inputAxes[input]) {
-          offset = axis == Binding.UNBOUND ? offset : offset * lengths[axis] + indices[axis];
-        }
-        arguments[input] = decodedInputs[input][(int) offset];
-      }
-      times[index] = rule.formula().applyAsDouble(arguments);
-      for (int axis = lengths.length - 1; axis >= 0 && ++indices[axis] == lengths[axis]; axis--) {
-        indices[axis] = 0;
-      }
-    }
-    if (isUsable()) {
-      Arrays.setAll(times, index -> TimeRule.isInRange(times[index]) ? times[index] : Double.NaN);
-    }
-    return times;
+    double[][] inputs = decodedInputs;
+    // The stream must stay sequential: each element advances indices.
+    return IntStream.range(0, TilePlan.checkReadingCount(lengths))
+        .mapToDouble(
+            _ -> {
+              for (int input = 0; input < arguments.length; input++) {
+                long offset = 0;
+                for (int axis : inputAxes[input]) {
+                  offset =
+                      axis == Binding.UNBOUND ? offset : offset * lengths[axis] + indices[axis];
+                }
+                arguments[input] = inputs[input][(int) offset];
+              }
+              for (int axis = lengths.length - 1;
+                  axis >= 0 && ++indices[axis] == lengths[axis];
+                  axis--) {
+                indices[axis] = 0;
+              }
+              double millis = rule.formula().applyAsDouble(arguments);
+              return !isUsable() || TimeRule.isInRange(millis) ? millis : Double.NaN;
+            });
   }
 
   /** Returns the value of {@code --time} that selects this source. */
   String formatFlag() {
     List<SourceVariable> inputs = rule.getUsedInputs();
     if (inputs.isEmpty()) {
-      return Instant.ofEpochMilli((long) decodeValues()[0]).toString();
+      return Instant.ofEpochMilli((long) streamValues().findFirst().orElseThrow()).toString();
     }
     return (rule.hasOffset() ? inputs.getLast() : inputs.getFirst()).path();
   }
@@ -196,14 +208,7 @@ final class TimeSource {
     return rule.getUsedInputs().size() == 1 ? formatFlag() : rule.description();
   }
 
-  private double[] decodeValues() {
-    if (values == null) {
-      values = evaluate(space, findAxes(space));
-    }
-    return values;
-  }
-
   private DoubleStream streamValues() {
-    return Arrays.stream(decodeValues()).filter(value -> !Double.isNaN(value));
+    return evaluate(space, findAxes(space)).filter(value -> !Double.isNaN(value));
   }
 }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.OptionalDouble;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Classifies the rules and variables of a file as {@link TimeSource}s. */
 record TimeSourceFactory(
@@ -107,6 +108,58 @@ record TimeSourceFactory(
                     variable ->
                         variable.dimensions().containsAll(time.dimensions())
                             && space.bind(variable).hasAllAxes()));
+  }
+
+  /**
+   * Returns whether {@code rule} is a CF time that no other source overrules: the coordinate
+   * variable of the measurements, or a declared time that varies and is more than a date per
+   * reading.
+   */
+  boolean isAuthoritative(TimeRule rule) {
+    if (rule.inputs().isEmpty()) {
+      return false;
+    }
+    SourceVariable time = rule.inputs().getFirst();
+    if (TextTimes.isText(time) || !TimeUnits.isAbsolute(time)) {
+      return false;
+    } else if (rule.hasOffset()) {
+      return true;
+    }
+    boolean isCoordinate =
+        ProjectedGrid.isCoordinateVariable(time)
+            && findMeasurements(space)
+                .anyMatch(variable -> variable.dimensions().containsAll(time.dimensions()));
+    if (TimeNames.isForecastReference(time) || !(isCoordinate || TimeNames.isDeclaredTime(time))) {
+      return false;
+    } else if (time.getElementCount() == 1) {
+      // Only a variable named time gets its offset added; the comparison refuses any other.
+      return isCoordinate
+          && (TimeNames.isNamedTime(time) || catalog.findAll(TimeNames::isKnownOffset).isEmpty());
+    } else if (Arrays.stream(time.getShape()).filter(length -> length > 1).count() > 1) {
+      return true;
+    }
+    TimeSource source = createFromRule(rule);
+    return source.isDecodable()
+        && !source.isConstant()
+        && (isCoordinate || source.getSpace().timeRank() > 0 || !source.isAtMidnight());
+  }
+
+  /** Returns whether {@code other} adds a dimension that a measurement along {@code rule} lacks. */
+  boolean repeatsMeasurement(TimeRule rule, TimeRule other) {
+    ReadingSpace original = rule.extendSpace(space);
+    ReadingSpace extended = other.extendSpace(original);
+    return findMeasurements(original).anyMatch(variable -> !extended.bind(variable).hasAllAxes());
+  }
+
+  private Stream<SourceVariable> findMeasurements(ReadingSpace target) {
+    return catalog.getAll().stream()
+        .filter(
+            variable ->
+                target.bind(variable).hasAllAxes()
+                    && !variable.equals(space.geolocation().lat())
+                    && !variable.equals(space.geolocation().lon())
+                    && !hasTimeMetadata(variable)
+                    && !catalog.isBounds(variable));
   }
 
   private static boolean hasTimeName(SourceVariable time) {

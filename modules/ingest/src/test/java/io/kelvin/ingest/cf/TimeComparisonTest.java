@@ -10,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Files with several sources of time. */
 class TimeComparisonTest {
@@ -165,5 +166,74 @@ class TimeComparisonTest {
             .add("/obs_time", "y=2 x=2")
             .set("units", "hours since " + DATE);
     assertLastTime("12:00:00", file);
+  }
+
+  /**
+   * Returns a file of {@code NAME:DIMENSIONS[=VALUE,...]} entries. A name with "time" has hours
+   * since the date, and a leading plus declares it. Dimensions have the length 2, except that
+   * {@code T} and {@code U} are the dimension time with the lengths 2 and 1.
+   */
+  private static MemoryFile createNumericFile(String variables) {
+    MemoryFile file = new MemoryFile();
+    for (String entry : variables.split(" ", -1)) {
+      String[] parts = entry.replace("+", "").split("[:=]", -1);
+      file.add(
+          "/" + parts[0],
+          parts[1].replaceAll("[a-z]", "$0=2 ").replace("T", "time=2 ").replace("U", "time=1 "),
+          Arrays.stream(parts)
+              .skip(2)
+              .flatMap(values -> Arrays.stream(values.split(",", -1)))
+              .mapToDouble(Double::parseDouble)
+              .toArray());
+      if (parts[0].contains("time")) {
+        file.set("units", "hours since " + DATE);
+      }
+      if (entry.startsWith("+")) {
+        file.set("standard_name", "time");
+      }
+    }
+    return file;
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "lat:y lon:x time:T=0,24 v:Tyx +time1:s w:syx",
+        "lat:y lon:x time:U=12 v:Uyx +time1:s w:syx",
+        "lat:y lon:x time:=12 v:yx +time1:s w:syx",
+        "lat:n lon:n time:n v:n +level_time:nz w:nz",
+        "lat:n lon:n time:n=0,24 v:n +level_time:nz w:nz",
+        "lat:n lon:n time:n=5,5 v:n +level_time:nz w:nz",
+        "lat:n lon:n time:T=0,24 v:Tn +time_of_max:Tn=1,NaN,25,26",
+        "lat:n lon:n time:t=0,24 v:tn obs_time:tn=-1,2,25,26",
+        "lat:n lon:n time:U=0 v:Un obs_time:Un=1,NaN",
+        "lat: lon:x time:=0 v:x obs_time:x=-1,2",
+        "lat: lon:x time:=0 v:x +time_of_max:x=1,NaN",
+        "lat: lon: time:=0 v: obs_time:=2",
+        "lat:yx lon:yx time:T=0,24 v:Tyx obs_time:Tyx",
+        "lat:yx lon:yx time:=0 v:yx obs_time:yx=1,2,NaN,4",
+        "lat:yx lon:yx time:=0 v:yx tb_time:yx",
+        "lat:yx lon:yx time:y v:yx pixel_time:yx"
+      })
+  void keepsReadingsOfNumericTime(String variables) {
+    MemoryFile file = createNumericFile(variables);
+    assertEquals(file.describe("--time", "/time"), file.describe());
+    assertEquals(formatTimes(file.read("--time", "/time")), formatTimes(file.read()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"base_time=0 time:n=N/A,$T15:00", "first_time:n=1,2 time:t=$T12:00,$T15:00"})
+  void refusesReplacementThatChangesReadingCount(String variables) {
+    MemoryFile file = createFile(variables);
+    assertRefused(file::read, "--time /time");
+    assertLastTime("15:00:00", file, "--time", "/time");
+  }
+
+  @Test
+  void plansTimePerPixelWithoutDecoding() {
+    // Decoding throws, since each time has 1 value for 4 elements.
+    MemoryFile file = createNumericFile("lat:yx lon:yx v:yx time:yx=1 obs_time:yx=1");
+    assertEquals(file.describe("--time", "/time"), file.describe());
   }
 }
