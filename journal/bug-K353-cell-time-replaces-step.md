@@ -5,6 +5,6 @@
 - **Cause.** Only a whole latitude-longitude grid kept its steps, and a declared replacement was not checked for missing values.
 - **Fix.** The steps are not compared, as in [K352](bug-K352-second-time-axis-multiplies.md). No replacement of the comparison may lack a time that the preferred source has. A row, a column or a cell also keeps a declared scalar step.
 - **Failed attempts.** None.
-- **Cost.** A finer time with missing values beside an undeclared single time needs `--time`. On points or a swath, a declared number still replaces a single `time` even if it has missing values, as on c391550f.
+- **Cost.** A finer time with missing values beside an undeclared single time needs `--time`. For a single step, see [K365](bug-K365-event-time-replaces-single-step.md).
 - **Tests.** `TimeComparisonTest.keepsReadingsOfNumericTime`, `refusesReplacementThatChangesReadingCount`.
 - **Rerun.** The tester's case passes.

@@ -133,11 +133,20 @@ final class TimeFinder {
                       time.getElementCount() > 1
                           && TimeNames.isDeclaredTime(time)
                           && !isForecastReference(time)
-                          && !(TimeComparison.isGridSubset(space) && TimeNames.hasEventName(time)))
+                          && !isEventMeasurement(time))
               .toList();
       rule = finer.isEmpty() ? rule : createAbsolute(choose(finer));
     }
     return rule;
+  }
+
+  /**
+   * A declared time such as time_of_max is a measurement on a grid, or if some readings lack it.
+   */
+  private boolean isEventMeasurement(SourceVariable time) {
+    return TimeNames.hasEventName(time)
+        && (TimeComparison.isGridSubset(space)
+            || Arrays.stream(decoder.apply(time)).anyMatch(Double::isNaN));
   }
 
   /** Returns every source of time that fits the readings, other than {@code preferred}. */

@@ -213,6 +213,8 @@ class TimeComparisonTest {
         "lat:yx lon:yx time:T=0,24 v:Tyx obs_time:Tyx",
         "lat:yx lon:yx time:=0 v:yx obs_time:yx=1,2,NaN,4",
         "lat:yx lon:yx time:=0 v:yx tb_time:yx",
+        "lat:yx lon:yx time:U=0 v:Uyx +time_of_max:Uyx=1,2,NaN,4",
+        "lat:yx lon:yx time:=0 v:yx +time_of_max:yx=1,2,NaN,4",
         "lat:yx lon:yx time:y v:yx pixel_time:yx"
       })
   void keepsReadingsOfNumericTime(String variables) {
@@ -228,6 +230,12 @@ class TimeComparisonTest {
     MemoryFile file = createFile(variables);
     assertRefused(file::read, "--time /time");
     assertLastTime("15:00:00", file, "--time", "/time");
+  }
+
+  @Test
+  void refusesEventTimeWithMissingValuesAtPoints() {
+    MemoryFile file = createNumericFile("lat:n lon:n time:=0 v:n +time_of_max:n=1,NaN");
+    assertRefused(file::read, "--time /time_of_max or --time /time");
   }
 
   @Test
