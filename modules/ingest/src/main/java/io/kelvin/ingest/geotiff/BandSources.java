@@ -83,7 +83,7 @@ final class BandSources {
   Optional<String> findSource(int band, String name) {
     Optional<String> source = findLabelledSource(band, name);
     return SpectralRegions.findRegion(metadata, band)
-        .map(region -> source.orElse(name) + Sources.formatDetail(region))
+        .map(region -> source.orElse(name) + Sources.formatDetail(Map.of("wavelength", region)))
         .or(() -> source);
   }
 
