@@ -8,3 +8,5 @@
 - **Cost.** On a swath of that layout, the time per pixel needs `--time`, as on c391550f.
 - **Tests.** `TimeComparisonTest.keepsReadingsOfNumericTime`.
 - **Rerun.** The tester's case passes.
+- **Also.** A grid with a scalar `time` and a listed `acquired(level)` was refused, which failed `test_level_keeps_its_name_however_files_state_it`.
+  The step now applies if those times are within a day of it.

@@ -233,7 +233,13 @@ final class TimeComparison {
                   || (chosen.isDateOnly() && !other.isDateOnly())));
     }
     boolean isUnrelated = !isStated && chosen.getSpace().dimensions().isEmpty();
-    if (isUnrelated || (other.isDateOnly() && hasAgreement())) {
+    // The bands of one step can each have their time of acquisition.
+    boolean isGridStep =
+        space.isGrid()
+            && chosen.hasMinRank(Rank.DECLARED)
+            && !other.hasMinRank(Rank.DECLARED)
+            && isWithin(MILLIS_PER_DAY);
+    if (isUnrelated || isGridStep || (other.isDateOnly() && hasAgreement())) {
       return Outcome.KEEP;
     }
     return replaceOrRefuse(
