@@ -45,6 +45,11 @@ final class DuplicateRules {
   /** The variables that the replaced tile has at these positions; their duplicates were kept. */
   private final Set<String> keptNames = new TreeSet<>();
 
+  /**
+   * The tiles that {@link #keptNames} does not cover: the commit moves to their exact positions.
+   */
+  private final List<Tile> newlyCoincidentTiles = new ArrayList<>();
+
   /** The replaced tile, if its level must be read before its duplicates count as kept. */
   private @Nullable Tile unhashedReplacedTile;
 
@@ -75,9 +80,20 @@ final class DuplicateRules {
     }
   }
 
-  /** The tiles beside another level were no duplicates of it, so nobody chose to keep them. */
+  /**
+   * The tiles beside another level were no duplicates of it, so nobody chose to keep them. Any
+   * variable or attribute that the commit omits can have distinguished them too.
+   */
   private void keepDuplicatesOf(Tile replacedTile) {
     if (commit.getComparesReplacedLevel()) {
+      if (coordinates.changesMetadataOf(replacedTile)
+          || !variableNames.containsAll(getVariableNames(replacedTile))) {
+        return;
+      }
+      long positionHash = commit.getPositionHash();
+      if (replacedTile.getDetails().positionHash().orElse(positionHash) != positionHash) {
+        newlyCoincidentTiles.addAll(candidates);
+      }
       if (coordinates.needsComputedHashes(replacedTile)
           && findComputedHash(replacedTile).isEmpty()) {
         unhashedReplacedTile = replacedTile;
@@ -227,8 +243,9 @@ final class DuplicateRules {
         hasOtherQuantities
             && variableNames.stream()
                 .anyMatch(name -> !names.contains(name) && !auxiliaryNames.contains(name));
+    Set<String> exemptNames = newlyCoincidentTiles.contains(tile) ? Set.of() : keptNames;
     return commit.getVariablesList().stream()
-        .filter(info -> names.contains(info.getName()) && !keptNames.contains(info.getName()))
+        .filter(info -> names.contains(info.getName()) && !exemptNames.contains(info.getName()))
         .filter(info -> !(hasOtherMeasurement && auxiliaryNames.contains(info.getName())))
         .filter(info -> !(hasOtherQuantities && tile.getSummary().isConstantWith(info)))
         .map(VariableInfo::getName)

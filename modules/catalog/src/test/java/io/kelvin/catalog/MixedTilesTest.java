@@ -136,6 +136,50 @@ class MixedTilesTest {
   }
 
   @Test
+  void replacementWithoutThePlatformIsAConflict() {
+    catalog.commitTile(addCoordinate(createSampledCommit("a", 10, 0), ":platform", 1));
+    catalog.commitTile(addCoordinate(createSampledCommit("b", 10.001f, 0), ":platform", 2));
+    CommitTile.Builder commit =
+        createSampledCommit("a", 10.002f, 0).setContentHash("01").setReplace(true);
+    assertConflict(commit);
+    catalog.commitTile(commit.clearComparesReplacedLevel());
+  }
+
+  @Test
+  void replacementThatMovesToThePositionsOfAnotherTileIsAConflict() {
+    catalog.commitTile(addCoordinate(createSampledCommit("a", 10, 0), ":platform", 1));
+    catalog.commitTile(addCoordinate(createSampledCommit("b", 10.001f, 0), ":platform", 2));
+    CommitTile.Builder commit =
+        addCoordinate(createSampledCommit("a", 10.001f, 0), ":platform", 1)
+            .setContentHash("01")
+            .setReplace(true);
+    assertConflict(commit);
+    catalog.commitTile(commit.clearComparesReplacedLevel());
+  }
+
+  @Test
+  void replacementWithoutTheLevelOfALegacyTileIsAConflict() {
+    TileRecord first =
+        catalog.commitTile(createLevelCommit("a", 2).clearMetadata().clearPositionHash());
+    TileRecord second =
+        catalog.commitTile(createLevelCommit("b", 10).clearMetadata().clearPositionHash());
+    CommitTile.Builder commit =
+        createCommit("a", 1, "K")
+            .addComputedHashes(createComputedLevel(second, 10).clearCoordinates())
+            .setContentHash("01")
+            .setReplace(true);
+    assertConflict(commit);
+    catalog.commitTile(
+        createLevelCommit("b", 10)
+            .addComputedHashes(createComputedLevel(first, 2))
+            .addComputedHashes(createComputedLevel(second, 10))
+            .setContentHash("02")
+            .setReplace(true));
+    catalog.commitTile(commit.clearComparesReplacedLevel());
+    assertEquals(List.of("b", "a"), listTileIds());
+  }
+
+  @Test
   void levelOfAReplacedTileWithoutCoordinateHashesIsRead() {
     TileRecord old = catalog.commitTile(createLevelCommit("a", 10).clearMetadata());
     catalog.commitTile(createLevelCommit("b", 10).setKeepBoth(true));
