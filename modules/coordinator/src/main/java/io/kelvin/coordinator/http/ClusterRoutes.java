@@ -10,16 +10,17 @@ import io.kelvin.consensus.ReplicatedLog;
 import io.kelvin.coordinator.leader.LeaderServices;
 import io.kelvin.coordinator.membership.Node;
 import io.kelvin.coordinator.replication.ReplicaSets;
+import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
-import io.kelvin.transport.EventLoop;
 import io.kelvin.transport.HostPort;
 import io.kelvin.transport.http.HttpResponse;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** The state of the cluster, and the operator's changes to it. */
 final class ClusterRoutes {
@@ -29,6 +30,7 @@ final class ClusterRoutes {
   private final List<ClusterConfig.Coordinator> coordinators;
   private final ReplicatedLog<?, ?> log;
   private final CoordinatorProbe probe;
+  private final AtomicLong memberChangeCount = new AtomicLong();
 
   ClusterRoutes(
       String selfId,
@@ -172,22 +174,33 @@ final class ClusterRoutes {
         .thenApply(body -> Json.getObject(Json.parseObject(body), "coordinators"))
         .thenCompose(
             addresses ->
-                setMembers(log, call.leader().term().getLoop(), parseMembers(addresses))
+                setMembers(log, call.leader().term(), memberChangeCount, parseMembers(addresses))
                     .thenApply(_ -> HttpResponse.json(200, Map.of("coordinators", addresses))));
   }
 
   /**
    * Delays a change that removes a member until running nodes have discovered the current members.
-   * A removed member exits, and can be the only one that a node knows.
+   * A removed member exits, and can be the only one that a node knows. A later change cancels the
+   * delayed one, as does the end of {@code term}, since another leader can have accepted one.
    */
   static CompletableFuture<Void> setMembers(
-      ReplicatedLog<?, ?> log, EventLoop loop, List<RaftMember> members) {
+      ReplicatedLog<?, ?> log, LeaderTerm term, AtomicLong changeCount, List<RaftMember> members) {
+    long changeNumber = changeCount.incrementAndGet();
     List<String> ids = members.stream().map(RaftMember::id).toList();
     if (log.getMembers().stream().allMatch(member -> ids.contains(member.id()))) {
       return log.setMembers(members);
     }
-    return Delays.createDelay(loop, CoordinatorDiscovery.MAX_DELAY_MILLIS)
-        .thenCompose(_ -> log.setMembers(members));
+    return Delays.createDelay(term.getLoop(), CoordinatorDiscovery.MAX_DELAY_MILLIS)
+        .thenCompose(
+            _ -> {
+              if (changeCount.get() != changeNumber) {
+                throw new KelvinException(
+                    ErrorCode.REFUSED,
+                    "a later set-coordinators request has cancelled the change to " + ids);
+              }
+              term.checkNotEnded();
+              return log.setMembers(members);
+            });
   }
 
   private static List<RaftMember> parseMembers(Map<String, Object> addresses) {
