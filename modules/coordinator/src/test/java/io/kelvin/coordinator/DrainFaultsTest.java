@@ -71,11 +71,21 @@ class DrainFaultsTest {
             .setLength(1_000)
             .addExcludedNodeIds(cluster.storageNodes.getLast().id)
             .build();
+    for (long delayMillis : List.of(14_000L, 1_000L)) {
+      cluster.awaitFailure(
+          ErrorCode.UNAVAILABLE, cluster.callLeader(LeaderMethods.PLACE_TILE, request));
+      cluster.loop.runFor(delayMillis);
+    }
     PlaceTileResponse response =
         cluster.await(cluster.callLeader(LeaderMethods.PLACE_TILE, request));
     assertEquals(
         List.of(drained.getId(), cluster.storageNodes.get(1).id),
         response.getTargetsList().stream().map(NodeInfo::getNodeId).sorted().toList());
+
+    // A successful write resets the delay.
+    cluster.ingestTiles(1);
+    cluster.awaitFailure(
+        ErrorCode.UNAVAILABLE, cluster.callLeader(LeaderMethods.PLACE_TILE, request));
   }
 
   @Test

@@ -44,7 +44,7 @@ public final class Membership implements Admission.ComputeNodes {
   private static final long STARTING_HOLD_MILLIS = 500;
 
   /** For how long clients are told to retry a request that needs a dead node. */
-  private static final long RESTART_ALLOWANCE_MILLIS = 15_000;
+  public static final long RESTART_ALLOWANCE_MILLIS = 15_000;
 
   /** For how much longer repair waits for a starting node whose inventory has not failed. */
   private static final long INVENTORY_GRACE_MILLIS = 600_000;

@@ -3,10 +3,13 @@ package io.kelvin.coordinator.replication;
 import io.kelvin.coordinator.membership.Membership;
 import io.kelvin.coordinator.membership.Node;
 import io.kelvin.coordinator.term.LeaderTerm;
+import io.kelvin.protocol.proto.BlobCopy;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +29,9 @@ public final class Placement {
   private final LeaderTerm term;
   private final Membership membership;
   private final BitSet usedInRound = new BitSet();
+
+  /** By node incarnation, the time of the first failed write since the last successful one. */
+  private final Map<BlobCopy, Long> firstWriteFailureMillis = new HashMap<>();
 
   public Placement(LeaderTerm term, Membership membership) {
     this.term = term;
@@ -80,6 +86,24 @@ public final class Placement {
         .min(
             Comparator.comparing(membership::isLate)
                 .thenComparingLong(node -> -term.getCatalog().getReplicaCount(node.getNumber())));
+  }
+
+  /**
+   * Records failed writes to {@code nodes}, and returns whether one of them may only be restarting.
+   * A write fails before the leader detects the crash.
+   */
+  boolean recordFailedWrites(List<Node> nodes) {
+    long nowMillis = term.getMillis();
+    boolean mayBeRestarting = false;
+    for (Node node : nodes) {
+      long firstMillis = firstWriteFailureMillis.computeIfAbsent(node.toCopy(), _ -> nowMillis);
+      mayBeRestarting |= nowMillis - firstMillis < Membership.RESTART_ALLOWANCE_MILLIS;
+    }
+    return mayBeRestarting;
+  }
+
+  void recordSuccessfulWrites(List<BlobCopy> copies) {
+    copies.forEach(firstWriteFailureMillis::remove);
   }
 
   static boolean hasSpace(Node node, long length) {

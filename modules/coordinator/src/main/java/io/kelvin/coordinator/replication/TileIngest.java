@@ -117,6 +117,7 @@ public final class TileIngest {
     if (!TokenIds.isKnown(term, request.getUpload().getTokenId())) {
       return term.rejectIfLeader(TokenIds.createRevokedError());
     }
+    placement.recordSuccessfulWrites(request.getCopiesList());
     CompletableFuture<TileAcknowledgement> commit =
         runningCommits.computeIfAbsent(request, this::commitOrAcknowledge);
     return commit.whenComplete((_, _) -> runningCommits.remove(request, commit));
@@ -347,10 +348,11 @@ public final class TileIngest {
 
   private List<Node> getCandidates(long length, List<String> excludedNodeIds) {
     Predicate<Node> isAllowed = node -> !excludedNodeIds.contains(node.getId());
-    List<Node> candidates =
-        new ArrayList<>(placement.getCandidates(length).stream().filter(isAllowed).toList());
+    List<Node> candidates = new ArrayList<>(placement.getCandidates(length));
+    List<Node> failedNodes = candidates.stream().filter(isAllowed.negate()).toList();
+    candidates.removeAll(failedNodes);
     // A drained node can be erased at any time, so one replica must be on a node that stays.
-    if (candidates.size() == 1) {
+    if (candidates.size() == 1 && !placement.recordFailedWrites(failedNodes)) {
       placement.findFallbackTarget(length, isAllowed).ifPresent(candidates::add);
     }
     if (candidates.size() < MIN_REPLICA_COUNT) {
