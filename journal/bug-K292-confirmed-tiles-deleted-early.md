@@ -11,3 +11,5 @@
 ## Retest
 
 An independent tester (a model): On dd03b451, with a delay of 60 s and restarts after the command, all files remained at 55 s, and the unknown ones were gone at 70 s.
+
+An independent tester (a model): by reading, the changed assertion of `BlobIdsTest` is as strict as before.
