@@ -79,6 +79,19 @@ class LivenessTest {
   }
 
   @Test
+  void lateHeartbeatBeforeACrashDoesNotExtendTheTimeout() {
+    List<FakeNode> nodes = new ArrayList<>(cluster.storageNodes);
+    nodes.addAll(cluster.computeNodes);
+    nodes.removeLast();
+    nodes.forEach(node -> node.heartbeatDelayMillis = 11_600);
+    cluster.loop.runFor(12_500);
+    assertEquals(List.of(), deadNodeIds);
+    nodes.forEach(FakeNode::kill);
+    cluster.loop.runFor(14_500);
+    assertEquals(nodes.size(), deadNodeIds.size());
+  }
+
+  @Test
   void nodeThatResumesIsLiveAgain() {
     FakeNode node = cluster.storageNodes.getFirst();
     node.heartbeatDelayMillis = 4_000;

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
 /**
@@ -115,11 +116,13 @@ public final class FailureDetector {
     observedMillisAtTick = getObservedMillis();
     lastTickMillis = loop.getMillis();
     long latenessMillis =
-        getMedianLatenessMillis(arrivals -> observedMillisAtTick - arrivals.lastMillis);
+        getMedianLatenessMillis(_ -> true, arrivals -> observedMillisAtTick - arrivals.lastMillis);
     starvationExtensionMillis =
         Math.min(
             MAX_STARVATION_EXTENSION_MILLIS,
-            STARVATION_FACTOR * getMedianLatenessMillis(arrivals -> arrivals.previousGapMillis));
+            STARVATION_FACTOR
+                * getMedianLatenessMillis(
+                    this::hasRecentHeartbeat, arrivals -> arrivals.previousGapMillis));
     extensionMillis =
         Math.max(
             (long) (extensionMillis * (1 - EXTENSION_DECAY)),
@@ -138,12 +141,23 @@ public final class FailureDetector {
     return silentNodeIds;
   }
 
-  /** Counts for each node the longer of its last gap and {@code getOtherGapMillis}. */
-  private long getMedianLatenessMillis(ToLongFunction<Arrivals> getOtherGapMillis) {
+  /** Returns false if the node's silence exceeds its last two gaps and the ordinary extension. */
+  private boolean hasRecentHeartbeat(Arrivals arrivals) {
+    long gapMillis = Math.max(arrivals.lastGapMillis, arrivals.previousGapMillis);
+    return observedMillisAtTick - arrivals.lastMillis
+        <= Math.max(gapMillis, MAX_EXTENSION_MILLIS) + TIMEOUT_MARGIN_MILLIS;
+  }
+
+  /**
+   * Counts for each node that passes {@code filter} the longer of its last gap and {@code
+   * getOtherGapMillis}.
+   */
+  private long getMedianLatenessMillis(
+      Predicate<Arrivals> filter, ToLongFunction<Arrivals> getOtherGapMillis) {
     long[] gaps = new long[arrivalsByNode.size()];
     int count = 0;
     for (Arrivals arrivals : arrivalsByNode.values()) {
-      if (arrivals.lastGapMillis >= 0) {
+      if (arrivals.lastGapMillis >= 0 && filter.test(arrivals)) {
         gaps[count++] = Math.max(arrivals.lastGapMillis, getOtherGapMillis.applyAsLong(arrivals));
       }
     }
