@@ -59,10 +59,18 @@ public record NodeConfig(
     if (cluster.tls() == null || (role == NodeRole.NODE_ROLE_STORAGE && !isBetweenNodes)) {
       return _ -> false;
     }
-    CertificateCheck check = new CertificateCheck(cluster.tls(), isBetweenNodes ? host : null);
+    CertificateCheck check =
+        new CertificateCheck(cluster.tls(), isBetweenNodes ? getAdvertisedHost() : null);
     // The first handshake loads classes, which would stall an event loop.
     check.hasFault(System.currentTimeMillis());
     return check::hasFault;
+  }
+
+  /** Returns the name by which peers call this node. */
+  String getAdvertisedHost() {
+    return role == NodeRole.NODE_ROLE_COORDINATOR
+        ? HostPort.parse(findCoordinator(cluster, nodeId).address()).host()
+        : host;
   }
 
   /**

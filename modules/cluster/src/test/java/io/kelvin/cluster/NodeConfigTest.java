@@ -50,6 +50,13 @@ class NodeConfigTest {
   }
 
   @Test
+  void advertisedHostOfACoordinatorIgnoresNodeHost() throws IOException {
+    String text = FILE_TEXT + "node.host = 127.0.0.2\n";
+    assertEquals("127.0.0.2", load(text).getAdvertisedHost());
+    assertEquals("127.0.0.1", load(text, "node.id=a", "node.role=coordinator").getAdvertisedHost());
+  }
+
+  @Test
   void reportsUnresolvedHostWithRestartableExitStatus() {
     // An address on an absent interface fails to resolve without a DNS query.
     KelvinException failure =
