@@ -73,6 +73,7 @@ final class PackStore {
                       isEveryFailureDiskFull ? "these disks are full" : "these nodes failed",
                       report.getFailedAddressesList())));
     }
+    int length = pack.remaining();
     CompletableFuture<BlobCopy> write =
         address.equals(context.node().getAddress())
             ? writeLocally(pack)
@@ -85,6 +86,7 @@ final class PackStore {
             write,
             session.request.getPeerTimeoutMillis(),
             !targetAddresses.isEmpty(),
+            BlobWriter.getMaxTransferMillis(length, Peers.BACKUP_TIMEOUT_MILLIS),
             _ -> {})
         .exceptionallyCompose(
             failure -> {

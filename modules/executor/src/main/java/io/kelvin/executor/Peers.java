@@ -37,7 +37,7 @@ final class Peers {
   static final long SLOW_LINK_TIMEOUT_MILLIS = 300_000;
 
   /** Lets the transport's timeout, which also replaces a silent connection, come first. */
-  private static final long BACKUP_TIMEOUT_MILLIS = CALL_TIMEOUT_MILLIS + 1_000;
+  static final long BACKUP_TIMEOUT_MILLIS = CALL_TIMEOUT_MILLIS + 1_000;
 
   /**
    * @param deadlineMillis applies if the transport's timeout does not, as when a hung disk blocks
@@ -140,15 +140,25 @@ final class Peers {
         response -> response.payload().close());
   }
 
-  /** Watches a call that has its own timeout. {@code onLateResponse} gets what nobody awaits. */
+  /**
+   * Watches a call that has its own timeout, and fails it after {@code backupTimeoutMillis} if that
+   * does not fire. {@code onLateResponse} gets what nobody awaits.
+   */
   <T> CompletableFuture<T> watchCall(
       String address,
       CompletableFuture<T> call,
       long probeTimeoutMillis,
       boolean hasAlternative,
+      long backupTimeoutMillis,
       Consumer<T> onLateResponse) {
     return watchCall(
-        address, call, probeTimeoutMillis, hasAlternative, Long.MAX_VALUE, null, onLateResponse);
+        address,
+        call,
+        probeTimeoutMillis,
+        hasAlternative,
+        loop.getMillis() + backupTimeoutMillis,
+        null,
+        onLateResponse);
   }
 
   private <T> CompletableFuture<T> watchCall(

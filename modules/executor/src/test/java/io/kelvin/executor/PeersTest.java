@@ -45,6 +45,16 @@ class PeersTest {
     clock.runUntil(startRead(false)::isCompletedExceptionally, 4 * PROBE_TIMEOUT_MILLIS);
   }
 
+  @Test
+  void writeToTheLastTargetTimesOutWhileTheBulkThreadIsBlocked() {
+    CompletableFuture<?> write =
+        peers.watchCall(
+            "storage", new CompletableFuture<>(), PROBE_TIMEOUT_MILLIS, false, 60_000, _ -> {});
+    clock.runFor(59_000);
+    assertFalse(write.isDone());
+    clock.runUntil(write::isCompletedExceptionally, 3_000);
+  }
+
   private CompletableFuture<?> startRead(boolean hasAlternative) {
     return peers.exchange(
         "storage",

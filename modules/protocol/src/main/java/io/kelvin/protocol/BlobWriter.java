@@ -92,6 +92,15 @@ public final class BlobWriter {
     return write(transport, address, blob, new BufferSource(bytes.slice()), timeoutMillis);
   }
 
+  /**
+   * Returns an upper bound on the time for the pieces of {@code length} bytes, if none exceeds its
+   * timeout.
+   */
+  public static long getMaxTransferMillis(long length, long timeoutMillis) {
+    return Math.ceilDiv(length, WINDOW_LENGTH) * timeoutMillis
+        + WINDOW_SIZE * length / MIN_DISK_BYTES_PER_MILLI;
+  }
+
   /** The node has reported {@code pieceCount} for {@code stalledMillis}. */
   private void requestAdmission(long pieceCount, long stalledMillis) {
     if (result.isDone()) {
