@@ -87,6 +87,7 @@ final class FakeNode {
 
   boolean areDriversStalled;
   boolean hasDiskFault;
+  boolean hasCertificateFault;
   boolean isDiskSlow;
   boolean isCopyFailing;
   boolean isWarmingUp;
@@ -200,6 +201,7 @@ final class FakeNode {
             .setFreeDiskBytes(freeDiskBytes)
             .setEvictableDiskBytes(evictableDiskBytes)
             .setHasDiskFault(hasDiskFault)
+            .setHasCertificateFault(hasCertificateFault)
             .setIsDiskSlow(isDiskSlow)
             .setIsWarmingUp(isWarmingUp)
             .setIsStorageUnreachable(isStorageUnreachable)

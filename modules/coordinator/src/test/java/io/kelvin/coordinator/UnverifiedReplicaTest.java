@@ -166,6 +166,19 @@ class UnverifiedReplicaTest {
   }
 
   @Test
+  void certificateFaultsCountAsMissingReplicasAndMoveNoCopy() {
+    List<FakeNode> replicas = ingestTile();
+    for (List<FakeNode> faultyNodes :
+        List.of(replicas.subList(0, 1), cluster.storageNodes, List.<FakeNode>of())) {
+      cluster.storageNodes.forEach(node -> node.hasCertificateFault = faultyNodes.contains(node));
+      cluster.loop.runFor(70_000);
+      assertEquals(faultyNodes.isEmpty() ? 0 : 1, cluster.countUnderReplicatedTiles());
+      assertEquals(replicas, cluster.getReplicas(getTile()));
+      assertEquals(2, countIntactCopies(getTile()));
+    }
+  }
+
+  @Test
   void noReplicaIsTrimmedFromANodeDuringItsInventory() {
     FakeNode node = ingestTile().getFirst();
     Node member = cluster.getMember(node);

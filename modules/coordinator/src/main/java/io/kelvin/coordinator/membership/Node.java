@@ -124,6 +124,14 @@ public final class Node {
     return isLive() && !hasDiskFault();
   }
 
+  /**
+   * Returns whether operators can rely on the node's replicas. Repair ignores a certificate fault,
+   * which all nodes can report at once, and which a wrong clock also causes.
+   */
+  public boolean isLiveWithoutFault() {
+    return isLiveWithoutDiskFault() && !hasCertificateFault();
+  }
+
   /** Returns whether readers should try the node. */
   public boolean isLiveOrPresumed() {
     return state == State.LIVE || state == State.PRESUMED_LIVE;

@@ -33,17 +33,18 @@ public final class ReplicaSets {
 
   /**
    * Counts the retained tiles that have fewer replicas than the replica count on live nodes without
-   * a disk fault, except those of {@link Catalog#countLostEndedTiles}, which have no remedy.
+   * a disk or certificate fault, except those of {@link Catalog#countLostEndedTiles}, which have no
+   * remedy.
    */
   public long countUnderReplicatedTiles() {
-    return countTilesWithFewerReplicas(
-            term.getOptions().replicaCount(), Node::isLiveWithoutDiskFault)
+    return countTilesWithFewerReplicas(term.getOptions().replicaCount(), Node::isLiveWithoutFault)
         - term.getCatalog().countLostEndedTiles();
   }
 
-  /** Counts the under-replicated tiles that have no live replica. */
+  /** Counts the under-replicated tiles that have no live replica without a certificate fault. */
   public long countUnavailableTiles() {
-    return countTilesWithFewerReplicas(1, Node::isLive) - term.getCatalog().countLostEndedTiles();
+    return countTilesWithFewerReplicas(1, node -> node.isLive() && !node.hasCertificateFault())
+        - term.getCatalog().countLostEndedTiles();
   }
 
   /** Returns whether any retained tile, even a deleted or replaced one, has no live replica. */

@@ -209,7 +209,7 @@ public final class Replication {
           "node %s is not dead; drain it and stop its process first".formatted(node.getId()));
     }
     long dependentCount =
-        countTilesWithFewerReplicas(node, MIN_REPLICA_COUNT, Node::isLiveWithoutDiskFault);
+        countTilesWithFewerReplicas(node, MIN_REPLICA_COUNT, Node::isLiveWithoutFault);
     if (dependentCount > 0 && !force) {
       membership.checkStatesKnown(true);
       throw new KelvinException(
