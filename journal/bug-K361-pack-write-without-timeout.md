@@ -1,4 +1,4 @@
-# K361: a hung disk left the write of a slice pack without a timeout (partly open)
+# K361: a hung disk left the write of a slice pack without a timeout
 
 - **Found by** an independent tester (a model).
 - **How it showed.** `pwrite` and `sendfile` hung on one of three compute nodes. A query was still `running` after 150 s.
@@ -6,4 +6,5 @@
 - **Fix.** `Peers` also fails the write on the event loop, after about 32 s per started 4 MiB.
 - **Cost.** The query no longer waits for the disk.
 - **Test.** `PeersTest.writeToTheLastTargetTimesOutWhileTheBulkThreadIsBlocked`.
-- **Open.** In the rerun the query failed with `insufficient_nodes` after 93 s, instead of moving to the two healthy nodes (Q3).
+- **Second fix.** With the timeout alone, the query failed with `insufficient_nodes` after 93 s. Before a slice's failures end the query, the driver now evicts
+  the failed nodes once, as for a task. Two reruns succeeded after 94 and 120 s. Its test is `FaultyNodeTest.queryLeavesTheNodeWhosePackWritesTimeOut`.

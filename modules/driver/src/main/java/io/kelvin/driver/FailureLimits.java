@@ -70,6 +70,19 @@ final class FailureLimits {
         && streaks.remove(subject, streak);
   }
 
+  /** Evicts the report's failed nodes if the attempt would end the query, once per subject. */
+  void evictUnreachableNodes(
+      Roster roster, String subject, Attempt attempt, AttemptReport report, String reasonPrefix) {
+    if (tryRestartPeriod(subject, attempt)) {
+      for (String address : report.getFailedAddressesList()) {
+        Participant holder = roster.findByAddress(address);
+        if (holder != null) {
+          scope.execute(() -> roster.evict(holder, reasonPrefix + subject));
+        }
+      }
+    }
+  }
+
   void forgetFailures(String subject) {
     streaks.remove(subject);
   }

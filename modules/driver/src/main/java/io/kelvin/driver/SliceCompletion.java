@@ -155,6 +155,10 @@ final class SliceCompletion {
       if (error != null && error.getCode() == ErrorCode.DISK_FULL) {
         slicesWithoutSpace.set(slice.index);
       }
+      if (error == null) {
+        limits.evictUnreachableNodes(
+            roster, "slice " + slice.index, attempt, report, "it blocks the completion of ");
+      }
       slice.finishFailureCount =
           limits.recordFailure(
               "slice " + slice.index,

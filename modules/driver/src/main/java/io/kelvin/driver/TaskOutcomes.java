@@ -53,14 +53,7 @@ record TaskOutcomes(
   /** A holder can advance too slowly to answer in time. Its eviction is the last resort. */
   private void retryContributions(Attempt.OfTask attempt, AttemptReport report) {
     String subject = "task " + attempt.task();
-    if (limits.tryRestartPeriod(subject, attempt)) {
-      for (String address : report.getFailedAddressesList()) {
-        Participant holder = roster.findByAddress(address);
-        if (holder != null) {
-          scope.execute(() -> roster.evict(holder, "it takes no contribution of " + subject));
-        }
-      }
-    }
+    limits.evictUnreachableNodes(roster, subject, attempt, report, "it takes no contribution of ");
     limits.recordFailure(subject, attempt, () -> limits.createUnreachableError(report));
     retryLater(attempt.task(), null);
   }

@@ -28,6 +28,17 @@ class FaultyNodeTest {
   }
 
   @Test
+  void queryLeavesTheNodeWhosePackWritesTimeOut() {
+    cluster.busyNodeIds.add("node-0");
+    cluster.finishFailureByNode.put(
+        "node-1", AttemptReport.newBuilder().addFailedAddresses("node-1").build());
+    cluster.startDriver(createSpec(1, "ada", 1, ""));
+    cluster.loop.runFor(45_000);
+    cluster.busyNodeIds.clear();
+    assertEquals("", waitForErrorCode(200_000));
+  }
+
+  @Test
   void queryFailsIfNoNodeCanRead() {
     cluster.failureByNode.put("node-0", READ_FAILURE);
     cluster.failureByNode.put("node-1", READ_FAILURE);

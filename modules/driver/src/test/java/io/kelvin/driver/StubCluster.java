@@ -90,6 +90,9 @@ final class StubCluster implements Leader {
             .getRunTask()
             .getBindingsList()
             .forEach(binding -> report.addAppliedSlices(binding.getSlice()));
+      } else if (command.hasFinishSlice() && finishFailureByNode.containsKey(nodeId)) {
+        report.mergeFrom(finishFailureByNode.get(nodeId));
+        report.setAttemptId(command.getFinishSlice().getAttemptId());
       } else if (command.hasFinishSlice()) {
         firstPackTargets.add(command.getFinishSlice().getTargetAddresses(0));
         report
@@ -125,6 +128,7 @@ final class StubCluster implements Leader {
   boolean holdsJobs;
 
   final Queue<Runnable> heldJobs = new ArrayDeque<>();
+  final Map<String, AttemptReport> finishFailureByNode = new HashMap<>();
   final Map<Long, FinishQueryRequest> endsByQuery = new HashMap<>();
 
   /** By node id, the report of each task that the node runs. */
