@@ -138,7 +138,13 @@ final class TimeComparison {
     boolean hasFurtherAxis = !chosenAxes.containsAll(otherAxes);
     boolean hasFinerShape =
         hasFurtherAxis && (hasAllAxes || TimeNames.isKnownOffset(getVariable(other)));
+    boolean isEventBesideSeries =
+        areNumbers()
+            && chosen.hasMinRank(Rank.NAMED_TIME)
+            && !chosen.isScalar()
+            && TimeNames.hasEventName(getVariable(other));
     if (isTimePerCell()
+        || isEventBesideSeries
         || (!hasAllAxes
             && !hasFinerShape
             && chosen.hasMinRank(Rank.DECLARED)

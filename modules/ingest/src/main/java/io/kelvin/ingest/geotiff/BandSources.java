@@ -80,26 +80,26 @@ final class BandSources {
         || !file.getText(dimension + "#positive").isEmpty();
   }
 
-  Optional<String> findSource(int band, String name) {
-    Optional<String> source = findLabelledSource(band, name);
-    return SpectralRegions.findRegion(metadata, band)
-        .map(region -> source.orElse(name) + Sources.formatDetail(Map.of("wavelength", region)))
-        .or(() -> source);
-  }
-
   /**
    * The file's item {@code units} is in the source instead of the tile, since the tile's bytes must
    * stay those that earlier releases acknowledged.
    */
-  private Optional<String> findLabelledSource(int band, String name) {
-    if (!labels.get(band).isEmpty()) {
-      return Optional.of(Sources.addLabel("band", labels.get(band)));
-    }
+  Optional<String> findSource(int band, String name) {
+    String label = labels.get(band);
+    String source = label.isEmpty() ? name : Sources.addLabel("band", label);
+    Map<String, String> details = new TreeMap<>();
+    SpectralRegions.findRegion(metadata, band)
+        .ifPresent(region -> details.put("wavelength", region));
     String units = metadata.getFileAttributes().getText("units");
-    return units.isEmpty() || !metadata.getUnits(band).isEmpty()
-        ? Optional.empty()
-        : Optional.of(
-            Sources.addLabel(name, "units " + formatQuantity(BigDecimal.ONE, Units.parse(units))));
+    if (!units.isEmpty() && metadata.getUnits(band).isEmpty()) {
+      String quantity = formatQuantity(BigDecimal.ONE, Units.parse(units));
+      if (label.isEmpty()) {
+        source = Sources.addLabel(name, "units " + quantity);
+      } else {
+        details.put("units", quantity);
+      }
+    }
+    return Optional.of(source + Sources.formatDetail(details)).filter(text -> !text.equals(name));
   }
 
   private List<String> listValues(String item) {

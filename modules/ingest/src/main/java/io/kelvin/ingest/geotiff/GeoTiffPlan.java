@@ -169,7 +169,9 @@ public final class GeoTiffPlan implements TilePlan {
                     FileConventions.NONE)
                 .createPackings(metadata.getNodataValues(index, raster.type), overrides, false)
                 .getFirst();
-        if (!metadata.hasOwnScaling(index) && overrides.findScale(name, false) == null) {
+        if (!masks.isAlphaBand(index)
+            && !metadata.hasOwnScaling(index)
+            && overrides.findScale(name, false) == null) {
           checkScalingItems(index, name, packing);
         }
         bands.add(new Band(index, name, metadata.getUnits(index), packing));

@@ -98,6 +98,10 @@ final class PixelMasks {
     };
   }
 
+  boolean isAlphaBand(int band) {
+    return alphaBands.contains(band);
+  }
+
   private static boolean isAlpha(String interpretation, double[] extraSamples, int extraIndex) {
     return interpretation.isEmpty()
         ? extraIndex >= 0

@@ -215,6 +215,7 @@ class TimeComparisonTest {
         "lat:yx lon:yx time:=0 v:yx tb_time:yx",
         "lat:yx lon:yx time:U=0 v:Uyx +time_of_max:Uyx=1,2,NaN,4",
         "lat:yx lon:yx time:=0 v:yx +time_of_max:yx=1,2,NaN,4",
+        "lat:yx lon:yx time:y=0,24 v:yx +time_of_max:yx=1,2,25,26",
         "lat:yx lon:yx time:y v:yx pixel_time:yx"
       })
   void keepsReadingsOfNumericTime(String variables) {

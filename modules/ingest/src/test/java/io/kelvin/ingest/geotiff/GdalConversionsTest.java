@@ -94,6 +94,30 @@ class GdalConversionsTest {
   }
 
   @Test
+  void scalingItemsDoNotApplyToAlphaBand() throws IOException {
+    Path path = createImage("plain", START + "sst#scale_factor=0.02", "", "");
+    Path sidecar = path.resolveSibling("image.tif.aux.xml");
+    Files.writeString(
+        sidecar,
+        Files.readString(sidecar)
+            .replace("band='1'>", "band='1'><Scale>0.5</Scale>")
+            .replace("band='2'>", "band='2'><ColorInterp>Alpha</ColorInterp>"));
+    assertEquals(3.5, decode(readFile(path), "band_1")[1]);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"degC, true", "kelvin, false"})
+  void comparesFileUnitsOfBandWithLevel(String units, boolean expectsConflict) throws IOException {
+    String item = "NETCDF_DIM_height=2";
+    assertEquals(
+        expectsConflict,
+        Sources.haveOtherLabels(
+            readSources(createImage("fractional", "units=K", item)).getOrDefault("band_1", ""),
+            readSources(createImage("fractional", "units=" + units, item))
+                .getOrDefault("band_1", "")));
+  }
+
+  @Test
   void refusesInterpolatedValuesBeyondRangeOfPackedType() throws IOException {
     Path path = createImage("fractional", START, "scale_factor=0.0001;_FillValue=-32768");
     assertRefused(() -> readFile(path), "--scale band_1=1.0E-4:0.0");
