@@ -17,3 +17,5 @@
 ## Retest
 
 An independent tester (a model): On e23543c9, two files with swapped levels had the same `band_1`.
+
+An independent tester (a model): On d1b6e85c, a file of one level agreed with its mosaic, but the fix caused K382. A copy that loses `height#units` is a false conflict. Wavelengths were not tried.

@@ -7,3 +7,7 @@
 - **Failed attempts.** None.
 - **Cost.** As on c391550f, the nominal levels `z(profile=1, obs)` of a single profile, and an `angle(time, beam)` along a track, do not identify components.
 - **Test.** `test_constant_measured_coordinate_may_differ`. The tester's script passes.
+
+## Retest
+
+An independent tester (a model): On d1b6e85c, the script passed, and 109 subsets and concatenations of real files were planned as on c391550f.

@@ -8,3 +8,7 @@
 - **Failed attempts.** None.
 - **Cost.** Longer sources. As on c391550f, a file whose coordinate variable repeats a value conflicts with its concatenation by `coords="all"`.
 - **Tests.** `test_concatenations_of_any_length_agree`, `MixedTilesTest.detailsAreComparedPerCoordinate`. The tester's script passes.
+
+## Retest
+
+An independent tester (a model): On d1b6e85c, the script passed, and 109 subsets and concatenations of real files were planned as on c391550f.

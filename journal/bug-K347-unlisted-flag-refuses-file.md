@@ -8,3 +8,7 @@
 - **Cost.** As on c391550f, such a flag is stored at the listed pair even if it was meant for the other. Of the tester's layouts, two kinds that c391550f read
   with a warning still need `--lat`: events beside flashes that list nothing, and a section of a grid beside `satlat(time, satellite)`.
 - **Tests.** `PlacementCheckTest.acceptsAuxiliaryVariableBesideUnlistedPair`, `refusesTrackBesideMaskProduct`. The tester's script passes.
+
+## Retest
+
+An independent tester (a model): On d1b6e85c, the script passed, and 109 subsets and concatenations of real files were planned as on c391550f.

@@ -9,3 +9,7 @@
 - **Cost.** Tiles that were stored so need `--replace`. A partially labelled variable is compared only once one tile records its detail.
   Dimensions without names inherit nothing, since equal lengths do not show that they are the same.
 - **Tests.** `test_flag_keeps_the_band_of_its_measurement`, `GroupedNamesTest.componentWithoutRecordedLabelIsReorderedWithOthers`. The tester's script passes.
+
+## Retest
+
+An independent tester (a model): On d1b6e85c, the script passed, as did rotations of three bands, a subset and two further dimensions. In a rerun, only misordered tiles conflicted.

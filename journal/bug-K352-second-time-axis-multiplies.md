@@ -8,3 +8,7 @@
 - **Cost.** As on c391550f, a numeric `time(time)` with one step applies beside an undeclared finer time, such as `scanline_timestamps`, and so does `time` per line beside `pixel_time`. `--time` selects the finer one.
 - **Tests.** `TimeComparisonTest.keepsReadingsOfNumericTime`, `refusesReplacementThatChangesReadingCount`.
 - **Rerun.** The tester's case passes.
+
+## Retest
+
+An independent tester (a model): On d1b6e85c, the script passed, and no reading count differed from that of c391550f in 589 files.

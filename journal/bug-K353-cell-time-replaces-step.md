@@ -8,3 +8,7 @@
 - **Cost.** A finer time with missing values beside an undeclared single time needs `--time`. For a single step, see [K365](bug-K365-event-time-replaces-single-step.md).
 - **Tests.** `TimeComparisonTest.keepsReadingsOfNumericTime`, `refusesReplacementThatChangesReadingCount`.
 - **Rerun.** The tester's case passes.
+
+## Retest
+
+An independent tester (a model): On d1b6e85c, the script passed. K383 remained.

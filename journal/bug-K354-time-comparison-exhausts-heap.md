@@ -8,3 +8,7 @@
 - **Cost.** Planning still decodes a declared time with one dimension, and the times that it compares, outside the heap estimate.
 - **Tests.** `TimeComparisonTest.plansTimePerPixelWithoutDecoding`.
 - **Rerun.** The tester's case passes.
+
+## Retest
+
+An independent tester (a model): On d1b6e85c, the script took 4.2 to 4.6 s and 1,130 to 1,134 MiB, against 4.2 to 7.2 s and 1,134 MiB on c391550f, in two runs each.

@@ -6,3 +6,7 @@
 - **Fix.** Without those, the items of a packed variable that is no coordinate apply, so the file needs `--scale`.
 - **Cost.** So does an integer product that was derived from such a file and kept its items.
 - **Test.** `GdalConversionsTest.findsScalingItemsWithoutBandItemsOrNodata`.
+
+## Retest
+
+An independent tester (a model): On d1b6e85c, the script passed, but the fix caused K381.

@@ -10,3 +10,7 @@
 - **Rerun.** The tester's case passes.
 - **Also.** A grid with a scalar `time` and a listed `acquired(level)` was refused, which failed `test_level_keeps_its_name_however_files_state_it`.
   The step now applies if those times are within a day of it.
+
+## Retest
+
+An independent tester (a model): On d1b6e85c, the script passed.

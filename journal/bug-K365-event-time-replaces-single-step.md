@@ -7,3 +7,7 @@
 - **Failed attempts.** None.
 - **Cost.** Such points with a scalar `time` need `--time`. A declared time with any other name still applies, missing values included, as in a swath with a lost scan line.
 - **Tests.** `TimeComparisonTest.keepsReadingsOfNumericTime`, `refusesEventTimeWithMissingValuesAtPoints`.
+
+## Retest
+
+An independent tester (a model): On d1b6e85c, the fix held in `inspect` of 480 layouts. On a projected grid, a declared `time_of_max` without gaps still applies, so the days of one product can differ.
