@@ -6,7 +6,7 @@
 - **Fix.** It skips a time with the name of an event if that has missing values, or lies on a row or a column of a grid.
 - **Failed attempts.** None.
 - **Cost.** Such points with a scalar `time` need `--time`. A declared time with any other name still applies, missing values included, as in a swath with a lost scan line.
-- **Tests.** `TimeComparisonTest.keepsReadingsOfNumericTime`, `refusesEventTimeWithMissingValuesAtPoints`.
+- **Tests.** `TimeComparisonTest.keepsReadingsOfNumericTime`, `refusesEventTimeWithMissingValuesAtPoints`. `tests/known_bugs/scripts/k365_measurement_replaces_single_time.py` shows the remainder, and is expected to fail.
 
 ## Retest
 

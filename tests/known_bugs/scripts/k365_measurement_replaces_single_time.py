@@ -1,0 +1,26 @@
+"""K365: a declared time with missing values replaces the single time of a curvilinear grid."""
+
+import json
+import subprocess
+import sys
+
+import numpy as np
+import xarray as xr
+
+DIMENSIONS = ("y", "x")
+TIME_ATTRIBUTES = {"units": "days since 2020-01-01", "standard_name": "time"}
+
+xr.Dataset(
+    {"ice": (DIMENSIONS, np.ones((2, 2))), "thaw": (DIMENSIONS, [[1, 2], [np.nan, 4]], TIME_ATTRIBUTES)},
+    {
+        "lat": (DIMENSIONS, [[70.0, 70.1], [71, 71.1]]),
+        "lon": (DIMENSIONS, [[10.0, 11], [10.1, 11.1]]),
+        "time": ((), 0.0, TIME_ATTRIBUTES),
+    },
+).to_netcdf("input.nc")
+
+result = subprocess.run([sys.argv[1], "inspect", "--json", "input.nc"], capture_output=True, text=True, check=False)
+print(result.stdout, result.stderr)
+if result.returncode != 0:
+    sys.exit(0 if "--time" in result.stdout + result.stderr else 2)
+sys.exit(not json.loads(result.stdout)["time"].startswith("/time"))
