@@ -7,3 +7,7 @@
 - **Failed attempts.** None.
 - **Cost.** Deleting `secret` or `token` no longer renews it; overwrite the file instead.
 - **Test.** `test_missing_credential_is_not_recreated`.
+
+## Retest
+
+An independent tester (a model): On cd603f6c, each of the four files, missing or empty, gave status 2. A `ca.key` that does not match `ca.crt` is noticed only after `host.key` is overwritten.

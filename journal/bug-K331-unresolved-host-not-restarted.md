@@ -8,3 +8,7 @@
 - **Failed attempts.** None.
 - **Cost.** systemd restarts a node with a misspelled host name every 2 s.
 - **Test.** `NodeConfigTest.reportsUnresolvedHostWithRestartableExitStatus`.
+
+## Retest
+
+An independent tester (a model): On cd603f6c, all three roles exited with status 1.

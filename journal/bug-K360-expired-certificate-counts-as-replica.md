@@ -8,3 +8,7 @@
   Its tiles are copied elsewhere only if it is stopped or drained. Trimming still relies on its copy if the leader can verify that over an open connection.
 - **Test.** `UnverifiedReplicaTest.certificateFaultsCountAsMissingReplicasAndMoveNoCopy`.
 - **Rerun.** 24 of 48 tiles were under-replicated after the expiry. After the second fault 6 were unavailable, and the query failed.
+
+## Retest
+
+An independent tester (a model): On cd603f6c, the script passed, and draining, removing and erasing the node kept every reading.

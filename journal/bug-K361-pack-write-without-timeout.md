@@ -8,3 +8,7 @@
 - **Test.** `PeersTest.writeToTheLastTargetTimesOutWhileTheBulkThreadIsBlocked`.
 - **Second fix.** With the timeout alone, the query failed with `insufficient_nodes` after 93 s. Before a slice's failures end the query, the driver now evicts
   the failed nodes once, as for a task. Two reruns succeeded after 94 and 120 s. Its test is `FaultyNodeTest.queryLeavesTheNodeWhosePackWritesTimeOut`.
+
+## Retest
+
+An independent tester (a model): On cd603f6c, before the second fix, the query failed as `insufficient_nodes` in 3 of 3 runs.

@@ -6,3 +6,7 @@
 - **Fix.** A node leaves that median once its silence exceeds both of these gaps, and 12 s, by 1.5 s.
 - **Cost.** On a starved host, a node in its longest pause no longer adds to the extension. The false deaths of K41 were not counted again.
 - **Test.** `LivenessTest.lateHeartbeatBeforeACrashDoesNotExtendTheTimeout`. The rerun took 14.2 s.
+
+## Retest
+
+An independent tester (a model): On cd603f6c, the script detected the death after 14.0 s.

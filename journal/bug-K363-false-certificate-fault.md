@@ -5,3 +5,7 @@
 - **Cause.** The check used `node.host`, but peers call a coordinator by its address.
 - **Fix.** A coordinator checks the host of that address.
 - **Test.** `NodeConfigTest.advertisedHostOfACoordinatorIgnoresNodeHost`. In the rerun the coordinator was `live`.
+
+## Retest
+
+An independent tester (a model): On cd603f6c, the script showed the coordinator as `live`.

@@ -7,3 +7,7 @@
 - **Fix.** No duplicates count as kept if the file omits an attribute of the replaced tile. If it has other positions, the tiles at exactly those do not.
 - **Cost.** Beside kept duplicates, such replacements need `--keep-both` again.
 - **Tests.** In `MixedTilesTest`: `replacementWithoutThePlatformIsAConflict` and `replacementThatMovesToThePositionsOfAnotherTileIsAConflict`. The tester's script passes.
+
+## Retest
+
+An independent tester (a model): On cd603f6c, the script passed, and 12 kinds of replacement lost no tile and added no duplicate.

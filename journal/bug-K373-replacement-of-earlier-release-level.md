@@ -8,3 +8,7 @@
 - **Limit**, from the code. The values of a variable that neither side marks as a coordinate are not compared.
 - **Test.** `MixedTilesTest.replacementWithoutTheLevelOfALegacyTileIsAConflict`. The tester's script passes, and so does a rerun with `--replace` of d6359ce's
   tiles of two levels and a duplicate.
+
+## Retest
+
+An independent tester (a model): On cd603f6c, the script passed with tiles of d6359ce.

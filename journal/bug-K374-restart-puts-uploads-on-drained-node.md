@@ -7,3 +7,7 @@
 - **Cost.** Uploads wait for those 15 s if a node fails writes while its heartbeats report no fault.
 - **Test.** `DrainFaultsTest.uploadFallsBackOnADrainedNodeAfterAFailedWrite` expected the fallback at once. It now expects `unavailable` for 15 s, and then the
   same targets. The tester's script passes.
+
+## Retest
+
+An independent tester (a model): On cd603f6c, none of 600 acknowledgements named the drained node, and 4,920 tiles survived drains, restarts and erased disks. The changed test is as strict, apart from the immediate fallback.

@@ -6,6 +6,7 @@ import io.kelvin.cli.console.Terminal;
 import io.kelvin.cli.launcher.ClusterStatus;
 import io.kelvin.cli.launcher.LocalCluster;
 import io.kelvin.client.KelvinClient;
+import io.kelvin.cluster.CoordinatorDiscovery;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
@@ -49,14 +50,26 @@ final class AdminCommands {
         throw Arguments.createError("'" + operand + "' is not ID=HOST:PORT with a distinct ID");
       }
     }
-    Map<String, Map<String, Object>> deadNodes =
-        new LinkedHashMap<>(ClusterStatus.indexNodes(client.getClusterStatus()));
+    Map<String, Map<String, Object>> nodes = ClusterStatus.indexNodes(client.getClusterStatus());
+    Map<String, Map<String, Object>> deadNodes = new LinkedHashMap<>(nodes);
     deadNodes.values().removeIf(node -> !Json.getString(node, "state").equals("dead"));
     Map<String, Object> reply = client.getAdmin().setCoordinators(addresses);
     addresses.keySet().stream()
         .filter(id -> !deadNodes.containsKey(id))
         .forEach(id -> waitUntilLive(client, id));
+    if (!nodes.keySet().containsAll(addresses.keySet())) {
+      waitForDiscovery();
+    }
     return reply;
+  }
+
+  /** The next command can remove the only coordinator that running nodes knew before. */
+  private static void waitForDiscovery() {
+    long deadlineNanos =
+        System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(CoordinatorDiscovery.MAX_DELAY_MILLIS);
+    while (System.nanoTime() < deadlineNanos) {
+      LockSupport.parkNanos(deadlineNanos - System.nanoTime());
+    }
   }
 
   /** Until a new coordinator has caught up it does not vote, so no other may be stopped. */

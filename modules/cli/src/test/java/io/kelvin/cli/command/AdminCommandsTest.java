@@ -9,6 +9,7 @@ import com.sun.net.httpserver.HttpServer;
 import io.kelvin.cli.console.Arguments;
 import io.kelvin.client.ConnectionOptions;
 import io.kelvin.client.KelvinClient;
+import io.kelvin.cluster.CoordinatorDiscovery;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
 import java.io.IOException;
@@ -26,9 +27,23 @@ class AdminCommandsTest {
   private static final int REQUESTS_UNTIL_LIVE = 4;
 
   private final AtomicInteger requestCount = new AtomicInteger();
+  private volatile int firstMemberRequestNumber = 1;
 
   @Test
   void repeatedSetCoordinatorsWaitsForAStartingMemberButNotForADeadOne() throws IOException {
+    setCoordinators("old=127.0.0.1:1", "new=127.0.0.1:2");
+    assertEquals(REQUESTS_UNTIL_LIVE, requestCount.get());
+  }
+
+  @Test
+  void additionOfACoordinatorWaitsForDiscovery() throws IOException {
+    firstMemberRequestNumber = 2;
+    long startNanos = System.nanoTime();
+    setCoordinators("new=127.0.0.1:2");
+    assertTrue((System.nanoTime() - startNanos) / 1e6 >= CoordinatorDiscovery.MAX_DELAY_MILLIS);
+  }
+
+  private void setCoordinators(String... operands) throws IOException {
     var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     HttpServer server = HttpServer.create(address, 0, "/", this::sendStatus);
     server.start();
@@ -36,11 +51,10 @@ class AdminCommandsTest {
       String endpoint = "http://127.0.0.1:" + server.getAddress().getPort();
       AdminCommands.setCoordinators(
           new KelvinClient(new ConnectionOptions(List.of(endpoint), "token")),
-          Arguments.parse(List.of(), List.of("old=127.0.0.1:1", "new=127.0.0.1:2")));
+          Arguments.parse(List.of(), List.of(operands)));
     } finally {
       server.stop(0);
     }
-    assertEquals(REQUESTS_UNTIL_LIVE, requestCount.get());
   }
 
   @Test
@@ -64,7 +78,10 @@ class AdminCommandsTest {
     String state = requestCount.incrementAndGet() < REQUESTS_UNTIL_LIVE ? "starting" : "live";
     List<?> nodes =
         List.of(Map.of("id", "old", "state", "dead"), Map.of("id", "new", "state", state));
-    byte[] body = Json.writeBytes(Map.of("nodes", nodes));
+    byte[] body =
+        Json.writeBytes(
+            Map.of(
+                "nodes", nodes.subList(0, requestCount.get() < firstMemberRequestNumber ? 1 : 2)));
     try (exchange) {
       exchange.sendResponseHeaders(200, body.length);
       exchange.getResponseBody().write(body);

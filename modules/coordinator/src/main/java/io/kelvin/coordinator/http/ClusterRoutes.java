@@ -4,13 +4,11 @@ import static io.kelvin.protocol.proto.UserRole.USER_ROLE_QUERY;
 
 import io.kelvin.catalog.Catalog;
 import io.kelvin.cluster.ClusterConfig;
-import io.kelvin.cluster.CoordinatorDiscovery;
 import io.kelvin.consensus.RaftMember;
 import io.kelvin.consensus.ReplicatedLog;
 import io.kelvin.coordinator.leader.LeaderServices;
 import io.kelvin.coordinator.membership.Node;
 import io.kelvin.coordinator.replication.ReplicaSets;
-import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
@@ -20,7 +18,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** The state of the cluster, and the operator's changes to it. */
 final class ClusterRoutes {
@@ -30,7 +27,6 @@ final class ClusterRoutes {
   private final List<ClusterConfig.Coordinator> coordinators;
   private final ReplicatedLog<?, ?> log;
   private final CoordinatorProbe probe;
-  private final AtomicLong memberChangeCount = new AtomicLong();
 
   ClusterRoutes(
       String selfId,
@@ -174,33 +170,8 @@ final class ClusterRoutes {
         .thenApply(body -> Json.getObject(Json.parseObject(body), "coordinators"))
         .thenCompose(
             addresses ->
-                setMembers(log, call.leader().term(), memberChangeCount, parseMembers(addresses))
+                log.setMembers(parseMembers(addresses))
                     .thenApply(_ -> HttpResponse.json(200, Map.of("coordinators", addresses))));
-  }
-
-  /**
-   * Delays a change that removes a member until running nodes have discovered the current members.
-   * A removed member exits, and can be the only one that a node knows. A later change cancels the
-   * delayed one, as does the end of {@code term}, since another leader can have accepted one.
-   */
-  static CompletableFuture<Void> setMembers(
-      ReplicatedLog<?, ?> log, LeaderTerm term, AtomicLong changeCount, List<RaftMember> members) {
-    long changeNumber = changeCount.incrementAndGet();
-    List<String> ids = members.stream().map(RaftMember::id).toList();
-    if (log.getMembers().stream().allMatch(member -> ids.contains(member.id()))) {
-      return log.setMembers(members);
-    }
-    return Delays.createDelay(term.getLoop(), CoordinatorDiscovery.MAX_DELAY_MILLIS)
-        .thenCompose(
-            _ -> {
-              if (changeCount.get() != changeNumber) {
-                throw new KelvinException(
-                    ErrorCode.REFUSED,
-                    "a later set-coordinators request has cancelled the change to " + ids);
-              }
-              term.checkNotEnded();
-              return log.setMembers(members);
-            });
   }
 
   private static List<RaftMember> parseMembers(Map<String, Object> addresses) {

@@ -1,0 +1,8 @@
+# K390: a cancelled removal of a coordinator was retried on the next leader
+
+- **Found by** an independent tester (a model), in the retest of K371.
+- **How it showed.** `set-coordinators A B` was interrupted, and `set-coordinators A B C` exited 0. If the leader changed within 7 s, C was removed.
+- **Cause.** The first fix of [K291](bug-K291-nodes-miss-new-coordinator.md) kept the request pending, and `Forwarder` retries a pending request on a new leader.
+- **Fix.** That delay is undone. The command waits after an addition instead, when no change is pending.
+- **Cost.** See K291.
+- **Test.** None in CI, since the delayed removal no longer exists.
