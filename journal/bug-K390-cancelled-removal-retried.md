@@ -6,3 +6,5 @@
 - **Fix.** That delay is undone. The command waits after an addition instead, when no change is pending.
 - **Cost.** See K291.
 - **Test.** None in CI, since the delayed removal no longer exists.
+- **Rerun.** The tester's script no longer reaches its trigger, since the first command ends before the interrupt. That of K371 passes, and that of K291 in 3 of 3 runs.
+  There was no independent retest.
