@@ -7,6 +7,8 @@
 - **Fix.** No duplicates count as kept if the file omits an attribute of the replaced tile. If it has other positions, the tiles at exactly those do not.
 - **Cost.** Beside kept duplicates, such replacements need `--keep-both` again.
 - **Tests.** In `MixedTilesTest`: `replacementWithoutThePlatformIsAConflict` and `replacementThatMovesToThePositionsOfAnotherTileIsAConflict`. The tester's script passes.
+- **Regression.** The fix also refused a move to the positions of another platform's tile, which failed `test_revised_granule_is_a_conflict_unlike_its_neighbours`.
+  That is accepted again, and the unit test moves to a tile without a platform. This change came after the retest.
 
 ## Retest
 

@@ -46,7 +46,8 @@ final class DuplicateRules {
   private final Set<String> keptNames = new TreeSet<>();
 
   /**
-   * The tiles that {@link #keptNames} does not cover: the commit moves to their exact positions.
+   * The tiles that {@link #keptNames} does not cover: the commit moves to their exact positions,
+   * and states no other level or platform.
    */
   private final List<Tile> newlyCoincidentTiles = new ArrayList<>();
 
@@ -92,7 +93,9 @@ final class DuplicateRules {
       }
       long positionHash = commit.getPositionHash();
       if (replacedTile.getDetails().positionHash().orElse(positionHash) != positionHash) {
-        newlyCoincidentTiles.addAll(candidates);
+        candidates.stream()
+            .filter(tile -> !isOtherLevel(coordinates.compareWith(tile, List.of()).relation()))
+            .forEach(newlyCoincidentTiles::add);
       }
       if (coordinates.needsComputedHashes(replacedTile)
           && findComputedHash(replacedTile).isEmpty()) {

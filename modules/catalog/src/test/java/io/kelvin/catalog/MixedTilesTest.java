@@ -148,7 +148,7 @@ class MixedTilesTest {
   @Test
   void replacementThatMovesToThePositionsOfAnotherTileIsAConflict() {
     catalog.commitTile(addCoordinate(createSampledCommit("a", 10, 0), ":platform", 1));
-    catalog.commitTile(addCoordinate(createSampledCommit("b", 10.001f, 0), ":platform", 2));
+    catalog.commitTile(createSampledCommit("b", 10.001f, 0).setKeepBoth(true));
     CommitTile.Builder commit =
         addCoordinate(createSampledCommit("a", 10.001f, 0), ":platform", 1)
             .setContentHash("01")
