@@ -14,6 +14,7 @@ Violations were attributed to bugs by their message and the fault that they over
 | c59ad42c | 20 | 702 uploads | 512 queries | None |
 | bdb5c62f | 22 | 658 uploads, 60 downloads | 451 queries | None |
 | 70b88443 | 47 | 1,761 uploads, 425 deletions | 683 queries | None |
+| c391550f | 130 | 21,359 | 2,522 | 17 raw HTTP uploads got an expired ticket just after a clock jump of 30 days; the harness fetched no new URL |
 
 No run lost an acknowledged tile. The second did not check that disks and memory are released. Most bugs were found by reading the code and
 trying unusual inputs, not by these runs: see the `bug-*.md` files.
@@ -29,6 +30,9 @@ On d850d5d5, 84 of the 95 scripts for the known bugs of d6359ce passed unchanged
 | `ingest/cases` | 17 of 19 cases pass. Two ingest a GeoTIFF by its `DateTime` tag, which is now refused |
 | `clock-and-log/03`, `durability/02` with SIGKILL | They did not get to their check: the nodes now refuse the empty catalog, and no signal interrupted a write |
 | `clients/09` | It fails: `chunk()` without an argument makes one chunk. The manual says to call `chunk("auto")` |
+
+On 1ce0a8ee, 36 of the 43 scripts in `answers`, `clients`, `ingest`, `operator` and `outputs` passed. Five of the others are in the table; two need a build of
+20aa34f, and were not run.
 
 ## The audit of 2cc840d
 
