@@ -16,3 +16,5 @@
 ## Retest
 
 An independent tester (a model): On dd03b451, a changed attribute added one version and a repetition none, also under faults. Logs of c391550f and d6359ce replayed to the same tiles.
+
+An independent tester (a model): On f7ba2a0f, reordered levels kept their names in the first replacement. Its repetition is K395.

@@ -14,3 +14,5 @@
 ## Retest
 
 An independent tester (a model): On d1b6e85c, the script passed.
+
+An independent tester (a model): On f7ba2a0f, a grid kept its scalar `time` beside `acquired(level)`. So does one beside 24 hourly `valid_time(step)` values, as on c391550f.

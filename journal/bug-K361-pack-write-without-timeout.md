@@ -12,3 +12,5 @@
 ## Retest
 
 An independent tester (a model): On cd603f6c, before the second fix, the query failed as `insufficient_nodes` in 3 of 3 runs.
+
+An independent tester (a model): On f7ba2a0f, the query succeeded after 117 s with three compute nodes. With one, in a single run, it was still `running` after 150 s, and failed when the disk returned. That case is open, and has no test in CI.

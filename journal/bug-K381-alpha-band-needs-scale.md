@@ -6,3 +6,7 @@
 - **Fix.** An alpha band is exempt.
 - **Cost.** None.
 - **Test.** `GdalConversionsTest.scalingItemsDoNotApplyToAlphaBand`.
+
+## Retest
+
+An independent tester (a model): On f7ba2a0f, five GDAL outputs with alpha bands were exact, and two mosaics were refused.

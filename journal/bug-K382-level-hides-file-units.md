@@ -6,3 +6,7 @@
 - **Fix.** Beside a level, the units are a detail of the source.
 - **Cost.** None.
 - **Test.** `GdalConversionsTest.comparesFileUnitsOfBandWithLevel`.
+
+## Retest
+
+An independent tester (a model): On f7ba2a0f, none of seven combinations of units and levels gave a wrong mean.

@@ -6,3 +6,7 @@
 - **Fix.** A number with the name of an event never replaces a numeric `time` of several values.
 - **Cost.** None.
 - **Test.** `TimeComparisonTest.keepsReadingsOfNumericTime`.
+
+## Retest
+
+An independent tester (a model): On f7ba2a0f, `time(line)` was kept on a real cluster. `obs_time_min` counts as an event too, and is ignored as on c391550f.

@@ -15,6 +15,7 @@ Violations were attributed to bugs by their message and the fault that they over
 | bdb5c62f | 22 | 658 uploads, 60 downloads | 451 queries | None |
 | 70b88443 | 47 | 1,761 uploads, 425 deletions | 683 queries | None |
 | c391550f | 130 | 21,359 | 2,522 | 17 raw HTTP uploads got an expired ticket just after a clock jump of 30 days; the harness fetched no new URL |
+| f7ba2a0f | 42 | 505 uploads, 106 deletions | 425 queries, 51 downloads | None |
 
 No run lost an acknowledged tile. The second did not check that disks and memory are released. Most bugs were found by reading the code and
 trying unusual inputs, not by these runs: see the `bug-*.md` files.
