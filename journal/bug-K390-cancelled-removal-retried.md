@@ -5,6 +5,6 @@
 - **Cause.** The first fix of [K291](bug-K291-nodes-miss-new-coordinator.md) kept the request pending, and `Forwarder` retries a pending request on a new leader.
 - **Fix.** That delay is undone. The command waits after an addition instead, when no change is pending.
 - **Cost.** See K291.
-- **Test.** None in CI, since the delayed removal no longer exists.
+- **Test.** That of [K415](bug-K415-interrupted-replacement-retried.md) covers the retry.
 - **Rerun.** The tester's script no longer reaches its trigger, since the first command ends before the interrupt. That of K371 passes, and that of K291 in 3 of 3 runs.
   There was no independent retest.

@@ -37,6 +37,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
@@ -214,6 +215,49 @@ class HttpApiTest {
     cluster.loop.runFor(10_000);
     getJson(200, "DELETE", "/v1/cluster/nodes/" + compute.id, "");
     getJson(404, "DELETE", "/v1/cluster/nodes/" + compute.id, "");
+  }
+
+  @Test
+  void abandonedRequestIsNotSentToTheNextLeader() {
+    String path = "/v1/users/ada";
+    String token = Json.getString(getJson(200, "PUT", path, "{\"role\": \"query\"}"), "token");
+    PayloadSource body = HttpRequest.of("DELETE", path, headers, new byte[0]).getBody();
+    AtomicBoolean isConnected = new AtomicBoolean(true);
+    cluster.raft.deposeLeader();
+    CompletableFuture<HttpResponse> response =
+        handlers
+            .get(1)
+            .handle(
+                new HttpRequest(
+                    "DELETE", path, headers.entrySet(), body, () -> {}, isConnected::get))
+            .exceptionally(HttpResponse::error);
+    cluster.loop.runFor(500);
+    assertFalse(response.isDone());
+    isConnected.set(false);
+    cluster.electLeader(2);
+    assertEquals(503, cluster.await(response).status());
+    assertTrue(cluster.catalog.findUserByToken(token).isPresent());
+  }
+
+  @Test
+  void submissionIsRetryableWhileAComputeNodeRestartsOrWarmsUp() {
+    cluster.computeNodes.forEach(FakeNode::kill);
+    cluster.loop.runFor(14_500);
+    assertSubmissionError("unavailable");
+    cluster.loop.runFor(20_000);
+    assertSubmissionError("insufficient_nodes");
+    compute.isWarmingUp = true;
+    compute.start();
+    cluster.loop.runFor(30_000);
+    assertSubmissionError("unavailable");
+    compute.isWarmingUp = false;
+    cluster.loop.runFor(2_000);
+    getJson(202, "POST", "/v1/queries", TestCluster.QUERY_JSON);
+  }
+
+  private void assertSubmissionError(String expectedCode) {
+    Map<String, Object> reply = getJson(503, "POST", "/v1/queries", TestCluster.QUERY_JSON);
+    assertEquals(expectedCode, Json.getObject(reply, "error").get("code"));
   }
 
   @Test
@@ -720,7 +764,9 @@ class HttpApiTest {
           return reads.getLast();
         };
     return handler
-        .handle(new HttpRequest("POST", "/v1/queries", allHeaders.entrySet(), body, () -> {}))
+        .handle(
+            new HttpRequest(
+                "POST", "/v1/queries", allHeaders.entrySet(), body, () -> {}, () -> true))
         .exceptionally(HttpResponse::error);
   }
 

@@ -106,7 +106,7 @@ final class Forwarder {
             hash ->
                 authenticator.isKnownHash(hash)
                     ? sendAuthenticatedRequest(request, message.putAllHeaders(headers))
-                    : checkToken(message.build())
+                    : checkToken(request, message.build())
                         .thenComposeAsync(
                             check ->
                                 check.status() == 200
@@ -118,7 +118,8 @@ final class Forwarder {
   }
 
   /** Asks the leader about a token that is invalid, or newer than this coordinator's catalog. */
-  private CompletableFuture<HttpResponse> checkToken(ForwardHttpRequest message) {
+  private CompletableFuture<HttpResponse> checkToken(
+      HttpRequest request, ForwardHttpRequest message) {
     if (tokenCheckCount >= MAX_TOKEN_CHECK_COUNT) {
       throw new KelvinException(
           ErrorCode.UNAVAILABLE,
@@ -127,7 +128,10 @@ final class Forwarder {
     }
     tokenCheckCount++;
     return sendWithRetries(
-            message.toBuilder().setIsTokenCheck(true).build(), new byte[0], MAX_RETRY_COUNT)
+            request,
+            message.toBuilder().setIsTokenCheck(true).build(),
+            new byte[0],
+            MAX_RETRY_COUNT)
         .whenCompleteAsync((_, _) -> tokenCheckCount--, loop);
   }
 
@@ -139,7 +143,8 @@ final class Forwarder {
         .setMethod(request.getMethod())
         .setUri(request.getUri())
         .putHeaders(ApiCall.IDEMPOTENCY_KEY_HEADER, key == null ? createKey() : key);
-    return bodies.useBody(request, body -> sendWithRetries(message.build(), body, MAX_RETRY_COUNT));
+    return bodies.useBody(
+        request, body -> sendWithRetries(request, message.build(), body, MAX_RETRY_COUNT));
   }
 
   private String createKey() {
@@ -147,7 +152,12 @@ final class Forwarder {
   }
 
   private CompletableFuture<HttpResponse> sendWithRetries(
-      ForwardHttpRequest message, byte[] body, long remainingRetryCount) {
+      HttpRequest request, ForwardHttpRequest message, byte[] body, long remainingRetryCount) {
+    // After a pause of this node, an abandoned request could undo a later one.
+    if (!request.isClientConnected()) {
+      return CompletableFuture.failedFuture(
+          new KelvinException(ErrorCode.UNAVAILABLE, "the client closed the connection"));
+    }
     return sendOnce(message, body)
         .exceptionallyComposeAsync(
             failure -> {
@@ -164,7 +174,8 @@ final class Forwarder {
                         .formatted(selfId));
               }
               return Delays.createDelay(loop, RETRY_DELAY_MILLIS)
-                  .thenCompose(_ -> sendWithRetries(message, body, remainingRetryCount - 1));
+                  .thenCompose(
+                      _ -> sendWithRetries(request, message, body, remainingRetryCount - 1));
             },
             loop);
   }

@@ -185,6 +185,17 @@ public final class Membership implements Admission.ComputeNodes {
                     && !isExcludedByDrain(node));
   }
 
+  /** Returns whether a compute node warms up, or has been dead for less than a restart takes. */
+  public boolean hasRestartingComputeNode() {
+    return hasWarmingComputeNode()
+        || nodesById.values().stream()
+            .anyMatch(
+                node ->
+                    !node.isStorage()
+                        && node.state == Node.State.DEAD
+                        && !isLastinglyUnavailable(node));
+  }
+
   /** Returns whether the node is draining, or has been dead for longer than a restart takes. */
   public boolean isLastinglyUnavailable(Node node) {
     return node.isDraining()

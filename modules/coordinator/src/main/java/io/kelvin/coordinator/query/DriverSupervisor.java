@@ -133,10 +133,9 @@ final class DriverSupervisor {
     return chosen;
   }
 
-  KelvinException createNoNodeError() {
+  KelvinException createNoNodeError(ErrorCode code) {
     return new KelvinException(
-        ErrorCode.INSUFFICIENT_NODES,
-        "no compute node is available; " + membership.describeUnavailableNodes(false));
+        code, "no compute node is available; " + membership.describeUnavailableNodes(false));
   }
 
   /** Sends the committed epoch to its process. If that is lost, the driver's silence shows it. */
@@ -381,7 +380,10 @@ final class DriverSupervisor {
       boolean needsLargerNode =
           query.insufficientBudgetBytes >= 0 || query.withoutExecutorSinceMillis >= 0;
       failureHandler.accept(
-          query, needsLargerNode ? createNoLargeNodeError(query) : createNoNodeError());
+          query,
+          needsLargerNode
+              ? createNoLargeNodeError(query)
+              : createNoNodeError(ErrorCode.INSUFFICIENT_NODES));
     }
     return sinceMillis;
   }

@@ -140,11 +140,21 @@ public final class QueryService {
     return requestExplanation(spec, new ArrayList<>());
   }
 
-  /** Returns a lightly loaded compute node, or fails with INSUFFICIENT_NODES. */
+  /**
+   * Returns a lightly loaded compute node. Without one, fails with UNAVAILABLE while one may be
+   * restarting, and then with INSUFFICIENT_NODES.
+   */
   public Node chooseComputeNode() {
-    Node node = drivers.chooseNode(List.of());
+    return chooseComputeNode(List.of());
+  }
+
+  private Node chooseComputeNode(List<String> avoidedNodeIds) {
+    Node node = drivers.chooseNode(avoidedNodeIds);
     if (node == null) {
-      throw drivers.createNoNodeError();
+      throw drivers.createNoNodeError(
+          membership.hasRestartingComputeNode()
+              ? ErrorCode.UNAVAILABLE
+              : ErrorCode.INSUFFICIENT_NODES);
     }
     return node;
   }
@@ -344,10 +354,7 @@ public final class QueryService {
   }
 
   private CompletableFuture<String> requestExplanation(QuerySpec spec, List<String> triedNodeIds) {
-    Node node = drivers.chooseNode(triedNodeIds);
-    if (node == null) {
-      throw drivers.createNoNodeError();
-    }
+    Node node = chooseComputeNode(triedNodeIds);
     triedNodeIds.add(node.getId());
     return term.call(node.getAddress(), DriverMethods.EXPLAIN, spec, EXPLAIN_TIMEOUT_MILLIS)
         .thenApply(ExplainResponse::getExplanationJson)

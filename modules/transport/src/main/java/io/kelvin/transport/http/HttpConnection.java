@@ -241,7 +241,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
               head.uri(),
               head.headers(),
               this::readBody,
-              meter::markAuthenticated));
+              meter::markAuthenticated,
+              channel::isActive));
     }
 
     private void markMalformed() {

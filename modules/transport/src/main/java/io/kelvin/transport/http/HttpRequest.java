@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A request whose headers have arrived. The body is received only as the handler reads it. */
@@ -24,6 +25,7 @@ public final class HttpRequest {
   private final Map<String, String> headers = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
   private final PayloadSource body;
   private final Runnable onAuthenticated;
+  private final BooleanSupplier isClientConnected;
   private Map<String, String> pathParameters = Map.of();
 
   /** Creates a request for {@code uri}, which is the percent-encoded path and query. */
@@ -32,11 +34,13 @@ public final class HttpRequest {
       String uri,
       Iterable<Map.Entry<String, String>> headers,
       PayloadSource body,
-      Runnable onAuthenticated) {
+      Runnable onAuthenticated,
+      BooleanSupplier isClientConnected) {
     this.method = method;
     this.uri = uri;
     this.body = body;
     this.onAuthenticated = onAuthenticated;
+    this.isClientConnected = isClientConnected;
     headers.forEach(header -> this.headers.putIfAbsent(header.getKey(), header.getValue()));
     try {
       QueryStringDecoder decoder =
@@ -65,7 +69,8 @@ public final class HttpRequest {
           unread.position(unread.limit());
           return CompletableFuture.completedFuture(payload);
         },
-        () -> {});
+        () -> {},
+        () -> true);
   }
 
   /**
@@ -74,6 +79,10 @@ public final class HttpRequest {
    */
   public void markAuthenticated() {
     onAuthenticated.run();
+  }
+
+  public boolean isClientConnected() {
+    return isClientConnected.getAsBoolean();
   }
 
   public String getMethod() {

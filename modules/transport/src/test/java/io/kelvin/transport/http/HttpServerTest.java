@@ -111,6 +111,7 @@ class HttpServerTest {
       assertEquals(-1, socket.getInputStream().read());
     }
     assertThrows(CompletionException.class, received.join().readBody(0)::join);
+    assertFalse(received.join().isClientConnected());
   }
 
   @Test
