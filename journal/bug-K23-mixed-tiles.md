@@ -25,8 +25,12 @@
 - **No rule can do the rest.** Take one image at 00:00:00, and a file with the same grid and attributes at 00:00:01. As the next frame it must be counted,
   and as a corrected time it must not; the bytes are the same. So is a track 90 m away either the next beam or a corrected geolocation.
   `test_revised_time_of_a_single_image_is_a_conflict` is expected to fail.
-- **Not fixed.** Tiles of earlier releases have no sample, so only their exact copies are recognized; reading them for one was not tried.
-  Duplicates and mixed units that an earlier release accepted stay.
+- **Tiles without a sample.** A stored tile has neither its shape nor the indices of its readings, since points are sorted, so it cannot be sampled.
+  `SampleIndex` finds it by reading count, box and times. While the compute node hashes it, `SampleMatcher` compares its exact box, and searches for
+  the upload's two positions in the chunks that cover them in the upload. The leader applies the rule before it submits the commit, so logs replay as before.
+  That costs an index entry per such tile and a read of each candidate's coordinates. Another beam or platform within the tolerance needs `--keep-both`.
+- **Not fixed.** Beside a tile without a sample, a revision is missed if an edge of its box moves beyond the tolerance, as when its outermost readings become invalid,
+  or if a sampled reading moves to another chunk. Duplicates and mixed units that an earlier release accepted stay.
 - **Tests.** `MixedTilesTest`, `UnitsTest`, `python/tests/test_mixed_tiles.py`, `test_tile_metadata.py`, and `tests/upgrade/test_legacy_tiles.py`.
 - **Rerun.** It has no script. The Python tests fail on d6359ce. Two copies of a Landsat band as `_B4.TIF` and `_B5.TIF` now conflict, and
   so do 13 of the real sample files under a new id against the tiles that d6359ce made of them; the other two have no reading or no time.

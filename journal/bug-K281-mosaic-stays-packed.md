@@ -14,6 +14,10 @@
 - **Failed attempt.** Refusing whole numbers that are no multiples of a whole factor refused bands that two tests of `MaskAndSidecarTest` expect to be read.
 - **Remains.** Without GDAL's units: interpolated values within that range or without such a fill value, a whole factor and offset, and fewer than 8 distinct values.
   `valid_range` can indicate packed values, but products also state it in unpacked ones. `AmbiguousFilesTest.refusesFileWithoutFlag` is expected to fail.
+- **No rule can decide interpolated values within that range.** Take two int16 NetCDF files with `scale_factor = 0.02` and the values 7 to 22, and two with 50 times those.
+  With GDAL 3.12.2, `gdalwarp -ot Float32 -r average -tr 2 2` of the first pair, and of the outputs of `gdal_translate -unscale -ot Float32` of the second,
+  write the same bytes. The first mosaic is packed and the second is not, so refusing one refuses the conversion that the error message recommends.
+  A `valid_range` that contains the values fits both: it is packed in the first, and unpacked in the second.
 - **No fix is possible** for a mosaic that GDAL writes as NetCDF. With GDAL 3.12.2, the mosaics of two files with `scale_factor` and of the same files without it
   have the same bytes, except for the clock in `history`.
 - **Tests.** `GdalConversionsTest.refusesBandThatMayStillBePacked`, `refusesInterpolatedValuesBeyondRangeOfPackedType`, `readsUnpackedBandWithScalingItems`.

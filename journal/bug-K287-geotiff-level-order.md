@@ -8,10 +8,15 @@
 - **Second fix.** A vertical level and the GRIB items label a band even if all bands share them, as in a file of one band. `SpectralRegions` gives a wavelength's
   region as the detail of the source, so red and near infrared in another order are a conflict.
 - **Rejected.** Labels from exact wavelengths: a series from two calibrations or instruments would be a conflict.
-- **Remains.** Bands of one region, such as 705 and 740 nm, are matched by index, as is an only band of another variable or ensemble member.
-  Telling the wavelengths apart needs a comparison with a tolerance, and the catalog compares texts. `AmbiguousFilesTest.distinguishesSources` is expected to fail.
+- **Third fix.** A band without a label states whether it is shorter or longer than up to four bands that regions do not separate from it, as in
+  `wavelength vs band_2=shorter`. Unlike a rank, that does not change with further bands. Each is a detail of its own, so recorded sources stay valid.
+- **Remains.** Files with different bands of one region in the same order, such as an only band of 705 or 740 nm, are matched by index, as is an only band of another
+  variable or ensemble member. No tolerance decides that: 833 and 865 nm are two bands of Sentinel-2, while 835 and 865 nm are the near infrared of Landsat 7 and 8.
+  `AmbiguousFilesTest.distinguishesSources` is expected to fail. A rerun adds no order to a tile that has a recorded region, so the first further file decides it.
+- **Lost units.** A copy with only the band items lacks `height#units`, and conflicts with `band[10 m]` until `--assume-same-groups` is given. It is ambiguous:
+  rasterio's copies of files at 10 m and at 10 km have the same bytes. `gdal_translate` and `gdalwarp` 3.12.2 keep the item.
 - **Cost.** A product that changed its levels needs `--assume-same-groups`, as do single-band files of several levels in one dataset.
-- **Tests.** `GdalConversionsTest.givesLevelOneSourceInAnyOrderAndUnits`, `comparesLevelAndWavelengthOfOnlyBand`.
+- **Tests.** `GdalConversionsTest.givesLevelOneSourceInAnyOrderAndUnits`, `comparesLevelAndWavelengthOfOnlyBand`, `test_bands_of_one_spectral_region_must_keep_their_order`.
 - **Rerun.** Over tiles from c391550f's command, the first file kept its acknowledgement, the second was a conflict, and `--replace` made the mean 500.
 
 ## Retest

@@ -8,7 +8,10 @@
 - **Failed attempts.** None.
 - **Cost.** Tiles that were stored so need `--replace`. A partially labelled variable is compared only once one tile records its detail.
   Dimensions without names inherit nothing, since equal lengths do not show that they are the same.
-- **Tests.** `test_flag_keeps_the_band_of_its_measurement`, `GroupedNamesTest.componentWithoutRecordedLabelIsReorderedWithOthers`. The tester's script passes.
+- **Second fix.** In HDF5 without dimension names the flag still kept its order. If components must be reordered, and another selected variable has no labels
+  along a dimension of equal length of which either lacks a name, the file is now a `conflict` that names `--variables`. So is the rerun of such a file
+  that an earlier release reordered, even if the lengths are equal by chance.
+- **Tests.** `test_reordering_beside_unnamed_dimension_of_equal_length_is_a_conflict`, `test_flag_keeps_the_band_of_its_measurement`, `GroupedNamesTest.componentWithoutRecordedLabelIsReorderedWithOthers`. The tester's script passes.
 
 ## Retest
 

@@ -3,9 +3,11 @@
 from pathlib import Path
 from typing import Any
 
+import h5py
 import netCDF4
 import numpy as np
 import pytest
+import rasterio
 import xarray as xr
 
 import kelvin
@@ -312,7 +314,94 @@ def test_corrected_level_coordinate_is_other_content(client: kelvin.Client, tmp_
         client.ingest(dataset, corrected)
     replaced = client.ingest(dataset, corrected, replace=True)
     assert client.ingest(dataset, corrected) == replaced
+    assert client.ingest(dataset, corrected, replace=True) == replaced
     assert query_sum(client, dataset, "t_0").item() == 6 * (100 + day_count - 1)
+
+
+@pytest.mark.filterwarnings("ignore:.*is named")
+@pytest.mark.parametrize(("file_name", "values"), [("a.nc", [1, 2]), ("a.nc", [3, 4]), ("b.nc", [5, 6])])
+def test_replacement_of_only_tile_keeps_level_names(
+    client: kelvin.Client, tmp_path: Path, file_name: str, values: list[int]
+) -> None:
+    def write_levels(name: str, levels: list[int], factors: list[int]) -> Path:
+        return write_file(create_grid(t=1) * xr.DataArray(factors, coords={"level": levels}), tmp_path / name)
+
+    dataset = f"only_tile_{values[0]}"
+    client.ingest(dataset, write_levels("a.nc", [500, 850], [1, 2]))
+    client.ingest(dataset, write_levels("a.nc", [850, 500], values), replace=True)
+    path = write_levels(file_name, [850, 500], values)
+    expected = client.ingest(dataset, path, replace=True)
+    assert client.ingest(dataset, path, replace=True)[0].version == expected[0].version
+    with pytest.raises(kelvin.IngestError, match=r"t\[250\] would be named t_0"):
+        client.ingest(dataset, write_levels(file_name, [250, 850], [7, 8]), replace=True)
+    assert query_sum(client, dataset, "t_0").item() == 6 * values[1]
+
+
+@pytest.mark.filterwarnings("ignore:.*is named")
+@pytest.mark.parametrize("kind", ["plain", "numbered", "pressures"])
+def test_measured_heights_must_keep_their_direction(client: kelvin.Client, tmp_path: Path, kind: str) -> None:
+    def create_levels(day: int) -> xr.Dataset:
+        levels = (create_grid(day, t=1) * xr.DataArray([1, 10, 100], dims="level")).transpose("lat", "level", "lon")
+        heights = 100 * levels.t + np.random.default_rng(day).random(levels.t.shape)
+        coordinates = {"plain": {}, "numbered": {"level": [1, 2, 3]}, "pressures": {"level": [850, 500, 250]}}
+        return levels.assign_coords(height=heights).assign_coords(coordinates[kind])
+
+    dataset = f"direction_{kind}"
+    client.ingest(dataset, [write_file(create_levels(day), tmp_path / f"{day}.nc") for day in (1, 2)])
+    client.ingest(dataset, write_file(create_levels(3).isel(level=[0, 1]), tmp_path / "3.nc"))
+    descending = create_levels(4).isel(level=[2, 1, 0])
+    if kind != "pressures":
+        renumbered = descending.assign_coords(level=[1, 2, 3]) if kind == "numbered" else descending
+        with pytest.raises(kelvin.IngestError, match=r"height order=descending.*--assume-same-groups"):
+            client.ingest(dataset, write_file(renumbered, tmp_path / "4.nc"))
+    if kind != "plain":
+        client.ingest(dataset, write_file(descending, tmp_path / "4.nc"))
+    assert query_sum(client, dataset, "t_0").item() == (18 if kind == "plain" else 24)
+
+
+@pytest.mark.filterwarnings("ignore:.*is named")
+@pytest.mark.parametrize("flag_count", [2, 4])
+def test_reordering_beside_unnamed_dimension_of_equal_length_is_a_conflict(
+    client: kelvin.Client, tmp_path: Path, flag_count: int
+) -> None:
+    def write_bands(day: int, frequencies: list[int]) -> Path:
+        with h5py.File(tmp_path / f"{day}.h5", "w") as file:
+            file.attrs["time_coverage_start"] = f"2026-01-0{day}T00:00:00Z"
+            file["lat"], file["lon"] = 1.0 + np.mgrid[:3, :5]
+            file["frequency"] = frequencies
+            file["bt"] = np.tile(frequencies, (3, 5, 1))
+            file["bt"].attrs["coordinates"] = "lat lon frequency"
+            file["qc"] = np.tile(frequencies, (3, 5, flag_count // 2))
+        return tmp_path / f"{day}.h5"
+
+    dataset = f"unnamed_{flag_count}"
+    client.ingest(dataset, [write_bands(day, [19, 37]) for day in (1, 2)])
+    reordered = write_bands(3, [37, 19])
+    if flag_count == 2:
+        with pytest.raises(kelvin.IngestError, match=r"whether /qc must be reordered.*--variables"):
+            client.ingest(dataset, reordered)
+        client.ingest(dataset, reordered, variables=["bt"])
+    else:
+        client.ingest(dataset, reordered)
+    assert query_sum(client, dataset, "bt_0").item() == 45 * 19
+
+
+def test_bands_of_one_spectral_region_must_keep_their_order(client: kelvin.Client, tmp_path: Path) -> None:
+    def write_image(day: int, wavelengths: list[float]) -> Path:
+        transform = rasterio.Affine(1, 0, 1, 0, -1, 5)
+        options = {"width": 2, "height": 2, "dtype": "uint8", "crs": "EPSG:4326", "transform": transform}
+        with rasterio.open(tmp_path / f"{day}.tif", "w", count=len(wavelengths), **options) as image:
+            image.update_tags(time_coverage_start=f"2026-01-0{day}T00:00:00Z")
+            for band, wavelength in enumerate(wavelengths, 1):
+                image.write(np.ones((2, 2), "uint8"), band)
+                image.update_tags(band, wavelength=wavelength, wavelength_units="nm")
+        return tmp_path / f"{day}.tif"
+
+    calibrations: list[list[float]] = [[704.1, 740.5, 950, 951], [703.8, 739.1, 951, 950], [705, 740], [705]]
+    client.ingest("red_edge", [write_image(day, values) for day, values in enumerate(calibrations, 1)])
+    client.ingest("red_edge", write_image(5, [705, 740, 950, 951, 720]))
+    with pytest.raises(kelvin.IngestError, match=r"wavelength vs band_2=longer.*--assume-same-groups"):
+        client.ingest("red_edge", write_image(6, [740, 705]))
 
 
 def test_files_may_share_a_land_mask(client: kelvin.Client, tmp_path: Path) -> None:

@@ -3,6 +3,7 @@
 import dataclasses
 from pathlib import Path
 
+import numpy as np
 import pytest
 import xarray as xr
 from faults.history import wait_until
@@ -53,6 +54,58 @@ def test_legacy_tile_is_compared_by_reading_it(
         assert [tile["tile_id"] for tile in client.list_tiles("levels")] == ["high.nc", "revised.nc"]
         # The release had dropped these units. They return once the leader has read the tiles' indexes.
         assert wait_until(lambda: client.describe_dataset("spellings")["variables"][-1]["units"] == "K", 60)
+
+
+def write_swath(path: Path, kind: str, lon_shift: float = 0, shift_seconds: float = 0, height: float = 10) -> Path:
+    """Adjacent readings are 0.01 degrees apart, except in the kind "points"."""
+    rows, columns = np.mgrid[:300, :200]
+    dimensions: tuple[str, ...] = ("y", "x") if kind == "raster" else ("reading",)
+    if kind == "track":
+        rows = columns = np.arange(5000)
+    elif kind == "points":
+        rows, columns = np.random.default_rng(1).integers(300, size=(2, 5000))
+    xr.Dataset(
+        {"sst": (dimensions, np.ones(rows.shape))},
+        coords={
+            "lat": (dimensions, 1 + 0.01 * rows),
+            "lon": (dimensions, 179 + 0.01 * columns + lon_shift),
+            "time": (dimensions, rows + shift_seconds, {"units": "seconds since 2026-01-01"}),
+            "height": height,
+        },
+    ).to_netcdf(path)
+    return path
+
+
+def test_revision_of_legacy_tile_is_a_conflict(
+    cluster: LocalCluster, release_data: ReleaseData, tmp_path: Path
+) -> None:
+    kinds = ("raster", "track", "points")
+    release_cluster = dataclasses.replace(cluster, command=release_data.cluster.command)
+    with release_cluster.run_nodes():
+        for kind in kinds:
+            release_cluster.run_command("ingest", f"revised_{kind}", write_swath(tmp_path / "v1.nc", kind))
+        pair = [write_swath(tmp_path / f"{index}.nc", "raster", 0.001 * index) for index in range(2)]
+        release_cluster.run_command("ingest", "pair", *pair)
+    with cluster.run_nodes() as client:
+        for kind in kinds:
+            dataset = f"revised_{kind}"
+            (tile,) = client.list_tiles(dataset)
+            assert client.ingest(dataset, write_swath(tmp_path / "v1.nc", kind))[0].version == tile["version"]
+            for lon_shift, shift_seconds in [(0.002, 0), (-0.002, 0), (0, 1)]:
+                revised = write_swath(tmp_path / "v2.nc", kind, lon_shift, shift_seconds)
+                with pytest.raises(kelvin.IngestError, match=r'"v1\.nc".*nearly the same.*--tile-id'):
+                    client.ingest(dataset, revised, replace=True)
+            client.ingest(dataset, write_swath(tmp_path / "adjacent.nc", kind, 0.06 if kind == "points" else 0.01))
+            client.ingest(dataset, write_swath(tmp_path / "later.nc", kind, 0, 30))
+            client.ingest(dataset, write_swath(tmp_path / "higher.nc", kind, 0.002, height=100))
+            client.ingest(dataset, write_swath(tmp_path / "kept.nc", kind, -0.001), keep_both=True)
+            client.delete_tile(dataset, "kept.nc")
+            client.ingest(dataset, write_swath(tmp_path / "v1.nc", kind, -0.002), replace=True)
+            assert len(list(client.list_tiles(dataset))) == 4
+        # Each of two near tiles that the release accepted can be replaced under its own id.
+        for index in range(2):
+            path = write_swath(tmp_path / f"{index}.nc", "raster", 0.002 + 0.001 * index, 1)
+            client.ingest("pair", path, replace=True)
 
 
 def write_pressure_levels(path: Path, day: int, levels: list[float]) -> Path:

@@ -88,9 +88,17 @@ public interface Catalog {
   boolean hasUnrecordedSources(RecordSources command);
 
   /**
-   * Returns the live tiles that have no hash of their positions, or of a coordinate of {@code
-   * command}, and that may be duplicates of it by their variables, reading count and bounds. Only
-   * reading them can decide that.
+   * Fails with CONFLICT if {@code command}, which would add a version, contradicts the sources of a
+   * tile that it ends, or may have nearly the positions and times of a tile without a sample. The
+   * leader calls this before it submits the command. The state machine does not, since the logs of
+   * earlier releases have commits that violate these rules.
+   */
+  void checkNewCommit(CommitTile command);
+
+  /**
+   * Returns the live tiles that have no hash or sample of their positions, or no hash of a
+   * coordinate of {@code command}, and that may be duplicates of it by their variables, reading
+   * count and bounds. Only reading them can decide that.
    */
   List<TileRecord> findUnhashedTiles(CommitTile command);
 

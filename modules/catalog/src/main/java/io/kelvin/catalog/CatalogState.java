@@ -261,6 +261,11 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
   }
 
   @Override
+  public void checkNewCommit(CommitTile command) {
+    tables.tileCommands.checkNewCommit(command);
+  }
+
+  @Override
   public List<TileRecord> findUnhashedTiles(CommitTile command) {
     return tables.tileCommands.findUnhashedTiles(command).stream()
         .map(tables.tiles::toRecord)

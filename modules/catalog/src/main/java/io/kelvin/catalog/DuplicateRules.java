@@ -16,8 +16,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +32,9 @@ final class DuplicateRules {
   private static final String EXPLICIT_REPLACEMENT =
       "delete it first or pass its id with --tile-id and --replace";
 
+  private final TileTable tiles;
   private final CommitTile commit;
+  private final @Nullable Bounds bounds;
   private final Set<String> variableNames;
   private final boolean replacesLiveTile;
   private final CoordinateComparator coordinates;
@@ -56,6 +60,13 @@ final class DuplicateRules {
 
   /** {@code bounds} is null if the tile has no valid reading. */
   DuplicateRules(TileTable tiles, CommitTile commit, @Nullable Bounds bounds) {
+    this(tiles, commit, bounds, List.of());
+  }
+
+  private DuplicateRules(
+      TileTable tiles, CommitTile commit, @Nullable Bounds bounds, List<Tile> unsampledNearTiles) {
+    this.tiles = tiles;
+    this.bounds = bounds;
     this.commit = commit;
     coordinates = new CoordinateComparator(commit);
     auxiliaryNames = Set.copyOf(commit.getMetadata().getAuxiliaryNamesList());
@@ -69,6 +80,7 @@ final class DuplicateRules {
           index.findUnhashedTiles(commit.getDataset(), commit.getReadingCount(), bounds));
       candidates.addAll(index.findByPositionHash(commit.getDataset(), commit.getPositionHash()));
       nearTiles.addAll(tiles.getSampleIndex().findNearTiles(commit, bounds));
+      nearTiles.addAll(unsampledNearTiles);
       nearTiles.removeIf(tile -> getPositionHash(tile) == commit.getPositionHash());
       for (List<Tile> found : List.of(candidates, nearTiles)) {
         if (latest != null && found.removeIf(tile -> tile.getHandle() == latest.getHandle())) {
@@ -118,14 +130,49 @@ final class DuplicateRules {
 
   /** See {@link Catalog#findUnhashedTiles}. */
   List<Tile> findUnhashedTiles() {
-    if (candidates.isEmpty() && nearTiles.isEmpty()) {
+    List<Tile> unsampledTiles = findUnsampledTiles();
+    if (candidates.isEmpty() && nearTiles.isEmpty() && unsampledTiles.isEmpty()) {
       return List.of();
     }
-    return Stream.concat(candidates.stream(), Stream.ofNullable(unhashedReplacedTile))
-        .filter(
-            tile ->
-                tile.getDetails().positionHash().isEmpty() || coordinates.needsComputedHashes(tile))
+    Stream<Tile> unhashedTiles =
+        Stream.concat(candidates.stream(), Stream.ofNullable(unhashedReplacedTile))
+            .filter(
+                tile ->
+                    tile.getDetails().positionHash().isEmpty()
+                        || coordinates.needsComputedHashes(tile));
+    return Stream.concat(
+            unhashedTiles.filter(tile -> !unsampledTiles.contains(tile)), unsampledTiles.stream())
         .toList();
+  }
+
+  /**
+   * Returns the tiles without a sample that conflict if they are near. If there are any, it
+   * includes such a replaced tile, which decides whether they were kept.
+   */
+  private List<Tile> findUnsampledTiles() {
+    if (bounds == null || !commit.hasPositionHash() || commit.getKeepBoth()) {
+      return List.of();
+    }
+    OptionalLong positionHash = OptionalLong.of(commit.getPositionHash());
+    Predicate<Tile> isReplaced = tile -> tile.getDetails().tileId().equals(commit.getTileId());
+    List<Tile> found =
+        tiles.getSampleIndex().findUnsampledTiles(commit, bounds).stream()
+            .filter(tile -> !tile.getDetails().positionHash().equals(positionHash))
+            .filter(isReplaced.or(tile -> findCommonVariable(tile).isPresent()))
+            .toList();
+    return found.stream().allMatch(isReplaced) ? List.of() : found;
+  }
+
+  /** Applies the rule for nearly equal positions and times to the tiles without a sample. */
+  void checkUnsampledTiles() {
+    List<Tile> unsampledNearTiles =
+        findUnsampledTiles().stream()
+            .filter(tile -> getComputedHash(tile).getIsNear())
+            .filter(tile -> !isOtherLevel(compareCoordinates(tile).relation()))
+            .toList();
+    if (!unsampledNearTiles.isEmpty()) {
+      new DuplicateRules(tiles, commit, bounds, unsampledNearTiles).findSupersededTiles();
+    }
   }
 
   /** Returns the duplicates that the commit ends, or rejects it if it may not end them. */

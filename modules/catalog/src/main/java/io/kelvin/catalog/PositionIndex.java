@@ -1,6 +1,7 @@
 package io.kelvin.catalog;
 
 import io.kelvin.core.Bounds;
+import io.kelvin.core.PositionSample;
 import io.kelvin.protocol.PackedBox;
 import java.util.List;
 import java.util.OptionalLong;
@@ -17,11 +18,10 @@ final class PositionIndex extends LiveTileIndex {
     static Extent of(long readingCount, Bounds bounds) {
       long start = bounds.minTimeMillis();
       long end = bounds.maxTimeMillis();
-      // The arc that covers longitudes more than 180 degrees apart depends on the chunks.
       Bounds box =
-          bounds.east() - bounds.west() < 180
-              ? bounds
-              : new Bounds(-180, bounds.south(), 180, bounds.north(), start, end);
+          PositionSample.spansHemisphere(bounds)
+              ? new Bounds(-180, bounds.south(), 180, bounds.north(), start, end)
+              : bounds;
       return new Extent(readingCount, PackedBox.pack(box), start, end);
     }
 

@@ -2,15 +2,16 @@ package io.kelvin.catalog;
 
 import io.kelvin.core.Bounds;
 import io.kelvin.core.PositionSample;
+import io.kelvin.protocol.PackedBox;
+import io.kelvin.protocol.SampleMessages;
 import io.kelvin.protocol.proto.CommitTile;
-import io.kelvin.protocol.proto.UploadMetadata;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.IntFunction;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
 
 /** Finds the live tiles that have nearly the positions and times of a commit. */
 final class SampleIndex extends LiveTileIndex {
@@ -24,26 +25,74 @@ final class SampleIndex extends LiveTileIndex {
   private static final long CELL_MILLIS = 64_000;
   private static final int CELLS_PER_DEGREE = 8;
 
+  /** The catalog rounds the edges of a box to multiples of this. */
+  private static final double BOX_UNIT_DEGREES = 1 / PackedBox.UNITS_PER_DEGREE;
+
+  /** What a tile is indexed by, beside its time. */
+  private record KeyFields(double lat, double lon, int layoutHash) {
+    static KeyFields fromSample(PositionSample sample) {
+      return new KeyFields(sample.degrees().get(0), sample.degrees().get(1), sample.layoutHash());
+    }
+
+    /** For a tile without a sample. */
+    static KeyFields fromExtent(Bounds bounds, long readingCount) {
+      return new KeyFields(
+          bounds.south(),
+          PositionSample.spansHemisphere(bounds) ? 0 : bounds.west(),
+          Long.hashCode(readingCount));
+    }
+  }
+
   SampleIndex(IntFunction<Tile> getTile) {
     super(getTile);
   }
 
-  static @Nullable PositionSample getSample(CommitTile commit) {
-    UploadMetadata metadata = commit.getMetadata();
-    return metadata.getSampleDegreesCount() == 0
-        ? null
-        : new PositionSample(
-            metadata.getSampleDegreesList(),
-            metadata.getLayoutHash(),
-            metadata.getToleranceDegrees());
-  }
-
   /** Returns the tiles in order of version; {@code bounds} are those of {@code commit}. */
   List<Tile> findNearTiles(CommitTile commit, Bounds bounds) {
-    PositionSample sample = getSample(commit);
+    PositionSample sample = SampleMessages.getSample(commit.getMetadata());
     if (sample == null) {
       return List.of();
     }
+    return searchCells(
+        commit.getDataset(),
+        KeyFields.fromSample(sample),
+        bounds,
+        sample.toleranceDegrees(),
+        tile -> {
+          PositionSample other = tile.getDetails().sample();
+          return other != null && sample.isNear(other);
+        });
+  }
+
+  /**
+   * Returns the tiles without a sample that have the reading count of {@code commit}, and nearly
+   * its {@code bounds}. Only reading them shows whether they are near.
+   */
+  List<Tile> findUnsampledTiles(CommitTile commit, Bounds bounds) {
+    PositionSample sample = SampleMessages.getSample(commit.getMetadata());
+    if (sample == null) {
+      return List.of();
+    }
+    double toleranceDegrees =
+        Math.ceil(sample.toleranceDegrees() / BOX_UNIT_DEGREES) * BOX_UNIT_DEGREES;
+    return searchCells(
+        commit.getDataset(),
+        KeyFields.fromExtent(bounds, commit.getReadingCount()),
+        bounds,
+        toleranceDegrees,
+        tile ->
+            tile.getDetails().sample() == null
+                && tile.getDetails().readingCount() == commit.getReadingCount()
+                && PositionSample.computeEdgeDistance(bounds, getBounds(tile)) <= toleranceDegrees);
+  }
+
+  /** Returns the tiles that satisfy {@code isNear} and have nearly the times of {@code bounds}. */
+  private List<Tile> searchCells(
+      String dataset,
+      KeyFields fields,
+      Bounds bounds,
+      double toleranceDegrees,
+      Predicate<Tile> isNear) {
     long toleranceMillis =
         Math.min(
             MAX_TIME_TOLERANCE_MILLIS,
@@ -52,50 +101,56 @@ final class SampleIndex extends LiveTileIndex {
     for (int corner = 0; corner < 8; corner++) {
       keys.add(
           computeKey(
-              sample,
+              fields,
               bounds,
-              (corner & 1) == 0 ? -sample.toleranceDegrees() : sample.toleranceDegrees(),
-              (corner & 2) == 0 ? -sample.toleranceDegrees() : sample.toleranceDegrees(),
+              (corner & 1) == 0 ? -toleranceDegrees : toleranceDegrees,
+              (corner & 2) == 0 ? -toleranceDegrees : toleranceDegrees,
               (corner & 4) == 0 ? -toleranceMillis : toleranceMillis));
     }
+    Predicate<Tile> isMatch =
+        tile -> hasNearTimes(tile, bounds, toleranceMillis) && isNear.test(tile);
     return keys.stream()
         .distinct()
-        .flatMap(
-            key ->
-                findTiles(
-                    commit.getDataset(), key, tile -> isNear(tile, sample, bounds, toleranceMillis))
-                    .stream())
+        .flatMap(key -> findTiles(dataset, key, isMatch).stream())
         .sorted(Comparator.comparingLong(Tile::getVersion))
         .toList();
   }
 
-  private static boolean isNear(
-      Tile tile, PositionSample sample, Bounds bounds, long toleranceMillis) {
-    Bounds other = Objects.requireNonNull(tile.getSegment().getBounds(tile.row()));
+  private static boolean hasNearTimes(Tile tile, Bounds bounds, long toleranceMillis) {
+    Bounds other = getBounds(tile);
     return Math.abs(other.minTimeMillis() - bounds.minTimeMillis()) <= toleranceMillis
-        && Math.abs(other.maxTimeMillis() - bounds.maxTimeMillis()) <= toleranceMillis
-        && sample.isNear(Objects.requireNonNull(tile.getDetails().sample()));
+        && Math.abs(other.maxTimeMillis() - bounds.maxTimeMillis()) <= toleranceMillis;
+  }
+
+  private static Bounds getBounds(Tile tile) {
+    return Objects.requireNonNull(tile.getSegment().getBounds(tile.row()));
   }
 
   @Override
   OptionalLong computeKey(Tile tile) {
-    PositionSample sample = tile.getDetails().sample();
     Bounds bounds = tile.getSegment().getBounds(tile.row());
-    return sample == null || bounds == null
-        ? OptionalLong.empty()
-        : OptionalLong.of(computeKey(sample, bounds, 0, 0, 0));
+    if (bounds == null) {
+      return OptionalLong.empty();
+    }
+    TileDetails details = tile.getDetails();
+    PositionSample sample = details.sample();
+    KeyFields fields =
+        sample == null
+            ? KeyFields.fromExtent(bounds, details.readingCount())
+            : KeyFields.fromSample(sample);
+    return OptionalLong.of(computeKey(fields, bounds, 0, 0, 0));
   }
 
-  /** Returns the key of the cell that has the first sampled position and time, after a shift. */
+  /** Returns the key of the cell that has the position and the first time, after a shift. */
   private static long computeKey(
-      PositionSample sample, Bounds bounds, double latShift, double lonShift, long shiftMillis) {
-    long row = (long) Math.floor((sample.degrees().get(0) + latShift) * CELLS_PER_DEGREE);
-    long column = (long) Math.floor((sample.degrees().get(1) + lonShift) * CELLS_PER_DEGREE);
+      KeyFields fields, Bounds bounds, double latShift, double lonShift, long shiftMillis) {
+    long row = (long) Math.floor((fields.lat() + latShift) * CELLS_PER_DEGREE);
+    long column = (long) Math.floor((fields.lon() + lonShift) * CELLS_PER_DEGREE);
     long step =
         bounds.minTimeMillis() == bounds.maxTimeMillis()
             ? bounds.minTimeMillis()
             : Math.floorDiv(bounds.minTimeMillis() + shiftMillis, CELL_MILLIS);
     long cell = (step << 24) + (row << 12) + Math.floorMod(column, 360 * CELLS_PER_DEGREE);
-    return cell * 31 + sample.layoutHash();
+    return cell * 31 + fields.layoutHash();
   }
 }

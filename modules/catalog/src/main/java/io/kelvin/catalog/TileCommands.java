@@ -95,6 +95,19 @@ final class TileCommands {
         .build();
   }
 
+  /** See {@link Catalog#checkNewCommit}. */
+  void checkNewCommit(CommitTile commit) {
+    Dataset dataset = tiles.getDatasets().get(commit.getDataset());
+    if (dataset == null) {
+      return;
+    }
+    Bounds bounds = validateSummary(commit);
+    if (commit.getReplace()) {
+      dataset.summary().checkSources(commit, List.of());
+    }
+    new DuplicateRules(tiles, commit, bounds).checkUnsampledTiles();
+  }
+
   List<Tile> findUnhashedTiles(CommitTile commit) {
     return new DuplicateRules(tiles, commit, validateSummary(commit)).findUnhashedTiles();
   }

@@ -2,6 +2,7 @@ package io.kelvin.catalog;
 
 import io.kelvin.catalog.Dataset.NumberedSegment;
 import io.kelvin.core.Bounds;
+import io.kelvin.protocol.SampleMessages;
 import io.kelvin.protocol.proto.CommitTile;
 import io.kelvin.protocol.proto.TileRecord;
 import java.util.ArrayDeque;
@@ -127,7 +128,7 @@ final class TileTable {
             commit.getReadingCount(),
             dataset.summary().internSchema(commit),
             new CoordinateComparator(commit).listHashes(),
-            SampleIndex.getSample(commit),
+            SampleMessages.getSample(commit.getMetadata()),
             commit.hasPositionHash()
                 ? OptionalLong.of(commit.getPositionHash())
                 : OptionalLong.empty(),

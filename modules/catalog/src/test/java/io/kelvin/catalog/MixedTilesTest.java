@@ -458,6 +458,24 @@ class MixedTilesTest {
     assertEquals(List.of("a", "b"), listTileIds());
   }
 
+  @Test
+  void onlyLeaderCheckComparesTileWithoutSample() throws IOException {
+    TileRecord old = catalog.commitTile(createSampledCommit("old", 10, 63_000).clearMetadata());
+    catalog.reloadState();
+    CommitTile.Builder revised = createSampledCommit("revised", 10, 65_000);
+    assertEquals(List.of(old), catalog.state.findUnhashedTiles(revised.build()));
+    catalog.assertRejected(ErrorCode.CONFLICT, () -> catalog.state.checkNewCommit(revised.build()));
+    catalog.state.checkNewCommit(createSampledCommit("later", 10, 93_000).build());
+    catalog.state.checkNewCommit(revised.clone().setReadingCount(5).build());
+    catalog.state.checkNewCommit(revised.clone().setTileId("old").setReplace(true).build());
+    revised.addComputedHashesBuilder().setBlobId(old.getBlobId());
+    catalog.state.checkNewCommit(revised.build());
+    revised.getComputedHashesBuilder(0).setIsNear(true);
+    catalog.assertRejected(ErrorCode.CONFLICT, () -> catalog.state.checkNewCommit(revised.build()));
+    // The log of an earlier release can have this entry.
+    catalog.commitTile(revised.clearComputedHashes());
+  }
+
   private CommitTile.Builder createCommit(String tileId, long positionHash, String units) {
     CommitTile.Builder commit =
         catalog

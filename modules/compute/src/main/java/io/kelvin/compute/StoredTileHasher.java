@@ -3,8 +3,10 @@ package io.kelvin.compute;
 import io.kelvin.core.CoordinateHashes;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
+import io.kelvin.core.PositionSample;
 import io.kelvin.core.VariableStats;
 import io.kelvin.format.PositionHasher;
+import io.kelvin.format.SampleMatcher;
 import io.kelvin.format.TileIndex;
 import io.kelvin.protocol.BlobHeader;
 import io.kelvin.protocol.BlobMessages;
@@ -18,13 +20,20 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Reads tiles that were committed without the hashes of their positions or coordinates.
+ * Reads tiles that were committed without a sample, or the hashes of their positions or
+ * coordinates.
  *
  * @param coordinateNames the variables to hash
+ * @param sample that of the upload, or null if it has none
  */
-record StoredTileHasher(BlobContext context, Set<String> coordinateNames) {
+record StoredTileHasher(
+    BlobContext context,
+    Set<String> coordinateNames,
+    @Nullable PositionSample sample,
+    TileIndex uploadIndex) {
   private static final long READ_TIMEOUT_MILLIS = 10_000;
 
   CompletableFuture<List<ComputedPositionHash>> hashTiles(List<UnhashedTile> tiles) {
@@ -45,7 +54,7 @@ record StoredTileHasher(BlobContext context, Set<String> coordinateNames) {
     if (replicaIndex == tile.getReplicaAddressesCount()) {
       throw new KelvinException(
           tile.getIsLost() ? ErrorCode.CONFLICT : ErrorCode.UNAVAILABLE,
-          "the live tile \"%s\" has the same extent and reading count, and no readable replica to compare; restore or delete it, or use --keep-both"
+          "the live tile \"%s\" has the same reading count and nearly the same extent, and no readable replica to compare; restore or delete it, or use --keep-both"
               .formatted(tile.getTileId()));
     }
     RemoteBlob blob =
@@ -61,8 +70,10 @@ record StoredTileHasher(BlobContext context, Set<String> coordinateNames) {
                 ByteBuffer content =
                     BlobHeader.getVerifiedContent(blob.key().toMessage(), bytes.getBuffer());
                 TileIndex index = TileIndex.parse(content);
-                return hashRemainder(blob, new PositionHasher(index))
-                    .thenApply(hashCoordinates(index)::setPositionHash);
+                SampleMatcher matcher = new SampleMatcher(sample, uploadIndex, index);
+                return hashRemainder(blob, new PositionHasher(index, matcher))
+                    .thenApply(hashCoordinates(index)::setPositionHash)
+                    .thenApply(hashes -> hashes.setIsNear(matcher.isNear()));
               }
             },
             context.tileExecutor())

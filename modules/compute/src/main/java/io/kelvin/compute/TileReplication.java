@@ -10,6 +10,7 @@ import io.kelvin.protocol.BlobWriter;
 import io.kelvin.protocol.LeaderMethods;
 import io.kelvin.protocol.PackedBox;
 import io.kelvin.protocol.PeerProber;
+import io.kelvin.protocol.SampleMessages;
 import io.kelvin.protocol.StatsMessages;
 import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.BlobId;
@@ -155,7 +156,12 @@ final class TileReplication {
         .call(LeaderMethods.FIND_UNHASHED_TILES, request, leaderTimeoutMillis)
         .thenCompose(
             response ->
-                new StoredTileHasher(context, coordinateNames).hashTiles(response.getTilesList()))
+                new StoredTileHasher(
+                        context,
+                        coordinateNames,
+                        SampleMessages.getSample(upload.getMetadata()),
+                        index.resultNow())
+                    .hashTiles(response.getTilesList()))
         .thenCompose(
             hashes ->
                 hashes.isEmpty()

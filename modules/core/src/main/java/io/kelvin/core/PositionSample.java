@@ -24,6 +24,28 @@ public record PositionSample(List<Float> degrees, int layoutHash, float toleranc
                         <= toleranceDegrees);
   }
 
+  /**
+   * Returns the greatest distance between corresponding edges, in degrees. Longitudes do not count
+   * if both boxes {@link #spansHemisphere span a hemisphere}.
+   */
+  public static double computeEdgeDistance(Bounds first, Bounds second) {
+    double latDistance =
+        Math.max(
+            Math.abs(first.south() - second.south()), Math.abs(first.north() - second.north()));
+    double lonDistance =
+        Math.max(
+            computeDistance(first.west(), second.west()),
+            computeDistance(first.east(), second.east()));
+    return spansHemisphere(first) && spansHemisphere(second)
+        ? latDistance
+        : Math.max(latDistance, lonDistance);
+  }
+
+  /** The arc that covers longitudes more than 180 degrees apart depends on a tile's chunks. */
+  public static boolean spansHemisphere(Bounds bounds) {
+    return bounds.east() - bounds.west() >= 180;
+  }
+
   /** Returns the difference between two angles, from 0 to 180 degrees. */
   public static double computeDistance(double firstDegrees, double secondDegrees) {
     return Math.abs(Math.IEEEremainder(firstDegrees - secondDegrees, 360));

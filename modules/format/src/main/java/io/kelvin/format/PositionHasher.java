@@ -11,7 +11,13 @@ import java.nio.ByteBuffer;
  * <p>The catalog stores these hashes, so their definition must never change.
  */
 public final class PositionHasher {
+  /** Receives the position of each reading with valid coordinates, as it is hashed. */
+  public interface PositionVisitor {
+    void visitPosition(int chunk, float lat, float lon);
+  }
+
   private final TileIndex index;
+  private final PositionVisitor visitor;
   private final ColumnDecoder decoder = new ColumnDecoder();
   private final double[] page = new double[ColumnDecoder.OUTPUT_LENGTH];
 
@@ -23,6 +29,11 @@ public final class PositionHasher {
   private long hash;
 
   public PositionHasher(TileIndex index) {
+    this(index, (_, _, _) -> {});
+  }
+
+  public PositionHasher(TileIndex index, PositionVisitor visitor) {
+    this.visitor = visitor;
     this.index = index;
     positions = new long[Math.min(index.getSourceReadingCount(), TileIndex.MAX_CHUNK_READINGS)];
   }
@@ -73,7 +84,12 @@ public final class PositionHasher {
     } else {
       for (int i = 0; i < length; i++) {
         if (!Double.isNaN(page[i])) {
-          hash += mixBits(mixBits(positions[start + i]) ^ Double.doubleToLongBits(page[i] + 0.0));
+          long position = positions[start + i];
+          hash += mixBits(mixBits(position) ^ Double.doubleToLongBits(page[i] + 0.0));
+          visitor.visitPosition(
+              chunk,
+              Float.intBitsToFloat((int) (position >>> Integer.SIZE)),
+              Float.intBitsToFloat((int) position));
         }
       }
     }

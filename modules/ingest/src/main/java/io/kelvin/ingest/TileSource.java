@@ -20,6 +20,8 @@ import java.nio.BufferUnderflowException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -80,6 +82,11 @@ public final class TileSource implements AutoCloseable {
           file.checkUnchanged();
           return metadata;
         });
+  }
+
+  /** See {@link TilePlan#findUnlabelledVariables}. */
+  public List<String> findUnlabelledVariables(Set<String> componentNames) {
+    return translateFailures(path, () -> plan.findUnlabelledVariables(componentNames));
   }
 
   @Override

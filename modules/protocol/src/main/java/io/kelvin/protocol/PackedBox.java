@@ -7,7 +7,7 @@ import io.kelvin.core.Bounds;
  * bits up, in units of 1/64 degree from (-180, -90). East can run past 180.
  */
 public final class PackedBox {
-  private static final double UNITS_PER_DEGREE = 64;
+  public static final double UNITS_PER_DEGREE = 64;
 
   private PackedBox() {}
 

@@ -9,9 +9,12 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -59,18 +62,57 @@ public final class GroupedNames {
         });
   }
 
-  TileContent assignNames(TileContent content, Consumer<String> warnings) {
+  /**
+   * Renames the variables of {@code content}.
+   *
+   * @param unlabelledVariableFinder {@link io.kelvin.ingest.TileSource#findUnlabelledVariables}
+   */
+  TileContent assignNames(
+      TileContent content,
+      Function<Set<String>, List<String>> unlabelledVariableFinder,
+      Consumer<String> warnings) {
     if (storedSourcesSupplier == null) {
       return content.removeSources();
     }
     Map<String, String> sources = content.metadata().sources();
     Map<String, String> newNames = findNewNames(sources);
+    checkReordering(sources, newNames, unlabelledVariableFinder);
     newNames.forEach(
         (name, newName) ->
             warnings.accept(
                 "variable %s is named %s, to agree with the dataset's other tiles; give --assume-same-groups if it is their %s"
                     .formatted(sources.get(name), newName, name)));
     return content.renameVariables(newNames);
+  }
+
+  /**
+   * Throws if {@code newNames} reorder components, and a variable that may be their flag has no
+   * labels.
+   */
+  private static void checkReordering(
+      Map<String, String> sources,
+      Map<String, String> newNames,
+      Function<Set<String>, List<String>> unlabelledVariableFinder) {
+    NavigableSet<String> reorderedNames = new TreeSet<>();
+    newNames.forEach(
+        (name, newName) -> {
+          String label = Sources.extractLabel(sources.getOrDefault(name, ""));
+          String newSuffix = getIndexSuffix(newName, label);
+          if (!label.isEmpty()
+              && !newSuffix.isEmpty()
+              && !newSuffix.equals(getIndexSuffix(name, label))) {
+            reorderedNames.add(name);
+          }
+        });
+    List<String> paths =
+        reorderedNames.isEmpty() ? List.of() : unlabelledVariableFinder.apply(reorderedNames);
+    if (!paths.isEmpty()) {
+      String name = reorderedNames.first();
+      throw new KelvinException(
+          ErrorCode.CONFLICT,
+          "variable %s is %s in the file and %s in other tiles, and without dimension names the file does not state whether %s must be reordered too; name the dimensions, omit those variables with --variables, or use another dataset"
+              .formatted(sources.get(name), name, newNames.get(name), String.join(", ", paths)));
+    }
   }
 
   /** Reads the dataset's names again, and returns whether they contradict {@code sources}. */

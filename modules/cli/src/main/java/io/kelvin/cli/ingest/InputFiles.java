@@ -58,7 +58,10 @@ public final class InputFiles {
         source.getDescription().warnings().forEach(warnings);
         reserveHeap.accept(source.getDescription().estimatedHeapBytes());
         TileData data = source.read();
-        return groupedNames.assignNames(new TileContent(data, source.readMetadata(data)), warnings);
+        return groupedNames.assignNames(
+            new TileContent(data, source.readMetadata(data)),
+            source::findUnlabelledVariables,
+            warnings);
       }
     }
 

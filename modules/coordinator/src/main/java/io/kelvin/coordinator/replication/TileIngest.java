@@ -297,8 +297,16 @@ public final class TileIngest {
   }
 
   private CompletableFuture<TileAcknowledgement> commitTile(CommitUploadRequest request) {
+    CommitTile command = createCommand(request);
+    if (wouldAddVersion(command)) {
+      try {
+        term.getCatalog().checkNewCommit(command);
+      } catch (KelvinException rejection) {
+        return term.rejectIfLeader(rejection);
+      }
+    }
     boolean isNewBlob = term.getCatalog().findTile(request.getBlobId()).isEmpty();
-    return term.submit(Command.newBuilder().setCommitTile(createCommand(request)))
+    return term.submit(Command.newBuilder().setCommitTile(command))
         .thenApply(CommandResult::getTile)
         // With another blob id, a concurrent upload of the same content has committed first.
         .thenCompose(

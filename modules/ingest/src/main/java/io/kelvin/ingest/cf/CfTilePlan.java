@@ -206,6 +206,11 @@ public final class CfTilePlan implements TilePlan {
         PositionSampler.createSample(data, lat.getGroupPath()));
   }
 
+  @Override
+  public List<String> findUnlabelledVariables(Set<String> componentNames) {
+    return new VariableRoles(selections).findUnlabelledVariables(componentNames, componentLabels);
+  }
+
   private static List<SourceVariable> resolveVariables(
       VariableCatalog catalog, IngestOptions options) {
     return options.variables().stream().map(name -> catalog.resolve("--variables", name)).toList();

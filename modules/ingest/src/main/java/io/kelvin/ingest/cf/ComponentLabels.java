@@ -76,7 +76,8 @@ final class ComponentLabels {
 
   /**
    * Returns values by coordinate. If the label has only an index for a dimension, as in #0,500 or
-   * 19#2, they include the label that another variable has for that index.
+   * 19#2, they include the label that another variable has for that index. Without any such value,
+   * they are the directions of measured coordinates.
    */
   Map<String, String> findDetail(Binding binding, int component, boolean isAuxiliary) {
     Map<String, String> detail = new TreeMap<>(details.getDetail(binding, component));
@@ -90,7 +91,33 @@ final class ComponentLabels {
         }
       }
     }
+    // Sources compares the values of other details with labels, which a direction would prevent.
+    if (detail.isEmpty()) {
+      for (Dimension dimension : binding.getExtraDimensions()) {
+        if (isOnlyNumbered(getChosenLabels(binding.variable(), dimension))
+            && isOnlyNumbered(getInheritedLabels(binding.variable(), dimension))) {
+          detail.putAll(details.findDirections(binding, dimension));
+        }
+      }
+    }
     return detail;
+  }
+
+  /** Returns whether {@code labels} are absent, or count the indices from 0 or 1. */
+  private static boolean isOnlyNumbered(List<String> labels) {
+    int first = !labels.isEmpty() && labels.getFirst().equals("1") ? 1 : 0;
+    return IntStream.range(0, labels.size())
+        .allMatch(index -> labels.get(index).equals(Integer.toString(first + index)));
+  }
+
+  /**
+   * Returns whether the labels of the components identify their indices along {@code dimension}.
+   */
+  boolean hasLabels(Binding binding, Dimension dimension) {
+    return !getChosenLabels(binding.variable(), dimension).isEmpty()
+        || !getInheritedLabels(binding.variable(), dimension).isEmpty()
+        || IntStream.range(0, (int) binding.getComponentCount())
+            .anyMatch(component -> details.findUniqueDetail(binding, component).isPresent());
   }
 
   static boolean hasBandName(String path) {

@@ -31,6 +31,9 @@ final class LabelDetails {
   private static final Pattern VERTICAL_NAME =
       Pattern.compile("(?i)[pz]|.*(pres|lev|depth|height|alt).*");
 
+  /** Along another dimension, such as obs, the casts of one product go both up and down. */
+  private static final Pattern LEVEL_DIMENSION_NAME = Pattern.compile("(?i).*(lev|layer).*");
+
   /** The significant digits of a nominal level, such as 925, and of a frequency such as 183.31. */
   private static final int LEVEL_DIGIT_COUNT = 3;
 
@@ -50,6 +53,10 @@ final class LabelDetails {
 
   private final Map<SourceVariable, List<Map<String, String>>> detailsByVariable = new HashMap<>();
   private final Map<String, Boolean> isListedByPath = new HashMap<>();
+
+  // The keys of these two are a path and a dimension.
+  private final Map<String, Map<String, String>> directionsByPath = new HashMap<>();
+  private final Map<String, String> directionByCoordinatePath = new HashMap<>();
 
   LabelDetails(
       Container container, VariableCatalog catalog, Function<SourceVariable, double[]> decoder) {
@@ -101,11 +108,7 @@ final class LabelDetails {
   private Map<String, List<String>> readCoordinates(Binding binding) {
     Map<String, List<String>> textsByPath = new TreeMap<>();
     for (SourceVariable coordinate : catalog.getAll()) {
-      if (isCoordinateOf(binding, coordinate.path(), coordinate.dimensions(), false)
-          && !catalog.isTime(coordinate)
-          && !catalog.isBounds(coordinate)
-          && !GeolocationFinder.isLatitude(coordinate)
-          && !GeolocationFinder.isLongitude(coordinate)) {
+      if (isNumericCoordinateOf(binding, coordinate)) {
         textsByPath.put(
             coordinate.path(),
             getTexts(coordinate.path(), binding, () -> readNumbers(coordinate, binding)));
@@ -123,6 +126,77 @@ final class LabelDetails {
       }
     }
     return textsByPath;
+  }
+
+  /**
+   * Returns details with the direction of each vertical or spectral coordinate along {@code
+   * dimension}. Measured values differ between the files of a product, but their direction does
+   * not.
+   */
+  Map<String, String> findDirections(Binding binding, Dimension dimension) {
+    return directionsByPath.computeIfAbsent(
+        binding.variable().path() + dimension, _ -> readDirections(binding, dimension));
+  }
+
+  private Map<String, String> readDirections(Binding binding, Dimension dimension) {
+    Map<String, String> directions = new TreeMap<>();
+    boolean hasLevels =
+        binding.space().geolocation().getRank() > 1
+            || LEVEL_DIMENSION_NAME.matcher(dimension.name()).matches();
+    for (SourceVariable coordinate : catalog.getAll()) {
+      if (Collections.frequency(coordinate.dimensions(), dimension) == 1
+          && (isSpectral(coordinate) || (hasLevels && isVertical(coordinate)))
+          && isNumericCoordinateOf(binding, coordinate)) {
+        String key = coordinate.getName() + " order";
+        String direction =
+            directionByCoordinatePath.computeIfAbsent(
+                coordinate.path() + dimension, _ -> readDirection(coordinate, dimension));
+        if (!direction.isEmpty()
+            && (!directions.containsKey(key) || isInScope(binding.variable(), coordinate.path()))) {
+          directions.put(key, direction);
+        }
+      }
+    }
+    return directions;
+  }
+
+  private String readDirection(SourceVariable coordinate, Dimension dimension) {
+    try {
+      return CoordinateDirection.findDirection(
+          decoder.apply(coordinate),
+          coordinate.dimensions(),
+          coordinate.dimensions().indexOf(dimension));
+    } catch (KelvinException _) {
+      // As in getTexts, an unreadable coordinate gives no detail.
+      return "";
+    }
+  }
+
+  private static boolean isSpectral(SourceVariable coordinate) {
+    return ComponentLabels.hasBandName(coordinate.path())
+        || SPECTRAL_NAME.matcher(coordinate.getName()).matches()
+        || SPECTRAL_NAME.matcher(coordinate.attributes().getText("standard_name")).matches();
+  }
+
+  /** An elevation angle matches {@link #VERTICAL_NAME} too. */
+  private static boolean isVertical(SourceVariable coordinate) {
+    return hasVerticalAttribute(coordinate)
+        || (VERTICAL_NAME.matcher(coordinate.getName()).matches()
+            && !VariableCatalog.getLowerCaseName(coordinate).contains("elev")
+            && !coordinate.attributes().getText("units").matches("(?i)(deg|rad).*"));
+  }
+
+  private static boolean hasVerticalAttribute(SourceVariable coordinate) {
+    return coordinate.attributes().contains("positive")
+        || coordinate.attributes().getText("axis").equals("Z");
+  }
+
+  private boolean isNumericCoordinateOf(Binding binding, SourceVariable coordinate) {
+    return isCoordinateOf(binding, coordinate.path(), coordinate.dimensions(), false)
+        && !catalog.isTime(coordinate)
+        && !catalog.isBounds(coordinate)
+        && !GeolocationFinder.isLatitude(coordinate)
+        && !GeolocationFinder.isLongitude(coordinate);
   }
 
   /**
@@ -220,16 +294,12 @@ final class LabelDetails {
             .mapToDouble(
                 component -> table.getValues(component).stream().findFirst().orElse(Double.NaN))
             .toArray();
-    boolean isSpectral =
-        ComponentLabels.hasBandName(coordinate.path())
-            || SPECTRAL_NAME.matcher(coordinate.getName()).matches()
-            || SPECTRAL_NAME.matcher(coordinate.attributes().getText("standard_name")).matches();
+    boolean isSpectral = isSpectral(coordinate);
     int digitCount = isSpectral ? SPECTRAL_DIGIT_COUNT : LEVEL_DIGIT_COUNT;
     boolean isCandidate =
         isSpectral
             || mayIdentifyComponents(coordinate.getName(), binding)
-            || coordinate.attributes().contains("positive")
-            || coordinate.attributes().getText("axis").equals("Z");
+            || hasVerticalAttribute(coordinate);
     List<Dimension> readingDimensions = binding.space().dimensions();
     boolean isShared =
         !readingDimensions.isEmpty()

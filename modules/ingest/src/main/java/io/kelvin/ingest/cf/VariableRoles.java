@@ -5,6 +5,7 @@ import io.kelvin.ingest.cf.VariableSelector.Selection;
 import io.kelvin.ingest.source.Attributes;
 import io.kelvin.ingest.source.Dimension;
 import io.kelvin.ingest.source.SourceVariable;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -51,6 +52,34 @@ record VariableRoles(List<Selection> selections) {
       }
     }
     return sources;
+  }
+
+  /** See {@link io.kelvin.ingest.source.TilePlan#findUnlabelledVariables}. */
+  List<String> findUnlabelledVariables(Set<String> componentNames, ComponentLabels labels) {
+    Set<Dimension> labelledDimensions = new HashSet<>();
+    for (Selection selection : selections) {
+      if (!Collections.disjoint(componentNames, selection.names())) {
+        selection.binding().getExtraDimensions().stream()
+            .filter(dimension -> labels.hasLabels(selection.binding(), dimension))
+            .forEach(labelledDimensions::add);
+      }
+    }
+    return selections.stream()
+        .map(Selection::binding)
+        .filter(
+            binding ->
+                binding.getExtraDimensions().stream()
+                    .filter(
+                        own ->
+                            labelledDimensions.stream()
+                                .anyMatch(other -> mayBeSameDimension(own, other)))
+                    .anyMatch(own -> !labels.hasLabels(binding, own)))
+        .map(binding -> binding.variable().path())
+        .toList();
+  }
+
+  private static boolean mayBeSameDimension(Dimension first, Dimension second) {
+    return first.length() == second.length() && (first.isAnonymous() || second.isAnonymous());
   }
 
   static boolean isFlagOrStaticField(SourceVariable variable) {

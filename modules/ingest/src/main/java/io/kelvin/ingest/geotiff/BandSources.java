@@ -27,6 +27,7 @@ final class BandSources {
 
   private final GdalMetadata metadata;
   private final int bandCount;
+  private final SpectralRegions regions;
 
   /** By band; a label is empty if no item distinguishes its band. */
   private final List<String> labels = new ArrayList<>();
@@ -34,6 +35,7 @@ final class BandSources {
   BandSources(GdalMetadata metadata, int bandCount) {
     this.metadata = metadata;
     this.bandCount = bandCount;
+    regions = new SpectralRegions(metadata, bandCount);
     List<List<String>> coordinates = new ArrayList<>();
     addCoordinate(coordinates, listValues("NETCDF_VARNAME"), 2);
     GRIB_ITEMS.forEach(item -> addCoordinate(coordinates, listValues(item), 1));
@@ -88,8 +90,11 @@ final class BandSources {
     String label = labels.get(band);
     String source = label.isEmpty() ? name : Sources.addLabel("band", label);
     Map<String, String> details = new TreeMap<>();
-    SpectralRegions.findRegion(metadata, band)
-        .ifPresent(region -> details.put("wavelength", region));
+    regions.findRegion(band).ifPresent(region -> details.put("wavelength", region));
+    // A band with a label keeps its name at any index.
+    if (label.isEmpty()) {
+      details.putAll(regions.compareWavelengths(band));
+    }
     String units = metadata.getFileAttributes().getText("units");
     if (!units.isEmpty() && metadata.getUnits(band).isEmpty()) {
       String quantity = formatQuantity(BigDecimal.ONE, Units.parse(units));

@@ -5,6 +5,8 @@ import io.kelvin.format.Shape;
 import io.kelvin.format.TileData;
 import io.kelvin.ingest.FileDescription;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
 
 /** The decisions about one file, made from its metadata alone. */
 public interface TilePlan {
@@ -14,6 +16,14 @@ public interface TilePlan {
 
   /** Reads what the file states about {@code data}, the result of {@link #read}. */
   TileMetadata readMetadata(TileData data);
+
+  /**
+   * Returns the paths of the selected variables that have no labels along a dimension which, for
+   * lack of a name, may be a labelled one of the components {@code componentNames}.
+   */
+  default List<String> findUnlabelledVariables(Set<String> componentNames) {
+    return List.of();
+  }
 
   /** Returns the number of readings in {@code shape}, or throws if a tile cannot have so many. */
   static int checkReadingCount(long... shape) {
