@@ -11,6 +11,7 @@
 - **Still wrong** in that generator: 6,088 reads. In 3,558 the track has the plain name `latitude`, and wins by the documented preference. Most others request a
   variable that lists neither pair, or both. The rest are [K307](bug-K307-record-without-time-repeated.md), scalars that resemble metadata, steps that become
   components beside a scalar `time`, and 30 reads of one step in which both pairs have one position.
+  [K430](bug-K430-plain-track-outranks-measurements.md) fixes some of these classes, and [K431](bug-K431-undescribed-plain-track.md) has the open ones.
 - **Cost.** 3,120 of the 173,351 right reads need `--lat`. So does a Jason file in which xarray lists both pairs on the 20 Hz variables, which were stored at the
   1 Hz positions. 326 reads of the real files, failing inputs and fixtures have the same descriptions as on c391550f.
 - **Tests.** `PlacementCheckTest.refusesTrackThatOnlyAnotherVariableLists`, `keepsImageOfOneStepWithoutTimeVariable`, `acceptsListedPairBesideMetadata`.

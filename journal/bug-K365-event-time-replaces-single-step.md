@@ -5,8 +5,13 @@
 - **Cause.** Except on a latitude-longitude grid, `TimeFinder.detectRule` prefers any declared time with several values to a single `time`.
 - **Fix.** It skips a time with the name of an event if that has missing values, or lies on a row or a column of a grid.
 - **Failed attempts.** None.
-- **Cost.** Such points with a scalar `time` need `--time`. A declared time with any other name still applies, missing values included, as in a swath with a lost scan line.
-- **Tests.** `TimeComparisonTest.keepsReadingsOfNumericTime`, `refusesEventTimeWithMissingValuesAtPoints`. `tests/known_bugs/scripts/k365_measurement_replaces_single_time.py` shows the remainder, and is expected to fail.
+- **Cost.** Such points with a scalar `time` need `--time`.
+- **Second fix.** In an image, an event's time no longer applies even without missing values. An unlisted time per position with any other name, except one such as
+  `acq_time`, causes a refusal if it is missing where a measurement is not, or spans more than two days in an image. Planning decodes it, and if it has missing
+  values, the measurements of its shape.
+- **Remains.** Such a measurement still applies if it drops no value and spans at most two days, or is not in an image. A swath with a scalar reference `time` and a
+  declared `tb_time(scan, pixel)` has the same structure, and needs the time per pixel.
+- **Tests.** `TimeComparisonTest.keepsReadingsOfNumericTime`, `refusesEventTimeWithMissingValuesAtPoints`, `refusesConflictingFinerNumber`, `usesDeclaredTimeOfSwathWithMissingValues`. `tests/known_bugs/scripts/k365_measurement_replaces_single_time.py` shows the remainder, and is expected to fail.
 
 ## Retest
 

@@ -6,7 +6,7 @@ import sys
 
 import xarray as xr
 
-dataset = xr.Dataset({"ssh": 1.0, "roll": ("time", [1.0, 1, 1])}, {"lat": 11.0, "lon": 21.0})
+dataset = xr.Dataset({"ssh": 1.0, "gain": ("time", [1.0, 1, 1])}, {"lat": 11.0, "lon": 21.0})
 dataset = dataset.assign_coords(
     sc_lat=("time", [0.0, 1, 2]),
     sc_lon=("time", [0.0, 1, 2]),

@@ -1,4 +1,4 @@
-"""K365: a declared time with missing values replaces the single time of a curvilinear grid."""
+"""K365: a measurement that is declared as a time, and spans less than two days, replaces a single time."""
 
 import json
 import subprocess
@@ -8,10 +8,10 @@ import numpy as np
 import xarray as xr
 
 DIMENSIONS = ("y", "x")
-TIME_ATTRIBUTES = {"units": "days since 2020-01-01", "standard_name": "time"}
+TIME_ATTRIBUTES = {"units": "hours since 2020-01-01", "standard_name": "time"}
 
 xr.Dataset(
-    {"ice": (DIMENSIONS, np.ones((2, 2))), "thaw": (DIMENSIONS, [[1, 2], [np.nan, 4]], TIME_ATTRIBUTES)},
+    {"ice": (DIMENSIONS, np.ones((2, 2))), "thaw": (DIMENSIONS, [[1, 2], [3, 4]], TIME_ATTRIBUTES)},
     {
         "lat": (DIMENSIONS, [[70.0, 70.1], [71, 71.1]]),
         "lon": (DIMENSIONS, [[10.0, 11], [10.1, 11.1]]),

@@ -17,6 +17,12 @@ record Geolocation(SourceVariable lat, SourceVariable lon, boolean isScalar) {
   private static final Pattern SCENE_POSITION_WORD =
       Pattern.compile("view|fov|scene|cent(er|re)|origin|extent");
 
+  /** Matches the concatenated words of "Sub-satellite latitude", but not those with "pixel". */
+  private static final Pattern SATELLITE_DESCRIPTION =
+      Pattern.compile(
+          "(?=.*(?:satellite|spacecraft))"
+              + "(?:satellite|spacecraft|sub|nadir|point|position|ground|track|geodetic|latitude|of|the){1,12}");
+
   /** Returns whether the names have no qualifier, unlike {@code satellite_latitude}. */
   boolean hasPlainNames() {
     String name = VariableCatalog.getLowerCaseName(lat);
@@ -30,6 +36,13 @@ record Geolocation(SourceVariable lat, SourceVariable lon, boolean isScalar) {
             word ->
                 word.matches(
                     "(sub)?(sat|satellite)|sc|spacecraft|platform|sensor|nadir|ssp|subpoint"));
+  }
+
+  /** Returns whether the {@code long_name} of the latitude denotes the satellite's own position. */
+  boolean hasSatelliteDescription() {
+    return SATELLITE_DESCRIPTION
+        .matcher(String.join("", VariableCatalog.splitWords(lat.attributes().getText("long_name"))))
+        .matches();
   }
 
   /** Returns whether {@code other} differs at most in its group, as the beams of a lidar do. */

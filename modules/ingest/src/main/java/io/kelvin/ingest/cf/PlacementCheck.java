@@ -28,6 +28,20 @@ final class PlacementCheck {
   /** The latitude of a model's cell faces or corners, such as lat_u. */
   private static final Pattern STAGGERED_NAME = Pattern.compile("(?i).*_([cquv]|psi)");
 
+  /**
+   * The words of a pair that restates another: at a higher rate, as corners or in another frame.
+   */
+  private static final Pattern RESTATEMENT_WORD =
+      Pattern.compile(
+          "\\d*hz|20|40|hr|corners?|vertex|vertices|edges?|bound.*"
+              + "|(geo)?mag(netic)?|mlat|aacgm|apex|qd|invariant|geocentric");
+
+  private static final Pattern PLATFORM_STATE_WORD =
+      Pattern.compile("roll|pitch|yaw|heading|attitude|quaternions?|spacecraft");
+
+  private static final Pattern FOOTPRINT_WORD =
+      Pattern.compile("pixels?|footprints?|i?fov|obs|observation");
+
   private final VariableCatalog catalog;
   private final ReadingSpace space;
   private final Geolocation chosen;
@@ -74,7 +88,10 @@ final class PlacementCheck {
     List<SourceVariable> skipped =
         measurements.stream()
             .filter(variable -> hasDimensionsOf(variable, other))
-            .filter(variable -> otherGeolocations.isOwnedBy(variable, other))
+            .filter(
+                variable ->
+                    otherGeolocations.isOwnedBy(variable, other)
+                        || fitsOnlyOtherListedPair(variable, other))
             .filter(Predicate.not(findAuxiliaryVariables(other)::contains))
             .toList();
     List<SourceVariable> shared =
@@ -140,10 +157,21 @@ final class PlacementCheck {
     return variable.dimensions().stream().anyMatch(this::isTimeDimension);
   }
 
-  private static boolean isFlag(SourceVariable variable) {
-    return VariableRoles.isFlagOrStaticField(variable)
-        || VariableCatalog.splitWords(variable.getName()).stream()
-            .anyMatch(FLAG_WORD.asMatchPredicate());
+  static boolean isFlag(SourceVariable variable) {
+    return VariableRoles.isFlagOrStaticField(variable) || hasWord(variable.getName(), FLAG_WORD);
+  }
+
+  private static boolean hasWord(String text, Pattern word) {
+    return VariableCatalog.splitWords(text).stream().anyMatch(word.asMatchPredicate());
+  }
+
+  /** For example, bt(y, x) that lists both nav_lat(y, x) and a chosen lat(t). */
+  private boolean fitsOnlyOtherListedPair(SourceVariable variable, Geolocation other) {
+    return !isImage()
+        && !other.hasSinglePosition()
+        && listsCoordinate(variable, other.lat())
+        && listsCoordinate(variable, chosen.lat())
+        && !hasDimensionsOf(variable, chosen);
   }
 
   /** For example, bt(t, site) beside lat(site) and storm_lat(t), if it lists neither. */
@@ -163,10 +191,66 @@ final class PlacementCheck {
       return true;
     } else if (located.isEmpty() || (!isImage() && findOwnDimensions(other, chosen).size() > 1)) {
       return false;
+    } else if (chosen.hasPlainNames()) {
+      return !mayLocateFootprints(other)
+          || skipped.stream().allMatch(PlacementCheck::isPlatformState)
+          || !(isSatelliteTrackBeside(other)
+              || located.stream().allMatch(PlacementCheck::isPlatformState)
+              || hasFinerMeasurements(other, skipped));
     }
-    return chosen.hasPlainNames()
-        || isSecondary(other)
+    return isSecondary(other)
         || (isImage() && (other.getRank() < 2 || countElements(located) > countElements(skipped)));
+  }
+
+  /** Returns whether {@code other} may locate what an instrument on the chosen track observes. */
+  private boolean mayLocateFootprints(Geolocation other) {
+    String description =
+        other.lat().getName() + " " + other.lat().attributes().getText("long_name");
+    return !isImage()
+        && !locatesNoReadings(other)
+        && !other.hasSatelliteDescription()
+        && !hasWord(description, RESTATEMENT_WORD);
+  }
+
+  /** Plain names do not outrank {@code other} if the file describes them as the satellite's. */
+  private boolean isSatelliteTrackBeside(Geolocation other) {
+    return chosen.hasSatelliteDescription()
+        && mayLocateFootprints(other)
+        && (other.lat().getElementCount() >= chosen.lat().getElementCount()
+            || catalog.isListedAsCoordinate(other.lat()));
+  }
+
+  /**
+   * Returns whether {@code other} is finer than the chosen track, and the tile has no counterpart
+   * of its {@code skipped} measurements, as swh is of swh_20hz.
+   */
+  private boolean hasFinerMeasurements(Geolocation other, List<SourceVariable> skipped) {
+    // A separate list with any other name can be a storm's track or a second sensor's log.
+    return other.lat().getElementCount() > chosen.lat().getElementCount()
+        && (other.getRank() > 1 || hasWord(other.lat().getName(), FOOTPRINT_WORD))
+        && located.stream()
+            .filter(variable -> !isFlag(variable) && !isPlatformState(variable))
+            .noneMatch(
+                variable -> hasDimensionsOf(variable, other) || hasCounterpart(variable, skipped));
+  }
+
+  /**
+   * Returns whether {@code variable} is named as an attitude, an altitude or a value of the
+   * spacecraft.
+   */
+  private static boolean isPlatformState(SourceVariable variable) {
+    return hasWord(variable.getName(), PLATFORM_STATE_WORD)
+        || variable.getName().matches("(?i)((sat|satellite|platform)_)?alt(itude)?");
+  }
+
+  /**
+   * Returns whether the name of one of {@code candidates} has each word of that of {@code
+   * variable}.
+   */
+  private static boolean hasCounterpart(SourceVariable variable, List<SourceVariable> candidates) {
+    List<String> words = VariableCatalog.splitWords(variable.getName());
+    return candidates.stream()
+        .anyMatch(candidate -> VariableCatalog.splitWords(candidate.getName()).containsAll(words));
   }
 
   /** Throws if {@code other} has different positions and fits a stored measurement as well. */
@@ -202,10 +286,15 @@ final class PlacementCheck {
         || (other.hasSinglePosition() && isPossibleTrack());
   }
 
-  /** Returns whether a listing or a dimension of {@code variable} outweighs plain names. */
+  /**
+   * Returns whether a description, or a listing or dimension of {@code variable}, outweighs plain
+   * names.
+   */
   private boolean indicatesPair(SourceVariable variable, Geolocation other) {
     if (isImage() || locatesNoReadings(other)) {
       return false;
+    } else if (isSatelliteTrackBeside(other)) {
+      return true;
     } else if (chosen.hasSinglePosition()) {
       // A pixel keeps the variables of a track, as the image that it was selected from does.
       return located.stream().allMatch(measurement -> listsOnly(measurement, other, chosen));
@@ -274,9 +363,15 @@ final class PlacementCheck {
         !singleTimes.isEmpty()
             || catalog.getTimes().stream()
                 .anyMatch(time -> OtherGeolocations.sharesQualifier(time, other, chosen));
+    boolean describesTrack =
+        series.stream()
+            .allMatch(
+                variable ->
+                    isPlatformState(variable)
+                        || OtherGeolocations.sharesQualifier(variable, other, chosen));
     boolean mayBeSamples =
         isSeriesInferred
-            && hasSeparateTimes
+            && (hasSeparateTimes || describesTrack)
             && catalog.getAll().contains(chosen.lat())
             && series.stream()
                 .noneMatch(

@@ -33,7 +33,7 @@ final class TimeComparison {
   private static final double MIN_CONFLICT_MILLIS = 60_000;
 
   /** Covers a day of readings beside a local date. */
-  private static final double MAX_NEAR_MILLIS = 2 * MILLIS_PER_DAY;
+  static final double MAX_NEAR_MILLIS = 2 * MILLIS_PER_DAY;
 
   private static final Pattern NONZERO_CLOCK = Pattern.compile("[1-9]\\d?:\\d\\d|\\d:0?[1-9]");
 
@@ -96,6 +96,11 @@ final class TimeComparison {
   boolean isOtherRedundant() {
     return hasAgreement()
         && !new TimeComparison(/* chosen= */ other, /* other= */ chosen).getDifferences().hasGaps();
+  }
+
+  /** Returns whether the sources differ by a minute or more, and by more than their resolution. */
+  boolean hasConflict() {
+    return !isWithin(MIN_CONFLICT_MILLIS) && !hasAgreement();
   }
 
   /** Returns whether the sources state the same times, at the resolution of the coarser one. */
@@ -207,7 +212,7 @@ final class TimeComparison {
 
   /**
    * Returns whether the other number is a measurement beside a declared step: in one selected cell,
-   * or in an image where it has an unknown name or missing values.
+   * or in an image where it has an unknown name, an event's name or missing values.
    */
   private boolean isMeasurement() {
     if (!areNumbers() || !chosen.hasMinRank(Rank.DECLARED) || !chosen.hasMinRank(other.getRank())) {
@@ -216,7 +221,9 @@ final class TimeComparison {
     return space.dimensions().isEmpty()
         ? space.geolocation().isScalar()
         : otherAxes.size() > 1
-            && (other.getRank() == Rank.UNKNOWN_NAME || getDifferences().hasGaps());
+            && (other.getRank() == Rank.UNKNOWN_NAME
+                || TimeNames.hasEventName(getVariable(other))
+                || getDifferences().hasGaps());
   }
 
   /** A grid's time step applies even if a measurement holds each cell's time of observation. */
@@ -245,7 +252,8 @@ final class TimeComparison {
             && chosen.hasMinRank(Rank.DECLARED)
             && !other.hasMinRank(Rank.DECLARED)
             && isWithin(MILLIS_PER_DAY);
-    if (isUnrelated || isGridStep || (other.isDateOnly() && hasAgreement())) {
+    boolean isForecast = TimeNames.hasWord(getVariable(other), "valid", "validity", "forecast");
+    if ((!isForecast && (isUnrelated || isGridStep)) || (other.isDateOnly() && hasAgreement())) {
       return Outcome.KEEP;
     }
     return replaceOrRefuse(
@@ -380,7 +388,7 @@ final class TimeComparison {
     return source.getRule().inputs().getFirst();
   }
 
-  private static KelvinException createFailure(TimeSource chosen, TimeSource other) {
+  static KelvinException createFailure(TimeSource chosen, TimeSource other) {
     SourceVariable variable = getVariable(other);
     if (other.isUsable() && other.isDecodable() && !(other.isDateOnly() && other.isScalar())) {
       return Failures.createInvalid(

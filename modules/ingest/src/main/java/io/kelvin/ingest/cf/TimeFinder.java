@@ -17,6 +17,7 @@ import io.kelvin.ingest.source.SourceVariable;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -69,6 +70,13 @@ final class TimeFinder {
     }
     TimeRule preferred = detectRule();
     checkSeriesOfSinglePosition(preferred);
+    TimeRule rule = findUnmarkedValidTime(preferred).orElseGet(() -> compareSources(preferred));
+    checkNoPixelTime(rule);
+    return rule;
+  }
+
+  /** Returns {@code preferred}, or the source that overrules it. */
+  private TimeRule compareSources(TimeRule preferred) {
     if (sourceFactory.isAuthoritative(preferred)) {
       checkNoFinerTime(preferred);
       return preferred;
@@ -86,6 +94,72 @@ final class TimeFinder {
     TimeRule rule = TimeComparison.reconcileSources(source, alternatives);
     checkSeriesOfSinglePosition(rule);
     return rule;
+  }
+
+  /**
+   * Returns the rule of valid_time if that equals time + step. The time of {@code rule} is then a
+   * forecast's reference time that lacks its standard name. Throws if its standard name is time.
+   */
+  private Optional<TimeRule> findUnmarkedValidTime(TimeRule rule) {
+    if (rule.inputs().size() != 1) {
+      return Optional.empty();
+    }
+    SourceVariable time = rule.inputs().getFirst();
+    Optional<SourceVariable> validTime =
+        catalog
+            .findSibling(time, "valid_time")
+            .filter(valid -> TimeUnits.isAbsolute(valid) && isCandidate(valid) && isFitting(valid));
+    Optional<SourceVariable> step =
+        catalog
+            .findSibling(time, "step", "forecast_period", "lead_time", "leadtime")
+            .filter(period -> TimeUnits.parseDuration(period.getUnits()).isPresent());
+    if (!isNamedTime(time)
+        || validTime.isEmpty()
+        || step.isEmpty()
+        || !validTime.get().dimensions().containsAll(step.get().dimensions())) {
+      return Optional.empty();
+    }
+    TimeSource valid = createSource(validTime.get());
+    TimeSource sum = sourceFactory.createFromRule(createWithOffset(time, step.get()));
+    if (!valid.isUsable()
+        || Arrays.stream(decoder.apply(step.get())).noneMatch(period -> period > 0)
+        || !new TimeComparison(valid, sum).isOtherRedundant()
+        || sourceFactory.repeatsMeasurement(rule, valid.getRule())) {
+      return Optional.empty();
+    } else if (time.attributes().getText("standard_name").equals("time")) {
+      throw TimeComparison.createFailure(sourceFactory.createFromRule(rule), valid);
+    }
+    return Optional.of(valid.getRule().withFurtherInputs(rule.inputs()));
+  }
+
+  /** Throws if {@code rule} is one time per line of a swath, and its pixels state other times. */
+  private void checkNoPixelTime(TimeRule rule) {
+    if (space.isGrid() || space.dimensions().size() != 2 || rule.usedInputCount() != 1) {
+      return;
+    }
+    Binding lineTime = space.bind(rule.inputs().getFirst());
+    if (!lineTime.hasAnyAxis()
+        || lineTime.hasAllAxes()
+        || !lineTime.getExtraDimensions().isEmpty()) {
+      return;
+    }
+    for (SourceVariable time : findFitting(TimeUnits::isAbsolute)) {
+      if (hasValuePerPosition(time)
+          && TimeNames.hasAcquisitionName(time)
+          && !TimeNames.isKnownOffset(time)
+          && !sourceFactory.isEventTime(time)) {
+        TimeSource lines = sourceFactory.createFromRule(rule);
+        TimeSource pixels = createSource(time);
+        if (pixels.isUsable() && new TimeComparison(lines, pixels).hasConflict()) {
+          throw TimeComparison.createFailure(lines, pixels);
+        }
+      }
+    }
+  }
+
+  private boolean hasValuePerPosition(SourceVariable time) {
+    Binding binding = space.bind(time);
+    return binding.hasAllAxes() && binding.getExtraDimensions().isEmpty();
   }
 
   /** Throws if a time variable that cannot be parsed has more values than {@code rule} uses. */
@@ -135,17 +209,62 @@ final class TimeFinder {
                           && !isForecastReference(time)
                           && !isEventMeasurement(time))
               .toList();
-      rule = finer.isEmpty() ? rule : createAbsolute(choose(finer));
+      if (!finer.isEmpty()) {
+        SourceVariable time = choose(finer);
+        if (mayBeMeasurement(time)) {
+          throw TimeComparison.createFailure(
+              sourceFactory.createFromRule(rule), createSource(time));
+        }
+        return createAbsolute(time);
+      }
     }
     return rule;
   }
 
   /**
-   * A declared time such as time_of_max is a measurement on a grid, or if some readings lack it.
+   * Returns whether only a standard name marks {@code time}, such as a date of thaw, and it would
+   * drop values of a measurement or spread one image over several days.
+   */
+  private boolean mayBeMeasurement(SourceVariable time) {
+    if (TimeNames.hasAcquisitionName(time)
+        || time.attributes().contains("axis")
+        || catalog.isListedAsCoordinate(time)
+        || ProjectedGrid.isCoordinateVariable(time)
+        || !hasValuePerPosition(time)) {
+      return false;
+    } else if (space.dimensions().size() > 1
+        && createSource(time).getSpanMillis() > TimeComparison.MAX_NEAR_MILLIS) {
+      return true;
+    }
+    BitSet missingTimes = findMissingIndices(time);
+    return !missingTimes.isEmpty()
+        && sourceFactory
+            .findMeasurements(space)
+            .filter(
+                variable ->
+                    variable.dimensions().equals(time.dimensions())
+                        && !PlacementCheck.isFlag(variable))
+            .anyMatch(
+                variable -> !missingTimes.stream().allMatch(findMissingIndices(variable)::get));
+  }
+
+  private BitSet findMissingIndices(SourceVariable variable) {
+    double[] values = decoder.apply(variable);
+    BitSet indices = new BitSet();
+    IntStream.range(0, values.length)
+        .filter(index -> Double.isNaN(values[index]))
+        .forEach(indices::set);
+    return indices;
+  }
+
+  /**
+   * A declared time such as time_of_max is a measurement on a grid or an image, or if some readings
+   * lack it.
    */
   private boolean isEventMeasurement(SourceVariable time) {
     return TimeNames.hasEventName(time)
         && (TimeComparison.isGridSubset(space)
+            || space.dimensions().size() > 1
             || Arrays.stream(decoder.apply(time)).anyMatch(Double::isNaN));
   }
 

@@ -20,6 +20,15 @@ final class TimeNames {
       Pattern.compile(
           QUALIFIER + "{0,3}(?:times?|timestamps?|utc|mjd|julianda(?:y|te))" + QUALIFIER + "{0,3}");
 
+  /** Abbreviations that are too weak to select a time, but not those of a measurement. */
+  private static final Pattern ACQUISITION_TIME =
+      Pattern.compile(
+          "(?:(?:date)?time|utc)?(?:acq|acquired|meas|observed|pix|fov|footprint|beam|spot)(?:(?:date)?times?)?(?:utc)?"
+              + "|t|epoch|juld");
+
+  private static final Pattern MINUTE_TIME =
+      Pattern.compile("(?:scan|line|pixel|obs|observation|acq|acquisition)timemin");
+
   private static final Pattern EPOCH = Pattern.compile("since.*\\d{4}", Pattern.CASE_INSENSITIVE);
 
   private static final Pattern TIME_ZONE =
@@ -76,20 +85,27 @@ final class TimeNames {
             .anyMatch(PRODUCTION_WORD.asMatchPredicate());
   }
 
+  /** Returns whether {@code variable} has a name such as obs_time_min, and units of minutes. */
+  static boolean hasMinuteSuffix(SourceVariable variable) {
+    return MINUTE_TIME.matcher(joinWords(variable.getName())).matches()
+        && variable.getUnits().matches("(?i)min(ute)?s? .*");
+  }
+
   /** Such a variable, as time_of_max, is a measurement if anything else states the time. */
   static boolean hasEventName(SourceVariable variable) {
-    return hasWord(
-        variable,
-        "max",
-        "maximum",
-        "min",
-        "minimum",
-        "peak",
-        "onset",
-        "launch",
-        "deployment",
-        "sunrise",
-        "sunset");
+    return !hasMinuteSuffix(variable)
+        && hasWord(
+            variable,
+            "max",
+            "maximum",
+            "min",
+            "minimum",
+            "peak",
+            "onset",
+            "launch",
+            "deployment",
+            "sunrise",
+            "sunset");
   }
 
   /** Returns whether {@code variable} is named time, or has an attribute that marks it as such. */
@@ -113,7 +129,18 @@ final class TimeNames {
         || isObservationTime(variable.attributes().getText("long_name"));
   }
 
+  /** Accepts an observation name, and an abbreviation such as acq_time. */
+  static boolean hasAcquisitionName(SourceVariable variable) {
+    return hasObservationName(variable)
+        || hasMinuteSuffix(variable)
+        || ACQUISITION_TIME.matcher(joinWords(variable.getName())).matches();
+  }
+
   private static boolean isObservationTime(String name) {
-    return OBSERVATION_TIME.matcher(String.join("", VariableCatalog.splitWords(name))).matches();
+    return OBSERVATION_TIME.matcher(joinWords(name)).matches();
+  }
+
+  private static String joinWords(String name) {
+    return String.join("", VariableCatalog.splitWords(name));
   }
 }

@@ -5,6 +5,7 @@ import io.kelvin.ingest.source.SourceVariable;
 import io.kelvin.ingest.source.TilePlan;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -118,6 +119,12 @@ final class TimeSource {
 
   boolean hasValues() {
     return streamValues().findAny().isPresent();
+  }
+
+  /** Returns the last time minus the first, which is negative if there are none. */
+  double getSpanMillis() {
+    DoubleSummaryStatistics range = streamValues().summaryStatistics();
+    return range.getMax() - range.getMin();
   }
 
   boolean isConstant() {

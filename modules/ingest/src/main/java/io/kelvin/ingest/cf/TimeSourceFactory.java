@@ -93,9 +93,18 @@ record TimeSourceFactory(
     } else if (hasTimeName(variable)) {
       return isMarked || !isDuration(variable);
     }
-    return !TimeNames.hasEventName(variable)
+    return !isEventTime(variable)
         && !(isScalar && TimeNames.hasWord(variable, "end", "stop"))
         && (!TextTimes.isText(variable) || (isMarked && TextTimes.startsWithDate(variable)));
+  }
+
+  /** Beside obs_time_max, obs_time_min is a minimum even if its units are minutes. */
+  boolean isEventTime(SourceVariable time) {
+    return TimeNames.hasEventName(time)
+        || (TimeNames.hasMinuteSuffix(time)
+            && catalog
+                .findSibling(time, time.getName().replaceFirst("(?i)min", "max"))
+                .isPresent());
   }
 
   /** Returns whether {@code time} is listed, or is one step of a dimension of the measurements. */
@@ -151,7 +160,7 @@ record TimeSourceFactory(
     return findMeasurements(original).anyMatch(variable -> !extended.bind(variable).hasAllAxes());
   }
 
-  private Stream<SourceVariable> findMeasurements(ReadingSpace target) {
+  Stream<SourceVariable> findMeasurements(ReadingSpace target) {
     return catalog.getAll().stream()
         .filter(
             variable ->
@@ -179,7 +188,7 @@ record TimeSourceFactory(
       return Rank.DECLARED;
     } else if (time.getElementCount() == 1 && TimeNames.hasWord(time, "start")) {
       return isListed(time) ? Rank.REFERENCE : Rank.FILE_START;
-    } else if (!hasTimeName(time)) {
+    } else if (!hasTimeName(time) && (!TimeNames.hasMinuteSuffix(time) || isEventTime(time))) {
       return Rank.UNKNOWN_NAME;
     }
     return isListed(time) ? Rank.LISTED : Rank.OBSERVATION_NAME;

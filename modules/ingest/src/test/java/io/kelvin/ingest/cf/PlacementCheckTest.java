@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Files whose bt is at 11 N, beside a track at 50 N. */
 class PlacementCheckTest {
@@ -191,6 +192,74 @@ class PlacementCheckTest {
             .add("/vmax", "t=3")
             .set("coordinates", "storm_lat");
     assertRefused(file::read, "/cloud_mask", "--lat /" + lat);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "nav_lat, t=3 x=2, 6, gain, ''",
+    "nav_lat, t=3 x=2, 6, gain, nav_lat",
+    "pixel_lat, n=6, 6, gain, pixel_lat",
+    "nav_lat, n=6, 6, roll, ''",
+    "nav_lat, site=2, 2, altitude, nav_lat",
+    "nav_lat, y=2 x=2, 4, gain, nav_lat lat"
+  })
+  void refusesPlainTrackThatSkipsMeasurement(
+      String lat, String pixels, int elementCount, String trackVariable, String coordinates) {
+    MemoryFile file =
+        createFile(lat, pixels, "lat", "t=3")
+            .add("/" + trackVariable, "t=3")
+            .add("/bt", pixels)
+            .set("coordinates", coordinates);
+    assertRefused(file::read, "/bt", "--lat /" + lat, "--lat /lat");
+    assertStoredOnceAtOwnPair(file.read("--lat", "/" + lat), elementCount);
+  }
+
+  private static MemoryFile createDescribedTrack(String longName, double degrees) {
+    return MemoryFile.createWithStartTime()
+        .add("/lon", "t=3")
+        .add("/lat", "t=3", degrees, degrees, degrees)
+        .set("long_name", longName)
+        .add("/bt", "t=3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Sub-satellite latitude", "Latitude of the spacecraft"})
+  void refusesPlainPairDescribedAsSatellitePosition(String longName) {
+    MemoryFile file = addPair(createDescribedTrack(longName, 50), "tangent_lat", "t=3", 11);
+    assertRefused(file::read, "/bt", "--lat /tangent_lat", "--lat /lat");
+    assertStoredOnceAtOwnPair(file.read("--lat", "/tangent_lat"), 3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "satellite latitude, lat_20hz, t=3 x=2, range",
+    "latitude, lat_sample, t=3 x=2, bt_sample",
+    "latitude, vertex_lat, t=3 x=2, zenith",
+    "latitude, ins_lat, t=3 x=2, roll",
+    "latitude, storm_lat, n=6, vmax",
+    "spacecraft latitude, mag_lat, t=3, density",
+    "latitude of satellite pixel, buoy_lat, t=3, sst"
+  })
+  void acceptsPlainTrackOfMeasurements(
+      String longName, String otherLat, String otherDimensions, String otherVariable) {
+    MemoryFile file = addPair(createDescribedTrack(longName, 11), otherLat, otherDimensions, 50);
+    assertStoredOnceAtOwnPair(file.add("/" + otherVariable, otherDimensions).read(), 3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"roll", "sc_speed"})
+  void refusesToRepeatRecordAlongPlatformState(String trackVariable) {
+    MemoryFile file =
+        createFile("lat", "", "sc_lat", "time=3")
+            .add("/time", "time=3")
+            .set("units", "seconds since 2026-01-01")
+            .add("/bt", "")
+            .add("/" + trackVariable, "time=3");
+    assertRefused(() -> file.read("--lat", "/lat"), "/bt", "--variables", "--time");
+    assertStoredOnceAtOwnPair(
+        file.read("--lat", "/lat", "--variables", "bt", "--time", "2026-01-01T00:00:00Z"), 1);
+    assertEquals(
+        3, decode(file.add("/radiance", "time=3").read("--lat", "/lat"), "radiance").length);
   }
 
   @Test

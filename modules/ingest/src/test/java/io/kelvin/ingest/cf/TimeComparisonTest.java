@@ -3,6 +3,7 @@ package io.kelvin.ingest.cf;
 import static io.kelvin.ingest.Readings.assertRefused;
 import static io.kelvin.ingest.Readings.formatTimes;
 import static io.kelvin.ingest.Readings.getVariableNames;
+import static io.kelvin.ingest.Readings.readFixture;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.Arrays;
@@ -216,7 +217,10 @@ class TimeComparisonTest {
         "lat:yx lon:yx time:U=0 v:Uyx +time_of_max:Uyx=1,2,NaN,4",
         "lat:yx lon:yx time:=0 v:yx +time_of_max:yx=1,2,NaN,4",
         "lat:yx lon:yx time:y=0,24 v:yx +time_of_max:yx=1,2,25,26",
-        "lat:yx lon:yx time:y v:yx pixel_time:yx"
+        "lat:yx lon:yx time:=0 v:yx +time_of_max:yx=1,2,3,4",
+        "lat:yx lon:yx time:U=0 v:Uyx +time_of_max:Uyx=1,2,3,4",
+        "lat:yx lon:yx time:y v:yx nwp_time:yx",
+        "lat:yx lon:yx time:y v:yx pixel_time:yx=0,0.002,1,1.002"
       })
   void keepsReadingsOfNumericTime(String variables) {
     MemoryFile file = createNumericFile(variables);
@@ -237,6 +241,68 @@ class TimeComparisonTest {
   void refusesEventTimeWithMissingValuesAtPoints() {
     MemoryFile file = createNumericFile("lat:n lon:n time:=0 v:n +time_of_max:n=1,NaN");
     assertRefused(file::read, "--time /time_of_max or --time /time");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          lat:yx lon:yx time:y v:yx pixel_time:yx | pixel_time
+          lat:yx lon:yx time:y v:yx acq_time:yx | acq_time
+          lat:yx lon:yx time:=0 v:yx +thaw_time:yx=1,2,NaN,3 | thaw_time
+          lat:yx lon:yx time:U=0 v:Uyx +thaw_time:Uyx=1,2,900,3 | thaw_time
+          lat:n lon:n time:=0 v:n +thaw_time:n=NaN,3 | thaw_time
+          lat:y lon:x time:=0 v:syx valid_time:s=2,3 | valid_time
+          lat: lon: time:=0 v:s valid_time:s=2,3 | valid_time
+          """)
+  void refusesConflictingFinerNumber(String variables, String finerName) {
+    MemoryFile file = createNumericFile(variables);
+    assertRefused(file::read, "--time /" + finerName + " or --time /time");
+    assertLastTime("03:00:00", file, "--time", finerName);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "v:yx +acq_time:yx=1,NaN,2,3",
+        "v:yx=NaN,NaN,1,1 +tb_time:yx=NaN,NaN,2,3",
+        "v:yx +tb_time:y=NaN,3"
+      })
+  void usesDeclaredTimeOfSwathWithMissingValues(String variables) {
+    assertLastTime("03:00:00", createNumericFile("lat:yx lon:yx time:=0 " + variables));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          time:=1 v:syx valid_time:s=3,4 | s=2 | 04:00:00
+          time:=1 v:yx +valid_time:=3 | '' | 03:00:00
+          time:T=0,6 v:Tsyx valid_time:Ts=2,3,8,9 | s=2 | 09:00:00
+          """)
+  void usesValidTimeThatEqualsTimePlusStep(String variables, String steps, String expectedClock) {
+    MemoryFile file = createNumericFile("lat:y lon:x " + variables);
+    assertLastTime(expectedClock, file.add("/step", steps, 2, 3).set("units", "hours"));
+    MemoryFile declared = createNumericFile("lat:y lon:x +" + variables);
+    declared.add("/step", steps, 2, 3).set("units", "hours");
+    assertRefused(declared::read, "--time /valid_time or --time /time");
+  }
+
+  @Test
+  void readsMinSuffixAsMinutesUnlessFileHasMaximum() {
+    MemoryFile file = createNumericFile("lat:n lon:n time:=0 v:n");
+    file.add("/obs_time_min", "n=2", 60, 90).set("units", "minutes since " + DATE);
+    assertLastTime("01:30:00", file);
+    file.add("/obs_time_max", "n=2", 70, 95).set("units", "minutes since " + DATE);
+    assertLastTime("00:00:00", file);
+    assertLastTime("00:00:00", createNumericFile("lat:n lon:n time:=0 v:n obs_time_min:n"));
+  }
+
+  @Test
+  void refusesFileWithConflictingTimePerPixel() {
+    assertRefused(() -> readFixture("finer_time.nc"), "--time /acq_time or --time /time");
   }
 
   @Test
