@@ -166,10 +166,10 @@ class UnverifiedReplicaTest {
   }
 
   @Test
-  void certificateFaultsCountAsMissingReplicasAndMoveNoCopy() {
+  void simultaneousCertificateFaultsCountAsMissingReplicasAndMoveNoCopy() {
     List<FakeNode> replicas = ingestTile();
     for (List<FakeNode> faultyNodes :
-        List.of(replicas.subList(0, 1), cluster.storageNodes, List.<FakeNode>of())) {
+        List.of(replicas, cluster.storageNodes, List.<FakeNode>of())) {
       cluster.storageNodes.forEach(node -> node.hasCertificateFault = faultyNodes.contains(node));
       cluster.loop.runFor(70_000);
       assertEquals(faultyNodes.isEmpty() ? 0 : 1, cluster.countUnderReplicatedTiles());

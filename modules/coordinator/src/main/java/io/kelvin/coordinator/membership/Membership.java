@@ -208,7 +208,11 @@ public final class Membership implements Admission.ComputeNodes {
 
   /** Returns a clause for an error message that names the nodes of a role that are not live. */
   public String describeUnavailableNodes(boolean isStorage) {
-    List<Node> nodes = getNodes(node -> node.isStorage() == isStorage && !node.isSchedulable());
+    List<Node> nodes =
+        getNodes(
+            node ->
+                node.isStorage() == isStorage
+                    && (!node.isSchedulable() || node.hasCertificateFault()));
     if (nodes.isEmpty()) {
       return "no others are registered";
     }
@@ -218,7 +222,7 @@ public final class Membership implements Admission.ComputeNodes {
         .collect(
             Collectors.joining(
                 ", ",
-                "dead, starting, draining or with a disk fault: ",
+                "dead, starting, draining or with a disk or certificate fault: ",
                 nodes.size() > MAX_NAMED_NODE_COUNT ? ", ... (" + nodes.size() + " in all)" : ""));
   }
 

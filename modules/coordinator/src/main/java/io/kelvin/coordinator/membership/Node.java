@@ -124,10 +124,12 @@ public final class Node {
     return isLive() && !hasDiskFault();
   }
 
-  /**
-   * Returns whether operators can rely on the node's replicas. Repair ignores a certificate fault,
-   * which all nodes can report at once, and which a wrong clock also causes.
-   */
+  /** Returns whether the node is live, although peers may be unable to open connections to it. */
+  public boolean isLiveWithCertificateFault() {
+    return isLive() && hasCertificateFault();
+  }
+
+  /** Returns whether operators and the deletion of other copies can rely on the node's replicas. */
   public boolean isLiveWithoutFault() {
     return isLiveWithoutDiskFault() && !hasCertificateFault();
   }

@@ -73,7 +73,9 @@ final class Rebalancer {
     if (cursor != null || !isDue || !copier.isIdle()) {
       return;
     }
-    List<Node> nodes = placement.getSchedulableNodes();
+    // Trimming neither removes nor counts the copies of a node with a certificate fault.
+    List<Node> nodes =
+        placement.getSchedulableNodes().stream().filter(Node::isLiveWithoutFault).toList();
     Catalog catalog = term.getCatalog();
     long replicaCount =
         nodes.stream().mapToLong(node -> catalog.getReplicaCount(node.getNumber())).sum();

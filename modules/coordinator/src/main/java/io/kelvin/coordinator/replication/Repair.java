@@ -17,8 +17,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Restores missing replicas, and copies those of draining nodes, between all storage nodes at once.
- * It keeps no list of damaged tiles: each pass finds them in the catalog.
+ * Restores missing replicas, and copies those of draining nodes and of nodes with a certificate
+ * fault, between all storage nodes at once. It keeps no list of damaged tiles: each pass finds them
+ * in the catalog.
  */
 final class Repair {
   private static final Logger LOG = LoggerFactory.getLogger(Repair.class);
@@ -41,6 +42,7 @@ final class Repair {
   private final Inventory inventory;
   private final List<TileRecord> window = new ArrayList<>();
   private Catalog.@Nullable TileCursor cursor;
+  private Predicate<int[]> certificateFaultFilter = _ -> false;
   private long passMembersVersion;
   private boolean isStepScheduled;
   private boolean hasWork;
@@ -119,13 +121,15 @@ final class Repair {
             countReplicas(replicas, targets) < targetCount
                 || (lacksSecondReplica.test(replicas)
                     && countReplicas(replicas, fallbacks) < fallbackCount);
-    Predicate<int[]> isRepairable =
+    Predicate<int[]> lacksReplica =
         replicas ->
             countReplicas(
                         replicas, countReplicas(replicas, draining) > 0 ? stayingForDrain : staying)
                     < replicaCount
                 && countReplicas(replicas, live) > 0
                 && hasTarget.test(replicas);
+    certificateFaultFilter = createCertificateFaultFilter();
+    Predicate<int[]> isRepairable = lacksReplica.or(certificateFaultFilter);
     Predicate<int[]> isUrgent = isRepairable.and(lacksSecondReplica);
     if (term.getCatalog().countTiles(isRepairable) == 0) {
       urgentPassTileCount = 0;
@@ -135,6 +139,30 @@ final class Repair {
     boolean isStuck = urgentPassTileCount > 0 && urgentCount >= urgentPassTileCount;
     urgentPassTileCount = isStuck ? 0 : urgentCount;
     return term.getCatalog().scanTiles(urgentPassTileCount > 0 ? isUrgent : isRepairable);
+  }
+
+  /**
+   * Selects the tiles that reach the replica count only with nodes that have a certificate fault,
+   * and that have a source and a target without one. While half of the live storage nodes or more
+   * have that fault, as after a simultaneous expiry, the copies would fill the others' disks, so it
+   * selects only the tiles of draining nodes.
+   */
+  private Predicate<int[]> createCertificateFaultFilter() {
+    BitSet faulty = replicaSets.getNodeNumbers(Node::isLiveWithCertificateFault);
+    BitSet draining = replicaSets.getNodeNumbers(Node::isDraining);
+    BitSet sources = replicaSets.getNodeNumbers(Node::isLive);
+    BitSet staying = replicaSets.getNodeNumbers(this::isStaying);
+    BitSet targets = new BitSet();
+    placement.getCandidates(0).forEach(node -> targets.set(node.getNumber()));
+    List.of(sources, staying, targets).forEach(nodeNumbers -> nodeNumbers.andNot(faulty));
+    boolean isMinority = faulty.cardinality() < sources.cardinality();
+    int targetCount = targets.cardinality();
+    return replicas ->
+        countReplicas(replicas, faulty) > 0
+            && (isMinority || countReplicas(replicas, draining) > 0)
+            && countReplicas(replicas, staying) < term.getOptions().replicaCount()
+            && countReplicas(replicas, sources) > 0
+            && countReplicas(replicas, targets) < targetCount;
   }
 
   private boolean isPresent(Node node) {
@@ -204,12 +232,20 @@ final class Repair {
     List<Node> staying =
         replicaSets.getReplicas(tile, isOnDrainingNode ? this::isStayingForDrain : this::isStaying);
     Node source = copier.findSource(tile, transferCount);
+    boolean replacesFaultyReplica =
+        staying.size() >= term.getOptions().replicaCount()
+            && certificateFaultFilter.test(
+                tile.getReplicaNodeNumbersList().stream().mapToInt(Integer::intValue).toArray());
+    if (replacesFaultyReplica) {
+      staying.removeIf(Node::isLiveWithCertificateFault);
+    }
     if (source == null || staying.size() >= term.getOptions().replicaCount()) {
       return true;
     }
     List<Node> withSpace =
         candidates.stream()
             .filter(node -> Placement.hasSpace(node, tile.getLength()) && !staying.contains(node))
+            .filter(node -> !replacesFaultyReplica || !node.hasCertificateFault())
             .toList();
     List<Node> present = replicaSets.getReplicas(tile, this::isPresent);
     if (withSpace.isEmpty() && present.size() < term.getOptions().replicaCount()) {

@@ -159,7 +159,10 @@ public final class Replication {
               .formatted(lostCount));
     }
     long waitingCount =
-        countTilesWithFewerReplicas(node, term.getOptions().replicaCount(), Node::isSchedulable);
+        countTilesWithFewerReplicas(
+            node,
+            term.getOptions().replicaCount(),
+            other -> other.isSchedulable() && !other.hasCertificateFault());
     if (waitingCount > 0 && !repair.hasWork()) {
       return Optional.of(
           "no other live storage node can take %d of its tiles; add a node or disk space, or wait for a node to return; %s"

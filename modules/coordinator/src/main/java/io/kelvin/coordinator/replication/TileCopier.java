@@ -88,7 +88,10 @@ final class TileCopier {
   @Nullable Node findSource(TileRecord tile, int maxSendCount) {
     return replicaSets.getReplicas(tile, Node::isLive).stream()
         .filter(node -> getSendCount(node) < maxSendCount)
-        .min(Comparator.comparing(Node::hasDiskFault).thenComparingInt(this::getSendCount))
+        .min(
+            Comparator.comparing(Node::hasCertificateFault)
+                .thenComparing(Node::hasDiskFault)
+                .thenComparingInt(this::getSendCount))
         .orElse(null);
   }
 

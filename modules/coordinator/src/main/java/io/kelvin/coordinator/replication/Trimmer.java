@@ -22,8 +22,9 @@ import java.util.stream.Gatherers;
 
 /**
  * Removes surplus replicas: from the catalog first, and from the disk after that commit. A replica
- * is surplus only if the full count remains on nodes that are live and not draining, and that have
- * just verified their copies. A corrupt or unreadable file is deleted by the same rule.
+ * is surplus only if the full count remains on nodes that are live, have no disk or certificate
+ * fault, are not draining, and have just verified their copies. A corrupt or unreadable file is
+ * deleted by the same rule.
  */
 final class Trimmer {
   private final LeaderTerm term;
@@ -47,7 +48,7 @@ final class Trimmer {
       Inventory inventory,
       BlobClient blobs) {
     this.term = term;
-    this.isHealthy = node -> node.isLiveWithoutDiskFault() && !membership.isLate(node);
+    this.isHealthy = node -> node.isLiveWithoutFault() && !membership.isLate(node);
     this.isTrimmable = isHealthy.or(Node::isDraining);
     this.replicaSets = replicaSets;
     this.copier = copier;
@@ -191,12 +192,16 @@ final class Trimmer {
         tile, isHealthy.and(node -> node.isSchedulable() && !node.equals(removed)));
   }
 
-  /** Prefers a draining node, then one that shares its host, then the one with the most tiles. */
+  /**
+   * Prefers a draining node, then one with a certificate fault, then one that shares its host, then
+   * the one with the most tiles.
+   */
   private Node chooseSurplusReplica(
       List<Node> replicas, Map<Node, List<TileRecord>> pendingRemovals) {
     return Collections.max(
         replicas,
         Comparator.comparing(Node::isDraining)
+            .thenComparing(Node::hasCertificateFault)
             .thenComparing(node -> Placement.sharesHost(node, replicas))
             .thenComparingLong(
                 node ->
