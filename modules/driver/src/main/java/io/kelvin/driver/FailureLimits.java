@@ -38,6 +38,8 @@ final class FailureLimits {
   private final Map<String, Integer> readerEvictionCounts = new HashMap<>();
   private final Map<String, Long> evictedIncarnationsByNode = new HashMap<>();
   private final TreeSet<String> nodesLostWithoutProgress = new TreeSet<>();
+  private final Map<Participant, Long> firstStoreFailureMillis = new HashMap<>();
+  private final Set<String> evictedOwnerIds = new HashSet<>();
   private int evictionsWithoutProgress;
 
   FailureLimits(QueryScope scope, Members members, int nodeCount) {
@@ -81,6 +83,37 @@ final class FailureLimits {
         }
       }
     }
+  }
+
+  void recordStoredPack(Participant owner) {
+    firstStoreFailureMillis.remove(owner);
+    evictedOwnerIds.remove(owner.node.getNodeId());
+  }
+
+  /**
+   * Evicts an owner whose slow attempts keep failing to store any pack. The limit per slice is too
+   * late for that, because a retry queues behind one timeout for each of the owner's other slices.
+   * Throws if the node has been evicted for this before, and no other one is usable.
+   */
+  void evictStalledOwner(Roster roster, Participant owner, Attempt attempt, AttemptReport report) {
+    long nowMillis = scope.getMillis();
+    if (nowMillis - attempt.startMillis() <= FAILURE_TIMEOUT_MILLIS
+        || !report.getFailedAddressesList().contains(owner.node.getAddress())
+        || nowMillis - firstStoreFailureMillis.computeIfAbsent(owner, _ -> nowMillis)
+            <= FAILURE_TIMEOUT_MILLIS) {
+      return;
+    }
+    scope.execute(
+        () -> {
+          if (roster.getParticipants().contains(owner)) {
+            String nodeId = owner.node.getNodeId();
+            if (!evictedOwnerIds.add(nodeId) && !roster.hasUsableNode(nodeId)) {
+              throw createUnreachableError(report);
+            }
+            roster.recordDiskFault(owner.node);
+            roster.evict(owner, "it cannot store slice packs");
+          }
+        });
   }
 
   void forgetFailures(String subject) {

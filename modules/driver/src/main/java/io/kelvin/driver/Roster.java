@@ -350,7 +350,7 @@ final class Roster {
   }
 
   /** Returns whether a node other than {@code faultyNodeId} can run the query. */
-  private boolean hasUsableNode(String faultyNodeId) {
+  boolean hasUsableNode(String faultyNodeId) {
     return members.getAvailable(NodeRole.NODE_ROLE_COMPUTE).stream()
         .map(member -> member.getInfo().getNodeId())
         .filter(nodeId -> !nodeId.equals(faultyNodeId))

@@ -142,6 +142,9 @@ final class SliceCompletion {
     if (report.hasResult()) {
       // The owner has checked the coverage, so even a superseded attempt's result is right.
       limits.recordProgress("slice " + slice.index);
+      if (report.getResult().getLength() > 0) {
+        limits.recordStoredPack(owner);
+      }
       recordResult(
           slice, report.getResult().toBuilder().setAttemptId(report.getAttemptId()).build());
     } else if (attempt.isCurrent()) {
@@ -156,6 +159,7 @@ final class SliceCompletion {
         slicesWithoutSpace.set(slice.index);
       }
       if (error == null) {
+        limits.evictStalledOwner(roster, owner, attempt, report);
         limits.evictUnreachableNodes(
             roster, "slice " + slice.index, attempt, report, "it blocks the completion of ");
       }

@@ -39,6 +39,30 @@ class FaultyNodeTest {
   }
 
   @Test
+  void queryFailsWithoutATimeoutPerSliceIfTheOnlyNodeCannotStorePacks() {
+    cluster.deadNodeIds.add("node-0");
+    startManySlicesOnHungDisk();
+    assertEquals("insufficient_nodes", waitForErrorCode(180_000));
+  }
+
+  @Test
+  void queryLeavesAHungDiskWithoutATimeoutPerSlice() {
+    startManySlicesOnHungDisk();
+    cluster.loop.runFor(180_000);
+    cluster.busyNodeIds.clear();
+    assertEquals("", waitForErrorCode(120_000));
+  }
+
+  @Test
+  void queryOutlastsAHungDiskOfTheOnlyNodeThatRecovers() {
+    cluster.deadNodeIds.add("node-0");
+    startManySlicesOnHungDisk();
+    cluster.loop.runFor(60_000);
+    cluster.finishFailureByNode.clear();
+    assertEquals("", waitForErrorCode(120_000));
+  }
+
+  @Test
   void queryFailsIfNoNodeCanRead() {
     cluster.failureByNode.put("node-0", READ_FAILURE);
     cluster.failureByNode.put("node-1", READ_FAILURE);
@@ -71,6 +95,14 @@ class FaultyNodeTest {
                 .build());
     assertEquals("", waitForErrorCode(40_000));
     assertEquals(Set.of("node-0"), cluster.firstPackTargets);
+  }
+
+  private void startManySlicesOnHungDisk() {
+    cluster.busyNodeIds.add("node-0");
+    cluster.finishFailureMillis = 35_000;
+    cluster.finishFailureByNode.put(
+        "node-1", AttemptReport.newBuilder().addFailedAddresses("node-1").build());
+    cluster.startDriver(createSpec(1, "ada", 0.1, ""));
   }
 
   private void assertQueryWaitsForBusyNode(AttemptReport failure) {

@@ -91,6 +91,7 @@ final class StubCluster implements Leader {
             .getBindingsList()
             .forEach(binding -> report.addAppliedSlices(binding.getSlice()));
       } else if (command.hasFinishSlice() && finishFailureByNode.containsKey(nodeId)) {
+        busyUntilMillis = Math.max(busyUntilMillis, loop.getMillis()) + finishFailureMillis;
         report.mergeFrom(finishFailureByNode.get(nodeId));
         report.setAttemptId(command.getFinishSlice().getAttemptId());
       } else if (command.hasFinishSlice()) {
@@ -140,6 +141,9 @@ final class StubCluster implements Leader {
   final Set<String> deadNodeIds = new HashSet<>();
   final List<ReportProgressRequest> progressReports = new ArrayList<>();
   final Set<String> firstPackTargets = new HashSet<>();
+
+  /** The additional duration of each attempt that {@link #finishFailureByNode} fails. */
+  long finishFailureMillis;
 
   int syncCount;
 
