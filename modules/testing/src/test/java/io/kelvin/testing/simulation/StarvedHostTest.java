@@ -26,7 +26,7 @@ class StarvedHostTest {
   private long failedQueryCount;
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 1})
+  @ValueSource(ints = {0, 1, 18})
   void starvedNodesStayLiveAndQueriesSucceed(int seed) {
     new Simulation(seed, new DirectedScenario(this::runStarvedQueries), directory, false).run();
     KnownBugs.expectFailure(
