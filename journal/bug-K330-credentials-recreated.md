@@ -10,4 +10,4 @@
 
 ## Retest
 
-An independent tester (a model): On cd603f6c, each of the four files, missing or empty, gave status 2. A `ca.key` that does not match `ca.crt` is noticed only after `host.key` is overwritten.
+An independent tester (a model): On cd603f6c, each of the four files, missing or empty, gave status 2. A `ca.key` that does not match `ca.crt` is noticed only after `host.key` is overwritten ([K443](bug-K443-failed-renewal-destroys-key.md)).

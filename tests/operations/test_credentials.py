@@ -1,3 +1,4 @@
+import ssl
 import subprocess
 from pathlib import Path
 
@@ -28,3 +29,41 @@ def test_missing_credential_is_not_recreated(tmp_path: Path, missing_names: list
     subprocess.run(["sh", SCRIPT, directory, "host2"], check=True)
     for name in ["ca.crt", "secret", "token"]:
         assert (directory / "host2" / name).read_bytes() == expected_files[directory / "host1" / name]
+
+
+def assert_failure_changes_nothing(directory: Path, hosts: list[str]) -> None:
+    expected_files = read_files(directory.parent)
+    expected_paths = set(directory.parent.rglob("*"))
+    assert subprocess.run(["sh", SCRIPT, directory, *hosts], check=False).returncode != 0
+    assert read_files(directory.parent) == expected_files
+    assert set(directory.parent.rglob("*")) == expected_paths
+
+
+def test_mismatched_authority_key_changes_nothing(tmp_path: Path) -> None:
+    directory = tmp_path / "credentials"
+    subprocess.run(["sh", SCRIPT, directory, "host1"], check=True)
+    subprocess.run(["sh", SCRIPT, tmp_path / "other", "host1"], check=True)
+    (tmp_path / "other/ca.key").replace(directory / "ca.key")
+    assert_failure_changes_nothing(directory, ["host1", "host2"])
+
+
+@pytest.mark.parametrize("is_first_run", [True, False])
+@pytest.mark.parametrize("invalid_host", ["host_3", "10.0.0.256", "token", "ca.key"])
+def test_invalid_later_host_changes_nothing(tmp_path: Path, invalid_host: str, is_first_run: bool) -> None:
+    directory = tmp_path / "credentials"
+    directory.mkdir()
+    if not is_first_run:
+        subprocess.run(["sh", SCRIPT, directory, "host1"], check=True)
+    assert_failure_changes_nothing(directory, ["host1", "host2", invalid_host])
+
+
+def test_renewal_replaces_only_key_and_certificate(tmp_path: Path) -> None:
+    subprocess.run(["sh", SCRIPT, tmp_path, "host1", "::1"], check=True)
+    (tmp_path / "host1/compute.env").write_text("NODE_ARGUMENTS=")
+    old_files = read_files(tmp_path)
+    subprocess.run(["sh", SCRIPT, tmp_path, "host1", "host1"], check=True)
+    changed_paths = {path for path, _ in old_files.items() ^ read_files(tmp_path).items()}
+    assert changed_paths == {tmp_path / "host1/host.key", tmp_path / "host1/host.crt"}
+    assert {path.stat().st_mode & 0o777 for path in changed_paths} == {0o600}
+    ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER).load_cert_chain(tmp_path / "host1/host.crt", tmp_path / "host1/host.key")
+    subprocess.run(["openssl", "verify", "-CAfile", "ca.crt", "host1/host.crt"], cwd=tmp_path, check=True)
