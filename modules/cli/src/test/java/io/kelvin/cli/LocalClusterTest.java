@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.kelvin.cli.launcher.ClusterStatus;
 import io.kelvin.core.Json;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,6 +12,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -130,6 +132,35 @@ class LocalClusterTest {
     assertEquals("live", getNode("storage-2").get("state"));
     assertEquals(node.get("address"), getNode("storage-2").get("address"));
     runCommand(COUNT_QUERY, directory.resolve("out.zarr")).getResult();
+  }
+
+  @Test
+  void startReportsDiskFaultOfRunningNode(@TempDir Path directory) throws Exception {
+    Path drafts = Path.of(Json.getString(getNode("storage-2"), "data_directory"), "drafts");
+    Path movedDrafts = Files.move(drafts, directory.resolve("drafts"));
+    try {
+      awaitState("storage-2", "disk_fault");
+      ProcessHandle process =
+          ProcessHandle.of(Json.getLong(getNode("compute-1"), "pid")).orElseThrow();
+      process.destroyForcibly();
+      process.onExit().get();
+      var nodes = ClusterStatus.indexNodes(runCommand("cluster start").getResult());
+      assertEquals("live", nodes.get("compute-1").get("state"));
+      assertEquals("disk_fault", nodes.get("storage-2").get("state"));
+      assertEquals(
+          "disk_fault", runCommand("cluster start-node storage-2").getResult().get("state"));
+    } finally {
+      Files.move(movedDrafts, drafts);
+      awaitState("storage-2", "live");
+    }
+  }
+
+  private static void awaitState(String nodeId, String expectedState) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(60);
+    while (!expectedState.equals(getNode(nodeId).get("state"))) {
+      assertTrue(System.nanoTime() - deadlineNanos < 0, nodeId + " is not " + expectedState);
+      Thread.sleep(200);
+    }
   }
 
   @Test

@@ -111,8 +111,8 @@ final class ClusterCommands {
     @Override
     public int run(Arguments arguments, Terminal terminal) throws IOException {
       String nodeId = arguments.getOperand(0);
-      new LocalCluster(ConnectionFlags.getClusterDirectory(arguments), terminal).startNode(nodeId);
-      printReady(nodeId, terminal);
+      var cluster = new LocalCluster(ConnectionFlags.getClusterDirectory(arguments), terminal);
+      printReady(nodeId, cluster.startNode(nodeId), terminal);
       return 0;
     }
   }
@@ -121,7 +121,7 @@ final class ClusterCommands {
     @Override
     public int run(Arguments arguments, Terminal terminal) throws IOException {
       var cluster = new LocalCluster(ConnectionFlags.getClusterDirectory(arguments), terminal);
-      printReady(cluster.addNode(Role.parse(arguments.getOperand(0))), terminal);
+      printReady(cluster.addNode(Role.parse(arguments.getOperand(0))), "live", terminal);
       return 0;
     }
   }
@@ -140,9 +140,10 @@ final class ClusterCommands {
     }
   }
 
-  private static void printReady(String nodeId, Terminal terminal) {
+  private static void printReady(String nodeId, String state, Terminal terminal) {
     terminal.printResult(
-        Json.createObject("id", nodeId, "state", "live"), () -> nodeId + " is ready");
+        Json.createObject("id", nodeId, "state", state),
+        () -> nodeId + (state.equals("live") ? " is ready" : " is running in state " + state));
   }
 
   private static void printStatus(Map<String, ?> status, Terminal terminal) {

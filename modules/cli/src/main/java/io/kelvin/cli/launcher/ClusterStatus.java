@@ -73,7 +73,8 @@ public final class ClusterStatus {
   static boolean isServing(@Nullable Map<String, Object> report, @Nullable ProcessHandle process) {
     return report != null
         && process != null
-        && Set.of("live", "draining", "certificate_fault").contains(Json.getString(report, "state"))
+        && Set.of("live", "draining", "disk_fault", "certificate_fault")
+            .contains(Json.getString(report, "state"))
         && Json.getLong(report, "pid", process.pid()) == process.pid();
   }
 

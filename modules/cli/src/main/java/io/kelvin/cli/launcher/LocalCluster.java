@@ -77,8 +77,11 @@ public final class LocalCluster {
     }
   }
 
-  /** Starts a node unless it is running, and waits until it is ready. It is never stopped again. */
-  public void startNode(String nodeId) throws IOException {
+  /**
+   * Starts a node unless it is running, waits until it is ready, and returns its state. It is never
+   * stopped again.
+   */
+  public String startNode(String nodeId) throws IOException {
     ClusterLayout layout = directory.readLayout();
     Node node = layout.getNode(nodeId);
     var monitor = new StartupMonitor(directory, layout, 1, terminal);
@@ -92,6 +95,7 @@ public final class LocalCluster {
           node, process == null ? startProcess(Machine.detect(), layout, node, null) : process);
     }
     monitor.awaitNodes(0);
+    return monitor.getReadyState(node);
   }
 
   /** Adds a node and starts it; returns its id. */

@@ -4,6 +4,7 @@ import io.kelvin.cli.console.Terminal;
 import io.kelvin.cli.launcher.ClusterLayout.Node;
 import io.kelvin.client.KelvinClient;
 import io.kelvin.core.ErrorCode;
+import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -32,6 +33,7 @@ final class StartupMonitor {
   private final int nodeCount;
   private final Map<Node, ProcessHandle> pendingNodes = new LinkedHashMap<>();
   private final Map<Node, KelvinClient> coordinatorClients = new HashMap<>();
+  private final Map<Node, String> readyStates = new HashMap<>();
   private int readyCount;
 
   StartupMonitor(ClusterDirectory directory, ClusterLayout layout, int nodeCount, Terminal terminal)
@@ -89,6 +91,11 @@ final class StartupMonitor {
     }
   }
 
+  /** Returns the state in which {@code node} became ready. */
+  String getReadyState(Node node) {
+    return Objects.requireNonNull(readyStates.get(node));
+  }
+
   private boolean removeReadyNodes() {
     Map<String, Map<String, Object>> reports =
         ClusterStatus.indexNodes(ClusterStatus.tryFetch(client));
@@ -100,6 +107,11 @@ final class StartupMonitor {
               : ClusterStatus.isServing(reports.get(node.id()), pendingNodes.get(node));
       if (isReady) {
         pendingNodes.remove(node);
+        readyStates.put(
+            node,
+            node.role() == Role.COORDINATOR
+                ? "live"
+                : Json.getString(Objects.requireNonNull(reports.get(node.id())), "state"));
         readyCount++;
       }
     }
