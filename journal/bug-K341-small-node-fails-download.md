@@ -10,4 +10,4 @@
 
 ## Retest
 
-An independent tester (a model): On dd03b451, the download waited for the large node and succeeded. By the code, it may wait indefinitely while that node is live but draining.
+An independent tester (a model): On dd03b451, the download waited for the large node and succeeded. By the code, it may wait indefinitely while that node is live but draining ([K444](bug-K444-download-waits-without-reason.md)).

@@ -10,6 +10,7 @@ import io.kelvin.catalog.CatalogState;
 import io.kelvin.cluster.NodeConfig;
 import io.kelvin.coordinator.http.HttpApi;
 import io.kelvin.core.Json;
+import io.kelvin.protocol.DriverMethods;
 import io.kelvin.protocol.LeaderMethods;
 import io.kelvin.protocol.QueryIds;
 import io.kelvin.protocol.proto.AcceptQuery;
@@ -18,6 +19,7 @@ import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.ReadChunkResponse;
 import io.kelvin.protocol.proto.RecoverSliceRequest;
 import io.kelvin.protocol.proto.SliceResult;
+import io.kelvin.transport.Method;
 import io.kelvin.transport.Payload;
 import io.kelvin.transport.PayloadSource;
 import io.kelvin.transport.http.HttpRequest;
@@ -675,6 +677,49 @@ class HttpApiTest {
       node.start();
       cluster.loop.runFor(1_000);
     }
+  }
+
+  @Test
+  void previewSkipsAPausedComputeNode() {
+    TestQuery query = submitQuery();
+    cluster.await(query.finish(1, query.writeSlice(0), query.writeSlice(1)));
+    assertPausedNodeIsSkipped(DriverMethods.PREVIEW_RESULT, "GET", getPath(query) + "/preview", "");
+  }
+
+  @Test
+  void explanationSkipsAPausedComputeNode() {
+    assertPausedNodeIsSkipped(DriverMethods.EXPLAIN, "POST", "/v1/explain", TestCluster.QUERY_JSON);
+  }
+
+  @Test
+  void slowPreviewAndExplanationAreNotRepeated() {
+    TestQuery query = submitQuery();
+    cluster.await(query.finish(1, query.writeSlice(0), query.writeSlice(1)));
+    List<Method<?, ?>> slowMethods = List.of(DriverMethods.PREVIEW_RESULT, DriverMethods.EXPLAIN);
+    List<Method<?, ?>> calledMethods = new ArrayList<>();
+    cluster.network.requestDelayMillis =
+        call ->
+            slowMethods.contains(call.method()) && calledMethods.add(call.method()) ? 20_000 : 1;
+    getJson(200, "GET", getPath(query) + "/preview", "");
+    getJson(200, "POST", "/v1/explain", TestCluster.QUERY_JSON);
+    assertEquals(slowMethods, calledMethods);
+  }
+
+  /** Drops every call to the first node that gets a call of {@code nodeMethod}. */
+  private void assertPausedNodeIsSkipped(
+      Method<?, ?> nodeMethod, String method, String uri, String body) {
+    List<String> addresses = new ArrayList<>();
+    cluster.network.requestDelayMillis =
+        call -> {
+          if (call.method().equals(nodeMethod)) {
+            addresses.add(call.to());
+          }
+          return addresses.indexOf(call.to()) == 0 ? -1 : 1;
+        };
+    long startMillis = cluster.loop.getMillis();
+    getJson(200, method, uri, body);
+    assertEquals(2, addresses.size());
+    assertTrue(cluster.loop.getMillis() - startMillis < 5_000);
   }
 
   @Test

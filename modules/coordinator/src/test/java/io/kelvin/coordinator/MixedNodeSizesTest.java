@@ -66,6 +66,28 @@ class MixedNodeSizesTest {
   }
 
   @Test
+  void statusNamesTheDrainingNodeThatARecomputationWaitsFor() {
+    FakeNode holder = cluster.storageNodes.getFirst();
+    cluster.await(query.finish(1, query.writeSlice(0, holder)));
+    RecoverSliceRequest request =
+        RecoverSliceRequest.newBuilder().setBlob(holder.results.iterator().next()).build();
+    smallNodes.forEach(node -> node.needsLargerNode = true);
+    cluster.await(cluster.getLeader().membership().setDraining(cluster.getMember(largeNode), true));
+    holder.kill();
+    for (int requestCount = 0; requestCount < 60; requestCount++) {
+      cluster.loop.runFor(1_000);
+      cluster.await(cluster.callLeader(LeaderMethods.RECOVER_SLICE, request));
+      String reason = query.getStatus().waitReason();
+      assertTrue(requestCount < 20 || reason.contains(largeNode.id), reason);
+    }
+    cluster.await(
+        cluster.getLeader().membership().setDraining(cluster.getMember(largeNode), false));
+    cluster.await(cluster.callLeader(LeaderMethods.RECOVER_SLICE, request));
+    cluster.loop.runUntil(() -> largeNode.drivers.containsKey(query.id), 10_000);
+    assertEquals("", query.getStatus().waitReason());
+  }
+
+  @Test
   void reservationWaitsForTheLargeNodeToRestart() {
     for (int restartCount = 0; restartCount < 3; restartCount++) {
       largeNode.kill();

@@ -70,16 +70,21 @@ final class Previews {
         .toList();
   }
 
-  /** Calls {@code nodes} in order, while they fail with UNAVAILABLE. */
+  /** Calls {@code nodes} in order, while they fail with UNAVAILABLE or answer no ping. */
   private static CompletableFuture<PreviewResultResponse> requestPreview(
       LeaderServices leader, PreviewResultRequest request, List<Node> nodes) {
+    String address = nodes.getFirst().getAddress();
+    CompletableFuture<PreviewResultResponse> response =
+        leader.term().callRelay(address, DriverMethods.PREVIEW_RESULT, request, TIMEOUT_MILLIS);
+    if (nodes.size() == 1) {
+      return response;
+    }
     return leader
         .term()
-        .callRelay(
-            nodes.getFirst().getAddress(), DriverMethods.PREVIEW_RESULT, request, TIMEOUT_MILLIS)
+        .watchCall(address, response)
         .exceptionallyCompose(
             failure ->
-                nodes.size() > 1 && KelvinException.from(failure).getCode() == ErrorCode.UNAVAILABLE
+                KelvinException.from(failure).getCode() == ErrorCode.UNAVAILABLE
                     ? requestPreview(leader, request, nodes.subList(1, nodes.size()))
                     : CompletableFuture.failedFuture(failure));
   }

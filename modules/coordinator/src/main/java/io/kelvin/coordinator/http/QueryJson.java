@@ -73,8 +73,8 @@ final class QueryJson {
     return switch (status.state()) {
       case QUEUED -> queue == null ? "the query is being planned" : queue.reason();
       case FAILED -> status.record().getErrorMessage();
-      case RUNNING -> status.waitReason().isEmpty() ? null : status.waitReason();
-      case SUCCEEDED, CANCELLED -> null;
+      case RUNNING, SUCCEEDED -> status.waitReason().isEmpty() ? null : status.waitReason();
+      case CANCELLED -> null;
     };
   }
 

@@ -349,7 +349,13 @@ public final class QueryService {
       throw drivers.createNoNodeError();
     }
     triedNodeIds.add(node.getId());
-    return term.call(node.getAddress(), DriverMethods.EXPLAIN, spec, EXPLAIN_TIMEOUT_MILLIS)
+    CompletableFuture<ExplainResponse> response =
+        term.call(node.getAddress(), DriverMethods.EXPLAIN, spec, EXPLAIN_TIMEOUT_MILLIS);
+    boolean canTryOtherNode =
+        triedNodeIds.size()
+            < Math.min(
+                EXPLAIN_ATTEMPT_COUNT, membership.getNodes(membership::acceptsQueries).size());
+    return (canTryOtherNode ? term.watchCall(node.getAddress(), response) : response)
         .thenApply(ExplainResponse::getExplanationJson)
         .exceptionallyCompose(
             failure ->
@@ -430,7 +436,7 @@ public final class QueryService {
     LOG.info(
         "query {}: {} after {} ms{}",
         query.getIdText(),
-        QueryStatus.fromEndedQuery(record, false).state().getWireName(),
+        QueryStatus.fromEndedQuery(record, false, "").state().getWireName(),
         record.getEndTimeMillis() - record.getAcceptTimeMillis(),
         record.getErrorMessage().isEmpty() ? "" : ": " + record.getErrorMessage());
   }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * A query's record, combined with what its driver has reported since.
  *
  * @param queue set while the query waits for memory
- * @param waitReason why a running query cannot advance, or the empty string
+ * @param waitReason why a running query or a recomputation cannot advance, or the empty string
  * @param shape null until a driver has reported one
  * @param isRecomputing whether lost slices are being recomputed, so that a download should wait
  */
@@ -38,7 +38,7 @@ public record QueryStatus(
     }
   }
 
-  static QueryStatus fromEndedQuery(QueryRecord record, boolean isRecomputing) {
+  static QueryStatus fromEndedQuery(QueryRecord record, boolean isRecomputing, String waitReason) {
     State state =
         switch (record.getPhase()) {
           case QUERY_PHASE_SUCCEEDED -> State.SUCCEEDED;
@@ -49,7 +49,7 @@ public record QueryStatus(
         record,
         state,
         null,
-        "",
+        waitReason,
         state == State.SUCCEEDED ? 1 : 0,
         record.getStrategy(),
         record.getStatsJson(),

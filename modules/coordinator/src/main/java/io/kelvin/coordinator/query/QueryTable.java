@@ -1,6 +1,7 @@
 package io.kelvin.coordinator.query;
 
 import io.kelvin.coordinator.admission.Admission;
+import io.kelvin.coordinator.replication.ResultCollector;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.protocol.QueryIds;
 import io.kelvin.protocol.proto.QueryPhase;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The queries' soft state, and the reads and long polls that clients make of it. */
@@ -40,10 +42,15 @@ public final class QueryTable {
   private final Map<Long, SliceLog> endedSliceLogs = new HashMap<>();
   private final SequencedMap<Long, List<SliceResult>> recentResults = new LinkedHashMap<>();
   private final QueryTotals totals = new QueryTotals();
+  private LongFunction<String> recomputationWaitReasons = _ -> "";
 
   QueryTable(LeaderTerm term, Admission admission) {
     this.term = term;
     this.admission = admission;
+  }
+
+  void setRecomputationWaitReasons(LongFunction<String> reasonsByQueryId) {
+    recomputationWaitReasons = reasonsByQueryId;
   }
 
   /** Returns the query's record, or fails with NOT_FOUND. */
@@ -57,7 +64,10 @@ public final class QueryTable {
     long queryId = record.getSpec().getQueryId();
     ActiveQuery query = activeQueries.get(queryId);
     if (record.getPhase() != QueryPhase.QUERY_PHASE_ACTIVE) {
-      return QueryStatus.fromEndedQuery(record, query != null && query.isRecomputing());
+      return QueryStatus.fromEndedQuery(
+          record,
+          query != null && query.isRecomputing(),
+          ResultCollector.isRetained(record) ? recomputationWaitReasons.apply(queryId) : "");
     }
     Admission.QueueStatus queueStatus = admission.getQueueStatus(queryId);
     if (query != null && query.sliceQueueStatus != null) {

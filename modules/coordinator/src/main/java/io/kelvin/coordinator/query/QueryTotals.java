@@ -44,7 +44,7 @@ public final class QueryTotals {
   }
 
   void addQuery(QueryRecord record) {
-    QueryStatus.State state = QueryStatus.fromEndedQuery(record, false).state();
+    QueryStatus.State state = QueryStatus.fromEndedQuery(record, false, "").state();
     countsByState.merge(state, 1L, Long::sum);
     if (state == QueryStatus.State.SUCCEEDED) {
       double seconds = Math.max(0, record.getEndTimeMillis() - record.getAcceptTimeMillis()) / 1e3;

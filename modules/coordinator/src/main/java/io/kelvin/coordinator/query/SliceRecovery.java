@@ -112,6 +112,7 @@ public final class SliceRecovery {
     this.table = table;
     this.drivers = drivers;
     this.failureHandler = failureHandler;
+    table.setRecomputationWaitReasons(this::getWaitReason);
     term.schedulePeriodic(CHECK_INTERVAL_MILLIS, this::removeExpiredState);
   }
 
@@ -180,6 +181,14 @@ public final class SliceRecovery {
   public boolean isRecomputing(long queryId) {
     ActiveQuery query = table.findActiveQuery(queryId);
     return query != null && query.isRecomputation;
+  }
+
+  /** Returns the error of the latest recomputation if readers retry it, or the empty string. */
+  private String getWaitReason(long queryId) {
+    Failure failure = findFailure(queryId, HISTORY_RETENTION_MILLIS);
+    return failure == null || failure.isFinal()
+        ? ""
+        : "waiting to recompute lost slices: " + failure.message();
   }
 
   /** Returns whether the slice with {@code sliceIndex} of that plan awaits its recomputation. */

@@ -5,6 +5,7 @@ import io.kelvin.catalog.Catalog;
 import io.kelvin.consensus.ReplicatedLog;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.PeerProber;
 import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.CommandResult;
 import io.kelvin.protocol.proto.Fence;
@@ -26,6 +27,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class LeaderTerm {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderTerm.class);
+  private static final long PING_INTERVAL_MILLIS = 1_000;
+  private static final long PING_TIMEOUT_MILLIS = 2_000;
 
   /** Everything that is injected into a coordinator. */
   public record Environment(
@@ -174,6 +177,22 @@ public final class LeaderTerm {
                 relayFailureCount++;
               }
             });
+  }
+
+  /**
+   * Returns the outcome of {@code call}, or fails with UNAVAILABLE once {@code address} misses a
+   * ping before that. Unlike a shorter timeout, this does not end a call to a node that is busy.
+   */
+  public <R> CompletableFuture<R> watchCall(String address, CompletableFuture<R> call) {
+    CompletableFuture<R> watched = call.copy();
+    new PeerProber(environment.transport(), getLoop())
+        .watchCall(address, watched, PING_INTERVAL_MILLIS, PING_TIMEOUT_MILLIS);
+    return watched.exceptionallyCompose(
+        _ ->
+            call.isDone()
+                ? call
+                : CompletableFuture.failedFuture(
+                    new KelvinException(ErrorCode.UNAVAILABLE, address + " answers no ping")));
   }
 
   /** Returns how often {@link #callRelay} has failed with UNAVAILABLE. */
