@@ -13,10 +13,12 @@ HTTP_PORT = 7401
 CLIENT_ADDRESS = "10.0.0.1"
 
 _MARKER_VARIABLE = "KELVIN_FAULTS_IN_NAMESPACE"
+_BLACK_HOLE_MTU_BYTES = 1400
 _CHAINS = "".join(
     f"""chain {hook}_filter {{
       type filter hook {hook} priority 0
       ip saddr . ip daddr @packets drop
+      ip saddr . ip daddr @large_packets meta length > {_BLACK_HOLE_MTU_BYTES} drop
       ip saddr . ip daddr @connections tcp dport {{ {NODE_PORT}, {HTTP_PORT} }} drop
     }}
     """
@@ -24,6 +26,7 @@ _CHAINS = "".join(
 )
 _RULES = f"""table ip faults {{
     set packets {{ type ipv4_addr . ipv4_addr; }}
+    set large_packets {{ type ipv4_addr . ipv4_addr; }}
     set connections {{ type ipv4_addr . ipv4_addr; }}
     {_CHAINS}
 }}"""
@@ -47,6 +50,10 @@ def enter_namespaces() -> None:
 
 def run_tool(*command: str, standard_input: str = "") -> None:
     subprocess.run(command, input=standard_input, text=True, check=True)
+
+
+def _format_addition(set_name: str, block: Block) -> str:
+    return f"add element ip faults {set_name} {{ {block.source} . {block.destination} }}"
 
 
 class Network:
@@ -100,9 +107,14 @@ class Network:
             self._block_counts -= Counter(blocks)
             self._apply_blocks()
 
+    def set_mtu_black_hole(self, blocks: Iterable[Block]) -> None:
+        """Drop the packets above _BLACK_HOLE_MTU_BYTES on the links of blocks, and on no others."""
+        commands = ["flush set ip faults large_packets", *(_format_addition("large_packets", block) for block in blocks)]
+        run_tool("nft", "-f", "-", standard_input="\n".join(commands))
+
     def _apply_blocks(self) -> None:
         commands = ["flush set ip faults packets", "flush set ip faults connections"]
         for block in self._block_counts:
             set_name = "connections" if block.is_connections_only else "packets"
-            commands.append(f"add element ip faults {set_name} {{ {block.source} . {block.destination} }}")
+            commands.append(_format_addition(set_name, block))
         run_tool("nft", "-f", "-", standard_input="\n".join(commands))

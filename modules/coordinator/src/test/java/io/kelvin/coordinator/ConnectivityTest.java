@@ -156,6 +156,40 @@ class ConnectivityTest {
     assertEquals(1, getTermNumber());
   }
 
+  @Test
+  void leaderWhoseLargeMessagesAreDroppedResigns() {
+    blockCalls(call -> exceedsMtu(call) && call.from().equals("c0:1"));
+    delayHeartbeats();
+    cluster.loop.runUntil(() -> getTermNumber() == 2, 25_000);
+    cluster.loop.runFor(60_000);
+    assertEquals(2, getTermNumber());
+  }
+
+  @Test
+  void mtuBlackHolesAtNodesOrOfShortDurationCauseNoElection() {
+    blockCalls(call -> exceedsMtu(call) && call.from().equals("c0:1"));
+    delayHeartbeats();
+    cluster.loop.runFor(10_000);
+    for (String addressPrefix : List.of("compute-0", "compute")) {
+      blockCalls(call -> exceedsMtu(call) && call.to().startsWith(addressPrefix));
+      delayHeartbeats();
+      cluster.loop.runFor(60_000);
+      assertEquals(1, getTermNumber());
+    }
+  }
+
+  private static boolean exceedsMtu(FakeNetwork.Call call) {
+    return call.request().getSerializedSize() > 9_000;
+  }
+
+  /** A dropped message delays the heartbeats that follow it on its connection. */
+  private void delayHeartbeats() {
+    FakeNode node = cluster.computeNodes.getFirst();
+    node.heartbeatDelayMillis = 1_500;
+    cluster.loop.runFor(4_000);
+    node.heartbeatDelayMillis = 0;
+  }
+
   private void failRelayedRead() {
     String address = cluster.computeNodes.getFirst().getInfo().getAddress();
     cluster.awaitFailure(

@@ -1,5 +1,6 @@
 package io.kelvin.protocol;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.proto.EchoMessage;
@@ -17,6 +18,10 @@ import java.util.concurrent.CompletableFuture;
 public record PeerProber(Transport transport, EventLoop loop) {
   /** Exceeds the caller's timeout, so that the caller can tell a failure from its own pause. */
   private static final long CALLBACK_TIMEOUT_MILLIS = 3_000;
+
+  /** Exceeds a jumbo frame, so that it does not pass an MTU black hole. */
+  private static final EchoMessage PADDED_ECHO =
+      EchoMessage.newBuilder().setPadding(ByteString.copyFrom(new byte[10_000])).build();
 
   /** Serves {@link BlobMethods#PING_BACK}. */
   public static CompletableFuture<Empty> pingCaller(Transport transport, PingBackRequest request) {
@@ -42,9 +47,12 @@ public record PeerProber(Transport transport, EventLoop loop) {
     return sendProbe(address, BlobMethods.PING_BACK, request, timeoutMillis);
   }
 
-  /** Like {@link #probePeer}, on the bulk connection, which it opens if necessary. */
+  /**
+   * Like {@link #probePeer}, on the bulk connection, which it opens if necessary, and with packets
+   * of full size in both directions.
+   */
   public CompletableFuture<Boolean> probeBulkConnection(String address, long timeoutMillis) {
-    return sendProbe(address, BlobMethods.ECHO, EchoMessage.getDefaultInstance(), timeoutMillis);
+    return sendProbe(address, BlobMethods.ECHO, PADDED_ECHO, timeoutMillis);
   }
 
   private <Q extends MessageLite> CompletableFuture<Boolean> sendProbe(

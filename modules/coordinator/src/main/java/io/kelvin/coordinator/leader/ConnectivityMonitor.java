@@ -42,6 +42,9 @@ final class ConnectivityMonitor {
   /** After this many consecutive failed bulk connections, a node is unreachable despite pings. */
   private static final int MAX_FAILED_CONNECT_COUNT = 2;
 
+  /** After this many consecutive failed echoes, a node is unreachable despite pings. */
+  private static final int MAX_FAILED_ECHO_COUNT = 2;
+
   /** Returns those of the nodes that the receiver reaches. */
   private static final Method<NodeAddresses, NodeAddresses> PING_NODES =
       new Method<>(223, "ping_nodes", NodeAddresses.parser(), NodeAddresses.parser());
@@ -52,6 +55,8 @@ final class ConnectivityMonitor {
   private final Map<Node, Integer> failedPingCounts = new HashMap<>();
   private final Map<Node, Integer> failedConnectCounts = new HashMap<>();
   private final Set<Node> pendingBulkProbeNodes = new HashSet<>();
+  private final Map<Node, Integer> failedEchoCounts = new HashMap<>();
+  private final Set<Node> pendingEchoNodes = new HashSet<>();
   private long lastRelayFailureCount;
   private long nextCheckMillis;
 
@@ -121,6 +126,43 @@ final class ConnectivityMonitor {
               });
     }
     probeBulkConnections(prober, nodes.stream().filter(node -> !node.isStorage()).toList());
+    probeLargePackets(prober, drawSample(membership.getNodes(node -> !node.isStorage())));
+  }
+
+  /**
+   * Pings pass an MTU black hole, but a large message stalls its connection until that is replaced.
+   * These probes start when a heartbeat is late or a ping fails, and are repeated for each node
+   * whose echo fails. Counts outlast a node's death, which such a stall can cause.
+   */
+  private void probeLargePackets(PeerProber prober, List<Node> sample) {
+    failedEchoCounts.keySet().retainAll(sample);
+    List<Node> nodes = sample.stream().filter(Node::isLive).toList();
+    boolean hasStalledConnection =
+        nodes.stream()
+            .anyMatch(node -> membership.isLate(node) || failedPingCounts.containsKey(node));
+    for (Node node : nodes) {
+      if ((hasStalledConnection || failedEchoCounts.containsKey(node))
+          && pendingEchoNodes.add(node)) {
+        sendEcho(prober, node);
+      }
+    }
+  }
+
+  /** A failure counts only if a simultaneous ping succeeds, which rules out a short partition. */
+  private void sendEcho(PeerProber prober, Node node) {
+    CompletableFuture<Boolean> hasAnsweredPing =
+        prober.probePeer(node.getAddress(), PING_TIMEOUT_MILLIS).exceptionally(_ -> false);
+    prober
+        .probeBulkConnection(node.getAddress(), BULK_PROBE_TIMEOUT_MILLIS)
+        .whenComplete(
+            (_, failure) -> {
+              pendingEchoNodes.remove(node);
+              if (failure == null) {
+                failedEchoCounts.remove(node);
+              } else {
+                failedEchoCounts.merge(node, hasAnsweredPing.getNow(false) ? 1 : 0, Integer::sum);
+              }
+            });
   }
 
   /**
@@ -218,7 +260,8 @@ final class ConnectivityMonitor {
   }
 
   private boolean isBulkConnectionBlocked(Node node) {
-    return failedConnectCounts.getOrDefault(node, 0) >= MAX_FAILED_CONNECT_COUNT;
+    return failedConnectCounts.getOrDefault(node, 0) >= MAX_FAILED_CONNECT_COUNT
+        || (node.isLive() && failedEchoCounts.getOrDefault(node, 0) >= MAX_FAILED_ECHO_COUNT);
   }
 
   private boolean isCutOff(Node node) {
