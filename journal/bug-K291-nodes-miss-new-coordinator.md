@@ -12,3 +12,5 @@
 ## Retest
 
 An independent tester (a model): On dd03b451, a removal completed although the leader was killed 4 s into it. That first fix caused K371.
+
+An independent tester (a model): On 835affc9, 12 uninterrupted replacements of a sole coordinator passed, as did 17 replacements with a killed or paused coordinator. An interrupted one showed K416.

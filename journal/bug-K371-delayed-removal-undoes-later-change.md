@@ -7,3 +7,7 @@
 - **Failed attempt.** A later request, or the end of the leader's term, cancelled the removal. That held only without a change of leader.
 - **Cost.** None.
 - **Test.** None in CI, since the delayed removal no longer exists.
+
+## Retest
+
+An independent tester (a model): On 835affc9, an interrupted removal undid nothing.

@@ -13,3 +13,5 @@
 ## Retest
 
 An independent tester (a model): On cd603f6c, the script passed, and 12 kinds of replacement lost no tile and added no duplicate.
+
+An independent tester (a model): On 835affc9, 11 sequences of ingests behaved as documented, and lost no tile. A small move towards any nearby tile is accepted, although a new tile there would conflict.

@@ -7,4 +7,7 @@
 - **Cost.** See K291.
 - **Test.** That of [K415](bug-K415-interrupted-replacement-retried.md) covers the retry.
 - **Rerun.** The tester's script no longer reaches its trigger, since the first command ends before the interrupt. That of K371 passes, and that of K291 in 3 of 3 runs.
-  There was no independent retest.
+
+## Retest
+
+An independent tester (a model): On 835affc9, an interrupted removal undid nothing. An interrupted addition showed K415.

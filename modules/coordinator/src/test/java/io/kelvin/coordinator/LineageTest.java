@@ -287,6 +287,30 @@ class LineageTest {
   }
 
   @Test
+  void refusedRemovalStatesThatOnlyDeletedTilesNeedTheNode() throws IOException {
+    cluster.ingestTiles(1);
+    FakeNode retired =
+        cluster.storageNodes.stream()
+            .filter(other -> !other.tiles.isEmpty())
+            .findFirst()
+            .orElseThrow();
+    byte[] backup = captureCatalog(cluster.catalog);
+    retired.kill();
+    cluster.storageNodes.forEach(other -> other.tiles.clear());
+    restoreBackup(backup);
+    cluster.loop.runFor(30_000);
+    assertTrue(getRemovalError(retired).contains("wait for repair"));
+    deleteTile("tile-0");
+    assertTrue(getRemovalError(retired).contains("all are deleted or replaced"));
+  }
+
+  private String getRemovalError(FakeNode removed) {
+    Node member = cluster.getLeader().membership().getNode(removed.id);
+    return cluster.awaitFailure(
+        ErrorCode.CONFLICT, cluster.getLeader().replication().removeNode(member, false));
+  }
+
+  @Test
   void confirmationDoesNotCoverANodeThatWasDown() throws IOException {
     byte[] backup = captureCatalog(cluster.catalog);
     FakeNode added = cluster.addStorageNode("new-host");

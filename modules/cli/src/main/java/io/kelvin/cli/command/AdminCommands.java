@@ -50,20 +50,21 @@ final class AdminCommands {
         throw Arguments.createError("'" + operand + "' is not ID=HOST:PORT with a distinct ID");
       }
     }
-    Map<String, Map<String, Object>> nodes = ClusterStatus.indexNodes(client.getClusterStatus());
-    Map<String, Map<String, Object>> deadNodes = new LinkedHashMap<>(nodes);
+    Map<String, Map<String, Object>> deadNodes =
+        new LinkedHashMap<>(ClusterStatus.indexNodes(client.getClusterStatus()));
     deadNodes.values().removeIf(node -> !Json.getString(node, "state").equals("dead"));
     Map<String, Object> reply = client.getAdmin().setCoordinators(addresses);
     addresses.keySet().stream()
         .filter(id -> !deadNodes.containsKey(id))
         .forEach(id -> waitUntilLive(client, id));
-    if (!nodes.keySet().containsAll(addresses.keySet())) {
-      waitForDiscovery();
-    }
+    waitForDiscovery();
     return reply;
   }
 
-  /** The next command can remove the only coordinator that running nodes knew before. */
+  /**
+   * The next command can remove the only coordinator that running nodes knew before. A command that
+   * changes nothing may repeat an interrupted addition.
+   */
   private static void waitForDiscovery() {
     long deadlineNanos =
         System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(CoordinatorDiscovery.MAX_DELAY_MILLIS);

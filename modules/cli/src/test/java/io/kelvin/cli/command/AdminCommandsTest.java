@@ -22,6 +22,8 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AdminCommandsTest {
   private static final int REQUESTS_UNTIL_LIVE = 4;
@@ -35,9 +37,10 @@ class AdminCommandsTest {
     assertEquals(REQUESTS_UNTIL_LIVE, requestCount.get());
   }
 
-  @Test
-  void additionOfACoordinatorWaitsForDiscovery() throws IOException {
-    firstMemberRequestNumber = 2;
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void additionOfACoordinatorWaitsForDiscovery(boolean isRepeated) throws IOException {
+    firstMemberRequestNumber = isRepeated ? 1 : 2;
     long startNanos = System.nanoTime();
     setCoordinators("new=127.0.0.1:2");
     assertTrue((System.nanoTime() - startNanos) / 1e6 >= CoordinatorDiscovery.MAX_DELAY_MILLIS);

@@ -215,15 +215,42 @@ public final class Replication {
         countTilesWithFewerReplicas(node, MIN_REPLICA_COUNT, Node::isLiveWithoutFault);
     if (dependentCount > 0 && !force) {
       membership.checkStatesKnown(true);
-      throw new KelvinException(
-          ErrorCode.CONFLICT,
-          "%d tiles of node %s lack %d live replicas elsewhere; wait for repair, or pass force=true"
-              .formatted(dependentCount, node.getId(), MIN_REPLICA_COUNT));
+      return rejectRemoval(node, dependentCount);
     }
     BlobCopy copy = node.toCopy();
     return replicaSets
         .scanNode(node, ids -> replicaSets.removeReplicas(copy, ids, force ? 0 : MIN_REPLICA_COUNT))
         .thenCompose(_ -> membership.removeNode(node));
+  }
+
+  /**
+   * Fails with CONFLICT. After a restore, tiles that were purged since the backup await no repair.
+   */
+  private CompletableFuture<Void> rejectRemoval(Node node, long dependentCount) {
+    String reason =
+        "%d tiles of node %s lack %d live replicas elsewhere; "
+            .formatted(dependentCount, node.getId(), MIN_REPLICA_COUNT);
+    KelvinException error =
+        new KelvinException(ErrorCode.CONFLICT, reason + "wait for repair, or pass force=true");
+    Predicate<int[]> hasNoLiveReplica = createReplicaFilter(node, 1, Node::isLive);
+    if (term.getCatalog().countTiles(hasNoLiveReplica) < dependentCount) {
+      throw error;
+    }
+    return replicaSets
+        .scanTiles(
+            term.getCatalog().scanTiles(hasNoLiveReplica),
+            tiles ->
+                tiles.stream().anyMatch(tile -> tile.getEndVersion() == 0)
+                    ? CompletableFuture.failedFuture(error)
+                    : CompletableFuture.completedFuture(null))
+        .thenRun(
+            () -> {
+              throw new KelvinException(
+                  ErrorCode.CONFLICT,
+                  reason
+                      + "all are deleted or replaced, and have no live replica to repair from."
+                      + " Start the node, or pass force=true if no earlier snapshot is needed");
+            });
   }
 
   /** See {@link CollectionSwitch#enableCollection}. */
@@ -236,12 +263,14 @@ public final class Replication {
    * filter}.
    */
   private long countTilesWithFewerReplicas(Node node, int count, Predicate<Node> filter) {
+    return term.getCatalog().countTiles(createReplicaFilter(node, count, filter));
+  }
+
+  private Predicate<int[]> createReplicaFilter(Node node, int count, Predicate<Node> filter) {
     BitSet counted = replicaSets.getNodeNumbers(filter);
-    return term.getCatalog()
-        .countTiles(
-            replicas ->
-                Arrays.binarySearch(replicas, node.getNumber()) >= 0
-                    && ReplicaSets.countReplicas(replicas, counted) < count);
+    return replicas ->
+        Arrays.binarySearch(replicas, node.getNumber()) >= 0
+            && ReplicaSets.countReplicas(replicas, counted) < count;
   }
 
   private void checkRepair() {
