@@ -10,6 +10,7 @@ import io.kelvin.protocol.BlobWriter;
 import io.kelvin.protocol.LeaderMethods;
 import io.kelvin.protocol.PackedBox;
 import io.kelvin.protocol.PeerProber;
+import io.kelvin.protocol.PieceLimiter;
 import io.kelvin.protocol.StatsMessages;
 import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.BlobId;
@@ -42,6 +43,7 @@ final class TileReplication {
   private static final long PROBE_TIMEOUT_MILLIS = 2000;
 
   private final BlobContext context;
+  private final PieceLimiter pieceLimiter;
   private final TileUpload upload;
   private final TileSpool source;
   private final CompletableFuture<TileIndex> index;
@@ -50,10 +52,12 @@ final class TileReplication {
 
   TileReplication(
       BlobContext context,
+      PieceLimiter pieceLimiter,
       TileUpload upload,
       TileSpool source,
       CompletableFuture<TileIndex> index) {
     this.context = context;
+    this.pieceLimiter = pieceLimiter;
     this.upload = upload;
     this.source = source;
     this.index = index;
@@ -100,7 +104,7 @@ final class TileReplication {
     CompletableFuture<List<BlobCopy>> copies = index.thenApply(_ -> new ArrayList<>());
     for (NodeInfo target : placement.getTargetsList()) {
       CompletableFuture<BlobCopy> copy =
-          BlobWriter.write(context.transport(), target.getAddress(), blob, source, timeoutMillis);
+          BlobWriter.write(pieceLimiter, target.getAddress(), blob, source, timeoutMillis);
       new PeerProber(context.transport(), context.loop())
           .watchCall(
               target.getAddress(), copy, PROBE_INTERVAL_MILLIS, PROBE_TIMEOUT_MILLIS * attempt);
