@@ -32,7 +32,8 @@ is only its likely explanation. Start a test that pauses nodes from a shell that
 - **Tests.** `LivenessTest.lateHeartbeatsExtendTheTimeoutOnlyWhileTheyLast`, and `StarvedHostTest`, in which each storage and compute node runs for 50 ms
   between pauses of up to 20 s, until the first of four queries ends. Over its seeds 0 to 19, false deaths fell from 632 to 76, and failed queries from 27 of 80 to none.
   The run with real processes was not repeated.
-- **Open.** 11 of those 20 seeds still had a false death, so `StarvedHostTest` remains expected to fail; a wrong result or a lost tile fails it outright. Until most nodes have sent
+- **Open.** A recount after the fix of K362 gave 45 false deaths in 12 of those 20 seeds, and no failed query of 80. Seeds 0 and 1 have none.
+  Seed 18 has 10, and is expected to fail; a wrong result or a lost tile fails it outright. Until most nodes have sent
   a late heartbeat, starvation cannot be told from their failure. The drivers' eviction timeouts are unchanged.
 - **Promises.** None is broken. The guarantees tolerate that "one coordinator, one storage node and any but one of the compute nodes may fail at the same time";
   here all nodes pause, and a query that fails does so with an explicit error (P4).
