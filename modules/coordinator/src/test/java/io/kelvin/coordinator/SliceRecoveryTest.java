@@ -4,8 +4,10 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.kelvin.core.ErrorCode;
 import io.kelvin.protocol.BlobMessages;
 import io.kelvin.protocol.LeaderMethods;
+import io.kelvin.protocol.proto.FinishQueryRequest;
 import io.kelvin.protocol.proto.PackReplacement;
 import io.kelvin.protocol.proto.RecoverSliceRequest;
 import io.kelvin.protocol.proto.RecoverSliceResponse;
@@ -123,6 +125,31 @@ class SliceRecoveryTest {
         pollLeader(repeatedPoll).getReplacement().getPacksList().stream()
             .map(PackReplacement.Pack::getBlob)
             .toList());
+  }
+
+  @Test
+  void restoredTileEndsTheFailureOfARecomputationAtOnce() {
+    cluster.await(cluster.uploadTile(cluster.createUpload("lost", "01")));
+    for (FakeNode node : cluster.storageNodes) {
+      node.kill();
+      node.tiles.clear();
+      node.start();
+    }
+    cluster.loop.runFor(1_500);
+    cluster.await(
+        cluster.callLeader(
+            LeaderMethods.FINISH_QUERY,
+            FinishQueryRequest.newBuilder()
+                .setQueryId(query.id)
+                .setEpoch(query.getRecord().getEpoch())
+                .setErrorCode(ErrorCode.DATA_UNAVAILABLE.getWireName())
+                .build()));
+    cluster.awaitFailure(
+        ErrorCode.DATA_UNAVAILABLE, cluster.callLeader(LeaderMethods.RECOVER_SLICE, firstPoll));
+
+    cluster.await(cluster.uploadTile(cluster.createUpload("lost", "01")));
+    assertTrue(pollLeader(firstPoll).hasLostResult());
+    assertTrue(cluster.getLeader().queries().getRecovery().isRecomputing(query.id));
   }
 
   private void finishRecomputation(int attemptId) {

@@ -78,6 +78,8 @@ record TaskOutcomes(
           // A read from outdated replicas does not count, or it could end the query.
           if (locations.isAnyUnchangedSince(blobIds, attempt.startMillis())) {
             recordReadFailure(attempt, runner, blobIds);
+          } else if (locations.haveNewReplicas(task, blobIds)) {
+            runner.unreadableTasks.remove(task);
           }
           dispatcher.releaseTask(task);
           retryLater(task, runner);

@@ -100,6 +100,19 @@ final class TileLocations {
         .anyMatch(blobId -> changeMillisByBlob.getOrDefault(blobId, Long.MIN_VALUE) <= millis);
   }
 
+  /** Returns whether each tile has been located at a replica that the plan does not list. */
+  boolean haveNewReplicas(int task, List<Long> blobIds) {
+    return tasks.isLoaded(task)
+        && blobIds.stream()
+            .allMatch(
+                blobId -> {
+                  TileLocation tile = relocatedTiles.get(blobId);
+                  return tile != null
+                      && !findListedReplicas(tasks.getTask(task), blobId)
+                          .containsAll(tile.getReplicaNodeNumbersList());
+                });
+  }
+
   /** Returns whether each tile has a live replica, or has not been located yet. */
   boolean haveLiveReplicas(List<Long> blobIds) {
     return blobIds.stream()
@@ -131,17 +144,19 @@ final class TileLocations {
   private String describeTile(Task task, long blobId) {
     TileLocation tile = relocatedTiles.get(blobId);
     List<Integer> replicas =
-        tile != null
-            ? tile.getReplicaNodeNumbersList()
-            : task.ranges().stream()
-                .filter(range -> range.tile().blobId() == blobId)
-                .map(range -> getListedReplicas(range.tile()))
-                .findFirst()
-                .orElse(List.of());
+        tile != null ? tile.getReplicaNodeNumbersList() : findListedReplicas(task, blobId);
     return "%s (replicas %s)"
         .formatted(
             tile == null ? "blob " + Long.toHexString(blobId) : tile.getTileId(),
             findMembers(replicas).stream().map(member -> member.getInfo().getNodeId()).toList());
+  }
+
+  private static List<Integer> findListedReplicas(Task task, long blobId) {
+    return task.ranges().stream()
+        .filter(range -> range.tile().blobId() == blobId)
+        .map(range -> getListedReplicas(range.tile()))
+        .findFirst()
+        .orElse(List.of());
   }
 
   private static List<Integer> getListedReplicas(Task.Tile tile) {

@@ -4,6 +4,7 @@ import static io.kelvin.driver.StubCluster.createSpec;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
+import io.kelvin.core.Json;
 import io.kelvin.protocol.DriverMethods;
 import io.kelvin.protocol.proto.AttemptReport;
 import io.kelvin.protocol.proto.StartDriverRequest;
@@ -60,6 +61,17 @@ class FaultyNodeTest {
     cluster.loop.runFor(60_000);
     cluster.finishFailureByNode.clear();
     assertEquals("", waitForErrorCode(120_000));
+  }
+
+  @Test
+  void readOfMovedTilesEvictsNoNode() {
+    cluster.haveTilesMoved = true;
+    cluster.startDriver(createSpec(1, "ada", 1, ", \"strategy\": \"replicated\""));
+    assertEquals("", waitForErrorCode(40_000));
+    assertEquals(
+        0,
+        Json.getLong(
+            Json.parseObject(cluster.endsByQuery.get(1L).getStatsJson()), "lost_node_count"));
   }
 
   @Test

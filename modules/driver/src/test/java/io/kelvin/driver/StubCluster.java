@@ -18,6 +18,7 @@ import io.kelvin.protocol.proto.Empty;
 import io.kelvin.protocol.proto.ExecutorCommand;
 import io.kelvin.protocol.proto.FinishQueryRequest;
 import io.kelvin.protocol.proto.GetMembersResponse;
+import io.kelvin.protocol.proto.LocateTilesRequest;
 import io.kelvin.protocol.proto.LocateTilesResponse;
 import io.kelvin.protocol.proto.Member;
 import io.kelvin.protocol.proto.NodeInfo;
@@ -84,6 +85,12 @@ final class StubCluster implements Leader {
       if (command.hasRunTask() && failureByNode.containsKey(nodeId)) {
         report.mergeFrom(failureByNode.get(nodeId));
         report.setAttemptId(command.getRunTask().getAttemptId());
+      } else if (command.hasRunTask()
+          && haveTilesMoved
+          && command.getRunTask().getReplicasCount() == 0) {
+        report
+            .setAttemptId(command.getRunTask().getAttemptId())
+            .addAllUnreadableBlobIds(command.getRunTask().getBlobIdsList());
       } else if (command.hasRunTask()) {
         report.setAttemptId(command.getRunTask().getAttemptId());
         command
@@ -144,6 +151,9 @@ final class StubCluster implements Leader {
 
   /** The additional duration of each attempt that {@link #finishFailureByNode} fails. */
   long finishFailureMillis;
+
+  /** Whether each tile is readable only at a replica that the listing of tiles lacks. */
+  boolean haveTilesMoved;
 
   int syncCount;
 
@@ -264,8 +274,15 @@ final class StubCluster implements Leader {
       return response.build();
     } else if (method.equals(LeaderMethods.LIST_TILES)) {
       return page;
-    } else if (method.equals(LeaderMethods.LOCATE_TILES)) {
-      return LocateTilesResponse.getDefaultInstance();
+    } else if (request instanceof LocateTilesRequest locate) {
+      LocateTilesResponse.Builder response = LocateTilesResponse.newBuilder();
+      if (haveTilesMoved) {
+        locate
+            .getBlobIdsList()
+            .forEach(
+                blobId -> response.addTilesBuilder().setBlobId(blobId).addReplicaNodeNumbers(0));
+      }
+      return response.build();
     } else if (request instanceof ReserveMemoryRequest memory) {
       return ReserveMemoryResponse.newBuilder()
           .addAllNodes(listGranted(memory))

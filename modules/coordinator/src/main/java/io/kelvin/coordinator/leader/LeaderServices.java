@@ -53,6 +53,7 @@ public record LeaderServices(
     Replication replication = new Replication(term, membership);
     QueryService queries =
         new QueryService(term, membership, admission, replication.getResultCollector());
+    replication.getIngest().setRestoreListener(queries.getRecovery()::forgetFailures);
     replication.startResultRepair(
         queries.getRecovery()::tryRecomputeSlice, queries.getRecovery()::isRecomputing);
     Calibrator calibrator = new Calibrator();

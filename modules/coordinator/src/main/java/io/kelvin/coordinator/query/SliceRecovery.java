@@ -177,6 +177,13 @@ public final class SliceRecovery {
     return recomputeSlices(record, record.getShape().getPlanHash(), lost::equals) != null;
   }
 
+  /** Lets recomputations start again at once, after an upload has restored a tile. */
+  public void forgetFailures() {
+    histories.values().stream()
+        .filter(history -> !history.hasCausedExits)
+        .forEach(history -> history.failure = null);
+  }
+
   /** Returns whether a driver is recomputing slices of the published result of {@code queryId}. */
   public boolean isRecomputing(long queryId) {
     ActiveQuery query = table.findActiveQuery(queryId);

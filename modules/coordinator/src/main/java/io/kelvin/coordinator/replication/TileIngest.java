@@ -55,6 +55,8 @@ public final class TileIngest {
   private final Map<CommitUploadRequest, CompletableFuture<TileAcknowledgement>> runningCommits =
       new HashMap<>();
 
+  private Runnable restoreListener = () -> {};
+
   TileIngest(
       LeaderTerm term,
       Membership membership,
@@ -141,6 +143,11 @@ public final class TileIngest {
     return CompletableFuture.completedFuture(response.build());
   }
 
+  /** {@code listener} runs before the acknowledgement of each upload that rewrote a known blob. */
+  public void setRestoreListener(Runnable listener) {
+    restoreListener = listener;
+  }
+
   private CompletableFuture<TileAcknowledgement> commitOrAcknowledge(CommitUploadRequest request) {
     // The blob is known if the upload restores it, or if this repeats a commit that took effect.
     TileRecord known =
@@ -163,6 +170,7 @@ public final class TileIngest {
             : copier.recordUploadedCopies(known, unrecorded);
     term.logFailure(recording, "recording the uploaded copies of tile " + known.getTileId());
     return recording
+        .thenRun(restoreListener)
         .exceptionally(_ -> null)
         .thenCompose(_ -> term.awaitReadBarrier())
         .thenCompose(
