@@ -28,6 +28,7 @@
 - **Tiles without a sample.** A stored tile has neither its shape nor the indices of its readings, since points are sorted, so it cannot be sampled.
   `SampleIndex` finds it by reading count, box and times. While the compute node hashes it, `SampleMatcher` compares its exact box, and searches for
   the upload's two positions in the chunks that cover them in the upload. The leader applies the rule before it submits the commit, so logs replay as before.
+  If such a tile is replaced by its revision, the leader sets `keep_both` for the near tiles that were kept beside it; they were a false conflict.
   That costs an index entry per such tile and a read of each candidate's coordinates. Another beam or platform within the tolerance needs `--keep-both`.
 - **Not fixed.** Beside a tile without a sample, a revision is missed if an edge of its box moves beyond the tolerance, as when its outermost readings become invalid,
   or if a sampled reading moves to another chunk. Duplicates and mixed units that an earlier release accepted stay.

@@ -99,9 +99,8 @@ def test_revision_of_legacy_tile_is_a_conflict(
             client.ingest(dataset, write_swath(tmp_path / "later.nc", kind, 0, 30))
             client.ingest(dataset, write_swath(tmp_path / "higher.nc", kind, 0.002, height=100))
             client.ingest(dataset, write_swath(tmp_path / "kept.nc", kind, -0.001), keep_both=True)
-            client.delete_tile(dataset, "kept.nc")
             client.ingest(dataset, write_swath(tmp_path / "v1.nc", kind, -0.002), replace=True)
-            assert len(list(client.list_tiles(dataset))) == 4
+            assert len(list(client.list_tiles(dataset))) == 5
         # Each of two near tiles that the release accepted can be replaced under its own id.
         for index in range(2):
             path = write_swath(tmp_path / f"{index}.nc", "raster", 0.002 + 0.001 * index, 1)

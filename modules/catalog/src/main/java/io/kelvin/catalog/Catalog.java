@@ -92,8 +92,11 @@ public interface Catalog {
    * tile that it ends, or may have nearly the positions and times of a tile without a sample. The
    * leader calls this before it submits the command. The state machine does not, since the logs of
    * earlier releases have commits that violate these rules.
+   *
+   * @return the command to submit. It has {@code keep_both} if it replaces a tile without a sample
+   *     beside near tiles that were kept
    */
-  void checkNewCommit(CommitTile command);
+  CommitTile checkNewCommit(CommitTile command);
 
   /**
    * Returns the live tiles that have no hash or sample of their positions, or no hash of a

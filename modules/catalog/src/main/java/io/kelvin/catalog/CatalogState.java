@@ -261,8 +261,8 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
   }
 
   @Override
-  public void checkNewCommit(CommitTile command) {
-    tables.tileCommands.checkNewCommit(command);
+  public CommitTile checkNewCommit(CommitTile command) {
+    return tables.tileCommands.checkNewCommit(command);
   }
 
   @Override

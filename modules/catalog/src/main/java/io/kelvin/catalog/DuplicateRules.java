@@ -146,8 +146,8 @@ final class DuplicateRules {
   }
 
   /**
-   * Returns the tiles without a sample that conflict if they are near. If there are any, it
-   * includes such a replaced tile, which decides whether they were kept.
+   * Returns the tiles without a sample that conflict if they are near. If any tile may be near, it
+   * includes such a replaced tile, which decides whether the others were kept.
    */
   private List<Tile> findUnsampledTiles() {
     if (bounds == null || !commit.hasPositionHash() || commit.getKeepBoth()) {
@@ -160,19 +160,26 @@ final class DuplicateRules {
             .filter(tile -> !tile.getDetails().positionHash().equals(positionHash))
             .filter(isReplaced.or(tile -> findCommonVariable(tile).isPresent()))
             .toList();
-    return found.stream().allMatch(isReplaced) ? List.of() : found;
+    return nearTiles.isEmpty() && found.stream().allMatch(isReplaced) ? List.of() : found;
   }
 
-  /** Applies the rule for nearly equal positions and times to the tiles without a sample. */
-  void checkUnsampledTiles() {
+  /**
+   * Applies the rule for nearly equal positions and times to the tiles without a sample. Returns
+   * whether the commit is exempt from all of {@link #nearTiles}, since it is near such a tile that
+   * it replaces.
+   */
+  boolean checkUnsampledTiles() {
     List<Tile> unsampledNearTiles =
         findUnsampledTiles().stream()
             .filter(tile -> getComputedHash(tile).getIsNear())
             .filter(tile -> !isOtherLevel(compareCoordinates(tile).relation()))
             .toList();
-    if (!unsampledNearTiles.isEmpty()) {
-      new DuplicateRules(tiles, commit, bounds, unsampledNearTiles).findSupersededTiles();
+    if (unsampledNearTiles.isEmpty()) {
+      return false;
     }
+    new DuplicateRules(tiles, commit, bounds, unsampledNearTiles).findSupersededTiles();
+    return !nearTiles.isEmpty()
+        && candidates.stream().noneMatch(tile -> getPositionHash(tile) == commit.getPositionHash());
   }
 
   /** Returns the duplicates that the commit ends, or rejects it if it may not end them. */

@@ -96,16 +96,18 @@ final class TileCommands {
   }
 
   /** See {@link Catalog#checkNewCommit}. */
-  void checkNewCommit(CommitTile commit) {
+  CommitTile checkNewCommit(CommitTile commit) {
     Dataset dataset = tiles.getDatasets().get(commit.getDataset());
     if (dataset == null) {
-      return;
+      return commit;
     }
     Bounds bounds = validateSummary(commit);
     if (commit.getReplace()) {
       dataset.summary().checkSources(commit, List.of());
     }
-    new DuplicateRules(tiles, commit, bounds).checkUnsampledTiles();
+    return new DuplicateRules(tiles, commit, bounds).checkUnsampledTiles()
+        ? commit.toBuilder().setKeepBoth(true).build()
+        : commit;
   }
 
   List<Tile> findUnhashedTiles(CommitTile commit) {

@@ -476,6 +476,26 @@ class MixedTilesTest {
     catalog.commitTile(revised.clearComputedHashes());
   }
 
+  @Test
+  void replacementOfTileWithoutSampleKeepsOnlyNearTiles() {
+    TileRecord old =
+        catalog.commitTile(createSampledCommit("old", 10, 0).clearMetadata().clearPositionHash());
+    catalog.commitTile(createSampledCommit("kept", 10, 1000).setKeepBoth(true));
+    ComputedPositionHash hash =
+        ComputedPositionHash.newBuilder().setBlobId(old.getBlobId()).setIsNear(true).build();
+    CommitTile replacement =
+        CommitTile.newBuilder()
+            .setContentHash("01")
+            .setReplace(true)
+            .addComputedHashes(hash)
+            .build();
+    CommitTile coincident = createSampledCommit("old", 10, 1000).mergeFrom(replacement).build();
+    assertConflict(catalog.state.checkNewCommit(coincident).toBuilder());
+    CommitTile near = createSampledCommit("old", 10, 2000).mergeFrom(replacement).build();
+    catalog.commitTile(catalog.state.checkNewCommit(near).toBuilder());
+    assertEquals(List.of("kept", "old"), listTileIds());
+  }
+
   private CommitTile.Builder createCommit(String tileId, long positionHash, String units) {
     CommitTile.Builder commit =
         catalog

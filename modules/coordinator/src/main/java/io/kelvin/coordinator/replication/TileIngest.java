@@ -300,7 +300,7 @@ public final class TileIngest {
     CommitTile command = createCommand(request);
     if (wouldAddVersion(command)) {
       try {
-        term.getCatalog().checkNewCommit(command);
+        command = term.getCatalog().checkNewCommit(command);
       } catch (KelvinException rejection) {
         return term.rejectIfLeader(rejection);
       }
