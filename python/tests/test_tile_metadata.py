@@ -3,7 +3,7 @@
 from pathlib import Path
 from typing import Any
 
-import h5py
+import h5py  # type: ignore[import-untyped]
 import netCDF4
 import numpy as np
 import pytest
