@@ -14,6 +14,7 @@ import io.kelvin.protocol.proto.RecordSources;
 import io.kelvin.protocol.proto.RequestReply;
 import io.kelvin.protocol.proto.TilePage;
 import io.kelvin.protocol.proto.TileRecord;
+import io.kelvin.protocol.proto.UploadMetadata;
 import io.kelvin.protocol.proto.UserRecord;
 import java.util.List;
 import java.util.Map;
@@ -93,6 +94,12 @@ public interface Catalog {
    * reading them can decide that.
    */
   List<TileRecord> findUnhashedTiles(CommitTile command);
+
+  /**
+   * Fails with CONFLICT if {@code command} would be rejected with one of {@code reorderedSamples}
+   * in place of its position sample. The leader calls this before it submits the command.
+   */
+  void checkReorderedCopies(CommitTile command, List<UploadMetadata> reorderedSamples);
 
   /** Returns the names of the datasets with a tile that {@link #isUnclassified}. */
   List<String> findUnclassifiedDatasets();

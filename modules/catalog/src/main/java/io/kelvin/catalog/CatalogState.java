@@ -23,6 +23,7 @@ import io.kelvin.protocol.proto.RequestReply;
 import io.kelvin.protocol.proto.ReserveBlobRange;
 import io.kelvin.protocol.proto.TilePage;
 import io.kelvin.protocol.proto.TileRecord;
+import io.kelvin.protocol.proto.UploadMetadata;
 import io.kelvin.protocol.proto.UserRecord;
 import java.io.IOException;
 import java.io.InputStream;
@@ -265,6 +266,11 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
     return tables.tileCommands.findUnhashedTiles(command).stream()
         .map(tables.tiles::toRecord)
         .toList();
+  }
+
+  @Override
+  public void checkReorderedCopies(CommitTile command, List<UploadMetadata> reorderedSamples) {
+    ReorderedCopies.checkCommit(tables.tiles, command, reorderedSamples);
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.kelvin.compute;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
+import io.kelvin.core.PositionSample;
 import io.kelvin.protocol.proto.UploadMetadata;
 import io.kelvin.transport.Payload;
 import io.kelvin.transport.PayloadSource;
@@ -89,14 +90,33 @@ final class MetadataBody implements PayloadSource {
                     .setName(name)
                     .setHash(parseHash(Json.asString(hash, name))));
     if (json.containsKey("sample")) {
-      Map<String, Object> sample = Json.getObject(json, "sample");
-      Json.getList(sample, "degrees")
-          .forEach(value -> metadata.addSampleDegrees((float) Json.asDouble(value, "degrees")));
-      metadata
-          .setLayoutHash((int) Json.getLong(sample, "layout_hash"))
-          .setToleranceDegrees((float) Json.getDouble(sample, "tolerance_degrees"));
+      metadata.mergeFrom(parseSample(Json.getObject(json, "sample")));
+    }
+    if (json.containsKey("reordered_samples")) {
+      for (Object value : Json.getList(json, "reordered_samples")) {
+        UploadMetadata sample = parseSample(Json.asObject(value, "reordered_samples"));
+        if (sample.getSampleDegreesCount() != PositionSample.VALUE_COUNT
+            || metadata.getReorderedSamplesCount() == PositionSample.MAX_REORDERED_SAMPLE_COUNT) {
+          throw new KelvinException(
+              ErrorCode.INVALID_INPUT,
+              "reordered_samples must have at most %d samples of %d degrees"
+                  .formatted(
+                      PositionSample.MAX_REORDERED_SAMPLE_COUNT, PositionSample.VALUE_COUNT));
+        }
+        metadata.addReorderedSamples(sample);
+      }
     }
     return metadata.build();
+  }
+
+  private static UploadMetadata parseSample(Map<String, Object> json) {
+    UploadMetadata.Builder sample = UploadMetadata.newBuilder();
+    Json.getList(json, "degrees")
+        .forEach(value -> sample.addSampleDegrees((float) Json.asDouble(value, "degrees")));
+    return sample
+        .setLayoutHash((int) Json.getLong(json, "layout_hash"))
+        .setToleranceDegrees((float) Json.getDouble(json, "tolerance_degrees"))
+        .build();
   }
 
   private static List<String> getStrings(Map<String, Object> json, String key) {

@@ -46,13 +46,18 @@ public record TileMetadata(
             "relabelled_names",
             List.copyOf(new TreeSet<>(relabelledNames)));
     if (sample != null) {
+      json.put("sample", formatSample(sample));
       json.put(
-          "sample",
-          Json.createObject(
-              "degrees", sample.degrees().stream().map(Float::doubleValue).toList(),
-              "layout_hash", sample.layoutHash(),
-              "tolerance_degrees", (double) sample.toleranceDegrees()));
+          "reordered_samples",
+          sample.reorderedSamples().stream().map(TileMetadata::formatSample).toList());
     }
     return json;
+  }
+
+  private static Map<String, Object> formatSample(PositionSample sample) {
+    return Json.createObject(
+        "degrees", sample.degrees().stream().map(Float::doubleValue).toList(),
+        "layout_hash", sample.layoutHash(),
+        "tolerance_degrees", (double) sample.toleranceDegrees());
   }
 }

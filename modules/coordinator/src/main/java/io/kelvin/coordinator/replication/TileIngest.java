@@ -20,6 +20,7 @@ import io.kelvin.protocol.proto.RecordSources;
 import io.kelvin.protocol.proto.TileAcknowledgement;
 import io.kelvin.protocol.proto.TileRecord;
 import io.kelvin.protocol.proto.TileUpload;
+import io.kelvin.protocol.proto.UploadMetadata;
 import io.kelvin.transport.Failures;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -151,7 +152,7 @@ public final class TileIngest {
                         && tile.getIndexLength() == request.getIndexLength())
             .orElse(null);
     if (known == null) {
-      return commitTile(request);
+      return checkReorderedCopies(request).thenCompose(_ -> commitTile(request));
     }
     List<Node> unrecorded =
         membership.findNodes(request.getCopiesList()).stream()
@@ -170,6 +171,14 @@ public final class TileIngest {
                 acknowledgeKnownTile(
                     request.getUpload(),
                     term.getCatalog().findTile(known.getBlobId()).orElse(known)));
+  }
+
+  private CompletableFuture<Void> checkReorderedCopies(CommitUploadRequest request) {
+    List<UploadMetadata> samples = request.getUpload().getMetadata().getReorderedSamplesList();
+    CommitTile command = createCommand(request);
+    return samples.isEmpty() || !wouldAddVersion(command)
+        ? CompletableFuture.completedFuture(null)
+        : ReorderedCopyCheck.checkCommit(term, command, samples, runningCommits);
   }
 
   /** Acknowledges {@code tile} or, if no copy is intact, has the upload restore its blob. */
@@ -404,7 +413,7 @@ public final class TileIngest {
         .setReplace(upload.getReplace())
         .setKeepBoth(upload.getKeepBoth())
         .setComparesReplacedLevel(true)
-        .setMetadata(upload.getMetadata())
+        .setMetadata(upload.getMetadata().toBuilder().clearReorderedSamples())
         .setMaxSupersededVersion(upload.getMaxSupersededVersion())
         .setBaseVersion(upload.getBaseVersion())
         .setRequestId(upload.getRequestId());

@@ -10,6 +10,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 
 /** Time in separate variables for year, day and time of day, as in NASA's ocean colour and GPM. */
@@ -45,15 +47,60 @@ final class CalendarFields {
     Optional<SourceVariable> dayOfMonth =
         catalog.findSibling(year, "dayofmonth", "day_of_month", "day");
     boolean hasMonth = month.isPresent() && dayOfMonth.isPresent();
-    Optional<SourceVariable> day =
-        hasMonth ? dayOfMonth : catalog.findSibling(year, "dayofyear", "day_of_year", "doy", "day");
-    if (day.isEmpty()) {
-      return Optional.empty();
-    }
-    List<SourceVariable> inputs = new ArrayList<>(List.of(year, day.get()));
     if (hasMonth) {
-      inputs.add(1, month.get());
+      return Optional.of(
+          createRule(
+              catalog,
+              List.of(year, month.get(), dayOfMonth.get()),
+              values -> computeEpochDay(values[0], values[1], values[2])));
     }
+    Optional<TimeRule> ordinalRule =
+        catalog
+            .findSibling(year, "dayofyear", "day_of_year", "doy", "day")
+            .map(
+                day ->
+                    createRule(
+                        catalog,
+                        List.of(year, day),
+                        new DayField(catalog, year, day).createOrdinalFormula()))
+            .filter(rule -> rule.inputs().size() > 2);
+    // Without an ordinal rule to correct, such fields only replace the file's start attribute.
+    return dayOfMonth
+        .filter(
+            day ->
+                ordinalRule.isPresent()
+                    ? ordinalRule.get().inputs().contains(day)
+                    : day.getElementCount() > 1 && !hasTimeVariable(catalog, year))
+        .flatMap(
+            day -> {
+              DayField field = new DayField(catalog, year, day);
+              return field
+                  .findMonth()
+                  .map(
+                      found ->
+                          createRule(
+                              catalog, List.of(year, found, day), field.createMonthFormula(found)));
+            })
+        .or(() -> ordinalRule);
+  }
+
+  private static boolean hasTimeVariable(VariableCatalog catalog, SourceVariable year) {
+    return catalog.getAll().stream().anyMatch(TimeSourceFactory::hasTimeMetadata)
+        || catalog.findSiblingsWithText(year).stream()
+            .filter(TextTimes::isText)
+            .anyMatch(text -> TimeNames.isLikelyTime(text) || TextTimes.startsWithDate(text));
+  }
+
+  /**
+   * Returns the rule for {@code dateFields}, from the year to the day, and the clock fields beside
+   * them. {@code dateFormula} maps their values to days since 1970, or to NaN.
+   */
+  private static TimeRule createRule(
+      VariableCatalog catalog,
+      List<SourceVariable> dateFields,
+      ToDoubleFunction<double[]> dateFormula) {
+    SourceVariable year = dateFields.getFirst();
+    List<SourceVariable> inputs = new ArrayList<>(dateFields);
     int dayIndex = inputs.size() - 1;
     double[] weights = new double[inputs.size() + CLOCK_FIELDS.size()];
     weights[dayIndex] = MILLIS_PER_DAY;
@@ -70,23 +117,19 @@ final class CalendarFields {
                 inputs.add(variable);
               });
     }
-    if (!hasMonth && inputs.size() == dayIndex + 1) {
-      return Optional.empty();
-    }
-    return Optional.of(
-        new TimeRule(
-            "calendar fields " + inputs,
-            inputs,
-            values -> {
-              if (values[0] >= 1 && values[0] < 100 && !(values[0] == 99 && values[1] == 99)) {
-                throw createFailure(inputs, values);
-              }
-              double epochDay = computeEpochDay(values, hasMonth);
-              return Double.isNaN(epochDay)
-                  ? Double.NaN
-                  : epochDay * MILLIS_PER_DAY
-                      + Math.rint(computeTimeOfDay(inputs, values, weights, dayIndex));
-            }));
+    return new TimeRule(
+        "calendar fields " + inputs,
+        inputs,
+        values -> {
+          if (values[0] >= 1 && values[0] < 100 && !(values[0] == 99 && values[1] == 99)) {
+            throw createFailure(inputs, values);
+          }
+          double epochDay = dateFormula.applyAsDouble(values);
+          return Double.isNaN(epochDay)
+              ? Double.NaN
+              : epochDay * MILLIS_PER_DAY
+                  + Math.rint(computeTimeOfDay(inputs, values, weights, dayIndex));
+        });
   }
 
   /**
@@ -170,17 +213,26 @@ final class CalendarFields {
             .formatted(inputs, Arrays.toString(values)));
   }
 
-  private static double computeEpochDay(double[] values, boolean hasMonth) {
-    int year = (int) values[0];
-    if (year < 1 || !(values[1] >= 1) || (hasMonth && !(values[2] >= 1))) {
-      return Double.NaN;
-    }
+  /** Returns whether {@code value}, which is outside its field's range, denotes a missing one. */
+  static boolean isFillValue(double value) {
+    return !(value > 0) || FILL_VALUES.contains(value);
+  }
+
+  /** Returns the days since 1970, or NaN if there is no such date. */
+  static double computeEpochDay(double year, double month, double dayOfMonth) {
+    return computeEpochDay(
+        () -> LocalDate.of((int) year, (int) month, (int) dayOfMonth),
+        year >= 1 && month >= 1 && dayOfMonth >= 1);
+  }
+
+  static double computeEpochDay(double year, double dayOfYear) {
+    return computeEpochDay(
+        () -> LocalDate.ofYearDay((int) year, (int) dayOfYear), year >= 1 && dayOfYear >= 1);
+  }
+
+  private static double computeEpochDay(Supplier<LocalDate> date, boolean hasPositiveFields) {
     try {
-      return (double)
-          (hasMonth
-                  ? LocalDate.of(year, (int) values[1], (int) values[2])
-                  : LocalDate.ofYearDay(year, (int) values[1]))
-              .toEpochDay();
+      return hasPositiveFields ? (double) date.get().toEpochDay() : Double.NaN;
     } catch (DateTimeException _) {
       return Double.NaN;
     }

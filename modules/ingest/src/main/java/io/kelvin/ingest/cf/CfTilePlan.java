@@ -188,7 +188,7 @@ public final class CfTilePlan implements TilePlan {
     return new TileData(
         shape,
         lat,
-        space.isGrid() ? LongitudeAxis.wrap(lon) : lon,
+        LongitudeAxis.isAxis(space) ? LongitudeAxis.wrap(lon) : lon,
         timeRule.evaluate(shape, timeInputs),
         variables);
   }

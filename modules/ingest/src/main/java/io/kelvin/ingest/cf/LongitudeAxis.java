@@ -4,6 +4,7 @@ import io.kelvin.format.PackedColumn;
 import io.kelvin.format.PackedType;
 import io.kelvin.format.Packing;
 import java.util.Arrays;
+import java.util.Collections;
 
 /** Normalizes the longitude axis of a grid that extends beyond [-180, 360], such as 20 to 380. */
 final class LongitudeAxis {
@@ -11,6 +12,17 @@ final class LongitudeAxis {
   private static final double MAX_MAGNITUDE = 720;
 
   private LongitudeAxis() {}
+
+  /**
+   * Returns whether {@code space} is a grid, or one row, column or cell of a grid. The latitude and
+   * longitude of a list with one point share their dimension.
+   */
+  static boolean isAxis(ReadingSpace space) {
+    Geolocation pair = space.geolocation();
+    return space.isGrid()
+        || ((pair.lat().getElementCount() == 1 || pair.lon().getElementCount() == 1)
+            && Collections.disjoint(pair.lat().dimensions(), pair.lon().dimensions()));
+  }
 
   /** Returns {@code axis} with its out-of-range values shifted by a multiple of 360 degrees. */
   static PackedColumn wrap(PackedColumn axis) {

@@ -1,5 +1,6 @@
 package io.kelvin.ingest.cf;
 
+import io.kelvin.ingest.source.Attributes;
 import io.kelvin.ingest.source.Container;
 import io.kelvin.ingest.source.Container.Unreadable;
 import io.kelvin.ingest.source.Dimension;
@@ -58,6 +59,17 @@ final class VariableCatalog {
       }
     }
     return Optional.empty();
+  }
+
+  /** Returns the numeric and text variables in the group of {@code neighbor}. */
+  List<SourceVariable> findSiblingsWithText(SourceVariable neighbor) {
+    return Stream.concat(getAll().stream(), TextTimes.createVariables(container).stream())
+        .filter(variable -> variable.getGroupPath().equals(neighbor.getGroupPath()))
+        .toList();
+  }
+
+  Attributes getFileAttributes() {
+    return container.groupAttributes().getFirst().get();
   }
 
   /** Finds the dimension {@code name} among those of the variables nearest to {@code neighbor}. */

@@ -324,11 +324,17 @@ public final class GeoTiffPlan implements TilePlan {
   private PackedColumn createColumn(Band band, Plane plane, BitSet maskedPixels) {
     Strides strides = raster.getStrides(band.index);
     Object values = plane.array.values();
+    int pixelCount = raster.rowCount * raster.columnCount;
+    List<Number> nodataValues = metadata.getNodataValues(band.index, raster.type);
+    if (!nodataValues.isEmpty()) {
+      double nodata = nodataValues.getFirst().doubleValue();
+      maskedPixels.or(
+          InexactNodata.findPixels(plane.array, strides, pixelCount, nodata, band.packing));
+    }
     // GDAL omits the blocks that hold only nodata or, if there is no such value, only zeros.
     BitSet omitted = metadata.hasNodata(band.index) ? plane.omitted : new BitSet();
     if (!maskedPixels.isEmpty() || !omitted.isEmpty()) {
       // Marking values as missing changes or widens their array, which other bands may share.
-      int pixelCount = raster.rowCount * raster.columnCount;
       values = NumericArray.allocate(raster.type, pixelCount).values();
       for (int pixel = 0; pixel < pixelCount; pixel++) {
         int index = strides.offset() + pixel * strides.column();

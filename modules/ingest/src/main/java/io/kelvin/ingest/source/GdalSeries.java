@@ -15,6 +15,9 @@ public final class GdalSeries {
   private static final Pattern TIME_NAME =
       Pattern.compile("(?i).*time.*|t|(date|day|month|year)s?");
 
+  /** The start of an array of several values as rioxarray writes it, such as "[ 0. 12. 24.]". */
+  private static final Pattern NUMPY_ARRAY = Pattern.compile("\\[\\s*+\\S++\\s++[^\\]]");
+
   private GdalSeries() {}
 
   /** GDAL's NetCDF output omits the units of a dimension, so its name counts too. */
@@ -50,6 +53,8 @@ public final class GdalSeries {
     String text = attributes.getText(name);
     return numbers != null
         ? numbers.getLength() > 1
-        : text.contains(",") || text.equals(CONFLICT_VALUE);
+        : text.contains(",")
+            || NUMPY_ARRAY.matcher(text).lookingAt()
+            || text.equals(CONFLICT_VALUE);
   }
 }

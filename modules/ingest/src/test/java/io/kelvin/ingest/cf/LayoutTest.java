@@ -14,6 +14,8 @@ import io.kelvin.format.TileEncoder;
 import io.kelvin.ingest.FileDescription;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LayoutTest {
   private static final String SECONDS = "seconds since 1970-01-01";
@@ -105,6 +107,26 @@ class LayoutTest {
             .add("/lon", "lon=4", -999, -270, 315, 405);
     assertArrayEquals(
         new double[] {-999, 90, 315, 45, -999, 90, 315, 45}, decode(file.read(), "lon"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "lat=1, lon=2, 5.5",
+    "'', lon=2, 5.5",
+    "lat=2, lon=1, 5.5",
+    "lat=2, '', 5.5",
+    "lat=1, lon=1, 5.5",
+    "'', '', 5.5",
+    "n=1, n=1, 365.5",
+    "n=2, n=2, 365.5"
+  })
+  void wrapsLongitudeOfGridSubsetButNotOfPoints(
+      String latDimensions, String lonDimensions, double expected) {
+    MemoryFile file =
+        MemoryFile.createWithStartTime()
+            .add("/lat", latDimensions)
+            .add("/lon", lonDimensions, 365.5, 366.5);
+    assertEquals(expected, decode(file.read(), "lon")[0]);
   }
 
   @Test

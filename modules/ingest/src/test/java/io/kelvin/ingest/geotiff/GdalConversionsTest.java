@@ -187,6 +187,21 @@ class GdalConversionsTest {
         readTime(createImage("plain", START + TIME_UNITS + "NETCDF_DIM_time_VALUES=2")));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"[0. 1. 2.]", "[ 0.\n 12.]", "[0 1]", "[-1.197e+03 ...  2.000e+00]"})
+  void refusesStartOfSeriesThatRioxarraySaved(String values) throws IOException {
+    Path path = createImage("plain", START + "NETCDF_DIM_time_VALUES=" + values);
+    assertRefused(() -> readFile(path), "start of a series", "--time");
+    assertEquals("2020-03-03T00:00:00Z", readTime(path, "--time", "2020-03-03"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"time_VALUES=[0.]", "time_VALUES=[ 0. ]", "level_VALUES=[500. 850.]"})
+  void usesStartOfSingleStepThatRioxarraySaved(String item) throws IOException {
+    assertEquals(
+        "2020-03-01T00:00:00Z", readTime(createImage("plain", START + "NETCDF_DIM_" + item)));
+  }
+
   @Test
   void unpacksBandTime() throws IOException {
     assertEquals(

@@ -1,0 +1,67 @@
+package io.kelvin.ingest.cf;
+
+import io.kelvin.ingest.source.ArrayStorage;
+import io.kelvin.ingest.source.Attributes;
+import io.kelvin.ingest.source.NumericArray;
+import io.kelvin.ingest.source.SourceVariable;
+import io.kelvin.ingest.source.TextArray;
+import java.time.Month;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.regex.Pattern;
+
+/** Presents an array of strings such as "Jul", "July" or "07" as the numbers of the months. */
+record TextMonths(TextArray text) implements ArrayStorage {
+  /** Neither a month nor a fill value, so {@link DayField} refuses it. */
+  private static final double INVALID_MONTH = 13;
+
+  private static final Pattern NUMBER = Pattern.compile("-?\\d+(\\.\\d*)?");
+  private static final Pattern PLACEHOLDER = Pattern.compile("-*|N/?A|NAN|NONE|NULL");
+
+  /** Returns {@code variable} itself unless it is a text of {@link TextTimes}. */
+  static SourceVariable convertToNumbers(SourceVariable variable) {
+    return variable.storage() instanceof TextTimes(TextArray strings)
+        ? new SourceVariable(
+            variable.path(),
+            variable.type(),
+            variable.dimensions(),
+            new Attributes(Map.of()),
+            new TextMonths(strings))
+        : variable;
+  }
+
+  @Override
+  public void checkSupported() {
+    text.storage().checkSupported();
+  }
+
+  @Override
+  public long getBufferBytes() {
+    return text.getByteCount();
+  }
+
+  @Override
+  public BitSet read(NumericArray target, long[] shape) {
+    IntFunction<String> strings = text.read();
+    Arrays.setAll((double[]) target.values(), index -> parseMonth(strings.apply(index)));
+    return new BitSet();
+  }
+
+  /** Returns NaN for a placeholder, and 13 for a text that is no number or English month. */
+  static double parseMonth(String value) {
+    String name = value.strip().toUpperCase(Locale.ROOT);
+    if (NUMBER.matcher(name).matches()) {
+      return Double.parseDouble(name);
+    }
+    String prefix = name.replace(".", "");
+    for (Month month : Month.values()) {
+      if (prefix.length() >= 3 && month.name().startsWith(prefix)) {
+        return month.getValue();
+      }
+    }
+    return PLACEHOLDER.matcher(name).matches() ? Double.NaN : INVALID_MONTH;
+  }
+}
