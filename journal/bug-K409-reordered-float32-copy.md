@@ -1,0 +1,14 @@
+# K409: a reordered float32 copy at western longitudes was counted twice
+
+- **Found by** an independent tester (a model), on 835affc9.
+- **How it showed.** A grid at 130° W and its copy with float32 coordinates and reversed rows were both accepted, even with `--replace`.
+- **Cause.** The position hash adds 360 to a negative longitude and then rounds to float32, so a float32 copy is rounded twice and can get another hash.
+  The position sample, which has a tolerance, depends on the order.
+- **Fix.** An upload also has the samples of its reflections, its transposition, and its columns in each longitude convention (`RasterOrder`).
+  The leader applies the rule for revised positions to each, within 0.00005°, after the running commits that match one have ended.
+  Stored hashes and samples, the log and the state machine are unchanged.
+- **Failed attempts.** None. Rounding before the addition would change stored hashes, and separate a file from its float32 copy in [0, 360).
+- **Cost.** Up to 16 index searches per commit. The copy is a `conflict` that `--replace` alone does not settle.
+- **Open.** A rounded copy in any other order, such as sorted points, is still counted twice, as is one beside a tile without a sample.
+  Finding those needs an index of all tiles by extent, and a comparison of the stored positions; that was not attempted.
+- **Tests.** `python/tests/test_reordered_copies.py`; `test_sorted_float32_copy_of_points_is_a_conflict` is expected to fail.

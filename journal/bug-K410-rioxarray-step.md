@@ -1,0 +1,10 @@
+# K410: a step saved by rioxarray got the start of its series
+
+- **Found by** an independent tester (a model), on 835affc9.
+- **How it showed.** The step of 16 July, selected with `open_rasterio` and saved with `to_raster`, was stored at 14 July.
+- **Cause.** `GdalSeries` recognized several steps by a comma. rioxarray writes `NETCDF_DIM_time_VALUES` as NumPy prints it: `[0. 1. 2.]`.
+- **Fix.** That form counts too. The file has neither the step nor its units, so it is refused until `--time` is given.
+- **Failed attempts.** None.
+- **Cost.** The first step is refused too, since it has the same metadata as the others. Stored tiles need `--time` and `--replace`.
+  A step from `xarray.open_dataset`, or from a file of one step with an earlier start attribute, has no trace of a series, and still gets that start.
+- **Tests.** `GdalConversionsTest.refusesStartOfSeriesThatRioxarraySaved`.
