@@ -12,3 +12,4 @@
 - **Cost.** Up to 16 echoes and 16 more pings a second while a sampled compute node is late or fails pings, and their bulk connections.
   Bulk connections that are congested for 20 s at such a time can cause an election.
 - **Tests.** In `ConnectivityTest`: `leaderWhoseLargeMessagesAreDroppedResigns` and `mtuBlackHolesAtNodesOrOfShortDurationCauseNoElection`. The scenario `drop_large_packets_of_leader`.
+- **Rerun.** The scenario's query succeeded after 30 to 32 s in 5 of 5 runs.

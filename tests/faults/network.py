@@ -109,7 +109,8 @@ class Network:
 
     def set_mtu_black_hole(self, blocks: Iterable[Block]) -> None:
         """Drop the packets above _BLACK_HOLE_MTU_BYTES on the links of blocks, and on no others."""
-        commands = ["flush set ip faults large_packets", *(_format_addition("large_packets", block) for block in blocks)]
+        commands = ["flush set ip faults large_packets"]
+        commands += [_format_addition("large_packets", block) for block in blocks]
         run_tool("nft", "-f", "-", standard_input="\n".join(commands))
 
     def _apply_blocks(self) -> None:
