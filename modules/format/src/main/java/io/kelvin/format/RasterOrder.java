@@ -75,7 +75,10 @@ record RasterOrder(
   /** Returns the shape of the copy. */
   Shape getShape() {
     return isTransposed
-        ? new Shape(source.layerCount(), source.columnCount(), source.rowCount())
+        ? new Shape(
+            source.layerCount(),
+            /* rowCount= */ source.columnCount(),
+            /* columnCount= */ source.rowCount())
         : source;
   }
 
