@@ -55,15 +55,7 @@ final class CalendarFields {
               values -> computeEpochDay(values[0], values[1], values[2])));
     }
     Optional<TimeRule> ordinalRule =
-        catalog
-            .findSibling(year, "dayofyear", "day_of_year", "doy", "day")
-            .map(
-                day ->
-                    createRule(
-                        catalog,
-                        List.of(year, day),
-                        new DayField(catalog, year, day).createOrdinalFormula()))
-            .filter(rule -> rule.inputs().size() > 2);
+        createOrdinalRule(catalog, year).filter(rule -> rule.inputs().size() > 2);
     // Without an ordinal rule to correct, such fields only replace the file's start attribute.
     return dayOfMonth
         .filter(
@@ -82,6 +74,18 @@ final class CalendarFields {
                               catalog, List.of(year, found, day), field.createMonthFormula(found)));
             })
         .or(() -> ordinalRule);
+  }
+
+  /** Returns the rule for {@code year} and a day of the year, with or without clock fields. */
+  static Optional<TimeRule> createOrdinalRule(VariableCatalog catalog, SourceVariable year) {
+    return catalog
+        .findSibling(year, "dayofyear", "day_of_year", "doy", "day")
+        .map(
+            day ->
+                createRule(
+                    catalog,
+                    List.of(year, day),
+                    new DayField(catalog, year, day).createOrdinalFormula()));
   }
 
   private static boolean hasTimeVariable(VariableCatalog catalog, SourceVariable year) {

@@ -67,22 +67,37 @@ public final class CfTilePlan implements TilePlan {
     boolean hasCoordinateFlag = options.lat() != null || options.lon() != null;
     OtherGeolocations otherGeolocations =
         new OtherGeolocations(catalog, geolocation, finder.findAll(), hasCoordinateFlag);
-    timeRule =
-        new TimeFinder(container, catalog, extended, fileName, otherGeolocations, decoder)
-            .find(options.time());
+    TimeFinder timeFinder =
+        new TimeFinder(container, catalog, extended, fileName, otherGeolocations, decoder);
+    Function<TimeRule, List<SourceVariable>> trialSelector =
+        rule ->
+            new VariableSelector(
+                    catalog,
+                    rule.extendSpace(extended),
+                    otherGeolocations,
+                    Map.of(),
+                    new ArrayList<>(),
+                    new ArrayList<>())
+                .select(requested, findCoordinates(geolocation, rule), hasCoordinateFlag).stream()
+                    .map(selection -> selection.binding().variable())
+                    .toList();
+    timeRule = timeFinder.find(options.time(), trialSelector);
     space = timeRule.extendSpace(extended);
     shape = space.createShape();
 
-    Set<SourceVariable> coordinates = new HashSet<>(List.of(geolocation.lat(), geolocation.lon()));
-    if (timeRule.inputs().size() == 1) {
-      coordinates.addAll(timeRule.inputs());
+    // --time overrides the own time of requested variables, or of all if none has the named time.
+    Map<SourceVariable, SourceVariable> otherTimes =
+        options.time() != null && requested.isEmpty()
+            ? timeFinder.findOtherTimes(timeRule)
+            : Map.of();
+    if (!otherTimes.isEmpty()
+        && !timeFinder.hasOtherMeasurement(trialSelector.apply(timeRule), otherTimes)) {
+      otherTimes = Map.of();
     }
-    timeRule.inputs().stream()
-        .filter(input -> input.getName().equals("time"))
-        .forEach(coordinates::add);
     VariableSelector selector =
-        new VariableSelector(catalog, space, otherGeolocations, skipped, warnings);
-    selections = selector.select(requested, coordinates, hasCoordinateFlag);
+        new VariableSelector(catalog, space, otherGeolocations, otherTimes, skipped, warnings);
+    selections =
+        selector.select(requested, findCoordinates(geolocation, timeRule), hasCoordinateFlag);
     if (hasCoordinateFlag && options.time() == null && geolocation.hasSinglePosition()) {
       checkNoStepsAsComponents(catalog, selections, finder.findAll());
     }
@@ -139,6 +154,15 @@ public final class CfTilePlan implements TilePlan {
                   .hashCoordinates(container, catalog, inputs, decoder));
           return hashes;
         };
+  }
+
+  /** Returns the variables that become the tile's coordinates instead of its variables. */
+  private static Set<SourceVariable> findCoordinates(Geolocation geolocation, TimeRule rule) {
+    Set<SourceVariable> coordinates = new HashSet<>(List.of(geolocation.lat(), geolocation.lon()));
+    rule.inputs().stream()
+        .filter(input -> rule.inputs().size() == 1 || input.getName().equals("time"))
+        .forEach(coordinates::add);
+    return coordinates;
   }
 
   /** Returns whether the times of the readings depend on a start time in an attribute. */

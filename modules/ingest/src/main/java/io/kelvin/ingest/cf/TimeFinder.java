@@ -21,6 +21,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -58,8 +59,12 @@ final class TimeFinder {
     this.otherGeolocations = otherGeolocations;
   }
 
-  /** Returns the rule for {@code flag}, the value of {@code --time}, or else by detection. */
-  TimeRule find(@Nullable String flag) {
+  /**
+   * Returns the rule for {@code flag}, the value of {@code --time}, or else by detection.
+   *
+   * @param selector returns the variables that the tile gets under a rule
+   */
+  TimeRule find(@Nullable String flag, Function<TimeRule, List<SourceVariable>> selector) {
     if (flag != null) {
       return FileTime.parseFlag(flag)
           .map(TimeRule::ofConstant)
@@ -72,7 +77,48 @@ final class TimeFinder {
     checkSeriesOfSinglePosition(preferred);
     TimeRule rule = findUnmarkedValidTime(preferred).orElseGet(() -> compareSources(preferred));
     checkNoPixelTime(rule);
-    return rule;
+    return createPartialTimes().completeRule(matchMeasurements(rule, selector), preferred);
+  }
+
+  /** Maps each measurement to which {@code rule} does not apply to its own time coordinate. */
+  Map<SourceVariable, SourceVariable> findOtherTimes(TimeRule rule) {
+    return new OtherTimes(sourceFactory).findConflicts(rule);
+  }
+
+  /** Returns whether {@code variables} include a measurement that is not in {@code conflicts}. */
+  boolean hasOtherMeasurement(
+      List<SourceVariable> variables, Map<SourceVariable, SourceVariable> conflicts) {
+    return sourceFactory
+        .findMeasurements(space)
+        .anyMatch(variable -> !conflicts.containsKey(variable) && variables.contains(variable));
+  }
+
+  /** Returns {@code rule}, or that of the time coordinate which all selected measurements have. */
+  private TimeRule matchMeasurements(
+      TimeRule rule, Function<TimeRule, List<SourceVariable>> selector) {
+    Map<SourceVariable, SourceVariable> conflicts = findOtherTimes(rule);
+    List<SourceVariable> selected = conflicts.isEmpty() ? List.of() : selector.apply(rule);
+    conflicts.keySet().retainAll(selected);
+    if (conflicts.isEmpty()) {
+      return rule;
+    }
+    SourceVariable chosen = rule.inputs().getFirst();
+    boolean isTrackAxis =
+        ProjectedGrid.isCoordinateVariable(chosen) && space.bind(chosen).hasAnyAxis();
+    if (!isTrackAxis && !hasOtherMeasurement(selected, conflicts)) {
+      TimeRule own = createWithKnownOffset(conflicts.values().iterator().next());
+      if (selected.stream().noneMatch(findOtherTimes(own)::containsKey)) {
+        return own;
+      }
+    }
+    throw OtherTimes.createFailure(rule, conflicts);
+  }
+
+  private PartialTimes createPartialTimes() {
+    return new PartialTimes(
+        sourceFactory,
+        createCatalogWithText(),
+        variable -> isCandidate(variable) && isFitting(variable));
   }
 
   /** Returns {@code preferred}, or the source that overrules it. */
@@ -510,8 +556,14 @@ final class TimeFinder {
     if (TimeUnits.isAbsolute(variable)) {
       return createAbsolute(variable);
     }
+    PartialTimes parts = createPartialTimes();
     if (isTimeOfDay(variable)) {
-      return createTimeOfDay(variable);
+      return parts
+          .findClockRule(variable, findCalendarRules())
+          .filter(
+              rule ->
+                  findFileTime().isEmpty() || parts.hasOtherDates(rule, createTimeOfDay(variable)))
+          .orElseGet(() -> createTimeOfDay(variable));
     }
     Optional<TimeRule> fields =
         catalog
@@ -522,9 +574,13 @@ final class TimeFinder {
     }
     List<SourceVariable> bases = findReferenceTimes();
     boolean isOffset = TimeUnits.parseDuration(variable.getUnits()).isPresent() && !bases.isEmpty();
-    return isOffset
-        ? createWithOffset(choose(prefer(bases, base -> base.getElementCount() == 1)), variable)
-        : createAbsolute(variable);
+    if (isOffset) {
+      return createWithOffset(choose(prefer(bases, base -> base.getElementCount() == 1)), variable);
+    }
+    return parts
+        .findDateRule(variable)
+        .or(() -> parts.findClockRule(variable, findCalendarRules()))
+        .orElseGet(() -> createAbsolute(variable));
   }
 
   /** Returns the times to which {@code --time} can add a duration. */
@@ -657,7 +713,7 @@ final class TimeFinder {
     return isRepeated || changeCount == 0;
   }
 
-  private static TimeRule createAbsolute(SourceVariable variable) {
+  static TimeRule createAbsolute(SourceVariable variable) {
     return createAbsolute(variable, TimeUnits.parse(variable));
   }
 
@@ -669,7 +725,7 @@ final class TimeFinder {
     return new TimeRule(description, List.of(variable), values -> units.toUnixMillis(values[0], 0));
   }
 
-  private static TimeRule createWithOffset(SourceVariable base, SourceVariable offset) {
+  static TimeRule createWithOffset(SourceVariable base, SourceVariable offset) {
     TimeUnits units = TimeUnits.parse(base);
     double millisPerUnit =
         TimeUnits.parseDuration(offset.getUnits())

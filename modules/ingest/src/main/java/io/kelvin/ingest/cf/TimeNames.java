@@ -140,7 +140,7 @@ final class TimeNames {
     return OBSERVATION_TIME.matcher(joinWords(name)).matches();
   }
 
-  private static String joinWords(String name) {
+  static String joinWords(String name) {
     return String.join("", VariableCatalog.splitWords(name));
   }
 }

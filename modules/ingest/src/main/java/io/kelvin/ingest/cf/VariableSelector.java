@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -33,19 +34,26 @@ final class VariableSelector {
   private final VariableCatalog catalog;
   private final ReadingSpace space;
   private final OtherGeolocations otherGeolocations;
+  private final Map<SourceVariable, SourceVariable> otherTimes;
   private final List<Skipped> skipped;
   private final List<String> warnings;
 
-  /** Appends to {@code skipped} and {@code warnings}. */
+  /**
+   * Appends to {@code skipped} and {@code warnings}.
+   *
+   * @param otherTimes the time coordinate of each measurement that is skipped for having its own
+   */
   VariableSelector(
       VariableCatalog catalog,
       ReadingSpace space,
       OtherGeolocations otherGeolocations,
+      Map<SourceVariable, SourceVariable> otherTimes,
       List<Skipped> skipped,
       List<String> warnings) {
     this.catalog = catalog;
     this.space = space;
     this.otherGeolocations = otherGeolocations;
+    this.otherTimes = otherTimes;
     this.skipped = skipped;
     this.warnings = warnings;
   }
@@ -149,6 +157,14 @@ final class VariableSelector {
           "it has "
               + binding.getComponentCount()
               + " components; name it in --variables to ingest it";
+      warnings.add("skipped " + variable + ": " + reason);
+      return reason;
+    }
+    SourceVariable ownTime = otherTimes.get(variable);
+    if (ownTime != null) {
+      String reason =
+          "it has the time %s; give --variables %s --time %1$s to ingest it"
+              .formatted(ownTime, variable);
       warnings.add("skipped " + variable + ": " + reason);
       return reason;
     }

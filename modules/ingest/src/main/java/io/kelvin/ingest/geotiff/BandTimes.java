@@ -20,6 +20,9 @@ record BandTimes(GdalMetadata metadata, int bandCount) {
   private static final Map<String, Double> DEFAULT_FILL_VALUES =
       Map.of("3", -32767.0, "4", -2147483647.0, "8", 65535.0, "9", 4294967295.0);
 
+  /** NumPy's NaT, which in nanoseconds since 1970 would be a time in the year 1677. */
+  private static final double NOT_A_TIME = -0x1p63;
+
   Optional<FileTime> findTime(int band) {
     String gribSeconds = metadata.getItem(band, "GRIB_VALID_TIME").split(" ", -1)[0];
     if (!gribSeconds.isEmpty()) {
@@ -65,8 +68,40 @@ record BandTimes(GdalMetadata metadata, int bandCount) {
         throw GdalSeries.createStartAmbiguity(
             start.get(), item + " differs between the sources of the mosaic");
       }
+      start.ifPresent(time -> bands.forEach(band -> checkStepAtStart(time, dimension, band)));
     }
     return start;
+  }
+
+  /**
+   * Throws if {@code band} has a time with unusable units that is not known to be {@code start}.
+   */
+  private void checkStepAtStart(FileTime start, String dimension, int band) {
+    String units = metadata.getFileAttributes().getText(dimension + "#units");
+    String text = metadata.getItem(band, "NETCDF_DIM_" + dimension);
+    double value = GdalMetadata.findNumber(text).orElse(0.0);
+    // CDO's absolute time axis has units such as "day as %Y%m%d.%f".
+    boolean isCompactDate = units.contains(" as %Y");
+    boolean isUnusableTime =
+        isCompactDate
+            || (dimension.equalsIgnoreCase("time")
+                && !units.isEmpty()
+                && !units.contains(" since "));
+    if (isUnusableTime
+        && value != 0
+        && !isFillValue(dimension, value)
+        && !(isCompactDate && isCompactDateOf(value, start.instant()))) {
+      throw Failures.createInvalid(
+          "the time is ambiguous: NETCDF_DIM_%s of band_%d is '%.80s' in the unusable units '%.80s', and %s may be the start of a series; give --time with the readings' instant"
+              .formatted(dimension, band + 1, text, units, start));
+    }
+  }
+
+  /** Compares {@code value}, YYYY, YYYYMM or YYYYMMDD.FRACTION, with {@code instant}. */
+  private static boolean isCompactDateOf(double value, Instant instant) {
+    return instant.toString().replace("-", "").startsWith(Long.toString((long) value))
+        && (value % 1 == 0
+            || Math.abs(value % 1 * 86_400 - Math.floorMod(instant.getEpochSecond(), 86_400)) < 60);
   }
 
   /** A copy without band items may have that of its only band, or of the only step, in the file. */
@@ -108,6 +143,7 @@ record BandTimes(GdalMetadata metadata, int bandCount) {
     // The definition is "{LENGTH,TYPE}".
     String definition = metadata.getFileAttributes().getText("NETCDF_DIM_" + dimension + "_DEF");
     return packed.equals(DEFAULT_FILL_VALUES.get(definition.replaceAll("^.*,|}", "")))
+        || packed == NOT_A_TIME
         || GdalMetadata.FILL_ITEMS.stream()
             .anyMatch(name -> findAttribute(dimension, name).equals(Optional.of(packed)));
   }

@@ -83,6 +83,32 @@ class GdalConversionsTest {
     assertEquals(3.5, decode(readFile(path, "--scale", "band_1=0.5"), "band_1")[1]);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "day as %Y%m%d.%f, 20200815, 20200301",
+    "day as %Y%m%d.%f, 20200301.5, 20200301",
+    "month as %Y%m.%f, 202008, 202003",
+    "days, 45, 0"
+  })
+  void refusesStartBesideStepWithUnusableUnits(String units, String laterStep, String firstStep)
+      throws IOException {
+    String items = START + "time#units=" + units;
+    Path path = createImage("plain", items, "NETCDF_DIM_time=" + laterStep);
+    assertRefused(() -> readFile(path), "unusable units", "--time");
+    assertEquals("2020-08-15T00:00:00Z", readTime(path, "--time", "2020-08-15"));
+    assertEquals(
+        "2020-03-01T00:00:00Z",
+        readTime(createImage("plain", items, "NETCDF_DIM_time=" + firstStep)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"-9223372036854775808", "-9.223372036854776e+18"})
+  void numpyNotATimeIsMissing(String value) throws IOException {
+    String item = "NETCDF_DIM_time=" + value;
+    Path path = createImage("plain", "time#units=nanoseconds since 1970-01-01", item, item);
+    assertRefused(() -> readFile(path), "--time");
+  }
+
   @Test
   void findsScalingItemsWithoutBandItemsOrNodata() throws IOException {
     String axes =

@@ -1,0 +1,80 @@
+package io.kelvin.ingest.cf;
+
+import static io.kelvin.ingest.Readings.assertRefused;
+import static io.kelvin.ingest.Readings.formatTimes;
+import static io.kelvin.ingest.Readings.getVariableNames;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Measurements with different time coordinates in one file. */
+class OtherTimesTest {
+  private static final String JULY = "days since 2020-07-14";
+  private static final String AUGUST = "days since 2020-08-13";
+
+  private static MemoryFile createGrid() {
+    return new MemoryFile().add("/lat", "lat=2").add("/lon", "lon=2");
+  }
+
+  private static MemoryFile addSeries(
+      MemoryFile file, String path, String timePath, String dimension, String units) {
+    return file.add(timePath, dimension)
+        .set("units", units)
+        .set("standard_name", "time")
+        .add(path, dimension + " lat=2 lon=2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "time=1, /rain, /time1, time1=1, 4",
+    "time=3, /rain, /time1, time1=1, 4",
+    "time=3, /rain, /time1, time1=2, 8",
+    "'', /rain, /time1, time1=1, 4",
+    "time=3, /forecast/rain, /forecast/time, time=3, 12",
+    "time=3, /forecast/rain, /forecast/time, time=2, 8",
+    "time=3, /forecast/surface/rain, /forecast/time, time=1, 4",
+    "time=3, /forecast/rain, /forecast/time, '', 4",
+    "'', /forecast/rain, /forecast/time, '', 4"
+  })
+  void usesOwnTimeOrRefuses(
+      String dimension, String path, String timePath, String ownDimension, int readingCount) {
+    MemoryFile file = addSeries(createGrid(), "/sst", "/time", dimension, JULY);
+    addSeries(file, path, timePath, ownDimension, AUGUST);
+    assertRefused(
+        file::read, "--variables " + path + " --time " + timePath, "--time /time to skip");
+    List<String> times = formatTimes(file.read("--variables", "rain"));
+    assertEquals(readingCount, times.size());
+    assertEquals("2020-08-13T00:00:00Z", times.getFirst());
+    assertEquals(times, formatTimes(file.read("--variables", path, "--time", timePath)));
+    assertEquals("2020-07-14T00:00:00Z", formatTimes(file.read("--variables", "sst")).getFirst());
+    assertEquals(false, getVariableNames(file.read("--time", "/time")).toString().contains("rain"));
+  }
+
+  @Test
+  void timeFlagSkipsOtherGroupUnlessRequested() {
+    MemoryFile file = addSeries(createGrid(), "/a/sst", "/a/time", "time=3", JULY);
+    addSeries(file, "/b/rain", "/b/time", "time=3", AUGUST);
+    assertEquals(List.of("sst"), getVariableNames(file.read("--time", "/a/time")));
+    assertEquals(List.of("rain"), getVariableNames(file.read("--time", "/b/time")));
+    assertEquals(
+        List.of("rain"), getVariableNames(file.read("--time", "/a/time", "--variables", "rain")));
+  }
+
+  @Test
+  void usesListedScalarTime() {
+    MemoryFile file = addSeries(createGrid(), "/sst", "/time", "time=3", JULY);
+    addSeries(file, "/rain", "/time_0", "", AUGUST).set("coordinates", "time_0");
+    assertRefused(file::read, "--variables /rain --time /time_0");
+    assertEquals("2020-08-13T00:00:00Z", formatTimes(file.read("--variables", "rain")).getLast());
+  }
+
+  @Test
+  void acceptsEqualTimesAndStaticFields() {
+    MemoryFile file = addSeries(createGrid(), "/sst", "/time", "time=3", JULY);
+    addSeries(file, "/b/rain", "/b/time", "time=3", JULY).add("/depth", "lat=2 lon=2");
+    assertEquals(List.of("sst", "depth", "rain"), getVariableNames(file.read()));
+  }
+}
