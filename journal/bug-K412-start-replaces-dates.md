@@ -1,0 +1,10 @@
+# K412: a start attribute replaced the readings' dates
+
+- **Found by** an independent tester (a model), on 835affc9.
+- **How it showed.** Readings with `year` and `doy`, or with `date` as 20200801, were all stored at `time_coverage_start`. So was a GeoTIFF converted from the output of `cdo -a`.
+- **Cause.** These forms were no source of time, so nothing was compared with the attribute.
+- **Fix.** `PartialTimes` uses `year` and `doy`, and refuses a `date` on other days until `--time` names one of the two. `BandTimes` refuses
+  the start beside a step with unusable units, unless the step is 0 or states the start's date.
+- **Failed attempts.** None.
+- **Cost.** Such files need `--time`, and their stored tiles `--replace`. Files whose dates are all on the start's day are read as before.
+- **Tests.** `PartialTimesTest`, `GdalConversionsTest.refusesStartBesideStepWithUnusableUnits`.
