@@ -3,12 +3,14 @@ package io.kelvin.coordinator.replication;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.KelvinException;
 import io.kelvin.core.PositionSample;
+import io.kelvin.protocol.SampleMessages;
 import io.kelvin.protocol.proto.CommitTile;
 import io.kelvin.protocol.proto.CommitUploadRequest;
 import io.kelvin.protocol.proto.TileAcknowledgement;
 import io.kelvin.protocol.proto.UploadMetadata;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -51,7 +53,6 @@ final class ReorderedCopyCheck {
   }
 
   private static PositionSample toSample(UploadMetadata metadata) {
-    return new PositionSample(
-        metadata.getSampleDegreesList(), metadata.getLayoutHash(), metadata.getToleranceDegrees());
+    return Objects.requireNonNull(SampleMessages.getSample(metadata));
   }
 }

@@ -52,7 +52,7 @@ final class CalendarFields {
           createRule(
               catalog,
               List.of(year, month.get(), dayOfMonth.get()),
-              values -> computeEpochDay(values[0], values[1], values[2])));
+              new DayField(catalog, year, dayOfMonth.get()).createNumericMonthFormula()));
     }
     Optional<TimeRule> ordinalRule =
         createOrdinalRule(catalog, year).filter(rule -> rule.inputs().size() > 2);

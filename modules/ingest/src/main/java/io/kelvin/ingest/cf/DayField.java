@@ -18,8 +18,8 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * Decides whether {@code day} counts within the month or the year, if no numeric variable beside it
- * is named month. The formulas throw only when evaluated, since another variable may give the time.
+ * Decides whether {@code day} counts within the month or the year. The formulas throw only when
+ * evaluated, since another variable may give the time.
  */
 record DayField(VariableCatalog catalog, SourceVariable year, SourceVariable day) {
   /** The least value that is no day of any month. */
@@ -69,6 +69,23 @@ record DayField(VariableCatalog catalog, SourceVariable year, SourceVariable day
                 .formatted(monthField));
       }
       return computeEpochDay(values[0], month, values[2]);
+    };
+  }
+
+  /**
+   * Maps a year, the variable month and a day of that month, or of the year within it, to days
+   * since 1970.
+   */
+  ToDoubleFunction<double[]> createNumericMonthFormula() {
+    boolean isDayOfMonth = matchesNameOrDescription(day, DAY_OF_MONTH);
+    return values -> {
+      if (isDayOfMonth || values[2] < MONTH_DAY_LIMIT) {
+        return computeEpochDay(values[0], values[1], values[2]);
+      }
+      double epochDay = computeEpochDay(values[0], values[2]);
+      return LocalDate.ofEpochDay((long) epochDay).getMonthValue() == values[1]
+          ? epochDay
+          : Double.NaN;
     };
   }
 

@@ -1,20 +1,15 @@
 package io.kelvin.ingest.cf;
 
-import io.kelvin.ingest.source.ArrayStorage;
 import io.kelvin.ingest.source.Attributes;
-import io.kelvin.ingest.source.NumericArray;
 import io.kelvin.ingest.source.SourceVariable;
 import io.kelvin.ingest.source.TextArray;
 import java.time.Month;
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Locale;
 import java.util.Map;
-import java.util.function.IntFunction;
 import java.util.regex.Pattern;
 
 /** Presents an array of strings such as "Jul", "July" or "07" as the numbers of the months. */
-record TextMonths(TextArray text) implements ArrayStorage {
+record TextMonths(TextArray text) implements ParsedText {
   /** Neither a month nor a fill value, so {@link DayField} refuses it. */
   private static final double INVALID_MONTH = 13;
 
@@ -34,20 +29,8 @@ record TextMonths(TextArray text) implements ArrayStorage {
   }
 
   @Override
-  public void checkSupported() {
-    text.storage().checkSupported();
-  }
-
-  @Override
-  public long getBufferBytes() {
-    return text.getByteCount();
-  }
-
-  @Override
-  public BitSet read(NumericArray target, long[] shape) {
-    IntFunction<String> strings = text.read();
-    Arrays.setAll((double[]) target.values(), index -> parseMonth(strings.apply(index)));
-    return new BitSet();
+  public double parseValue(String value) {
+    return parseMonth(value);
   }
 
   /** Returns NaN for a placeholder, and 13 for a text that is no number or English month. */

@@ -2,29 +2,24 @@ package io.kelvin.ingest.cf;
 
 import io.kelvin.core.KelvinException;
 import io.kelvin.format.PackedType;
-import io.kelvin.ingest.source.ArrayStorage;
 import io.kelvin.ingest.source.Attributes;
 import io.kelvin.ingest.source.Container;
 import io.kelvin.ingest.source.Failures;
 import io.kelvin.ingest.source.Instants;
-import io.kelvin.ingest.source.NumericArray;
 import io.kelvin.ingest.source.SourceVariable;
 import io.kelvin.ingest.source.TextArray;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.IntFunction;
 import java.util.function.ToDoubleFunction;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Presents an array of ISO 8601 strings as a numeric time variable. */
-record TextTimes(TextArray text) implements ArrayStorage {
+record TextTimes(TextArray text) implements ParsedText {
   private static final Set<String> DESCRIPTIVE_ATTRIBUTES =
       Set.of("standard_name", "long_name", "axis", "_CoordinateAxisType", "calendar");
 
@@ -102,20 +97,8 @@ record TextTimes(TextArray text) implements ArrayStorage {
   }
 
   @Override
-  public void checkSupported() {
-    text.storage().checkSupported();
-  }
-
-  @Override
-  public long getBufferBytes() {
-    return text.getByteCount();
-  }
-
-  @Override
-  public BitSet read(NumericArray target, long[] shape) {
-    IntFunction<String> strings = text.read();
-    Arrays.setAll((double[]) target.values(), index -> parseMillis(strings.apply(index)));
-    return new BitSet();
+  public double parseValue(String value) {
+    return parseMillis(value);
   }
 
   /** Placeholders such as "", "N/A", "0000-00-00" and "-9999" are missing. */

@@ -45,6 +45,18 @@ class DayFieldTest {
     assertEquals(JULY, formatTimes(createFile().addText("/month", "", text).read()));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "7, 197, 2020-07-15T07:00:00Z",
+    "7, 99, missing",
+    "7, 32, missing",
+    "7, 999, missing"
+  })
+  void readsDayOfYearBesideNumericMonth(double month, double day, String expected) {
+    MemoryFile file = addFields(new MemoryFile(), 196, day).add("/month", "n=2", 7, month);
+    assertEquals(List.of(JULY.getFirst(), expected), formatTimes(file.read()));
+  }
+
   @Test
   void findsMonthByDescription() {
     assertEquals(
