@@ -575,7 +575,14 @@ final class TimeFinder {
     List<SourceVariable> bases = findReferenceTimes();
     boolean isOffset = TimeUnits.parseDuration(variable.getUnits()).isPresent() && !bases.isEmpty();
     if (isOffset) {
-      return createWithOffset(choose(prefer(bases, base -> base.getElementCount() == 1)), variable);
+      TimeRule sum =
+          createWithOffset(choose(prefer(bases, base -> base.getElementCount() == 1)), variable);
+      return parts
+          .findClockRule(variable, findCalendarRules())
+          .filter(
+              rule ->
+                  sum.inputs().getFirst().getElementCount() == 1 && parts.hasOtherDates(rule, sum))
+          .orElse(sum);
     }
     return parts
         .findDateRule(variable)

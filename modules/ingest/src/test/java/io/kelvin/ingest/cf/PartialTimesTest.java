@@ -112,6 +112,18 @@ class PartialTimesTest {
   }
 
   @Test
+  void timeFlagAddsTimeOfDayToDatesInsteadOfSingleTime() {
+    MemoryFile file =
+        createOrdinalDates()
+            .add("/time", "")
+            .set("units", "days since 2026-01-01")
+            .add("/hour_utc", "n=2", 6, 12.5)
+            .set("units", "hours");
+    assertRefused(file::read, "--time /hour_utc");
+    assertEquals(TIMES, formatTimes(file.read("--time", "/hour_utc")));
+  }
+
+  @Test
   void ignoresAgeOfAncillaryData() {
     assertEquals(
         "2020-07-14T23:30:00Z",
