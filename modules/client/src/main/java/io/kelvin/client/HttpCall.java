@@ -6,6 +6,7 @@ import java.net.SocketException;
 import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,6 +94,16 @@ final class HttpCall {
 
   boolean isAborted() {
     return isAborted;
+  }
+
+  /**
+   * Returns the time since the body last advanced, or {@code Long.MAX_VALUE} before the connect.
+   */
+  long getWriteIdleMillis() {
+    HttpConnection current = connection;
+    return current == null
+        ? Long.MAX_VALUE
+        : TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - current.getLastWriteNanos());
   }
 
   private byte[] createHead(String origin, int contentLength) throws MalformedURLException {

@@ -12,11 +12,14 @@ import java.net.Socket;
 import java.util.Arrays;
 
 /**
- * A connected socket with buffered reads of lines and bytes. Only {@link #close} is thread-safe.
+ * A connected socket with buffered reads of lines and bytes. Only {@link #close} and {@link
+ * #getLastWriteNanos} are thread-safe.
  */
 final class HttpConnection implements Closeable {
   /** Also the limit on the length of a line. */
   private static final int BUFFER_BYTES = 16 << 10;
+
+  private static final int MAX_WRITE_BYTES = 64 << 10;
 
   private final Socket plainSocket;
   private final InputStream input;
@@ -24,6 +27,7 @@ final class HttpConnection implements Closeable {
   private final byte[] buffer = new byte[BUFFER_BYTES];
   private int position;
   private int limit;
+  private volatile long lastWriteNanos = System.nanoTime();
 
   /** {@code socket} is {@code plainSocket} itself, or the TLS layer over it. */
   HttpConnection(Socket plainSocket, Socket socket) throws IOException {
@@ -41,9 +45,17 @@ final class HttpConnection implements Closeable {
       output.write(request);
     } else {
       output.write(head);
-      output.write(body);
+      for (int offset = 0; offset < body.length; offset += MAX_WRITE_BYTES) {
+        output.write(body, offset, Math.min(MAX_WRITE_BYTES, body.length - offset));
+        lastWriteNanos = System.nanoTime();
+      }
     }
     fillBuffer();
+  }
+
+  /** Returns when the socket last accepted a part of a large body, or else when it connected. */
+  long getLastWriteNanos() {
+    return lastWriteNanos;
   }
 
   /** Returns the next line, without its CRLF. */

@@ -208,7 +208,7 @@ public final class TileUploader {
     try {
       long lastProgress = startProgress;
       for (int seriesCount = 1;
-          waitWhileHealthy(url, timeoutMillis) && seriesCount < MAX_SERIES_COUNT;
+          waitWhileHealthy(call, url, timeoutMillis) && seriesCount < MAX_SERIES_COUNT;
           seriesCount++) {
         long progress = fetchProgress(lastProgress);
         if (progress == lastProgress) {
@@ -224,11 +224,23 @@ public final class TileUploader {
     }
   }
 
-  /** Waits for one series of extensions. Returns false at the first failed health check. */
-  private boolean waitWhileHealthy(String url, int timeoutMillis) throws InterruptedException {
-    for (int extensionCount = 0; extensionCount <= MAX_EXTENSION_COUNT; extensionCount++) {
-      Thread.sleep(timeoutMillis);
-      if (!isHealthy(url, timeoutMillis / TIMEOUT_FACTOR)) {
+  /**
+   * Waits for one series of extensions, which starts again whenever {@code call} sends a part of
+   * its body. Returns false at the first failed health check.
+   */
+  private boolean waitWhileHealthy(HttpCall call, String url, int timeoutMillis)
+      throws InterruptedException {
+    int extensionCount = 0;
+    long delayMillis = timeoutMillis;
+    while (extensionCount <= MAX_EXTENSION_COUNT) {
+      Thread.sleep(delayMillis);
+      delayMillis = timeoutMillis - call.getWriteIdleMillis();
+      if (delayMillis > 0) {
+        extensionCount = 0;
+      } else if (isHealthy(url, timeoutMillis / TIMEOUT_FACTOR)) {
+        extensionCount++;
+        delayMillis = timeoutMillis;
+      } else {
         return false;
       }
     }

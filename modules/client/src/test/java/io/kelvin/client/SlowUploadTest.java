@@ -1,0 +1,84 @@
+package io.kelvin.client;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import io.kelvin.client.FakeServer.Reply;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Uploads over a saturated link: the compute node reads slowly, and passes no health check. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class SlowUploadTest {
+  private static final int BLOCK_BYTES = 1 << 20;
+  private static final int BLOCK_COUNT = 24;
+
+  /** The transfer takes 10.8 s; the timeouts of the upload and a health check add up to 8.7 s. */
+  private static final long MILLIS_PER_BLOCK = 450;
+
+  private static final int REQUEST_TIMEOUT_MILLIS = 500;
+
+  @Test
+  void uploadOutlastsItsTimeoutWhileBytesAreSent() throws IOException {
+    assertEquals(1, countAttempts(BLOCK_COUNT));
+  }
+
+  @Test
+  void uploadIsRetriedOnceNoByteIsSent() throws IOException {
+    assertEquals(2, countAttempts(2));
+  }
+
+  /**
+   * Uploads a tile to a node that reads only {@code readBlockCount} blocks of the first attempt.
+   */
+  private static int countAttempts(int readBlockCount) throws IOException {
+    AtomicInteger attemptCount = new AtomicInteger();
+    HttpServer node =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    node.createContext(
+        "/up",
+        exchange -> {
+          if (attemptCount.incrementAndGet() == 1) {
+            receiveTile(exchange, readBlockCount, MILLIS_PER_BLOCK);
+          } else {
+            receiveTile(exchange, BLOCK_COUNT, 0);
+          }
+        });
+    node.start();
+    try (FakeServer coordinator = new FakeServer()) {
+      String url = "http://127.0.0.1:" + node.getAddress().getPort() + "/up?ticket=t";
+      coordinator.addReplies("/v1/", Reply.ofJson("base_version", 5, "urls", List.of(url)));
+      var options = new ConnectionOptions(List.of(coordinator.getUrl()), "t");
+      new KelvinClient(new Coordinators(options, REQUEST_TIMEOUT_MILLIS, () -> false))
+          .createUploader("d")
+          .uploadTile("a", new byte[BLOCK_COUNT * BLOCK_BYTES], "ff", false);
+      return attemptCount.get();
+    } finally {
+      node.stop(0);
+    }
+  }
+
+  /** Leaves the connection open without a reply unless {@code readBlockCount} covers the tile. */
+  private static void receiveTile(HttpExchange exchange, int readBlockCount, long millisPerBlock)
+      throws IOException {
+    for (int index = 0; index < readBlockCount; index++) {
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(millisPerBlock));
+      exchange.getRequestBody().readNBytes(BLOCK_BYTES);
+    }
+    if (readBlockCount == BLOCK_COUNT) {
+      try (exchange) {
+        byte[] body = Reply.ofJson("version", 6).body();
+        exchange.sendResponseHeaders(200, body.length);
+        exchange.getResponseBody().write(body);
+      }
+    }
+  }
+}
