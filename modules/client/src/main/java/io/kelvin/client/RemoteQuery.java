@@ -4,6 +4,7 @@ import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A query that the cluster has accepted. Thread-safe. */
@@ -29,6 +30,17 @@ public final class RemoteQuery {
 
   public Map<String, Object> getStatus() {
     return coordinators.getJson(path);
+  }
+
+  /** Like {@link #getStatus}, but makes one attempt, and returns nothing if it fails. */
+  Optional<Map<String, Object>> tryGetStatus() {
+    try {
+      return Optional.of(
+          coordinators.send(
+              "GET", path, null, 0, coordinators.createRetry(0), HttpReply::readJson));
+    } catch (KelvinException failure) {
+      return Optional.empty();
+    }
   }
 
   /** Cancels the query, or releases its result. */

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** Waits for one query, and downloads each slice of its result as soon as it is finished. */
 public final class ResultDownloader {
   private static final long PROGRESS_INTERVAL_MILLIS = 100;
+  private static final long STATUS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   /** The key of the metadata pack among the slice indices. */
   private static final long METADATA_INDEX = -1;
@@ -182,11 +183,18 @@ public final class ResultDownloader {
       PlanDownload plan, Map<String, Object> status, boolean shouldWait) {
     listener.onProgress(status, plan.downloadedBytes.get(), plan.listedBytes);
     KelvinException failure = null;
+    Map<String, Object> latestStatus = status;
+    long statusNanos = System.nanoTime();
     for (var transfers = plan.transfers.values().iterator(); transfers.hasNext(); ) {
       Future<?> transfer = transfers.next();
       try {
         while ((shouldWait || transfer.isDone()) && !awaitTransfer(transfer)) {
-          listener.onProgress(status, plan.downloadedBytes.get(), plan.listedBytes);
+          // A transfer can wait minutes for a recomputation, whose reason is only in the status.
+          if (System.nanoTime() - statusNanos > STATUS_INTERVAL_NANOS) {
+            latestStatus = query.tryGetStatus().orElse(latestStatus);
+            statusNanos = System.nanoTime();
+          }
+          listener.onProgress(latestStatus, plan.downloadedBytes.get(), plan.listedBytes);
         }
       } catch (ExecutionException transferFailure) {
         if (transferFailure.getCause() instanceof UncheckedIOException writeFailure) {

@@ -10,6 +10,7 @@ import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.result.SlicePackWriter;
 import java.io.IOException;
+import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,9 +18,11 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class ResultDownloaderTest {
@@ -98,6 +101,31 @@ class ResultDownloaderTest {
               }
             });
     assertEquals(Map.of("zarr.json", "a", "x/c/0/0", "zero"), files);
+  }
+
+  @Test
+  @Timeout(30)
+  void reportsTheReasonWhileATransferIsPending() throws IOException {
+    try (ServerSocket paused = FakeServer.createPausedSocket()) {
+      var slice = Map.of("slice", 0, "length", 1, "urls", List.of(FakeServer.getUrl(paused)));
+      server.addReplies(SLICES, createPage("succeeded", "a", 1, slice));
+      server.addReplies(METADATA, createPack("zarr.json", "a"));
+      server.addReplies(
+          "/v1/queries/q",
+          Reply.ofError(ErrorCode.UNAVAILABLE),
+          Reply.ofJson("state", "succeeded", "reason", "compute-0 is draining"));
+      ResultDownloader.ProgressListener listener =
+          (status, _, _) -> {
+            if (status.get("reason") instanceof String reason) {
+              throw new CancellationException(reason);
+            }
+          };
+      RemoteQuery query = FakeServer.createClientWithLongTimeout(server.getUrl()).getQuery("q");
+      var downloader = new ResultDownloader(query, directory, 2, listener);
+      assertEquals(
+          "compute-0 is draining",
+          assertThrows(CancellationException.class, downloader::download).getMessage());
+    }
   }
 
   @Test

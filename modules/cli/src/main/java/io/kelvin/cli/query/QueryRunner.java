@@ -24,6 +24,7 @@ public final class QueryRunner {
   private final int connectionCount;
   private final boolean keepResult;
   private final Terminal terminal;
+  private String lastWaitReason = "";
 
   public QueryRunner(KelvinClient client, Terminal terminal) {
     this(client, DEFAULT_CONNECTION_COUNT, false, terminal);
@@ -103,13 +104,18 @@ public final class QueryRunner {
   private void showProgress(Map<String, Object> status, long downloadedBytes, long listedBytes) {
     String state = Json.getString(status, "state");
     boolean isDownloading = state.equals("succeeded");
+    String reason = Json.getString(status, "reason", "");
+    if (isDownloading && !reason.isEmpty() && !reason.equals(lastWaitReason)) {
+      lastWaitReason = reason;
+      terminal.printNote(reason);
+    }
     terminal.showProgress(
         isDownloading
             ? (double) downloadedBytes / Math.max(listedBytes, 1)
             : Json.getDouble(status, "progress", 0),
         () ->
             state.equals("queued")
-                ? "queued: " + Json.getString(status, "reason", "")
+                ? "queued: " + reason
                 : (isDownloading ? "downloading" : state)
                     + (", " + ByteSize.format(downloadedBytes) + " received"));
   }
