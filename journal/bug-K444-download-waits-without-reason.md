@@ -11,3 +11,4 @@
 - **Rejected.** Failing the download would fail it in a rolling restart. Using the draining node needs an exception per query in the choice of drivers, in admission and in the planner.
 - **Cost.** A query that has succeeded can have a `reason`.
 - **Tests.** `MixedNodeSizesTest.statusNamesTheDrainingNodeThatARecomputationWaitsFor`, `ResultDownloaderTest.reportsTheReasonWhileATransferIsPending`.
+- **Rerun.** On real processes, `kelvin query` printed the reason once, after 22 s, and succeeded after the drain was undone.
