@@ -56,6 +56,20 @@ class CertificateFaultTest {
     cluster.loop.runFor(700_000);
     assertEquals(expectedIds, listBlobIdsByNode());
     assertEquals(0, countCopies());
+    long affectedCount =
+        expectedIds.stream().limit(faultyNodeCount).flatMap(Set::stream).distinct().count();
+    assertEquals(affectedCount, cluster.countUnderReplicatedTiles());
+  }
+
+  @Test
+  void newTilesGoToNodesWithAFaultOnlyIfNoOtherCanTakeThem() {
+    setFaultyNodeCount(2);
+    long expectedCount = cluster.countUnderReplicatedTiles();
+    cluster.ingestTiles(20);
+    assertEquals(expectedCount, cluster.countUnderReplicatedTiles());
+    setFaultyNodeCount(4);
+    cluster.ingestTiles(20);
+    assertEquals(100, cluster.getLiveTiles().size());
   }
 
   @Test

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Placement {
 
-  private static final int LATE_PENALTY = 8;
+  private static final int LATE_PENALTY = 16;
+  private static final int CERTIFICATE_FAULT_PENALTY = 8;
   private static final int SAME_HOST_PENALTY = 4;
   private static final int SLOW_DISK_PENALTY = 2;
   private static final int USED_PENALTY = 1;
@@ -137,12 +138,13 @@ public final class Placement {
       boolean isLate = membership.isLate(node);
       boolean isUsed = usedInRound.get(node.getNumber());
       boolean isDiskSlow = node.getHeartbeat().getIsDiskSlow();
-      hasUnusedNode |= !isUsed && !isLate && !isDiskSlow;
+      hasUnusedNode |= !isUsed && !isLate && !isDiskSlow && !node.hasCertificateFault();
       if (replicas.contains(node)) {
         continue;
       }
       int hardPenalty =
           (isLate ? LATE_PENALTY : 0)
+              + (node.hasCertificateFault() ? CERTIFICATE_FAULT_PENALTY : 0)
               + (sharesHost(node, replicas) ? SAME_HOST_PENALTY : 0)
               + (isDiskSlow ? SLOW_DISK_PENALTY : 0);
       leastHardPenalty = Math.min(leastHardPenalty, hardPenalty);
