@@ -107,6 +107,36 @@ def test_revision_of_legacy_tile_is_a_conflict(
             client.ingest("pair", path, replace=True)
 
 
+def test_near_legacy_tiles_can_be_replaced_together_but_not_by_each_other(
+    cluster: LocalCluster, release_data: ReleaseData, tmp_path: Path
+) -> None:
+    def write_beams(shift_seconds: int) -> list[Path]:
+        return [
+            write_swath(tmp_path / f"{day}_{beam}.nc", "track", 0.001 * (beam + 1), 86400 * day + shift_seconds)
+            for day in range(20)
+            for beam in range(2)
+        ]
+
+    def write_members(lon_shift: float) -> list[Path]:
+        return [write_swath(tmp_path / f"member_{index}.nc", "track", lon_shift) for index in range(2)]
+
+    def remove_heights(paths: list[Path]) -> list[Path]:
+        for path in paths:
+            xr.load_dataset(path, decode_times=False).drop_vars("height").drop_encoding().to_netcdf(path)
+        return paths
+
+    release_cluster = dataclasses.replace(cluster, command=release_data.cluster.command)
+    with release_cluster.run_nodes():
+        left, right, *others = remove_heights(write_beams(0))
+        release_cluster.run_command("ingest", "beams", left, right, *others)
+        release_cluster.run_command("ingest", "members", *remove_heights(write_members(0.001)))
+    with cluster.run_nodes() as client:
+        with pytest.raises(kelvin.IngestError, match=r'"0_1\.nc".*same positions.*--keep-both'):
+            client.ingest("beams", right.replace(left), replace=True)
+        assert len(client.ingest("beams", remove_heights(write_beams(18)), replace=True)) == 40
+        assert len(client.ingest("members", remove_heights(write_members(0.002)), replace=True)) == 2
+
+
 def write_pressure_levels(path: Path, day: int, levels: list[float]) -> Path:
     """Each value of t equals its level."""
     granule = xr.load_dataset(write_granule(path), decode_times=False)

@@ -34,7 +34,7 @@ def write_points(name: str, variables: dict[str, tuple[tuple[str, ...], object, 
 
 def write_known_bug_fixtures() -> None:
     write_image("interpolated_mosaic.tif", scale_factor="0.02", _FillValue="-32768", valid_range="{0,100}")
-    for wavelength in ("0.705", "0.740"):
+    for wavelength in ("0.833", "0.865"):
         write_image(f"wavelength_{wavelength}.tif", CENTRAL_WAVELENGTH_UM=wavelength)
     time_attributes = {"units": "hours since 2020-03-01"}
     write_points(

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -57,6 +58,9 @@ final class DuplicateRules {
 
   /** The replaced tile, if its level must be read before its duplicates count as kept. */
   private @Nullable Tile unhashedReplacedTile;
+
+  /** The tiles without a position hash that count as kept beside a replaced tile without one. */
+  private final List<Tile> keptUnhashedTiles = new ArrayList<>();
 
   /** {@code bounds} is null if the tile has no valid reading. */
   DuplicateRules(TileTable tiles, CommitTile commit, @Nullable Bounds bounds) {
@@ -121,6 +125,14 @@ final class DuplicateRules {
         return;
       }
     }
+    TileDetails replaced = replacedTile.getDetails();
+    if (replaced.positionHash().isEmpty()
+        && !replaced.contentHash().equals(commit.getContentHash())) {
+      candidates.stream()
+          .filter(tile -> tile.getDetails().positionHash().isEmpty())
+          .filter(tile -> findCommonVariable(tile).isPresent())
+          .forEach(keptUnhashedTiles::add);
+    }
     keptNames.addAll(getVariableNames(replacedTile));
   }
 
@@ -130,6 +142,37 @@ final class DuplicateRules {
 
   /** See {@link Catalog#findUnhashedTiles}. */
   List<Tile> findUnhashedTiles() {
+    List<Tile> found = new ArrayList<>(findUnhashedCandidates());
+    if (!keptUnhashedTiles.isEmpty()) {
+      found.add(getReplacedTile());
+      found.addAll(keptUnhashedTiles);
+    }
+    return found.stream().distinct().toList();
+  }
+
+  private Tile getReplacedTile() {
+    return Objects.requireNonNull(tiles.findLatest(commit.getDataset(), commit.getTileId()));
+  }
+
+  /** Rejects a replacement that moves to the positions of one of {@link #keptUnhashedTiles}. */
+  void checkKeptUnhashedTiles() {
+    Predicate<ComputedPositionHash> isCoincident =
+        computed -> computed.getPositionHash() == commit.getPositionHash();
+    for (Tile tile : keptUnhashedTiles) {
+      if (findComputedHash(tile).filter(isCoincident).isPresent()
+          && findComputedHash(getReplacedTile()).filter(isCoincident.negate()).isPresent()
+          && !isOtherLevel(compareCoordinates(tile).relation())) {
+        throw Rejections.create(
+            ErrorCode.CONFLICT,
+            "the live tile \"%s\" (version %d) has the same positions and times, unlike the replaced"
+                + " tile; delete it first, or use --keep-both to count the readings of both",
+            tile.getDetails().tileId(),
+            tile.getVersion());
+      }
+    }
+  }
+
+  private List<Tile> findUnhashedCandidates() {
     List<Tile> unsampledTiles = findUnsampledTiles();
     if (candidates.isEmpty() && nearTiles.isEmpty() && unsampledTiles.isEmpty()) {
       return List.of();

@@ -105,9 +105,9 @@ final class TileCommands {
     if (commit.getReplace()) {
       dataset.summary().checkSources(commit, List.of());
     }
-    return new DuplicateRules(tiles, commit, bounds).checkUnsampledTiles()
-        ? commit.toBuilder().setKeepBoth(true).build()
-        : commit;
+    DuplicateRules rules = new DuplicateRules(tiles, commit, bounds);
+    rules.checkKeptUnhashedTiles();
+    return rules.checkUnsampledTiles() ? commit.toBuilder().setKeepBoth(true).build() : commit;
   }
 
   List<Tile> findUnhashedTiles(CommitTile commit) {

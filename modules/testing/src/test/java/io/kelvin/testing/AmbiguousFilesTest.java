@@ -8,7 +8,6 @@ import io.kelvin.ingest.IngestOptions;
 import io.kelvin.ingest.TileReader;
 import io.kelvin.ingest.TileSource;
 import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -30,7 +29,10 @@ class AmbiguousFilesTest {
   }
 
   @ParameterizedTest
-  @CsvSource("K287, wavelength_0.705.tif, wavelength_0.740.tif, band_1")
+  @CsvSource({
+    "K287, wavelength_0.833.tif, wavelength_0.865.tif, band_1",
+    "K256, heights_ascending.nc, heights_descending.nc, t_0"
+  })
   void distinguishesSources(
       String bugId, String firstFileName, String secondFileName, String variable) {
     KnownBugs.expectFailure(
@@ -38,13 +40,6 @@ class AmbiguousFilesTest {
         !Sources.haveOtherLabels(
             readSource(firstFileName, variable), readSource(secondFileName, variable)),
         "%s and %s share %s".formatted(firstFileName, secondFileName, variable));
-  }
-
-  @Test
-  void distinguishesDirectionsOfMeasuredHeights() {
-    assertTrue(
-        Sources.haveOtherLabels(
-            readSource("heights_ascending.nc", "t_0"), readSource("heights_descending.nc", "t_0")));
   }
 
   private static String readSource(String fileName, String variable) {

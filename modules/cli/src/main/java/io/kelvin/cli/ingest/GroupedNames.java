@@ -262,7 +262,7 @@ public final class GroupedNames {
         }
         throw new KelvinException(
             ErrorCode.CONFLICT,
-            "variable %s would be named %s, which is %s in other tiles; use another dataset, or give --assume-same-groups if equal names denote the same quantity, level or band"
+            "variable %s would be named %s, which is %s in other tiles; use another dataset, or give --assume-same-groups if equal names denote the same quantity, level or band. To give the name another meaning, first delete those tiles, even one that --replace would end, with 'kelvin dataset delete-tile'"
                 .formatted(source, name, other));
       }
     }

@@ -323,7 +323,7 @@ public final class TileIngest {
       }
     }
     boolean isNewBlob = term.getCatalog().findTile(request.getBlobId()).isEmpty();
-    return term.submit(Command.newBuilder().setCommitTile(command))
+    return submitCommit(command)
         .thenApply(CommandResult::getTile)
         // With another blob id, a concurrent upload of the same content has committed first.
         .thenCompose(
@@ -331,6 +331,27 @@ public final class TileIngest {
                 tile.getBlobId() == request.getBlobId() && isNewBlob
                     ? CompletableFuture.completedFuture(toAcknowledgement(tile))
                     : acknowledgeKnownTile(request.getUpload(), tile));
+  }
+
+  /**
+   * Submits {@code command}, and once more if a concurrent replacement gave a sample to a kept near
+   * tile, so that the command needs {@code keep_both}.
+   */
+  private CompletableFuture<CommandResult> submitCommit(CommitTile command) {
+    return term.submit(Command.newBuilder().setCommitTile(command))
+        .exceptionallyCompose(
+            failure -> {
+              if (KelvinException.from(failure).getCode() == ErrorCode.CONFLICT
+                  && command.getReplace()
+                  && command.getComputedHashesCount() > 0
+                  && wouldAddVersion(command)) {
+                CommitTile checked = term.getCatalog().checkNewCommit(command);
+                if (!checked.equals(command)) {
+                  return term.submit(Command.newBuilder().setCommitTile(checked));
+                }
+              }
+              return CompletableFuture.failedFuture(failure);
+            });
   }
 
   private boolean wouldAddVersion(CommitTile commit) {

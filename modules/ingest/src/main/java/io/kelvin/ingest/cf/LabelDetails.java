@@ -34,6 +34,15 @@ final class LabelDetails {
   /** Along another dimension, such as obs, the casts of one product go both up and down. */
   private static final Pattern LEVEL_DIMENSION_NAME = Pattern.compile("(?i).*(lev|layer).*");
 
+  /** Fewer casts or soundings can share their direction by chance. */
+  private static final int MIN_PROFILE_COUNT = 16;
+
+  /** Along another dimension, such as slot, a frequency is a measurement in any order. */
+  private static final Pattern CHANNEL_DIMENSION_NAME =
+      Pattern.compile("(?i).*(freq|wave|band|chan|spectr).*");
+
+  private static final Pattern SHIFT_NAME = Pattern.compile("(?i).*(doppler|shift|offset).*");
+
   /** The significant digits of a nominal level, such as 925, and of a frequency such as 183.31. */
   private static final int LEVEL_DIGIT_COUNT = 3;
 
@@ -140,12 +149,9 @@ final class LabelDetails {
 
   private Map<String, String> readDirections(Binding binding, Dimension dimension) {
     Map<String, String> directions = new TreeMap<>();
-    boolean hasLevels =
-        binding.space().geolocation().getRank() > 1
-            || LEVEL_DIMENSION_NAME.matcher(dimension.name()).matches();
     for (SourceVariable coordinate : catalog.getAll()) {
       if (Collections.frequency(coordinate.dimensions(), dimension) == 1
-          && (isSpectral(coordinate) || (hasLevels && isVertical(coordinate)))
+          && hasStableDirection(binding, coordinate, dimension)
           && isNumericCoordinateOf(binding, coordinate)) {
         String key = coordinate.getName() + " order";
         String direction =
@@ -158,6 +164,21 @@ final class LabelDetails {
       }
     }
     return directions;
+  }
+
+  /** Returns whether the files of one product can be expected to share the direction. */
+  private static boolean hasStableDirection(
+      Binding binding, SourceVariable coordinate, Dimension dimension) {
+    if (SHIFT_NAME.matcher(coordinate.getName()).matches()) {
+      return false;
+    } else if (binding.space().geolocation().getRank() > 1) {
+      return isSpectral(coordinate) || isVertical(coordinate);
+    }
+    return (isSpectral(coordinate) && CHANNEL_DIMENSION_NAME.matcher(dimension.name()).matches())
+        || (isVertical(coordinate)
+            && LEVEL_DIMENSION_NAME.matcher(dimension.name()).matches()
+            && CoordinateTable.countElements(coordinate.dimensions())
+                >= MIN_PROFILE_COUNT * dimension.length());
   }
 
   private String readDirection(SourceVariable coordinate, Dimension dimension) {

@@ -32,10 +32,10 @@ final class BandSources {
   /** By band; a label is empty if no item distinguishes its band. */
   private final List<String> labels = new ArrayList<>();
 
-  BandSources(GdalMetadata metadata, int bandCount) {
+  BandSources(GdalMetadata metadata, int bandCount, List<Integer> selectedBands) {
     this.metadata = metadata;
     this.bandCount = bandCount;
-    regions = new SpectralRegions(metadata, bandCount);
+    regions = new SpectralRegions(metadata, bandCount, selectedBands);
     List<List<String>> coordinates = new ArrayList<>();
     addCoordinate(coordinates, listValues("NETCDF_VARNAME"), 2);
     GRIB_ITEMS.forEach(item -> addCoordinate(coordinates, listValues(item), 1));
@@ -91,6 +91,7 @@ final class BandSources {
     String source = label.isEmpty() ? name : Sources.addLabel("band", label);
     Map<String, String> details = new TreeMap<>();
     regions.findRegion(band).ifPresent(region -> details.put("wavelength", region));
+    regions.findRange(band).ifPresent(range -> details.put("wavelength range", range));
     // A band with a label keeps its name at any index.
     if (label.isEmpty()) {
       details.putAll(regions.compareWavelengths(band));

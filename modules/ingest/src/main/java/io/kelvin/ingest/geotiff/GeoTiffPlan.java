@@ -297,8 +297,9 @@ public final class GeoTiffPlan implements TilePlan {
   @Override
   public TileMetadata readMetadata(TileData data) {
     Map<String, Long> hashes = PlatformAttributes.hashAttributes(metadata.getFileAttributes());
-    hashes.putAll(metadata.hashBandCoordinates(bands.stream().map(Band::index).toList()));
-    BandSources bandSources = new BandSources(metadata, raster.bandCount);
+    List<Integer> selectedBands = bands.stream().map(Band::index).toList();
+    hashes.putAll(metadata.hashBandCoordinates(selectedBands));
+    BandSources bandSources = new BandSources(metadata, raster.bandCount, selectedBands);
     Map<String, String> sources = new HashMap<>();
     for (Band band : bands) {
       bandSources

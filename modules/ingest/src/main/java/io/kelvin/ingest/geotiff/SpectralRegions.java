@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 
 /**
  * Classifies a band by its wavelength. The exact value cannot identify a band, since it differs
@@ -24,18 +23,45 @@ final class SpectralRegions {
    */
   private static final double RELATIVE_MARGIN = 0.01;
 
+  private record WavelengthRange(int minNanometers, int maxNanometers) {}
+
+  /**
+   * The central wavelengths of the standard bands that share a region, such as coastal aerosol and
+   * blue. Each gap exceeds 2%, so two calibrations are never in two ranges. Sources store them.
+   */
+  private static final List<WavelengthRange> BAND_RANGES =
+      List.of(
+          new WavelengthRange(400, 447),
+          new WavelengthRange(475, 515),
+          new WavelengthRange(695, 710),
+          new WavelengthRange(735, 755),
+          new WavelengthRange(775, 787),
+          new WavelengthRange(825, 880),
+          new WavelengthRange(930, 970),
+          new WavelengthRange(1220, 1280),
+          new WavelengthRange(1350, 1400),
+          new WavelengthRange(6100, 6350),
+          new WavelengthRange(6850, 7050),
+          new WavelengthRange(7270, 7450),
+          new WavelengthRange(8300, 8800),
+          new WavelengthRange(9500, 9800),
+          new WavelengthRange(10_300, 11_400));
+
   /** Bounds the length of the sources of a hyperspectral image. */
   private static final int MAX_COMPARISON_COUNT = 4;
 
-  /** By band, in nanometers; NaN if unknown. */
+  /** By band, in nanometers; NaN if unknown or if the band is not selected. */
   private final double[] wavelengths;
 
   /** By band; empty if it has none. */
   private final List<String> regions;
 
-  SpectralRegions(GdalMetadata metadata, int bandCount) {
-    wavelengths =
-        IntStream.range(0, bandCount).mapToDouble(band -> readNanometers(metadata, band)).toArray();
+  SpectralRegions(GdalMetadata metadata, int bandCount, List<Integer> selectedBands) {
+    wavelengths = new double[bandCount];
+    Arrays.fill(wavelengths, Double.NaN);
+    for (int band : selectedBands) {
+      wavelengths[band] = readNanometers(metadata, band);
+    }
     regions =
         Arrays.stream(wavelengths).mapToObj(value -> classifyWavelength(value).orElse("")).toList();
   }
@@ -44,10 +70,20 @@ final class SpectralRegions {
     return Optional.of(regions.get(band)).filter(region -> !region.isEmpty());
   }
 
+  Optional<String> findRange(int band) {
+    return BAND_RANGES.stream()
+        .filter(
+            range ->
+                wavelengths[band] >= range.minNanometers
+                    && wavelengths[band] <= range.maxNanometers)
+        .map(range -> range.minNanometers + "-" + range.maxNanometers + " nm")
+        .findFirst();
+  }
+
   /**
    * Returns details that state whether the wavelength of {@code band} is shorter or longer than
-   * those of the bands with the nearest indices that are not in another region. Two calibrations
-   * share them, and a permutation of the bands changes them.
+   * those of the selected bands with the nearest indices that are not in another region. Two
+   * calibrations share them, and a permutation of the bands changes them.
    */
   Map<String, String> compareWavelengths(int band) {
     Map<String, String> details = new TreeMap<>();
