@@ -7,5 +7,5 @@
 - **Fix.** Before it submits a replacement, the leader checks its sources against all live tiles (`Catalog.checkNewCommit`). The client then takes the dataset's names,
   as it does beside a second tile. The rule is outside the state machine, so logs replay as before.
 - **Rejected.** Reading the dataset's names before every upload: the client would rename some files that were acknowledged under their own names.
-- **Cost.** A dataset's only tile must be deleted before a file with other levels, or a GeoTIFF with another item `units`, takes its names.
+- **Cost.** A dataset's only tile must be deleted before a file with other levels, or a GeoTIFF with another item `units`, takes its names. The conflict names `kelvin dataset delete-tile`.
 - **Tests.** `test_replacement_of_only_tile_keeps_level_names`, which replaces the tester's script, and `test_corrected_level_coordinate_is_other_content`.

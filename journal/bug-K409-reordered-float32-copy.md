@@ -10,5 +10,8 @@
 - **Failed attempts.** None. Rounding before the addition would change stored hashes, and separate a file from its float32 copy in [0, 360).
 - **Cost.** Up to 16 index searches per commit. The copy is a `conflict` that `--replace` alone does not settle.
 - **Open.** A rounded copy in any other order, such as sorted points, is still counted twice, as is one beside a tile without a sample.
-  Finding those needs an index of all tiles by extent, and a comparison of the stored positions; that was not attempted.
+  That was not attempted. `SampleIndex` has one entry per tile, keyed by extent only if the tile has no sample, and a sorted copy does not know which of its readings were sampled.
+  A fix needs a second entry by extent for every sampled tile, and a read of the coordinates of each tile with the upload's reading count, extent and times.
+  `SampleMatcher` would not suffice: two sets of stations can share their box and two positions, so all positions must be hashed after rounding.
+  Without that entry, the leader would search one key per 1/8° cell that the upload occupies, up to 4,147,200 for each ordinary upload of points.
 - **Tests.** `python/tests/test_reordered_copies.py`; `test_sorted_float32_copy_of_points_is_a_conflict` is expected to fail.

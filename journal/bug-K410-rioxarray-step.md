@@ -7,4 +7,7 @@
 - **Failed attempts.** None.
 - **Cost.** The first step is refused too, since it has the same metadata as the others. Stored tiles need `--time` and `--replace`.
   A step from `xarray.open_dataset`, or from a file of one step with an earlier start attribute, has no trace of a series, and still gets that start.
-- **Tests.** `GdalConversionsTest.refusesStartOfSeriesThatRioxarraySaved`.
+- **No fix is possible** for a step from `xarray.open_dataset`. For a series of 1 to 3 March with equal values, rioxarray 0.22.0 writes the same bytes (equal SHA-256)
+  for `isel(time=0)` and `isel(time=2)`. Their only items are `time_coverage_start`, `time_coverage_end` and `AREA_OR_POINT`. The mean over the three days has the same items,
+  so refusing the step would refuse every composite that states its period.
+- **Tests.** `GdalConversionsTest.refusesStartOfSeriesThatRioxarraySaved`; `AmbiguousFilesTest.refusesFileWithoutFlag` is expected to fail.

@@ -107,6 +107,28 @@ def test_revision_of_legacy_tile_is_a_conflict(
             client.ingest("pair", path, replace=True)
 
 
+def remove_heights(paths: list[Path]) -> list[Path]:
+    for path in paths:
+        xr.load_dataset(path, decode_times=False).drop_vars("height").drop_encoding().to_netcdf(path)
+    return paths
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="K463: the neighbour counts as a kept duplicate")
+def test_legacy_tile_cannot_move_onto_replaced_neighbour(
+    cluster: LocalCluster, release_data: ReleaseData, tmp_path: Path
+) -> None:
+    def write_beam(name: str, lon_shift: float) -> list[Path]:
+        return remove_heights([write_swath(tmp_path / name, "track", lon_shift)])
+
+    release_cluster = dataclasses.replace(cluster, command=release_data.cluster.command)
+    with release_cluster.run_nodes():
+        release_cluster.run_command("ingest", "beams", *write_beam("left.nc", 0.001), *write_beam("right.nc", 0.002))
+    with cluster.run_nodes() as client:
+        client.ingest("beams", write_beam("right.nc", 0.003), replace=True)
+        with pytest.raises(kelvin.IngestError):
+            client.ingest("beams", write_beam("left.nc", 0.003), replace=True)
+
+
 def test_near_legacy_tiles_can_be_replaced_together_but_not_by_each_other(
     cluster: LocalCluster, release_data: ReleaseData, tmp_path: Path
 ) -> None:
@@ -119,11 +141,6 @@ def test_near_legacy_tiles_can_be_replaced_together_but_not_by_each_other(
 
     def write_members(lon_shift: float) -> list[Path]:
         return [write_swath(tmp_path / f"member_{index}.nc", "track", lon_shift) for index in range(2)]
-
-    def remove_heights(paths: list[Path]) -> list[Path]:
-        for path in paths:
-            xr.load_dataset(path, decode_times=False).drop_vars("height").drop_encoding().to_netcdf(path)
-        return paths
 
     release_cluster = dataclasses.replace(cluster, command=release_data.cluster.command)
     with release_cluster.run_nodes():

@@ -36,6 +36,11 @@ def write_known_bug_fixtures() -> None:
     write_image("interpolated_mosaic.tif", scale_factor="0.02", _FillValue="-32768", valid_range="{0,100}")
     for wavelength in ("0.833", "0.865"):
         write_image(f"wavelength_{wavelength}.tif", CENTRAL_WAVELENGTH_UM=wavelength)
+    # The items that rioxarray 0.22.0 writes for any step of three days from xarray.open_dataset.
+    write_image("rioxarray_step.tif")
+    with rasterio.open(OUTPUT_DIRECTORY / "rioxarray_step.tif", "r+") as image:
+        image.update_tags(time_coverage_end="2020-03-03T00:00:00Z")
+        image.set_band_description(1, "sst")
     time_attributes = {"units": "hours since 2020-03-01"}
     write_points(
         "finer_time.nc",

@@ -16,7 +16,7 @@ class AmbiguousFilesTest {
   private static final Path FIXTURES = Path.of("../ingest/src/test/resources/fixtures");
 
   @ParameterizedTest
-  @CsvSource({"K281, interpolated_mosaic.tif, --scale"})
+  @CsvSource({"K281, interpolated_mosaic.tif, --scale", "K410, rioxarray_step.tif, --time"})
   void refusesFileWithoutFlag(String bugId, String fileName, String expectedFlag) {
     boolean isAccepted = true;
     try {
