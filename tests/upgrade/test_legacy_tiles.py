@@ -154,6 +154,26 @@ def test_near_legacy_tiles_can_be_replaced_together_but_not_by_each_other(
         assert len(client.ingest("members", remove_heights(write_members(0.002)), replace=True)) == 2
 
 
+def test_one_of_two_coincident_replacements_commits(
+    cluster: LocalCluster, release_data: ReleaseData, tmp_path: Path
+) -> None:
+    def write_beams(lon_shifts: dict[str, float], shift_seconds: int) -> list[Path]:
+        return [
+            write_swath(tmp_path / f"{day}_{beam}.nc", "track", lon_shift, 86400 * day + shift_seconds)
+            for day in range(20)
+            for beam, lon_shift in lon_shifts.items()
+        ]
+
+    release_cluster = dataclasses.replace(cluster, command=release_data.cluster.command)
+    with release_cluster.run_nodes():
+        release_cluster.run_command("ingest", "beams", *write_beams({"a": 0, "b": 0.001, "c": 0.002}, 0))
+    with cluster.run_nodes() as client:
+        client.ingest("beams", write_beams({"a": 0}, 18), replace=True)
+        with pytest.raises(kelvin.IngestError, match="same positions") as error:
+            client.ingest("beams", write_beams({"b": 0.001, "c": 0.001}, 18), replace=True)
+        assert len(error.value.acknowledgements) == 20
+
+
 def write_pressure_levels(path: Path, day: int, levels: list[float]) -> Path:
     """Each value of t equals its level."""
     granule = xr.load_dataset(write_granule(path), decode_times=False)

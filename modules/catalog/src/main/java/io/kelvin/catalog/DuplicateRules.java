@@ -147,7 +147,8 @@ final class DuplicateRules {
       found.add(getReplacedTile());
       found.addAll(keptUnhashedTiles);
     }
-    return found.stream().distinct().toList();
+    Set<Long> blobIds = new TreeSet<>();
+    return found.stream().filter(tile -> blobIds.add(tile.getBlobId())).toList();
   }
 
   private Tile getReplacedTile() {

@@ -159,7 +159,8 @@ public final class TileIngest {
                         && tile.getIndexLength() == request.getIndexLength())
             .orElse(null);
     if (known == null) {
-      return checkReorderedCopies(request).thenCompose(_ -> commitTile(request));
+      return CompletableFuture.allOf(awaitCoincidentCommits(request), checkReorderedCopies(request))
+          .thenCompose(_ -> commitTile(request));
     }
     List<Node> unrecorded =
         membership.findNodes(request.getCopiesList()).stream()
@@ -179,6 +180,22 @@ public final class TileIngest {
                 acknowledgeKnownTile(
                     request.getUpload(),
                     term.getCatalog().findTile(known.getBlobId()).orElse(known)));
+  }
+
+  /**
+   * Waits for the running commits with the positions of a replacement that may get {@code
+   * keep_both} from the leader, since the state machine would not compare it with them.
+   */
+  private CompletableFuture<Void> awaitCoincidentCommits(CommitUploadRequest request) {
+    if (!request.getUpload().getReplace() || request.getComputedHashesCount() == 0) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return CompletableFuture.allOf(
+            runningCommits.entrySet().stream()
+                .filter(entry -> entry.getKey().getPositionHash() == request.getPositionHash())
+                .map(Map.Entry::getValue)
+                .toArray(CompletableFuture<?>[]::new))
+        .exceptionally(_ -> null);
   }
 
   private CompletableFuture<Void> checkReorderedCopies(CommitUploadRequest request) {
