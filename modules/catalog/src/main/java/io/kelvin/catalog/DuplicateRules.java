@@ -157,11 +157,9 @@ final class DuplicateRules {
 
   /** Rejects a replacement that moves to the positions of one of {@link #keptUnhashedTiles}. */
   void checkKeptUnhashedTiles() {
-    Predicate<ComputedPositionHash> isCoincident =
-        computed -> computed.getPositionHash() == commit.getPositionHash();
     for (Tile tile : keptUnhashedTiles) {
-      if (findComputedHash(tile).filter(isCoincident).isPresent()
-          && findComputedHash(getReplacedTile()).filter(isCoincident.negate()).isPresent()
+      if (getPositionHash(getReplacedTile()) != commit.getPositionHash()
+          && getPositionHash(tile) == commit.getPositionHash()
           && !isOtherLevel(compareCoordinates(tile).relation())) {
         throw Rejections.create(
             ErrorCode.CONFLICT,
