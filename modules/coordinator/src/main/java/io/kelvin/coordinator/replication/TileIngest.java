@@ -159,7 +159,8 @@ public final class TileIngest {
                         && tile.getIndexLength() == request.getIndexLength())
             .orElse(null);
     if (known == null) {
-      return checkReorderedCopies(request).thenCompose(_ -> commitTile(request));
+      return CompletableFuture.allOf(awaitCoincidentCommits(request), checkReorderedCopies(request))
+          .thenCompose(_ -> commitTile(request));
     }
     List<Node> unrecorded =
         membership.findNodes(request.getCopiesList()).stream()
@@ -179,6 +180,22 @@ public final class TileIngest {
                 acknowledgeKnownTile(
                     request.getUpload(),
                     term.getCatalog().findTile(known.getBlobId()).orElse(known)));
+  }
+
+  /**
+   * Waits for the running commits with the positions of a replacement that may get {@code
+   * keep_both} from the leader, since the state machine would not compare it with them.
+   */
+  private CompletableFuture<Void> awaitCoincidentCommits(CommitUploadRequest request) {
+    if (!request.getUpload().getReplace() || request.getComputedHashesCount() == 0) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return CompletableFuture.allOf(
+            runningCommits.entrySet().stream()
+                .filter(entry -> entry.getKey().getPositionHash() == request.getPositionHash())
+                .map(Map.Entry::getValue)
+                .toArray(CompletableFuture<?>[]::new))
+        .exceptionally(_ -> null);
   }
 
   private CompletableFuture<Void> checkReorderedCopies(CommitUploadRequest request) {
@@ -323,7 +340,7 @@ public final class TileIngest {
       }
     }
     boolean isNewBlob = term.getCatalog().findTile(request.getBlobId()).isEmpty();
-    return term.submit(Command.newBuilder().setCommitTile(command))
+    return submitCommit(command)
         .thenApply(CommandResult::getTile)
         // With another blob id, a concurrent upload of the same content has committed first.
         .thenCompose(
@@ -331,6 +348,27 @@ public final class TileIngest {
                 tile.getBlobId() == request.getBlobId() && isNewBlob
                     ? CompletableFuture.completedFuture(toAcknowledgement(tile))
                     : acknowledgeKnownTile(request.getUpload(), tile));
+  }
+
+  /**
+   * Submits {@code command}, and once more if a concurrent replacement gave a sample to a kept near
+   * tile, so that the command needs {@code keep_both}.
+   */
+  private CompletableFuture<CommandResult> submitCommit(CommitTile command) {
+    return term.submit(Command.newBuilder().setCommitTile(command))
+        .exceptionallyCompose(
+            failure -> {
+              if (KelvinException.from(failure).getCode() == ErrorCode.CONFLICT
+                  && command.getReplace()
+                  && command.getComputedHashesCount() > 0
+                  && wouldAddVersion(command)) {
+                CommitTile checked = term.getCatalog().checkNewCommit(command);
+                if (!checked.equals(command)) {
+                  return term.submit(Command.newBuilder().setCommitTile(checked));
+                }
+              }
+              return CompletableFuture.failedFuture(failure);
+            });
   }
 
   private boolean wouldAddVersion(CommitTile commit) {
