@@ -152,6 +152,12 @@ final class CalendarFields {
                 .sum());
   }
 
+  static boolean isClockField(SourceVariable variable) {
+    return CLOCK_FIELDS.stream()
+        .flatMap(field -> Arrays.stream(field.names))
+        .anyMatch(variable.getName()::equalsIgnoreCase);
+  }
+
   /** Returns the unit of the last field of {@code rule}. */
   static double getResolutionMillis(TimeRule rule) {
     return CLOCK_FIELDS.stream()

@@ -91,7 +91,7 @@ public final class CfTilePlan implements TilePlan {
             ? timeFinder.findOtherTimes(timeRule)
             : Map.of();
     if (!otherTimes.isEmpty()
-        && !timeFinder.hasOtherMeasurement(trialSelector.apply(timeRule), otherTimes)) {
+        && !timeFinder.hasOtherMeasurement(timeRule, trialSelector.apply(timeRule), otherTimes)) {
       otherTimes = Map.of();
     }
     VariableSelector selector =

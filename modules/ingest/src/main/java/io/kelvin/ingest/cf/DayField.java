@@ -96,6 +96,7 @@ record DayField(VariableCatalog catalog, SourceVariable year, SourceVariable day
     }
     Optional<String> evidence = findMonthEvidence();
     LocalDate start = findStartDate().filter(date -> date.getMonthValue() > 1).orElse(null);
+    boolean isGenericStart = findStart().filter(FileTime::isGenericAttribute).isPresent();
     return values -> {
       double epochDay = computeEpochDay(values[0], values[1]);
       if (evidence.isPresent() && values[1] < MONTH_DAY_LIMIT && !Double.isNaN(epochDay)) {
@@ -103,7 +104,10 @@ record DayField(VariableCatalog catalog, SourceVariable year, SourceVariable day
       }
       if (start != null
           && values[0] == start.getYear()
-          && (int) values[1] == start.getDayOfMonth()) {
+          && ((int) values[1] == start.getDayOfMonth()
+              || (!isGenericStart
+                  && values[1] < MONTH_DAY_LIMIT
+                  && epochDay < (double) (start.toEpochDay() - 1)))) {
         throw createAmbiguity("the file starts on " + start);
       }
       return epochDay;
@@ -145,9 +149,12 @@ record DayField(VariableCatalog catalog, SourceVariable year, SourceVariable day
   }
 
   private Optional<LocalDate> findStartDate() {
+    return findStart().map(start -> LocalDate.ofInstant(start.instant(), ZoneOffset.UTC));
+  }
+
+  private Optional<FileTime> findStart() {
     try {
-      return FileTime.findInAttributes(catalog.getFileAttributes())
-          .map(start -> LocalDate.ofInstant(start.instant(), ZoneOffset.UTC));
+      return FileTime.findInAttributes(catalog.getFileAttributes());
     } catch (KelvinException _) {
       // An unusable attribute is an error only if no variable gives the time.
       return Optional.empty();

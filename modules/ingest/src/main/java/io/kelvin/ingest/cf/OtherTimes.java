@@ -17,13 +17,10 @@ final class OtherTimes {
   private final ReadingSpace space;
   private final Map<String, SourceVariable> variablesByPath = new HashMap<>();
 
-  OtherTimes(TimeSourceFactory sourceFactory) {
+  OtherTimes(TimeSourceFactory sourceFactory, VariableCatalog catalogWithText) {
     this.sourceFactory = sourceFactory;
     space = sourceFactory.space();
-    sourceFactory
-        .catalog()
-        .getAll()
-        .forEach(variable -> variablesByPath.put(variable.path(), variable));
+    catalogWithText.getAll().forEach(variable -> variablesByPath.put(variable.path(), variable));
   }
 
   /** Maps each measurement to which {@code rule} does not apply to its own time coordinate. */
@@ -33,14 +30,18 @@ final class OtherTimes {
       return conflicts;
     }
     SourceVariable chosen = rule.inputs().getFirst();
-    if (rule.usedInputCount() > 1 && !TimeUnits.isAbsolute(chosen)) {
-      return conflicts;
-    }
+    boolean hasFields = rule.usedInputCount() > 1 && !TimeUnits.isAbsolute(chosen);
     Map<SourceVariable, Boolean> comparisons = new HashMap<>();
     for (SourceVariable measurement : sourceFactory.findMeasurements(space).toList()) {
       if (space.dimensions().isEmpty()
           && !measurement.dimensions().containsAll(space.geolocation().lat().dimensions())) {
         continue; // Housekeeping data beside a single reading.
+      }
+      if (hasFields) {
+        findGroupTime(measurement, chosen)
+            .filter(own -> comparisons.computeIfAbsent(own, _ -> hasOtherFields(own, rule)))
+            .ifPresent(own -> conflicts.put(measurement, own));
+        continue;
       }
       findGroupTime(measurement, chosen)
           .or(() -> findTimeAxis(measurement, chosen))
@@ -78,6 +79,44 @@ final class OtherTimes {
                         && !dimensions.containsAll(chosen.dimensions())));
   }
 
+  /**
+   * Returns whether the fields that start with {@code own} differ from those of {@code rule}, and
+   * their group has a measurement other than them.
+   */
+  private boolean hasOtherFields(SourceVariable own, TimeRule rule) {
+    TimeRule ownRule = findFieldRule(own, rule).orElse(null);
+    if (ownRule == null
+        || sourceFactory
+            .findMeasurements(space)
+            .noneMatch(
+                variable ->
+                    variable.path().startsWith(own.getGroupPath())
+                        && !ownRule.inputs().contains(variable)
+                        && !rule.inputs().contains(variable))) {
+      return false;
+    }
+    TimeSource ownSource = sourceFactory.createFromRule(ownRule);
+    TimeSource chosenSource = sourceFactory.createFromRule(rule);
+    return ownSource.isDecodable()
+        && chosenSource.isDecodable()
+        && new TimeComparison(chosenSource, ownSource).hasConflict();
+  }
+
+  /** Returns the counterpart of {@code rule} in the group of {@code own}, its first input there. */
+  private Optional<TimeRule> findFieldRule(SourceVariable own, TimeRule rule) {
+    if (own.getName().equalsIgnoreCase("year")) {
+      return CalendarFields.createRule(sourceFactory.catalog(), own)
+          .or(() -> CalendarFields.createOrdinalRule(sourceFactory.catalog(), own));
+    }
+    List<SourceVariable> inputs =
+        rule.inputs().stream()
+            .flatMap(input -> findInScope(own, input.getName()).stream())
+            .toList();
+    return inputs.size() == rule.inputs().size()
+        ? Optional.of(new TimeRule(inputs.toString(), inputs, rule.formula()))
+        : Optional.empty();
+  }
+
   /** Returns the time axis that {@code measurement} has instead of those of {@code chosen}. */
   private Optional<SourceVariable> findTimeAxis(SourceVariable measurement, SourceVariable chosen) {
     boolean isScalar = chosen.dimensions().isEmpty();
@@ -91,7 +130,7 @@ final class OtherTimes {
                 findInScope(measurement, dimension.name())
                     .filter(axis -> axis.dimensions().equals(List.of(dimension)))
                     .stream())
-        .filter(axis -> isReadingTime(axis) && (!isScalar || TimeNames.isDeclaredTime(axis)))
+        .filter(axis -> isReadingTime(axis) && (!isScalar || isMarkedTime(axis)))
         .findFirst();
   }
 
@@ -104,11 +143,7 @@ final class OtherTimes {
     }
     return Arrays.stream(measurement.attributes().getText("coordinates").split("[\\s,]+"))
         .flatMap(name -> findInScope(measurement, name).stream())
-        .filter(
-            time ->
-                time.dimensions().isEmpty()
-                    && TimeNames.isDeclaredTime(time)
-                    && isReadingTime(time))
+        .filter(time -> time.dimensions().isEmpty() && isMarkedTime(time) && isReadingTime(time))
         .findFirst();
   }
 
@@ -118,18 +153,26 @@ final class OtherTimes {
             && measurement.dimensions().containsAll(time.dimensions()));
   }
 
-  private static boolean isReadingTime(SourceVariable time) {
+  private static boolean isMarkedTime(SourceVariable time) {
+    return TimeNames.isDeclaredTime(time) || TimeNames.isNumberedTime(time);
+  }
+
+  static boolean isReadingTime(SourceVariable time) {
     return TimeUnits.isAbsolute(time)
+        && !TextTimes.isText(time)
         && !TimeNames.isForecastReference(time)
         && !TimeNames.isUnrelated(time)
         && !time.attributes().contains("climatology");
   }
 
   private boolean hasOtherValues(SourceVariable own, SourceVariable chosen) {
-    if (!space.extendByTime(own).equals(space.extendByTime(chosen))) {
+    TimeSource ownSource = sourceFactory.createFromVariable(own, TimeFinder::createAbsolute);
+    if (TextTimes.isText(own)
+        && !(ownSource.isUsable() && ownSource.isDecodable() && ownSource.hasValues())) {
+      return false;
+    } else if (!space.extendByTime(own).equals(space.extendByTime(chosen))) {
       return true;
     }
-    TimeSource ownSource = sourceFactory.createFromVariable(own, TimeFinder::createAbsolute);
     TimeSource chosenSource = sourceFactory.createFromVariable(chosen, TimeFinder::createAbsolute);
     if (!ownSource.isDecodable() || !chosenSource.isDecodable()) {
       return false;
@@ -157,10 +200,14 @@ final class OtherTimes {
     return Failures.createInvalid(
         "the time is ambiguous: %s has the time %s, not %s; give %s, or --time %s to skip the variables with another time"
             .formatted(
-                first.getKey(),
+                TimeUnits.isAbsolute(first.getValue())
+                    ? first.getKey()
+                    : "the group " + first.getValue().getGroupPath(),
                 first.getValue(),
                 rule.inputs().getFirst(),
                 formatFlags(conflicts, first.getValue()),
-                rule.getUsedInputs().getLast()));
+                TimeUnits.isAbsolute(rule.inputs().getFirst())
+                    ? rule.getUsedInputs().getLast()
+                    : rule.inputs().getFirst()));
   }
 }

@@ -6,6 +6,7 @@ import static io.kelvin.ingest.cf.VariableCatalog.getLowerCaseName;
 
 import io.kelvin.core.KelvinException;
 import io.kelvin.ingest.source.Failures;
+import io.kelvin.ingest.source.FileTime;
 import io.kelvin.ingest.source.SourceVariable;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,6 +15,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
@@ -24,9 +26,13 @@ import java.util.stream.Stream;
  *
  * @param catalog the numeric and text variables
  * @param isFitting whether a variable can be a time of the readings
+ * @param startFinder returns the file's start, and throws if its attribute is unusable
  */
 record PartialTimes(
-    TimeSourceFactory sourceFactory, VariableCatalog catalog, Predicate<SourceVariable> isFitting) {
+    TimeSourceFactory sourceFactory,
+    VariableCatalog catalog,
+    Predicate<SourceVariable> isFitting,
+    Supplier<Optional<FileTime>> startFinder) {
   // These match the concatenated lower-case words of a name.
   private static final Pattern DATE_NAME =
       Pattern.compile(
@@ -82,6 +88,48 @@ record PartialTimes(
         && new TimeComparison(
                 sourceFactory.createFromRule(startDayRule), sourceFactory.createFromRule(clockRule))
             .hasConflict();
+  }
+
+  /** Returns the rule for {@code --time clock} if that passes midnight after a single date. */
+  Optional<TimeRule> findRolloverRule(SourceVariable clock, TimeRule date) {
+    return isClock(clock)
+            && findMillisPerUnit(clock).isPresent()
+            && !findRollover(date, clock).equals(MidnightRollover.NONE)
+        ? Optional.of(addClock(date, clock))
+        : Optional.empty();
+  }
+
+  private MidnightRollover findRollover(TimeRule dates, SourceVariable clock) {
+    // Calendar fields can include minutes and seconds, which vary beside a single date.
+    if (!lacksHour(dates)
+        || dates.getUsedInputs().stream()
+            .anyMatch(
+                input -> input.getElementCount() != 1 && !CalendarFields.isClockField(input))) {
+      return MidnightRollover.NONE;
+    }
+    TimeSource source = sourceFactory.createFromRule(dates);
+    double dateMillis =
+        truncateToDay(
+            source
+                .evaluate(source.getSpace(), source.findAxes(source.getSpace()))
+                .findFirst()
+                .orElse(Double.NaN));
+    double millisPerUnit = findMillisPerUnit(clock).orElseThrow();
+    return MidnightRollover.detectRollover(
+        decodeValues(clock).map(value -> value * millisPerUnit).toArray(),
+        findStartMillis() - dateMillis);
+  }
+
+  private double findStartMillis() {
+    try {
+      return startFinder
+          .get()
+          .map(start -> (double) start.instant().toEpochMilli())
+          .orElse(Double.NaN);
+    } catch (KelvinException _) {
+      // An unusable attribute is an error only if no variable gives the time.
+      return Double.NaN;
+    }
   }
 
   private Stream<TimeRule> findDateRules() {
@@ -158,7 +206,8 @@ record PartialTimes(
         if (isAttribute
             && inputs.size() > 1
             && !(addsDimension || isImage || dates.isScalar())
-            && (chosen.isAtMidnight() || dates.getSpanMillis() > MILLIS_PER_DAY)) {
+            && (chosen.isAtMidnight() || dates.getSpanMillis() > MILLIS_PER_DAY)
+            && !sourceFactory.dropsMeasurement(dates.getRule())) {
           return dates.getRule();
         }
         TimeRule alternative = applyClock(dates.getRule(), dates.getRule()).orElse(dates.getRule());
@@ -181,7 +230,7 @@ record PartialTimes(
   /** Returns {@code dates} with their time of day, which {@code rule} lacks. */
   private Optional<TimeRule> applyClock(TimeRule rule, TimeRule dates) {
     List<SourceVariable> clocks = findUnusedVariables(dates, PartialTimes::isClock);
-    if (clocks.isEmpty()) {
+    if (clocks.stream().allMatch(clock -> isPerProjectedCell(clock, dates))) {
       return Optional.empty();
     }
     TimeSource chosen = sourceFactory.createFromRule(rule);
@@ -201,7 +250,13 @@ record PartialTimes(
           && (TimeNames.hasWord(clock, "utc", "gmt")
               || getDescription(clock).matches(".*\\b(utc|gmt)\\b.*"))
           && Arrays.stream(sourceFactory.decoder().apply(clock))
-              .allMatch(value -> value >= 0 && value * millisPerUnit <= MILLIS_PER_DAY)) {
+              .allMatch(value -> value >= 0 && value * millisPerUnit <= MILLIS_PER_DAY)
+          && (rule.equals(dates) || !sourceFactory.dropsMeasurement(addClock(dates, clock)))) {
+        if (findRollover(dates, clock).isAmbiguous()) {
+          throw Failures.createInvalid(
+              "the time is ambiguous: %s passes midnight beside a single date; give --time %1$s if that is the date of the first reading, or --time '%1$s=UNIT since DATE' if all readings have one date"
+                  .formatted(clock));
+        }
         return Optional.of(addClock(dates, clock));
       }
       throw createAmbiguity(clock, "the readings' time of day in UTC", chosen);
@@ -247,6 +302,7 @@ record PartialTimes(
     }
     String description = "%s + the time of day %s".formatted(dates.description(), inputs);
     inputs.addAll(dates.inputs());
+    MidnightRollover rollover = findRollover(dates, clock);
     return new TimeRule(
         description,
         inputs,
@@ -256,6 +312,7 @@ record PartialTimes(
                   .formula()
                   .applyAsDouble(Arrays.copyOfRange(values, weights.size(), values.length));
           double clockMillis = values[0] * weights.getFirst();
+          dateMillis += rollover.computeDateOffsetMillis(clockMillis);
           if (clockMillis % MILLIS_PER_HOUR != 0) {
             // Such a value includes the minutes and seconds of any other field.
             return truncateToDay(dateMillis) + Math.rint(clockMillis);
@@ -273,7 +330,10 @@ record PartialTimes(
     List<SourceVariable> offsets =
         findUnusedVariables(
             rule, variable -> isOffset(variable) && space.bind(variable).hasAnyAxis());
-    if (offsets.isEmpty() || rule.hasOffset()) {
+    if (rule.hasOffset()
+        || offsets.stream()
+            .allMatch(
+                offset -> !hasOffsetDescription(offset) && isPerProjectedCell(offset, rule))) {
       return Optional.empty();
     }
     TimeSource chosen = sourceFactory.createFromRule(rule);
@@ -284,11 +344,23 @@ record PartialTimes(
         || !TimeUnits.isAbsolute(rule.inputs().getFirst())
         || offset.getUnits().isEmpty()) {
       throw createUnitsAmbiguity(offset, chosen);
-    } else if (offsets.size() > 1
-        || !OFFSET_DESCRIPTION.matcher(getDescription(offset)).matches()) {
+    } else if (offsets.size() > 1 || !hasOffsetDescription(offset)) {
       throw createAmbiguity(offset, "an offset from the reference time", chosen);
     }
-    return Optional.of(TimeFinder.createWithOffset(rule.inputs().getFirst(), offset));
+    TimeRule sum = TimeFinder.createWithOffset(rule.inputs().getFirst(), offset);
+    // A reading without an offset keeps the reference time.
+    return Optional.of(
+        new TimeRule(
+            sum.description(),
+            sum.inputs(),
+            values ->
+                sum.formula()
+                    .applyAsDouble(
+                        Double.isNaN(values[1]) ? new double[] {values[0], 0} : values)));
+  }
+
+  private static boolean hasOffsetDescription(SourceVariable variable) {
+    return OFFSET_DESCRIPTION.matcher(getDescription(variable)).matches();
   }
 
   /** Returns the numbers that fit the readings of {@code rule} and have a value other than 0. */
@@ -312,6 +384,29 @@ record PartialTimes(
     return TimeComparison.isGridSubset(space) && space.bind(variable).hasAnyAxis();
   }
 
+  /**
+   * Returns whether {@code variable} is an image on a projected grid with the steps of {@code
+   * rule}. Unlike a swath, that has a projection, several steps, or a step at midnight or noon and
+   * positions without an observation.
+   */
+  private boolean isPerProjectedCell(SourceVariable variable, TimeRule rule) {
+    ReadingSpace space = sourceFactory.space();
+    if (space.dimensions().size() != 2
+        || !space.bind(variable).hasAllAxes()
+        || rule.getUsedInputs().stream().anyMatch(input -> space.bind(input).hasAnyAxis())) {
+      return false;
+    }
+    return rule.extendSpace(space).timeRank() > 0
+        || sourceFactory.catalog().findGridMappings().stream()
+            .map(mapping -> mapping.attributes().getText("grid_mapping_name"))
+            .anyMatch(name -> !name.isEmpty() && !name.equals("latitude_longitude"))
+        || (sourceFactory.createFromRule(rule).isMultipleOf(MILLIS_PER_DAY / 2)
+            && new TimeComparison(
+                    sourceFactory.createValidityMask(space.geolocation().lat()),
+                    sourceFactory.createValidityMask(variable))
+                .hasGaps());
+  }
+
   private DoubleStream decodeValues(SourceVariable variable) {
     return Arrays.stream(sourceFactory.decoder().apply(variable))
         .filter(value -> !Double.isNaN(value));
@@ -333,7 +428,7 @@ record PartialTimes(
     return !TimeNames.isKnownOffset(variable)
         && (variable.getUnits().isEmpty()
             || TimeUnits.parseDuration(variable.getUnits()).isPresent())
-        && (OFFSET_DESCRIPTION.matcher(description).matches()
+        && (hasOffsetDescription(variable)
             || (getLowerCaseName(variable).matches("(.*_)?dtime")
                 && (description.contains("reference time")
                     || !description.matches(

@@ -98,6 +98,11 @@ final class TimeComparison {
         && !new TimeComparison(/* chosen= */ other, /* other= */ chosen).getDifferences().hasGaps();
   }
 
+  /** Returns whether the other source is missing where the chosen one is not. */
+  boolean hasGaps() {
+    return getDifferences().hasGaps();
+  }
+
   /** Returns whether the sources differ by a minute or more, and by more than their resolution. */
   boolean hasConflict() {
     return !isWithin(MIN_CONFLICT_MILLIS) && !hasAgreement();

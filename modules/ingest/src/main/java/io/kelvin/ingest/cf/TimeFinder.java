@@ -75,21 +75,63 @@ final class TimeFinder {
     }
     TimeRule preferred = detectRule();
     checkSeriesOfSinglePosition(preferred);
-    TimeRule rule = findUnmarkedValidTime(preferred).orElseGet(() -> compareSources(preferred));
+    TimeRule rule =
+        findUnmarkedValidTime(preferred, selector).orElseGet(() -> compareSources(preferred));
     checkNoPixelTime(rule);
-    return createPartialTimes().completeRule(matchMeasurements(rule, selector), preferred);
+    TimeRule matched = matchMeasurements(rule, selector);
+    checkNoOtherSelectedStep(matched);
+    TimeRule completed = createPartialTimes().completeRule(matched, preferred);
+    return completed.equals(matched) ? matched : matchMeasurements(completed, selector);
+  }
+
+  /**
+   * Throws if a measurement lists a step of each of two axes, as xarray writes after a selection.
+   */
+  private void checkNoOtherSelectedStep(TimeRule rule) {
+    List<SourceVariable> steps =
+        findFitting(
+            time ->
+                time.dimensions().isEmpty()
+                    && (isNamedTime(time) || TimeNames.isNumberedTime(time))
+                    && OtherTimes.isReadingTime(time));
+    if (rule.usedInputCount() != 1 || !steps.contains(rule.inputs().getFirst())) {
+      return;
+    }
+    SourceVariable time = rule.inputs().getFirst();
+    for (SourceVariable step : steps) {
+      if (!rule.inputs().contains(step)
+          && step.getGroupPath().equals(time.getGroupPath())
+          && sourceFactory
+              .findMeasurements(space)
+              .anyMatch(
+                  variable ->
+                      VariableCatalog.listsCoordinate(variable, time)
+                          && VariableCatalog.listsCoordinate(variable, step))) {
+        TimeSource chosen = sourceFactory.createFromRule(rule);
+        TimeSource other = createSource(step);
+        if (other.isUsable() && new TimeComparison(chosen, other).hasConflict()) {
+          throw TimeComparison.createFailure(chosen, other);
+        }
+      }
+    }
   }
 
   /** Maps each measurement to which {@code rule} does not apply to its own time coordinate. */
   Map<SourceVariable, SourceVariable> findOtherTimes(TimeRule rule) {
-    return new OtherTimes(sourceFactory).findConflicts(rule);
+    return new OtherTimes(sourceFactory, createCatalogWithText()).findConflicts(rule);
   }
 
-  /** Returns whether {@code variables} include a measurement that is not in {@code conflicts}. */
+  /**
+   * Returns whether {@code variables} include a measurement that is neither in {@code conflicts}
+   * nor an input of {@code rule}.
+   */
   boolean hasOtherMeasurement(
-      List<SourceVariable> variables, Map<SourceVariable, SourceVariable> conflicts) {
+      TimeRule rule,
+      List<SourceVariable> variables,
+      Map<SourceVariable, SourceVariable> conflicts) {
     return sourceFactory
         .findMeasurements(space)
+        .filter(variable -> !rule.inputs().contains(variable))
         .anyMatch(variable -> !conflicts.containsKey(variable) && variables.contains(variable));
   }
 
@@ -105,8 +147,11 @@ final class TimeFinder {
     SourceVariable chosen = rule.inputs().getFirst();
     boolean isTrackAxis =
         ProjectedGrid.isCoordinateVariable(chosen) && space.bind(chosen).hasAnyAxis();
-    if (!isTrackAxis && !hasOtherMeasurement(selected, conflicts)) {
-      TimeRule own = createWithKnownOffset(conflicts.values().iterator().next());
+    SourceVariable ownTime = conflicts.values().iterator().next();
+    if (!isTrackAxis
+        && TimeUnits.isAbsolute(ownTime)
+        && !hasOtherMeasurement(rule, selected, conflicts)) {
+      TimeRule own = createWithKnownOffset(ownTime);
       if (selected.stream().noneMatch(findOtherTimes(own)::containsKey)) {
         return own;
       }
@@ -118,7 +163,8 @@ final class TimeFinder {
     return new PartialTimes(
         sourceFactory,
         createCatalogWithText(),
-        variable -> isCandidate(variable) && isFitting(variable));
+        variable -> isCandidate(variable) && isFitting(variable),
+        this::findFileTime);
   }
 
   /** Returns {@code preferred}, or the source that overrules it. */
@@ -144,9 +190,11 @@ final class TimeFinder {
 
   /**
    * Returns the rule of valid_time if that equals time + step. The time of {@code rule} is then a
-   * forecast's reference time that lacks its standard name. Throws if its standard name is time.
+   * forecast's reference time that lacks its standard name. Throws if its standard name is time, or
+   * if only some selected measurements have the steps.
    */
-  private Optional<TimeRule> findUnmarkedValidTime(TimeRule rule) {
+  private Optional<TimeRule> findUnmarkedValidTime(
+      TimeRule rule, Function<TimeRule, List<SourceVariable>> selector) {
     if (rule.inputs().size() != 1) {
       return Optional.empty();
     }
@@ -169,13 +217,29 @@ final class TimeFinder {
     TimeSource sum = sourceFactory.createFromRule(createWithOffset(time, step.get()));
     if (!valid.isUsable()
         || Arrays.stream(decoder.apply(step.get())).noneMatch(period -> period > 0)
-        || !new TimeComparison(valid, sum).isOtherRedundant()
-        || sourceFactory.repeatsMeasurement(rule, valid.getRule())) {
+        || !new TimeComparison(valid, sum).isOtherRedundant()) {
       return Optional.empty();
-    } else if (time.attributes().getText("standard_name").equals("time")) {
+    }
+    TimeRule validRule = valid.getRule().withFurtherInputs(rule.inputs());
+    boolean isAmbiguous = time.attributes().getText("standard_name").equals("time");
+    if (sourceFactory.repeatsMeasurement(rule, valid.getRule())) {
+      List<SourceVariable> measurements =
+          sourceFactory
+              .findMeasurements(rule.extendSpace(space))
+              .filter(selector.apply(validRule)::contains)
+              .toList();
+      ReadingSpace extended = validRule.extendSpace(space);
+      Predicate<SourceVariable> hasSteps = variable -> extended.bind(variable).hasAllAxes();
+      if (measurements.stream().noneMatch(hasSteps)) {
+        return Optional.empty();
+      }
+      isAmbiguous |=
+          !measurements.stream().allMatch(hasSteps.or(VariableRoles::isFlagOrStaticField));
+    }
+    if (isAmbiguous) {
       throw TimeComparison.createFailure(sourceFactory.createFromRule(rule), valid);
     }
-    return Optional.of(valid.getRule().withFurtherInputs(rule.inputs()));
+    return Optional.of(validRule);
   }
 
   /** Throws if {@code rule} is one time per line of a swath, and its pixels state other times. */
@@ -273,9 +337,7 @@ final class TimeFinder {
    */
   private boolean mayBeMeasurement(SourceVariable time) {
     if (TimeNames.hasAcquisitionName(time)
-        || time.attributes().contains("axis")
-        || catalog.isListedAsCoordinate(time)
-        || ProjectedGrid.isCoordinateVariable(time)
+        || isMarkedAsCoordinate(time)
         || !hasValuePerPosition(time)) {
       return false;
     } else if (space.dimensions().size() > 1
@@ -294,6 +356,12 @@ final class TimeFinder {
                 variable -> !missingTimes.stream().allMatch(findMissingIndices(variable)::get));
   }
 
+  private boolean isMarkedAsCoordinate(SourceVariable time) {
+    return time.attributes().contains("axis")
+        || catalog.isListedAsCoordinate(time)
+        || ProjectedGrid.isCoordinateVariable(time);
+  }
+
   private BitSet findMissingIndices(SourceVariable variable) {
     double[] values = decoder.apply(variable);
     BitSet indices = new BitSet();
@@ -304,13 +372,15 @@ final class TimeFinder {
   }
 
   /**
-   * A declared time such as time_of_max is a measurement on a grid or an image, or if some readings
-   * lack it.
+   * A declared time such as time_of_max is a measurement on a grid, on an image of which it is no
+   * coordinate, or if some readings lack it.
    */
   private boolean isEventMeasurement(SourceVariable time) {
     return TimeNames.hasEventName(time)
         && (TimeComparison.isGridSubset(space)
-            || space.dimensions().size() > 1
+            || (space.dimensions().size() > 1
+                && !isMarkedAsCoordinate(time)
+                && (!TimeNames.mayHaveMinuteSuffix(time) || sourceFactory.hasMaximumSibling(time)))
             || Arrays.stream(decoder.apply(time)).anyMatch(Double::isNaN));
   }
 
@@ -582,6 +652,7 @@ final class TimeFinder {
           .filter(
               rule ->
                   sum.inputs().getFirst().getElementCount() == 1 && parts.hasOtherDates(rule, sum))
+          .or(() -> parts.findRolloverRule(variable, createAbsolute(sum.inputs().getFirst())))
           .orElse(sum);
     }
     return parts

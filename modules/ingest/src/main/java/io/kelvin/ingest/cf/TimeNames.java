@@ -88,7 +88,18 @@ final class TimeNames {
   /** Returns whether {@code variable} has a name such as obs_time_min, and units of minutes. */
   static boolean hasMinuteSuffix(SourceVariable variable) {
     return MINUTE_TIME.matcher(joinWords(variable.getName())).matches()
+        && mayHaveMinuteSuffix(variable);
+  }
+
+  /** Also accepts names such as time_min, which can denote the time of a minimum. */
+  static boolean mayHaveMinuteSuffix(SourceVariable variable) {
+    return joinWords(variable.getName()).matches("(.*(time|utc)|t)min")
         && variable.getUnits().matches("(?i)min(ute)?s? .*");
+  }
+
+  /** Returns whether {@code variable} is named as converters name further axes: time1 or time_2. */
+  static boolean isNumberedTime(SourceVariable variable) {
+    return variable.getName().matches("(?i)time_?[1-9]\\d?");
   }
 
   /** Such a variable, as time_of_max, is a measurement if anything else states the time. */

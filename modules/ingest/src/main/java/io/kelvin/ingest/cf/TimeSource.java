@@ -154,7 +154,7 @@ final class TimeSource {
     return !rule.hasOffset() && isMultipleOf(MILLIS_PER_DAY);
   }
 
-  private boolean isMultipleOf(double millis) {
+  boolean isMultipleOf(double millis) {
     return streamValues().allMatch(value -> value % millis == 0);
   }
 

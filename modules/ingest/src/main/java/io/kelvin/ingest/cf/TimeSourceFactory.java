@@ -101,10 +101,11 @@ record TimeSourceFactory(
   /** Beside obs_time_max, obs_time_min is a minimum even if its units are minutes. */
   boolean isEventTime(SourceVariable time) {
     return TimeNames.hasEventName(time)
-        || (TimeNames.hasMinuteSuffix(time)
-            && catalog
-                .findSibling(time, time.getName().replaceFirst("(?i)min", "max"))
-                .isPresent());
+        || (TimeNames.hasMinuteSuffix(time) && hasMaximumSibling(time));
+  }
+
+  boolean hasMaximumSibling(SourceVariable time) {
+    return catalog.findSibling(time, time.getName().replaceFirst("(?i)min", "max")).isPresent();
   }
 
   /** Returns whether {@code time} is listed, or is one step of a dimension of the measurements. */
@@ -158,6 +159,25 @@ record TimeSourceFactory(
     ReadingSpace original = rule.extendSpace(space);
     ReadingSpace extended = other.extendSpace(original);
     return findMeasurements(original).anyMatch(variable -> !extended.bind(variable).hasAllAxes());
+  }
+
+  /** Returns whether {@code rule} gives no time to a value of a measurement. */
+  boolean dropsMeasurement(TimeRule rule) {
+    TimeSource times = createFromRule(rule);
+    return times
+            .evaluate(times.getSpace(), times.findAxes(times.getSpace()))
+            .anyMatch(Double::isNaN)
+        && findMeasurements(space)
+            .filter(
+                variable -> !rule.inputs().contains(variable) && !PlacementCheck.isFlag(variable))
+            .anyMatch(
+                variable -> new TimeComparison(createValidityMask(variable), times).hasGaps());
+  }
+
+  /** Returns an unusable source that is missing exactly where {@code variable} is. */
+  TimeSource createValidityMask(SourceVariable variable) {
+    TimeRule rule = new TimeRule(variable.path(), List.of(variable), values -> values[0]);
+    return new TimeSource(rule, Kind.UNPARSED, Rank.UNKNOWN_NAME, 0, space, decoder);
   }
 
   Stream<SourceVariable> findMeasurements(ReadingSpace target) {

@@ -126,4 +126,22 @@ class DayFieldTest {
             .set("units", "hours since 2020-07-14");
     assertEquals(JULY, formatTimes(file.read()));
   }
+
+  @Test
+  void refusesDaysOfJanuaryBeforeStart() {
+    MemoryFile file =
+        new MemoryFile()
+            .set("time_coverage_start", "2020-07-01")
+            .add("/lat", "n=2")
+            .add("/lon", "n=2")
+            .add("/year", "n=2", 2020, 2020)
+            .add("/day", "n=2", 14, 15);
+    assertRefused(file::read, "--time 2020-07-01T00:00:00Z");
+    assertRefused(file.add("/hour", "n=2", 6, 7)::read, "the file starts on 2020-07-01");
+    MemoryFile february =
+        addFields(new MemoryFile().set("time_coverage_start", "2020-02-01"), 31, 32);
+    assertEquals("2020-01-31T06:00:00Z", formatTimes(february.read()).getFirst());
+    assertEquals(
+        JANUARY, formatTimes(addFields(new MemoryFile().set("date", "2020-07-01"), 14, 15).read()));
+  }
 }

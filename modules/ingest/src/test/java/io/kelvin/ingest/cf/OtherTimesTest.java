@@ -77,4 +77,66 @@ class OtherTimesTest {
     addSeries(file, "/b/rain", "/b/time", "time=3", JULY).add("/depth", "lat=2 lon=2");
     assertEquals(List.of("sst", "depth", "rain"), getVariableNames(file.read()));
   }
+
+  @ParameterizedTest
+  @CsvSource({"time=3, '', time1", "'', time1=1, time"})
+  void usesUndeclaredNumberedTime(String dimension, String ownDimension, String coordinates) {
+    MemoryFile file = addSeries(createGrid(), "/sst", "/time", dimension, JULY);
+    file.add("/time1", ownDimension).set("units", AUGUST);
+    file.add("/rain", ownDimension + " lat=2 lon=2").set("coordinates", coordinates);
+    assertEquals("2020-08-13T00:00:00Z", formatTimes(file.read("--variables", "rain")).getLast());
+  }
+
+  @Test
+  void refusesSelectedStepsOfTwoAxesUnlessEqual() {
+    MemoryFile file = createGrid().add("/rain", "lat=2 lon=2").set("coordinates", "time time1");
+    file.add("/time", "").set("units", JULY).add("/time1", "").set("units", AUGUST);
+    assertRefused(file::read, "--time /time1 or --time /time");
+    assertEquals("2020-08-13T00:00:00Z", formatTimes(file.read("--time", "/time1")).getLast());
+    assertEquals("2020-07-14T00:00:00Z", formatTimes(file.set("units", JULY).read()).getLast());
+  }
+
+  /** Adds two times on {@code day} of February 2026 to {@code group}. */
+  private static MemoryFile addGroupTimes(MemoryFile file, String group, String format, int day) {
+    if (format.equals("text")) {
+      String text = "2026-02-0" + day + "T00:00:00Z";
+      return file.addText(group + "time", "n=2", text, text);
+    }
+    file.add(group + "year", "n=2", 2026, 2026);
+    if (format.equals("ordinal")) {
+      return file.add(group + "doy", "n=2", 31 + day, 31 + day);
+    }
+    file.add(group + "month", "n=2", 2, 2).add(group + "day", "n=2", day, day);
+    return format.equals("clock") ? file.add(group + "hour_utc", "n=2") : file;
+  }
+
+  @ParameterizedTest
+  @CsvSource({"fields, year", "ordinal, year", "clock, hour_utc", "text, time"})
+  void timeFlagSkipsGroupWithOtherFieldsOrText(String format, String name) {
+    MemoryFile file =
+        addGroupTimes(MemoryFile.createPoints(2), "/a/", format, 1).add("/a/sst", "n=2");
+    addGroupTimes(file, "/b/", format, 5);
+    assertEquals(
+        false, file.describe("--time", "/a/" + name).warnings().toString().contains("skipped"));
+    file.add("/b/rain", "n=2");
+    assertEquals(false, getVariableNames(file.read("--time", "/a/" + name)).contains("rain"));
+    assertEquals(true, getVariableNames(file.read("--time", "/b/" + name)).contains("rain"));
+    assertEquals("2026-02-05T00:00:00Z", formatTimes(file.read("--time", "/b/" + name)).getFirst());
+    assertRefused(file::read, "--time");
+    addGroupTimes(file, "/c/", format, 1).add("/c/wind", "n=2");
+    assertEquals(true, getVariableNames(file.read("--time", "/a/" + name)).contains("wind"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"fields, year", "ordinal, year", "text, time"})
+  void refusesOtherFieldsOrTextBesideGroupOfCoordinates(String format, String name) {
+    MemoryFile file = MemoryFile.createWithStartTime().add("/a/lat", "n=2").add("/a/lon", "n=2");
+    addGroupTimes(file, "/a/", format, 1).add("/a/sst", "n=2");
+    addGroupTimes(file, "/b/", format, 5).add("/b/rain", "n=2");
+    assertRefused(file::read, "/b/rain --time /b/" + name, "--time /a/" + name + " to skip");
+    assertEquals("2026-02-01T00:00:00Z", formatTimes(file.read("--variables", "sst")).getFirst());
+    assertEquals(
+        "2026-02-05T00:00:00Z",
+        formatTimes(file.read("--variables", "rain", "--time", "/b/" + name)).getFirst());
+  }
 }

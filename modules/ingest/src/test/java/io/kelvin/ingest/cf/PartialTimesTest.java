@@ -5,6 +5,7 @@ import static io.kelvin.ingest.Readings.formatTimes;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -26,13 +27,17 @@ class PartialTimesTest {
         .add("/day", "n=2", 1, 3);
   }
 
-  private static MemoryFile createSwath(String offsetName) {
+  private static MemoryFile createImage(String time) {
     return new MemoryFile()
         .add("/lat", "y=2 x=2")
         .add("/lon", "y=2 x=2")
         .add("/time", "time=1")
-        .set("units", "seconds since 2020-07-14 23:30")
-        .add("/lst", "time=1 y=2 x=2")
+        .set("units", "seconds since 2020-07-14 " + time)
+        .add("/lst", "time=1 y=2 x=2");
+  }
+
+  private static MemoryFile createSwath(String offsetName) {
+    return createImage("23:30")
         .add("/" + offsetName, "time=1 y=2 x=2", 0, 0, 3600, 3600)
         .set("units", "seconds");
   }
@@ -128,5 +133,90 @@ class PartialTimesTest {
     assertEquals(
         "2020-07-14T23:30:00Z",
         formatTimes(createSwath("wind_speed_dtime_from_sst").read()).getLast());
+  }
+
+  private static MemoryFile addMidnightTrack(MemoryFile file, double... hours) {
+    String dimension = "n=" + hours.length;
+    return file.add("/lat", dimension)
+        .add("/lon", dimension)
+        .add("/hour_utc", dimension, hours)
+        .set("units", "hours");
+  }
+
+  @Test
+  void advancesSingleDateAtMidnight() {
+    List<String> expected =
+        List.of("2020-07-14T23:30:00Z", "2020-07-15T00:00:00Z", "2020-07-15T00:30:00Z");
+    for (UnaryOperator<MemoryFile> addDate :
+        List.<UnaryOperator<MemoryFile>>of(
+            file -> file.add("/date", "", 20200714),
+            file -> file.add("/year", "", 2020).add("/month", "", 7).add("/day", "", 14),
+            file -> file.add("/time", "").set("units", "days since 2020-07-14"))) {
+      MemoryFile withStart = new MemoryFile().set("time_coverage_start", expected.getFirst());
+      assertEquals(
+          expected, formatTimes(addDate.apply(addMidnightTrack(withStart, 23.5, 0, 0.5)).read()));
+      MemoryFile withoutStart = addDate.apply(addMidnightTrack(new MemoryFile(), 23.5, 0, 0.5));
+      assertRefused(withoutStart::read, "--time");
+      assertEquals(expected, formatTimes(withoutStart.read("--time", "/hour_utc")));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "23:30, 20200715, 23.5, 0, 0.5, 2020-07-15T00:30:00Z",
+    "23:30, 20200714, 0.25, 23.5, 0.5, 2020-07-15T00:30:00Z",
+    "10:00, 20200714, 10, 20, 6, 2020-07-15T06:00:00Z",
+    "00:00, 20200714, 10, 20, 6, 2020-07-14T06:00:00Z",
+    "10:00, 20200714, 10.5, 20, 10, 2020-07-14T10:00:00Z",
+    "00:00, 20200714, 0, 23.5, 0.25, 2020-07-14T00:15:00Z"
+  })
+  void usesStartAttributeToDetectMidnight(
+      String start,
+      double date,
+      double firstHour,
+      double middleHour,
+      double lastHour,
+      String expected) {
+    MemoryFile file = new MemoryFile().set("time_coverage_start", "2020-07-14T" + start + ":00Z");
+    addMidnightTrack(file, firstHour, middleHour, lastHour).add("/date", "", date);
+    assertEquals(expected, formatTimes(file.read()).getLast());
+  }
+
+  @Test
+  void keepsReferenceTimeWhereOffsetIsMissing() {
+    MemoryFile file =
+        createImage("23:30")
+            .add("/lst_dtime", "time=1 y=2 x=2", 60, 60, 60, Double.NaN)
+            .set("units", "seconds")
+            .set("long_name", "time difference from reference time");
+    assertEquals(
+        List.of("2020-07-14T23:31:00Z", "2020-07-14T23:30:00Z"),
+        formatTimes(file.read()).subList(2, 4));
+  }
+
+  @Test
+  void refusesDatesThatDropMeasurement() {
+    MemoryFile file =
+        MemoryFile.createPoints(3)
+            .add("/year", "n=3", 2026, 2026, 2026)
+            .add("/doy", "n=3", 1, 34, Double.NaN)
+            .add("/padded", "n=3 level=2", 1, 1, 1, 1, Double.NaN, Double.NaN);
+    assertEquals(DATES, formatTimes(file.read()).subList(0, 2));
+    assertRefused(file.add("/v", "n=3")::read, "--time /year", "--time 2026-01-01T00:00:00Z");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/time_of_day", "/obs_hour", "/hour_utc", "/dtime"})
+  void keepsStepOfProjectedGrid(String path) {
+    UnaryOperator<MemoryFile> addSparseTimes =
+        file -> file.add(path, "time=1 y=2 x=2", 3, Double.NaN, 3, 15).set("units", "hours");
+    assertEquals(
+        "2020-07-14T00:00:00Z",
+        formatTimes(addSparseTimes.apply(createImage("00:00")).read()).getLast());
+    assertRefused(addSparseTimes.apply(createImage("23:30"))::read, "--time");
+    MemoryFile complete = createImage("23:30").add(path, "time=1 y=2 x=2").set("units", "hours");
+    assertRefused(complete::read, "--time");
+    complete.add("/crs", "").set("grid_mapping_name", "polar_stereographic");
+    assertEquals("2020-07-14T23:30:00Z", formatTimes(complete.read()).getLast());
   }
 }

@@ -311,4 +311,36 @@ class TimeComparisonTest {
     MemoryFile file = createNumericFile("lat:yx lon:yx v:yx time:yx=1 obs_time:yx=1");
     assertEquals(file.describe("--time", "/time"), file.describe());
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/time_min", "/utc_time_min"})
+  void usesDeclaredTimePerPixelInMinutes(String path) {
+    MemoryFile file = createNumericFile("lat:yx lon:yx time:=0 v:yx");
+    file.add(path, "y=2 x=2").set("units", "minutes since " + DATE).set("standard_name", "time");
+    assertLastTime("00:03:00", file);
+    file.add(path.replace("min", "max"), "y=2 x=2").set("units", "minutes since " + DATE);
+    assertLastTime("00:00:00", file);
+  }
+
+  @Test
+  void usesEventTimeThatIsCoordinateOfImage() {
+    assertLastTime(
+        "03:00:00", createNumericFile("lat:yx lon:yx time:=0 v:yx +peak_time:yx").set("axis", "T"));
+    assertLastTime(
+        "03:00:00",
+        createNumericFile("lat:yx lon:yx time:=0 +peak_time:yx v:yx")
+            .set("coordinates", "peak_time"));
+  }
+
+  @Test
+  void usesValidTimeBesideFieldWithoutSteps() {
+    MemoryFile file =
+        createNumericFile("lat:y lon:x time:T=0,6 v:Tsyx lsm:Tyx valid_time:Ts=2,3,8,9");
+    assertLastTime("09:00:00", file.add("/step", "s=2", 2, 3).set("units", "hours"));
+    file.add("/analysis", "time=2 y=2 x=2");
+    assertRefused(file::read, "--time /valid_time or --time /time");
+    assertLastTime("09:00:00", file, "--variables", "v");
+    assertLastTime("06:00:00", file, "--variables", "analysis");
+    assertLastTime("06:00:00", file, "--variables", "lsm");
+  }
 }
