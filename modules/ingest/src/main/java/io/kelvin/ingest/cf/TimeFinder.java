@@ -379,6 +379,7 @@ final class TimeFinder {
     return TimeNames.hasEventName(time)
         && (TimeComparison.isGridSubset(space)
             || (space.dimensions().size() > 1
+                && hasValuePerPosition(time)
                 && !isMarkedAsCoordinate(time)
                 && (!TimeNames.mayHaveMinuteSuffix(time) || sourceFactory.hasMaximumSibling(time)))
             || Arrays.stream(decoder.apply(time)).anyMatch(Double::isNaN));

@@ -323,6 +323,15 @@ class TimeComparisonTest {
   }
 
   @Test
+  void launchTimePerProfileIsNoVariable() {
+    MemoryFile file = createNumericFile("lat:yx lon:yx time:=0 v:yx +launch_time:y=2,3");
+    assertLastTime("03:00:00", file);
+    assertEquals(
+        List.of("v"),
+        getVariableNames(file.read()).stream().filter(name -> !name.equals("time")).toList());
+  }
+
+  @Test
   void usesEventTimeThatIsCoordinateOfImage() {
     assertLastTime(
         "03:00:00", createNumericFile("lat:yx lon:yx time:=0 v:yx +peak_time:yx").set("axis", "T"));
