@@ -137,7 +137,11 @@ final class OtherTimes {
   /** Returns the scalar coordinate that {@code measurement} lists instead of {@code chosen}. */
   private Optional<SourceVariable> findListedTime(
       SourceVariable measurement, SourceVariable chosen) {
-    if (isLinkedByDimension(measurement, chosen)
+    // A forecast's static field lists only the reference time.
+    boolean isForecastMask =
+        chosen.getName().equals("valid_time") && VariableRoles.isFlagOrStaticField(measurement);
+    if (isForecastMask
+        || isLinkedByDimension(measurement, chosen)
         || VariableCatalog.listsCoordinate(measurement, chosen)) {
       return Optional.empty();
     }

@@ -107,13 +107,7 @@ record PartialTimes(
                 input -> input.getElementCount() != 1 && !CalendarFields.isClockField(input))) {
       return MidnightRollover.NONE;
     }
-    TimeSource source = sourceFactory.createFromRule(dates);
-    double dateMillis =
-        truncateToDay(
-            source
-                .evaluate(source.getSpace(), source.findAxes(source.getSpace()))
-                .findFirst()
-                .orElse(Double.NaN));
+    double dateMillis = truncateToDay(evaluateFirstTime(sourceFactory.createFromRule(dates)));
     double millisPerUnit = findMillisPerUnit(clock).orElseThrow();
     return MidnightRollover.detectRollover(
         decodeValues(clock).map(value -> value * millisPerUnit).toArray(),
@@ -192,7 +186,8 @@ record PartialTimes(
           inputs.size() > 1 || !dates.isScalar() || sourceFactory.isListed(inputs.getFirst());
       if (!isMarked
           || inputs.stream().anyMatch(input -> isPerCell(input) || rule.inputs().contains(input))
-          || (!isAttribute && (addsDimension || isImage || dates.isScalar()))) {
+          || (!isAttribute && (addsDimension || isImage || dates.isScalar()))
+          || (inputs.size() == 1 && isStaticBesideStep(inputs.getFirst(), rule))) {
         continue;
       }
       if (!dates.isUsable() || !dates.isDecodable()) {
@@ -217,6 +212,17 @@ record PartialTimes(
     return rule;
   }
 
+  /**
+   * Returns whether {@code variable} of stations lacks the dimension that the measurements share
+   * with {@code rule}.
+   */
+  private boolean isStaticBesideStep(SourceVariable variable, TimeRule rule) {
+    return rule.usedInputCount() == 1
+        && sourceFactory.space().dimensions().size() == 1
+        && sourceFactory.isAuthoritative(rule)
+        && !variable.dimensions().containsAll(rule.inputs().getFirst().dimensions());
+  }
+
   private boolean hasSeveralValues(SourceVariable variable, TimeSource source) {
     return TextTimes.isText(variable)
         ? !source.isDecodable() || !source.isConstant()
@@ -236,6 +242,9 @@ record PartialTimes(
     TimeSource chosen = sourceFactory.createFromRule(rule);
     SourceVariable clock = clocks.getFirst();
     if (sourceFactory.isAuthoritative(rule) && !(chosen.isScalar() && hasSeveralValues(clock))) {
+      return Optional.empty();
+    }
+    if (rule.equals(dates) && repeatsSingleTime(clock, chosen)) {
       return Optional.empty();
     }
     // Calendar fields with a time of day can only lack an hour that has another name.
@@ -264,6 +273,36 @@ record PartialTimes(
       throw createUnitsAmbiguity(clock, chosen);
     }
     return Optional.empty();
+  }
+
+  /**
+   * Returns whether {@code clock} is within a minute of one declared time, or is 24:00 for
+   * midnight.
+   */
+  private boolean repeatsSingleTime(SourceVariable clock, TimeSource time) {
+    OptionalDouble millisPerUnit = findMillisPerUnit(clock);
+    if (millisPerUnit.isEmpty()
+        || !time.isScalar()
+        || !time.hasMinRank(TimeSource.Rank.DECLARED)
+        || time.getKind() != TimeSource.Kind.NUMBER) {
+      return false;
+    }
+    double millis = evaluateFirstTime(time);
+    double clockMillis = millis - truncateToDay(millis);
+    return decodeValues(clock)
+        .map(value -> value * millisPerUnit.getAsDouble())
+        .allMatch(
+            value ->
+                clockMillis == 0
+                    ? value == MILLIS_PER_DAY
+                    : Math.abs(value - clockMillis) < TimeComparison.MIN_CONFLICT_MILLIS);
+  }
+
+  private static double evaluateFirstTime(TimeSource source) {
+    return source
+        .evaluate(source.getSpace(), source.findAxes(source.getSpace()))
+        .findFirst()
+        .orElse(Double.NaN);
   }
 
   private boolean lacksHour(TimeRule dates) {

@@ -30,7 +30,7 @@ final class TimeComparison {
   }
 
   /** Covers leap seconds, and the difference between the start and the middle of a scan. */
-  private static final double MIN_CONFLICT_MILLIS = 60_000;
+  static final double MIN_CONFLICT_MILLIS = 60_000;
 
   /** Covers a day of readings beside a local date. */
   static final double MAX_NEAR_MILLIS = 2 * MILLIS_PER_DAY;

@@ -195,6 +195,42 @@ class PartialTimesTest {
   }
 
   @Test
+  void keepsSingleStepBesideDatesOfStations() {
+    MemoryFile file =
+        MemoryFile.createPoints(2)
+            .add("/time", "time=1")
+            .set("units", "days since 2026-01-01")
+            .add("/v", "time=1 n=2");
+    assertEquals(
+        DATES.getFirst(),
+        formatTimes(file.add("/date", "n=2", 19990101, 20050203).read()).getLast());
+    assertRefused(
+        file.add("/obs_date", "time=1 n=2", 20260101, 20260203)::read, "--time /obs_date");
+  }
+
+  @Test
+  void ignoresTimeOfDayThatRepeatsSingleTime() {
+    MemoryFile file =
+        createImage("23:30")
+            .add("/seconds_of_day", "y=2 x=2", 84_600, 84_601, 84_602, 84_603)
+            .set("units", "s");
+    assertEquals("2020-07-14T23:30:00Z", formatTimes(file.read()).getLast());
+  }
+
+  @Test
+  void ignoresHour24BesideDeclaredMidnight() {
+    assertEquals(
+        "2020-07-14T00:00:00Z",
+        formatTimes(createImage("00:00").add("/hour_utc", "", 24).read()).getLast());
+    MemoryFile file =
+        MemoryFile.createPoints(2)
+            .add("/time", "")
+            .set("units", "days since 2026-01-01")
+            .add("/hour_utc", "", 24);
+    assertEquals(DATES.getFirst(), formatTimes(file.read()).getLast());
+  }
+
+  @Test
   void refusesDatesThatDropMeasurement() {
     MemoryFile file =
         MemoryFile.createPoints(3)

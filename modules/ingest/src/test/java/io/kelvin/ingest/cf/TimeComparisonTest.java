@@ -351,5 +351,9 @@ class TimeComparisonTest {
     assertLastTime("09:00:00", file, "--variables", "v");
     assertLastTime("06:00:00", file, "--variables", "analysis");
     assertLastTime("06:00:00", file, "--variables", "lsm");
+    MemoryFile row =
+        createNumericFile("lat: lon:x time:=0 v:sx +valid_time:s=2,3 lsm:x")
+            .set("coordinates", "time");
+    assertLastTime("03:00:00", row.add("/step", "s=2", 2, 3).set("units", "hours"));
   }
 }
