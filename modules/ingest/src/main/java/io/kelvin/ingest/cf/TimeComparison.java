@@ -30,7 +30,7 @@ final class TimeComparison {
   }
 
   /** Covers leap seconds, and the difference between the start and the middle of a scan. */
-  private static final double MIN_CONFLICT_MILLIS = 60_000;
+  static final double MIN_CONFLICT_MILLIS = 60_000;
 
   /** Covers a day of readings beside a local date. */
   static final double MAX_NEAR_MILLIS = 2 * MILLIS_PER_DAY;
@@ -96,6 +96,11 @@ final class TimeComparison {
   boolean isOtherRedundant() {
     return hasAgreement()
         && !new TimeComparison(/* chosen= */ other, /* other= */ chosen).getDifferences().hasGaps();
+  }
+
+  /** Returns whether the other source is missing where the chosen one is not. */
+  boolean hasGaps() {
+    return getDifferences().hasGaps();
   }
 
   /** Returns whether the sources differ by a minute or more, and by more than their resolution. */
