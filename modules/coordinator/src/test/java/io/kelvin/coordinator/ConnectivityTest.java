@@ -8,7 +8,9 @@ import io.kelvin.protocol.BlobMethods;
 import io.kelvin.protocol.DriverMethods;
 import io.kelvin.protocol.proto.HeartbeatRequest;
 import io.kelvin.protocol.proto.ReadChunkRequest;
+import io.kelvin.protocol.proto.ReadChunkResponse;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
@@ -178,6 +180,36 @@ class ConnectivityTest {
     }
   }
 
+  /** Chunks of one node arrive; the connection to the other one gets no bandwidth. */
+  @ParameterizedTest
+  @ValueSource(longs = {500, 8_000, 19_000})
+  void saturatedLinkWithLateHeartbeatsCausesNoElection(long chunkIntervalMillis) {
+    cluster.computeNodes.getFirst().chunkResponse.complete(ReadChunkResponse.getDefaultInstance());
+    blockCalls(call -> call.method().equals(BlobMethods.ECHO) && call.from().equals("c0:1"));
+    cluster.getLeader().term().schedulePeriodic(chunkIntervalMillis, () -> relayRead(30_000));
+    for (int index = 0; index < 18; index++) {
+      delayHeartbeats();
+      cluster.loop.runFor(6_000);
+    }
+    assertEquals(1, getTermNumber());
+  }
+
+  @Test
+  void leaderWhoseRelayedReadsStallBehindAnMtuBlackHoleResigns() {
+    blockCalls(call -> exceedsMtu(call) && call.from().equals("c0:1"));
+    relayRead(120_000);
+    cluster.loop.runUntil(() -> getTermNumber() == 2, 25_000);
+    cluster.loop.runFor(60_000);
+    assertEquals(2, getTermNumber());
+  }
+
+  @Test
+  void relayedReadsThatStallAtTheNodeCauseNoElection() {
+    relayRead(120_000);
+    cluster.loop.runFor(120_000);
+    assertEquals(1, getTermNumber());
+  }
+
   private static boolean exceedsMtu(FakeNetwork.Call call) {
     return call.request().getSerializedSize() > 9_000;
   }
@@ -191,14 +223,19 @@ class ConnectivityTest {
   }
 
   private void failRelayedRead() {
+    cluster.awaitFailure(ErrorCode.UNAVAILABLE, relayRead(1_000));
+  }
+
+  private CompletableFuture<ReadChunkResponse> relayRead(long timeoutMillis) {
     String address = cluster.computeNodes.getFirst().getInfo().getAddress();
-    cluster.awaitFailure(
-        ErrorCode.UNAVAILABLE,
-        cluster
-            .getLeader()
-            .term()
-            .callRelay(
-                address, DriverMethods.READ_CHUNK, ReadChunkRequest.getDefaultInstance(), 1_000));
+    return cluster
+        .getLeader()
+        .term()
+        .callRelay(
+            address,
+            DriverMethods.READ_CHUNK,
+            ReadChunkRequest.getDefaultInstance(),
+            timeoutMillis);
   }
 
   private void cutLinks(List<String> coordinatorAddresses, List<FakeNode> nodes) {

@@ -82,6 +82,7 @@ public final class FakeNetwork {
     private final EventLoop loop;
     private final PayloadTracker payloads = new PayloadTracker(clock);
     private final Map<Integer, Handler<?, ?>> handlers = new HashMap<>();
+    private final Map<Integer, Long> responseCountsByMethodId = new HashMap<>();
     private final Set<Exchange<?, ?>> inboundExchanges = new LinkedHashSet<>();
 
     private Endpoint(String address, EventLoop loop) {
@@ -104,6 +105,11 @@ public final class FakeNetwork {
     public <Q extends MessageLite, R extends MessageLite> void register(
         Method<Q, R> method, Handler<Q, R> handler) {
       handlers.put(method.id(), handler);
+    }
+
+    @Override
+    public long getBulkReadCount(Method<?, ?> method) {
+      return responseCountsByMethodId.getOrDefault(method.id(), 0L);
     }
 
     @Override
@@ -200,6 +206,7 @@ public final class FakeNetwork {
     }
 
     private void succeed(R message, byte[] bytes) {
+      caller.responseCountsByMethodId.merge(call.method().id(), 1L, Long::sum);
       if (!result.isDone()) {
         timer.cancel();
         observers.forEach(observer -> observer.onResponse(call, message));

@@ -47,11 +47,13 @@ public record PeerProber(Transport transport, EventLoop loop) {
     return sendProbe(address, BlobMethods.PING_BACK, request, timeoutMillis);
   }
 
-  /**
-   * Like {@link #probePeer}, on the bulk connection, which it opens if necessary, and with packets
-   * of full size in both directions.
-   */
+  /** Like {@link #probePeer}, on the bulk connection, which it opens if necessary. */
   public CompletableFuture<Boolean> probeBulkConnection(String address, long timeoutMillis) {
+    return sendProbe(address, BlobMethods.ECHO, EchoMessage.getDefaultInstance(), timeoutMillis);
+  }
+
+  /** Like {@link #probeBulkConnection}, with packets of full size in both directions. */
+  public CompletableFuture<Boolean> probePathMtu(String address, long timeoutMillis) {
     return sendProbe(address, BlobMethods.ECHO, PADDED_ECHO, timeoutMillis);
   }
 

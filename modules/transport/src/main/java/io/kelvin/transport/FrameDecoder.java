@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +60,7 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
   private long readCount;
   private long frameCount;
   private @Nullable Runnable slowReadListener;
+  private IntConsumer progressListener = _ -> {};
   private boolean isFrameSlow;
   private boolean isFrameCheckScheduled;
 
@@ -100,6 +102,11 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
     slowReadListener = listener;
   }
 
+  /** Passes {@code listener} the method id of each frame that a read advances or completes. */
+  void setProgressListener(IntConsumer listener) {
+    progressListener = listener;
+  }
+
   /** Returns a number that grows whenever bytes arrive. */
   long getReadCount() {
     return readCount;
@@ -131,6 +138,9 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
       context.close();
     }
     decode(context);
+    if (isInsideFrame()) {
+      progressListener.accept(header.getChar(2));
+    }
   }
 
   @Override
@@ -298,6 +308,7 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
     state = State.HEADER;
     frameCount++;
     isFrameSlow = false;
+    progressListener.accept(frame.methodId());
     context.fireChannelRead(frame);
   }
 

@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,6 +65,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
   private final UnauthenticatedConnections unauthenticatedConnections;
   private final HandlerTable handlers = new HandlerTable();
   private final Map<Peer, ClientConnection> connections = new ConcurrentHashMap<>();
+  private final Map<Integer, LongAdder> bulkReadCountsByMethodId = new ConcurrentHashMap<>();
   private final ChannelGroup channels;
   private final String ownAddress;
   private volatile long slowUntilNanos = System.nanoTime();
@@ -98,6 +100,15 @@ public final class NettyTransport implements Transport, AutoCloseable {
   @Override
   public boolean isReceivingSlowly() {
     return System.nanoTime() - slowUntilNanos < 0;
+  }
+
+  @Override
+  public long getBulkReadCount(Method<?, ?> method) {
+    return getBulkReadCounter(method.id()).sum();
+  }
+
+  private LongAdder getBulkReadCounter(int methodId) {
+    return bulkReadCountsByMethodId.computeIfAbsent(methodId, _ -> new LongAdder());
   }
 
   @Override
@@ -219,6 +230,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
             Frame.MAX_PAYLOAD_LENGTH);
     if (peer.isBulk()) {
       decoder.setSlowReadListener(() -> slowUntilNanos = System.nanoTime() + SLOW_STATE_NANOS);
+      decoder.setProgressListener(methodId -> getBulkReadCounter(methodId).increment());
     }
     ClientConnection connection =
         new ClientConnection(

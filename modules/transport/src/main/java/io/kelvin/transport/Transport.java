@@ -39,6 +39,14 @@ public interface Transport {
     return false;
   }
 
+  /**
+   * Returns a number that grows whenever bytes of a response to {@code method} arrive on a bulk
+   * connection, from any node, and even if the response is incomplete or its call has timed out.
+   */
+  default long getBulkReadCount(Method<?, ?> method) {
+    return 0;
+  }
+
   /** Calls a method that has no payloads. */
   default <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
       String address, Method<Q, R> method, Q request, long timeoutMillis) {

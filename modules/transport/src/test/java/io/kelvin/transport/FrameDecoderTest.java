@@ -110,6 +110,21 @@ class FrameDecoderTest {
   }
 
   @Test
+  void reportsTheProgressOfIncompleteAndCompleteFrames() {
+    FrameDecoder decoder =
+        new FrameDecoder(pool, new ByteBudget(MAX_LENGTH), MAX_LENGTH, MAX_LENGTH);
+    List<Integer> methodIds = new ArrayList<>();
+    decoder.setProgressListener(methodIds::add);
+    EmbeddedChannel channel = new EmbeddedChannel(decoder);
+    byte[] bytes = encode(List.of(new Frame(Frame.RESPONSE, 7, 0, new byte[100], Payload.EMPTY)));
+    channel.writeInbound(Unpooled.wrappedBuffer(bytes, 0, 50));
+    assertEquals(List.of(7), methodIds);
+    channel.writeInbound(Unpooled.wrappedBuffer(bytes, 50, bytes.length - 50));
+    assertEquals(List.of(7, 7), methodIds);
+    channel.finishAndReleaseAll();
+  }
+
+  @Test
   void closesAPausedConnectionThatKeepsDelivering() {
     ByteBudget budget = new ByteBudget(MAX_LENGTH);
     assertTrue(budget.acquire(MAX_LENGTH).isDone());

@@ -113,6 +113,17 @@ class NettyTransportTest {
   }
 
   @Test
+  void countsBulkReadsByMethod() {
+    NettyTransport server = start(SECRET, null, 0);
+    NettyTransport client = start(SECRET, null, 0);
+    exchange(client, server, ECHO, Payload.EMPTY).join().payload().close();
+    assertEquals(0, client.getBulkReadCount(ECHO));
+    exchange(client, server, ECHO.asBulk(), Payload.EMPTY).join().payload().close();
+    assertTrue(client.getBulkReadCount(ECHO) > 0);
+    assertEquals(0, client.getBulkReadCount(CUSTOM));
+  }
+
+  @Test
   void passesErrorCodesToTheCaller() {
     NettyTransport server = start(SECRET, null, 0);
     NettyTransport client = start(SECRET, null, 0);

@@ -8,6 +8,7 @@ import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.BlobMethods;
+import io.kelvin.protocol.DriverMethods;
 import io.kelvin.protocol.PeerProber;
 import io.kelvin.protocol.proto.NodeAddresses;
 import io.kelvin.transport.Envelope;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
  * Resigns the leadership if this coordinator is cut off from half of the storage nodes or compute
@@ -45,6 +47,14 @@ final class ConnectivityMonitor {
   /** After this many consecutive failed echoes, a node is unreachable despite pings. */
   private static final int MAX_FAILED_ECHO_COUNT = 2;
 
+  /** The calls to nodes whose data can saturate the leader's link. */
+  private static final List<Method<?, ?>> TRANSFER_METHODS =
+      List.of(
+          DriverMethods.READ_CHUNK,
+          DriverMethods.PREVIEW_RESULT,
+          BlobMethods.READ_BLOBS,
+          BlobMethods.LIST_BLOBS);
+
   /** Returns those of the nodes that the receiver reaches. */
   private static final Method<NodeAddresses, NodeAddresses> PING_NODES =
       new Method<>(223, "ping_nodes", NodeAddresses.parser(), NodeAddresses.parser());
@@ -58,6 +68,8 @@ final class ConnectivityMonitor {
   private final Map<Node, Integer> failedEchoCounts = new HashMap<>();
   private final Set<Node> pendingEchoNodes = new HashSet<>();
   private long lastRelayFailureCount;
+  private long lastTransferReadCount;
+  private boolean hadPendingRelay;
   private long nextCheckMillis;
 
   private ConnectivityMonitor(LeaderTerm.Environment environment, LeaderServices leader) {
@@ -88,7 +100,7 @@ final class ConnectivityMonitor {
               if (!environment.log().isReady()) {
                 throw new KelvinException(ErrorCode.UNAVAILABLE, "the coordinator is catching up");
               }
-              return pingNodes(environment, request, false);
+              return pingNodes(environment, request, false, _ -> true);
             });
   }
 
@@ -131,35 +143,58 @@ final class ConnectivityMonitor {
 
   /**
    * Pings pass an MTU black hole, but a large message stalls its connection until that is replaced.
-   * These probes start when a heartbeat is late or a ping fails, and are repeated for each node
-   * whose echo fails. Counts outlast a node's death, which such a stall can cause.
+   * These probes start when a heartbeat is late, a ping fails or relayed reads stall, and are
+   * repeated for each node whose echo fails. Counts outlast a node's death, which such a stall can
+   * cause.
+   *
+   * <p>An echo also times out on a saturated link, whichever connection saturates it. The progress
+   * of any transfer therefore resets all counts and defers the echoes.
    */
   private void probeLargePackets(PeerProber prober, List<Node> sample) {
     failedEchoCounts.keySet().retainAll(sample);
     List<Node> nodes = sample.stream().filter(Node::isLive).toList();
+    long readCount = getTransferReadCount();
+    boolean isTransferring = readCount != lastTransferReadCount;
+    boolean hasStalledRelay = hadPendingRelay && term.hasPendingRelay() && !isTransferring;
+    lastTransferReadCount = readCount;
+    hadPendingRelay = term.hasPendingRelay();
+    if (isTransferring) {
+      failedEchoCounts.replaceAll((_, _) -> 0);
+    }
     boolean hasStalledConnection =
-        nodes.stream()
-            .anyMatch(node -> membership.isLate(node) || failedPingCounts.containsKey(node));
+        hasStalledRelay
+            || nodes.stream()
+                .anyMatch(node -> membership.isLate(node) || failedPingCounts.containsKey(node));
     for (Node node : nodes) {
-      if ((hasStalledConnection || failedEchoCounts.containsKey(node))
-          && pendingEchoNodes.add(node)) {
+      if (hasStalledConnection) {
+        failedEchoCounts.putIfAbsent(node, 0);
+      }
+      if (!isTransferring && failedEchoCounts.containsKey(node) && pendingEchoNodes.add(node)) {
         sendEcho(prober, node);
       }
     }
   }
 
-  /** A failure counts only if a simultaneous ping succeeds, which rules out a short partition. */
+  private long getTransferReadCount() {
+    return TRANSFER_METHODS.stream().mapToLong(environment.transport()::getBulkReadCount).sum();
+  }
+
+  /**
+   * A failure counts only if a simultaneous ping succeeds, which rules out a short partition, and
+   * no transfer progresses meanwhile.
+   */
   private void sendEcho(PeerProber prober, Node node) {
+    long readCountAtSend = getTransferReadCount();
     CompletableFuture<Boolean> hasAnsweredPing =
         prober.probePeer(node.getAddress(), PING_TIMEOUT_MILLIS).exceptionally(_ -> false);
     prober
-        .probeBulkConnection(node.getAddress(), BULK_PROBE_TIMEOUT_MILLIS)
+        .probePathMtu(node.getAddress(), BULK_PROBE_TIMEOUT_MILLIS)
         .whenComplete(
             (_, failure) -> {
               pendingEchoNodes.remove(node);
               if (failure == null) {
                 failedEchoCounts.remove(node);
-              } else {
+              } else if (getTransferReadCount() == readCountAtSend) {
                 failedEchoCounts.merge(node, hasAnsweredPing.getNow(false) ? 1 : 0, Integer::sum);
               }
             });
@@ -222,10 +257,20 @@ final class ConnectivityMonitor {
    */
   private void compareWithFollower(
       List<List<Node>> samples, NodeAddresses nodes, RaftMember leader, RaftMember follower) {
+    List<String> paddedAddresses =
+        samples.stream()
+            .flatMap(List::stream)
+            .filter(this::isBehindMtuBlackHole)
+            .map(Node::getAddress)
+            .toList();
     requestPings(follower, nodes)
         .thenCompose(
             other ->
-                pingNodes(environment, addCallbackAddress(other, leader), true)
+                pingNodes(
+                        environment,
+                        addCallbackAddress(other, leader),
+                        true,
+                        paddedAddresses::contains)
                     .thenCompose(
                         own ->
                             own.equals(other)
@@ -261,7 +306,11 @@ final class ConnectivityMonitor {
 
   private boolean isBulkConnectionBlocked(Node node) {
     return failedConnectCounts.getOrDefault(node, 0) >= MAX_FAILED_CONNECT_COUNT
-        || (node.isLive() && failedEchoCounts.getOrDefault(node, 0) >= MAX_FAILED_ECHO_COUNT);
+        || isBehindMtuBlackHole(node);
+  }
+
+  private boolean isBehindMtuBlackHole(Node node) {
+    return node.isLive() && failedEchoCounts.getOrDefault(node, 0) >= MAX_FAILED_ECHO_COUNT;
   }
 
   private boolean isCutOff(Node node) {
@@ -310,6 +359,13 @@ final class ConnectivityMonitor {
     }
   }
 
+  private static CompletableFuture<Boolean> probeBulkAddress(
+      PeerProber prober, String address, boolean isPadded) {
+    return isPadded
+        ? prober.probePathMtu(address, PING_TIMEOUT_MILLIS)
+        : prober.probeBulkConnection(address, PING_TIMEOUT_MILLIS);
+  }
+
   private static boolean isListed(NodeAddresses addresses, Node node) {
     return addresses.getAddressesList().contains(node.getAddress());
   }
@@ -318,9 +374,13 @@ final class ConnectivityMonitor {
    * Returns the nodes that answer and can call the callback address, on the event loop.
    *
    * @param includesUnknown whether to add those whose ping timed out while this process was paused
+   * @param isEchoPadded selects the bulk addresses that must pass packets of full size
    */
   private static CompletableFuture<NodeAddresses> pingNodes(
-      LeaderTerm.Environment environment, NodeAddresses nodes, boolean includesUnknown) {
+      LeaderTerm.Environment environment,
+      NodeAddresses nodes,
+      boolean includesUnknown,
+      Predicate<String> isEchoPadded) {
     PeerProber prober = new PeerProber(environment.transport(), environment.loop());
     Set<String> reached = new TreeSet<>();
     return CompletableFuture.allOf(
@@ -332,7 +392,7 @@ final class ConnectivityMonitor {
                                 address, nodes.getCallbackAddress(), PING_TIMEOUT_MILLIS)
                             .thenCombine(
                                 nodes.getBulkAddressesList().contains(address)
-                                    ? prober.probeBulkConnection(address, PING_TIMEOUT_MILLIS)
+                                    ? probeBulkAddress(prober, address, isEchoPadded.test(address))
                                     : CompletableFuture.completedFuture(true),
                                 Boolean::logicalAnd)
                             .thenAccept(

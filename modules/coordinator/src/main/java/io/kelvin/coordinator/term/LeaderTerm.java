@@ -45,6 +45,7 @@ public final class LeaderTerm {
   private long fenceSequence;
   private long nextBlobId;
   private long relayFailureCount;
+  private int pendingRelayCount;
   private boolean hasEnded;
   private @Nullable String haltReason;
 
@@ -169,9 +170,11 @@ public final class LeaderTerm {
   /** Like {@link #call}, for result data that a compute node sends over the bulk connection. */
   public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callRelay(
       String address, Method<Q, R> method, Q request, long timeoutMillis) {
+    pendingRelayCount++;
     return call(address, method, request, timeoutMillis)
         .whenComplete(
             (_, failure) -> {
+              pendingRelayCount--;
               if (failure != null
                   && KelvinException.from(failure).getCode() == ErrorCode.UNAVAILABLE) {
                 relayFailureCount++;
@@ -193,6 +196,11 @@ public final class LeaderTerm {
                 ? call
                 : CompletableFuture.failedFuture(
                     new KelvinException(ErrorCode.UNAVAILABLE, address + " answers no ping")));
+  }
+
+  /** Returns whether a call of {@link #callRelay} awaits its response. */
+  public boolean hasPendingRelay() {
+    return pendingRelayCount > 0;
   }
 
   /** Returns how often {@link #callRelay} has failed with UNAVAILABLE. */
