@@ -47,13 +47,12 @@ final class ConnectivityMonitor {
   /** After this many consecutive failed echoes, a node is unreachable despite pings. */
   private static final int MAX_FAILED_ECHO_COUNT = 2;
 
-  /** The calls to nodes whose data can saturate the leader's link. */
+  /**
+   * The calls whose responses can queue up on the leader's link. Periodic calls would hide an MTU
+   * black hole.
+   */
   private static final List<Method<?, ?>> TRANSFER_METHODS =
-      List.of(
-          DriverMethods.READ_CHUNK,
-          DriverMethods.PREVIEW_RESULT,
-          BlobMethods.READ_BLOBS,
-          BlobMethods.LIST_BLOBS);
+      List.of(DriverMethods.READ_CHUNK, DriverMethods.PREVIEW_RESULT);
 
   /** Returns those of the nodes that the receiver reaches. */
   private static final Method<NodeAddresses, NodeAddresses> PING_NODES =
@@ -148,7 +147,7 @@ final class ConnectivityMonitor {
    * cause.
    *
    * <p>An echo also times out on a saturated link, whichever connection saturates it. The progress
-   * of any transfer therefore resets all counts and defers the echoes.
+   * of any relayed read therefore resets all counts and defers the echoes.
    */
   private void probeLargePackets(PeerProber prober, List<Node> sample) {
     failedEchoCounts.keySet().retainAll(sample);
