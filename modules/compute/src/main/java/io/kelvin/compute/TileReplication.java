@@ -24,6 +24,7 @@ import io.kelvin.protocol.proto.TileAcknowledgement;
 import io.kelvin.protocol.proto.TileSection;
 import io.kelvin.protocol.proto.TileUpload;
 import io.kelvin.storage.BlobContext;
+import io.kelvin.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -83,19 +84,25 @@ final class TileReplication {
 
   /** Avoids the nodes that have failed, unless too few others remain. */
   private CompletableFuture<PlaceTileResponse> placeTile() {
-    PlaceTileRequest request =
-        PlaceTileRequest.newBuilder().setUpload(upload).setLength(source.getLength()).build();
+    PlaceTileRequest request = createPlacementRequest().build();
     if (failuresByNodeId.isEmpty()) {
       return context.leader().call(LeaderMethods.PLACE_TILE, request, leaderTimeoutMillis);
     }
-    return context
-        .leader()
-        .call(
-            LeaderMethods.PLACE_TILE,
-            request.toBuilder().addAllExcludedNodeIds(failuresByNodeId.keySet()).build(),
-            EXCLUDING_PLACEMENT_TIMEOUT_MILLIS)
+    return placeWithoutFailedNodes(request.toBuilder())
         .exceptionallyCompose(
             _ -> context.leader().call(LeaderMethods.PLACE_TILE, request, leaderTimeoutMillis));
+  }
+
+  private PlaceTileRequest.Builder createPlacementRequest() {
+    return PlaceTileRequest.newBuilder().setUpload(upload).setLength(source.getLength());
+  }
+
+  private CompletableFuture<PlaceTileResponse> placeWithoutFailedNodes(
+      PlaceTileRequest.Builder request) {
+    request.addAllExcludedNodeIds(failuresByNodeId.keySet());
+    return context
+        .leader()
+        .call(LeaderMethods.PLACE_TILE, request.build(), EXCLUDING_PLACEMENT_TIMEOUT_MILLIS);
   }
 
   private CompletableFuture<List<BlobCopy>> writeCopies(PlaceTileResponse placement, int attempt) {
@@ -103,17 +110,24 @@ final class TileReplication {
     // The timeout grows with each attempt, so that disks that are merely slow succeed.
     long timeoutMillis = PIECE_TIMEOUT_MILLIS * attempt;
     CompletableFuture<List<BlobCopy>> copies = index.thenApply(_ -> new ArrayList<>());
+    CompletableFuture<NodeInfo> fastestTarget = new CompletableFuture<>();
     for (NodeInfo target : placement.getTargetsList()) {
       CompletableFuture<BlobCopy> copy =
           BlobWriter.write(pieceLimiter, target.getAddress(), blob, source, timeoutMillis);
       new PeerProber(context.transport(), context.loop())
           .watchCall(
               target.getAddress(), copy, PROBE_INTERVAL_MILLIS, PROBE_TIMEOUT_MILLIS * attempt);
+      // Only the first attempt leaves a slow node, so that slowness cannot exhaust the attempts.
+      if (attempt == 1) {
+        copy.thenRun(() -> fastestTarget.complete(target));
+        fastestTarget.thenAccept(fastest -> watchLaggingWrite(target, fastest, copy));
+      }
       CompletableFuture<List<BlobCopy>> outcome =
           copy.thenApply(List::of)
               .exceptionally(
                   failure -> {
                     failuresByNodeId.put(target.getNodeId(), KelvinException.from(failure));
+                    pieceLimiter.cancelWaitingPieces(target.getAddress(), blob);
                     return List.of();
                   });
       copies =
@@ -125,6 +139,32 @@ final class TileReplication {
               });
     }
     return copies;
+  }
+
+  /** Periodically compares {@code target} with {@code fastest}, which has stored its copy. */
+  private void watchLaggingWrite(
+      NodeInfo target, NodeInfo fastest, CompletableFuture<BlobCopy> copy) {
+    if (copy.isDone()) {
+      return;
+    }
+    Runnable check =
+        () -> {
+          if (pieceLimiter.isSlow(target.getAddress())
+              && !pieceLimiter.isSlow(fastest.getAddress())) {
+            abortIfReplaceable(target, copy);
+          } else {
+            watchLaggingWrite(target, fastest, copy);
+          }
+        };
+    EventLoop.Timer timer = context.loop().schedule(PIECE_TIMEOUT_MILLIS, check);
+    copy.whenComplete((_, _) -> timer.cancel());
+  }
+
+  /** The write continues if the leader cannot place the tile without {@code target}. */
+  private void abortIfReplaceable(NodeInfo target, CompletableFuture<BlobCopy> copy) {
+    String message = target.getAddress() + " accepts pieces more slowly than another target";
+    placeWithoutFailedNodes(createPlacementRequest().addExcludedNodeIds(target.getNodeId()))
+        .thenRun(() -> copy.completeExceptionally(new KelvinException(ErrorCode.TIMEOUT, message)));
   }
 
   private CompletableFuture<TileAcknowledgement> commitOrRetry(

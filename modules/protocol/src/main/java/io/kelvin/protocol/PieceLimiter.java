@@ -1,9 +1,11 @@
 package io.kelvin.protocol;
 
 import com.google.protobuf.MessageLite;
+import io.kelvin.protocol.proto.BlobId;
 import io.kelvin.protocol.proto.PutBlobRequest;
 import io.kelvin.transport.Envelope;
 import io.kelvin.transport.EventLoop;
+import io.kelvin.transport.Failures;
 import io.kelvin.transport.Method;
 import io.kelvin.transport.Transport;
 import java.util.ArrayList;
@@ -21,8 +23,15 @@ public final class PieceLimiter implements Transport {
   /** This many pieces fill the inbound budget of a storage node. */
   private static final int MAX_IN_FLIGHT_COUNT = 8;
 
+  /** The pieces in flight take this long on a link of about 13 Mbit/s. */
+  private static final long SLOW_ROUND_TRIP_MILLIS = 5_000;
+
   /** {@code permit} completes with the time that the piece has waited without any progress. */
-  private record Waiter(long offset, long startMillis, CompletableFuture<Long> permit) {}
+  private record Waiter(PutBlobRequest piece, long startMillis, CompletableFuture<Long> permit) {
+    boolean isTileStarted() {
+      return piece.getOffset() >= BlobWriter.WINDOW_LENGTH;
+    }
+  }
 
   private final Transport transport;
   private final EventLoop loop;
@@ -40,14 +49,33 @@ public final class PieceLimiter implements Transport {
         || piece.getTotalLength() <= BlobWriter.WINDOW_LENGTH) {
       return transport.exchange(address, method, request, timeoutMillis);
     }
-    PieceQueue queue = queuesByAddress.computeIfAbsent(address, _ -> new PieceQueue());
+    PieceQueue queue = getQueue(address);
     return queue
-        .acquirePermit(piece.getOffset())
+        .acquirePermit(piece)
+        .whenComplete(
+            (_, cancellation) -> {
+              if (cancellation != null) {
+                request.payload().close();
+              }
+            })
         .thenCompose(
-            stalledMillis ->
-                transport.exchange(
-                    address, method, request, Math.max(1, timeoutMillis - stalledMillis)))
-        .whenComplete((_, failure) -> queue.releasePermit(failure == null));
+            stalledMillis -> {
+              long sendMillis = loop.getMillis();
+              long remainingMillis = Math.max(1, timeoutMillis - stalledMillis);
+              return Failures.capture(
+                      () -> transport.exchange(address, method, request, remainingMillis))
+                  .whenComplete((_, failure) -> queue.releasePermit(failure == null, sendMillis));
+            });
+  }
+
+  /** Returns whether the last piece that {@code address} accepted took over 5 s in flight. */
+  public boolean isSlow(String address) {
+    return getQueue(address).lastRoundTripMillis > SLOW_ROUND_TRIP_MILLIS;
+  }
+
+  /** Fails the pieces of {@code blob} that wait for {@code address}, and closes their payloads. */
+  public void cancelWaitingPieces(String address, BlobId blob) {
+    getQueue(address).removeWaiters(blob).forEach(waiter -> waiter.permit().cancel(false));
   }
 
   @Override
@@ -56,25 +84,38 @@ public final class PieceLimiter implements Transport {
     transport.register(method, handler);
   }
 
+  private PieceQueue getQueue(String address) {
+    return queuesByAddress.computeIfAbsent(address, _ -> new PieceQueue());
+  }
+
   /** The pieces for one node. */
   private final class PieceQueue {
     private final List<Waiter> waiters = new ArrayList<>();
+    private volatile long lastRoundTripMillis;
     private int inFlightCount;
     private long progressMillis = Long.MIN_VALUE;
 
-    synchronized CompletableFuture<Long> acquirePermit(long offset) {
+    synchronized CompletableFuture<Long> acquirePermit(PutBlobRequest piece) {
       if (inFlightCount < MAX_IN_FLIGHT_COUNT) {
         inFlightCount++;
         return CompletableFuture.completedFuture(0L);
       }
-      waiters.add(new Waiter(offset, loop.getMillis(), new CompletableFuture<>()));
+      waiters.add(new Waiter(piece, loop.getMillis(), new CompletableFuture<>()));
       return waiters.getLast().permit();
     }
 
-    synchronized void releasePermit(boolean isAccepted) {
+    synchronized List<Waiter> removeWaiters(BlobId blob) {
+      List<Waiter> removed =
+          waiters.stream().filter(waiter -> waiter.piece().getBlob().equals(blob)).toList();
+      waiters.removeAll(removed);
+      return removed;
+    }
+
+    synchronized void releasePermit(boolean isAccepted, long sendMillis) {
       long nowMillis = loop.getMillis();
       if (isAccepted) {
         progressMillis = nowMillis;
+        lastRoundTripMillis = nowMillis - sendMillis;
       }
       if (waiters.isEmpty()) {
         inFlightCount--;
@@ -85,11 +126,21 @@ public final class PieceLimiter implements Transport {
       loop.execute(() -> next.permit().complete(stalledMillis));
     }
 
-    /** Started tiles precede a new one, because a storage node discards a draft that is idle. */
+    /**
+     * Started tiles precede a new one, because a storage node discards a draft that is idle. A new
+     * tile that is shorter than the remainder of a started one keeps its position.
+     */
     private int findNextIndex() {
-      if (waiters.getFirst().offset() == 0) {
-        for (int index = 1; index < waiters.size(); index++) {
-          if (waiters.get(index).offset() >= BlobWriter.WINDOW_LENGTH) {
+      if (waiters.getFirst().piece().getOffset() == 0) {
+        long maxRemainingLength =
+            waiters.stream()
+                .filter(Waiter::isTileStarted)
+                .mapToLong(waiter -> waiter.piece().getTotalLength() - waiter.piece().getOffset())
+                .max()
+                .orElse(0);
+        for (int index = 0; index < waiters.size(); index++) {
+          Waiter waiter = waiters.get(index);
+          if (waiter.isTileStarted() || waiter.piece().getTotalLength() < maxRemainingLength) {
             return index;
           }
         }

@@ -115,6 +115,18 @@ class WriteAdmissionTest {
   }
 
   @Test
+  void shortTileDoesNotWaitUntilLongTilesEnd() {
+    limitLink(500);
+    tile = ByteBuffer.allocate(48 << 20);
+    startWrites(1, 3);
+    loop.runFor(10_000);
+    tile = ByteBuffer.allocate(6 << 20);
+    CompletableFuture<BlobCopy> write = startWrites(4, 1).getFirst();
+    loop.runUntil(write::isDone, TIMEOUT_MILLIS);
+    assertEquals("storage", write.resultNow().getNodeId());
+  }
+
+  @Test
   void queuedPiecesFailWithinOneTimeoutAndReleaseTheirPermits() {
     tile = ByteBuffer.allocate(12 << 20);
     network.requestDelayMillis = call -> call.method().equals(BlobMethods.PUT_BLOB) ? -1 : 1;
