@@ -26,8 +26,15 @@ public final class PieceLimiter implements Transport {
   /** The pieces in flight take this long on a link of about 13 Mbit/s. */
   private static final long SLOW_ROUND_TRIP_MILLIS = 5_000;
 
+  /** With the timeout of a piece, this is less than the idle timeout of a draft. */
+  private static final long MAX_STARTED_WAIT_MILLIS = 20_000;
+
   /** {@code permit} completes with the time that the piece has waited without any progress. */
   private record Waiter(PutBlobRequest piece, long startMillis, CompletableFuture<Long> permit) {
+    long getRemainingLength() {
+      return piece.getTotalLength() - piece.getOffset();
+    }
+
     boolean isTileStarted() {
       return piece.getOffset() >= BlobWriter.WINDOW_LENGTH;
     }
@@ -121,31 +128,32 @@ public final class PieceLimiter implements Transport {
         inFlightCount--;
         return;
       }
-      Waiter next = waiters.remove(findNextIndex());
+      Waiter next = waiters.remove(findNextIndex(nowMillis));
       long stalledMillis = nowMillis - Math.max(next.startMillis(), progressMillis);
       loop.execute(() -> next.permit().complete(stalledMillis));
     }
 
     /**
      * Started tiles precede a new one, because a storage node discards a draft that is idle. A new
-     * tile that is shorter than the remainder of a started one keeps its position.
+     * tile that is shorter than the remainder of a started one keeps its position, unless a started
+     * one has waited for over {@code MAX_STARTED_WAIT_MILLIS}.
      */
-    private int findNextIndex() {
-      if (waiters.getFirst().piece().getOffset() == 0) {
+    private int findNextIndex(long nowMillis) {
+      List<Waiter> started = waiters.stream().filter(Waiter::isTileStarted).toList();
+      if (started.isEmpty() || waiters.getFirst().piece().getOffset() != 0) {
+        return 0;
+      }
+      int startedIndex = waiters.indexOf(started.getFirst());
+      if (nowMillis - started.getFirst().startMillis() <= MAX_STARTED_WAIT_MILLIS) {
         long maxRemainingLength =
-            waiters.stream()
-                .filter(Waiter::isTileStarted)
-                .mapToLong(waiter -> waiter.piece().getTotalLength() - waiter.piece().getOffset())
-                .max()
-                .orElse(0);
-        for (int index = 0; index < waiters.size(); index++) {
-          Waiter waiter = waiters.get(index);
-          if (waiter.isTileStarted() || waiter.piece().getTotalLength() < maxRemainingLength) {
+            started.stream().mapToLong(Waiter::getRemainingLength).max().orElseThrow();
+        for (int index = 0; index < startedIndex; index++) {
+          if (waiters.get(index).piece().getTotalLength() < maxRemainingLength) {
             return index;
           }
         }
       }
-      return 0;
+      return startedIndex;
     }
   }
 }

@@ -127,6 +127,20 @@ class WriteAdmissionTest {
   }
 
   @Test
+  void draftOfALongTileDoesNotExpireBehindShortTiles() {
+    limitLink(2_000);
+    tile = ByteBuffer.allocate(32 << 20);
+    CompletableFuture<BlobCopy> write = startWrites(1, 1).getFirst();
+    loop.runFor(10_000);
+    tile = ByteBuffer.allocate(6 << 20);
+    CompletableFuture<?> shortWrites =
+        CompletableFuture.allOf(startWrites(2, 24).toArray(CompletableFuture[]::new));
+    loop.runUntil(() -> write.isDone() && shortWrites.isDone(), 600_000);
+    assertFalse(write.isCompletedExceptionally());
+    assertFalse(shortWrites.isCompletedExceptionally());
+  }
+
+  @Test
   void queuedPiecesFailWithinOneTimeoutAndReleaseTheirPermits() {
     tile = ByteBuffer.allocate(12 << 20);
     network.requestDelayMillis = call -> call.method().equals(BlobMethods.PUT_BLOB) ? -1 : 1;
