@@ -50,7 +50,8 @@ Simultaneous HTTP uploads through two compute nodes, with `tbf` on the link into
 - **Cause.** Tiles whose admissions had expired kept their four pieces in flight, so the connection's queue grew past the timeout of a piece.
 - **Fix.** A compute node has at most eight pieces of tiles over 4 MiB in flight to each storage node (`PieceLimiter`). The others wait, those of started tiles first,
   and their timeouts restart whenever that node accepts a piece.
-- **Cost.** One pair of nodes transfers at most 8 MiB of such tiles per round trip.
+- **Cost.** One pair of nodes transfers at most 8 MiB of such tiles per round trip. The limiter caused [K467](bug-K467-uploads-stay-on-slow-link.md) and
+  [K468](bug-K468-large-tiles-starve-later-upload.md), which are fixed, and [K469](bug-K469-limiter-reduces-write-concurrency.md), which is open.
 - **Tests.** `WriteAdmissionTest.writersOfLargeTilesWaitForASaturatedLink` and the two after it.
 
 Four `kelvin generate` commands sent tiles of 10 MB to two storage nodes, on 32 cores at a load of 70 to 90:
