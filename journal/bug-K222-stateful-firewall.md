@@ -4,7 +4,7 @@
 - **How it showed.** If the leader could not open connections to the compute nodes while its established ones worked, relayed Zarr reads and previews
   got 503 on every endpoint. The same block of a follower had no effect.
 - **Cause.** `ConnectivityMonitor` pings over the open control connection, and a chunk needs the bulk connection.
-- **Fix.** After a relayed read or a preview fails as `unavailable`, the leader sends an echo over the bulk connection of each sampled compute node.
+- **Fix.** After a relayed read or a preview fails as `unavailable`, the leader sends an empty echo over the bulk connection of each sampled compute node.
   Two failed connections in a row count as silence; a timeout, as on a busy connection, does not. In the comparison with a follower, such a node
   must also answer on the bulk connection, so a block of all coordinators causes no election.
 - **Rejected.** Echoes at all times: they would keep up to 16 more connections open for a rare fault.

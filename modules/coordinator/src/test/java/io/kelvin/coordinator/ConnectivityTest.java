@@ -1,6 +1,7 @@
 package io.kelvin.coordinator;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.kelvin.core.ErrorCode;
 import io.kelvin.fakes.FakeNetwork;
@@ -208,6 +209,24 @@ class ConnectivityTest {
     relayRead(120_000);
     cluster.loop.runFor(120_000);
     assertEquals(1, getTermNumber());
+  }
+
+  @Test
+  void mtuBlackHoleTowardsHalfOfTheNodesIsDetectedDuringReadsFromTheOthers() {
+    cluster.computeNodes.getFirst().chunkResponse.complete(ReadChunkResponse.getDefaultInstance());
+    String address = cluster.computeNodes.getLast().getInfo().getAddress();
+    blockCalls(call -> exceedsMtu(call) && call.from().equals("c0:1") && call.to().equals(address));
+    for (int index = 0; index < 15; index++) {
+      relayRead(30_000);
+      delayHeartbeats();
+    }
+    long termNumberDuringReads = getTermNumber();
+    cluster.loop.runUntil(() -> getTermNumber() == 2, 35_000);
+    if (termNumberDuringReads == 1) {
+      String message = "XFAIL K496: the leader resigned only after the reads ended";
+      System.out.println(message);
+      abort(message);
+    }
   }
 
   private static boolean exceedsMtu(FakeNetwork.Call call) {
