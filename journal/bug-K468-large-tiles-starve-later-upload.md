@@ -11,6 +11,6 @@
 
 | Link and large tiles | Later ingest on 835affc9 | Before | After |
 |---|---|---|---|
-| 8 Mbit/s, 3 of 164 MB | 37 s | Failed after 350 s | XX s |
+| 8 Mbit/s, 3 of 164 MB | 37 s | Failed after 350 s | 38 s |
 | 10 Mbit/s, 4 of 100 MB | 41 s | 237 s | 31 s |
 | 15 Mbit/s, 5 of 164 MB | 34 s | 274 s | 23 s |
