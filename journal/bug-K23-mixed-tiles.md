@@ -41,3 +41,5 @@
 An independent tester (a model): On 6ef95f9, `--replace` ended a tile that shared only a scalar coordinate, and all other members of an ensemble; both pass on 984accf, where it still ends a tile of another vertical level. On 4d34641, 30 pairs of units gave no false match, but the units of a dataset with two tiles could not be corrected without deleting tiles.
 
 An independent tester (a model): On c430205, the fix held in one simple case.
+
+An independent tester (a model): On 8b9869ab, all 10 revisions of tiles from d6359ce were conflicts, and 200 small rasters between 200 such neighbours were accepted. Replacements of such tiles showed K462 and K463.

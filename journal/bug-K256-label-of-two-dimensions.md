@@ -23,3 +23,5 @@
 An independent tester (a model): On bf38bb59, swapped polarizations were renamed or refused in all 21 cases, also after an upgrade. The fix caused K345 and K346, and widened K348.
 
 An independent tester (a model): On 8b9869ab, the second fix caused K461.
+
+An independent tester (a model): On 8b9869ab, measured heights on plain, numbered and pressure levels were accepted. The second fix caused K461.

@@ -29,3 +29,5 @@ An independent tester (a model): On e23543c9, two files with swapped levels had 
 An independent tester (a model): On d1b6e85c, a file of one level agreed with its mosaic, but the fix caused K382. A copy that loses `height#units` is a false conflict. Wavelengths were not tried.
 
 An independent tester (a model): On 8b9869ab, the third fix caused K460. The fourth fix is later.
+
+An independent tester (a model): On 8b9869ab, series of 13 and 224 bands with drifting wavelengths were accepted. The fix caused K460.

@@ -16,3 +16,5 @@
 ## Retest
 
 An independent tester (a model): On e23543c9, each reading got its `obs_time` beside a scalar `time`.
+
+An independent tester (a model): On 16ad2224, `inspect` refused a conflicting `obs_time` per position.

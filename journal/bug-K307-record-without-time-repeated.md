@@ -10,3 +10,7 @@
 - **Remains** for a series of any other name. One pixel of a geostationary imager's series has `radiance(time)`, `sat_lat(time)`, a scalar `lat` and a scalar
   calibration constant such as `planck_fk1`. It differs only in its names, and is read correctly with the same flags, so a refusal would break it.
 - **Tests.** `PlacementCheckTest.refusesToRepeatRecordAlongPlatformState`; `tests/known_bugs/scripts/k307_record_without_time_repeated.py`, expected to fail.
+
+## Retest
+
+An independent tester (a model): On 16ad2224, `inspect` refused the layout with `roll`.

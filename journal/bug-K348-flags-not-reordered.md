@@ -16,3 +16,5 @@
 ## Retest
 
 An independent tester (a model): On d1b6e85c, the script passed, as did rotations of three bands, a subset and two further dimensions. In a rerun, only misordered tiles conflicted.
+
+An independent tester (a model): On 8b9869ab, reordered bands beside an unlabelled flag were a conflict, and were renamed without it.

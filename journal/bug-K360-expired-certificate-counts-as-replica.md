@@ -25,3 +25,5 @@
 ## Retest
 
 An independent tester (a model): On cd603f6c, the script passed, and draining, removing and erasing the node kept every reading.
+
+An independent tester (a model): On 8b9869ab, with one of four certificates expired, repair, drains, a wiped second node and the renewal kept every reading. The changed `UnverifiedReplicaTest` no longer counted a tile with one faulty replica; `CertificateFaultTest` now does.

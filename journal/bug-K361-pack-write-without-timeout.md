@@ -27,3 +27,5 @@
 An independent tester (a model): On cd603f6c, before the second fix, the query failed as `insufficient_nodes` in 3 of 3 runs.
 
 An independent tester (a model): On f7ba2a0f, the query succeeded after 117 s with three compute nodes. With one, in a single run, it was still `running` after 150 s, and failed when the disk returned.
+
+An independent tester (a model): On 8b9869ab, with one compute node and disks that hung for 80 to 260 s, each query succeeded once they returned. The final error was not reached.

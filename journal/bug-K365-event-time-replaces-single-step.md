@@ -16,3 +16,5 @@
 ## Retest
 
 An independent tester (a model): On d1b6e85c, the fix held in `inspect` of 480 layouts. On a projected grid, a declared `time_of_max` without gaps still applies, so the days of one product can differ.
+
+An independent tester (a model): On 16ad2224, an event's time in an image was ignored. That caused K488 and K491.

@@ -9,3 +9,7 @@
 - **Rejected.** Reading the dataset's names before every upload: the client would rename some files that were acknowledged under their own names.
 - **Cost.** A dataset's only tile must be deleted before a file with other levels, or a GeoTIFF with another item `units`, takes its names. The conflict names `kelvin dataset delete-tile`.
 - **Tests.** `test_replacement_of_only_tile_keeps_level_names`, which replaces the tester's script, and `test_corrected_level_coordinate_is_other_content`.
+
+## Retest
+
+An independent tester (a model): On 8b9869ab, the fix held in three variants.

@@ -7,3 +7,7 @@
 - **Failed attempts.** None.
 - **Cost.** Just after the loss of all compute nodes, a client gets its error up to 15 s later.
 - **Test.** `HttpApiTest.submissionIsRetryableWhileAComputeNodeRestartsOrWarmsUp`.
+
+## Retest
+
+An independent tester (a model): On 8b9869ab, the script passed all three restarts.

@@ -7,3 +7,7 @@
 - **Rejected.** Marking only reads after a relocation: a node that is cut off from storage would not be marked at its first failure for each tile.
 - **Cost.** None measured.
 - **Test.** `FaultyNodeTest.readOfMovedTilesEvictsNoNode`.
+
+## Retest
+
+An independent tester (a model): On 8b9869ab, three drains evicted no node. A node that was cut off from the new replicas was still evicted.

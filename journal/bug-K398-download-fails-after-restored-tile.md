@@ -7,3 +7,7 @@
 - **Failed attempts.** None.
 - **Cost.** Each restored tile can cause another attempt at a recomputation that needs further tiles.
 - **Test.** `SliceRecoveryTest.restoredTileEndsTheFailureOfARecomputationAtOnce`.
+
+## Retest
+
+An independent tester (a model): On 8b9869ab, the script passed in one run.

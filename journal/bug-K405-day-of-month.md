@@ -10,3 +10,7 @@
 - **Cost.** Misread tiles need `--replace`. An undescribed day of the year in January beside a variable such as `mm` or `peak_month` is refused.
   An undescribed `day` in a file without any evidence of its month is still a day of the year.
 - **Tests.** `DayFieldTest`.
+
+## Retest
+
+An independent tester (a model): On 16ad2224, the script passed. K487 is a neighbouring case.

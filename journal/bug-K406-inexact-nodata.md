@@ -10,3 +10,7 @@
 - **Cost.** One more pass over a floating-point band with a nodata value, and a copy of a band that has such pixels, which the heap estimate omits.
   Misread tiles need `--replace`.
 - **Tests.** `python/tests/test_nodata_mask.py` compares each pixel with GDAL's mask, on both sides of the tolerance.
+
+## Retest
+
+An independent tester (a model): On 8b9869ab, counts matched GDAL's mask in all 13 cases, against 2 before. Thirteen ordinary series kept their acknowledgements.

@@ -7,3 +7,7 @@
 - **Failed attempts.** The first rule refused a GPM scan in the first hour of a day, because of its redundant `SecondOfDay`. Calendar fields with a clock can now only lack an hour.
 - **Cost.** Stored tiles need `--replace`. A `dtime` per cell of a latitude-longitude grid remains a measurement.
 - **Tests.** `PartialTimesTest`.
+
+## Retest
+
+An independent tester (a model): On 16ad2224, the script passed. The fix caused K485, K486 and K490.

@@ -7,3 +7,7 @@
 - **Failed attempts.** None.
 - **Cost.** Misread tiles need `--replace`. A station's scalar longitude is wrapped too, since it looks like a selected cell.
 - **Tests.** `LayoutTest.wrapsLongitudeOfGridSubsetButNotOfPoints`.
+
+## Retest
+
+An independent tester (a model): On 16ad2224, the script passed for a row, a column and a cell.

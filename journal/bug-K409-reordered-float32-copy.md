@@ -15,3 +15,7 @@
   `SampleMatcher` would not suffice: two sets of stations can share their box and two positions, so all positions must be hashed after rounding.
   Without that entry, the leader would search one key per 1/8° cell that the upload occupies, up to 4,147,200 for each ordinary upload of points.
 - **Tests.** `python/tests/test_reordered_copies.py`; `test_sorted_float32_copy_of_points_is_a_conflict` is expected to fail.
+
+## Retest
+
+An independent tester (a model): On 8b9869ab, eight kinds of copy were conflicts in both orders, and 13 unusual shapes gave no new refusal.

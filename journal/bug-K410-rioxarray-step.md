@@ -11,3 +11,7 @@
   for `isel(time=0)` and `isel(time=2)`. Their only items are `time_coverage_start`, `time_coverage_end` and `AREA_OR_POINT`. The mean over the three days has the same items,
   so refusing the step would refuse every composite that states its period.
 - **Tests.** `GdalConversionsTest.refusesStartOfSeriesThatRioxarraySaved`; `AmbiguousFilesTest.refusesFileWithoutFlag` is expected to fail.
+
+## Retest
+
+An independent tester (a model): On 8b9869ab, five misdated variants were refused, and a file of one step got its time.

@@ -9,3 +9,7 @@
 - **Failed attempts.** The first rule refused a track of one reading beside housekeeping data on another time axis. That case is now excluded.
 - **Cost.** A file with several time axes needs one ingest per axis. Stored tiles must be deleted or replaced.
 - **Tests.** `OtherTimesTest`.
+
+## Retest
+
+An independent tester (a model): On 16ad2224, the script passed, but some subsets stayed wrong (K489).

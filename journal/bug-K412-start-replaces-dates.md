@@ -8,3 +8,7 @@
 - **Failed attempts.** None.
 - **Cost.** Such files need `--time`, and their stored tiles `--replace`. Files whose dates are all on the start's day are read as before.
 - **Tests.** `PartialTimesTest`, `GdalConversionsTest.refusesStartBesideStepWithUnusableUnits`.
+
+## Retest
+
+An independent tester (a model): On 16ad2224, the script passed. The fix caused K487 and a part of K486.

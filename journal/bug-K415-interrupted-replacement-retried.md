@@ -7,3 +7,7 @@
 - **Failed attempts.** None.
 - **Cost.** None. A change that a leader has begun is not cancelled by the interrupt.
 - **Tests.** `HttpApiTest.abandonedRequestIsNotSentToTheNextLeader`, `HttpServerTest.emptyBodyOfAClosedConnectionCannotBeRead`.
+
+## Retest
+
+An independent tester (a model): On 8b9869ab, the script passed. By the code, the request is still repeated if the client's close cannot reach the coordinator; that was not tried.

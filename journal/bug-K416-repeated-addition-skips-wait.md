@@ -7,3 +7,7 @@
 - **Failed attempts.** None.
 - **Cost.** A removal also takes 7 s.
 - **Test.** `AdminCommandsTest.additionOfACoordinatorWaitsForDiscovery`, with `isRepeated`.
+
+## Retest
+
+An independent tester (a model): On 8b9869ab, the script passed all eight replacements.

@@ -9,3 +9,7 @@
 - **Cost.** A refusal scans the tiles if none of them has a live replica.
 - **Test.** `LineageTest.refusedRemovalStatesThatOnlyDeletedTilesNeedTheNode`.
 - **Rerun.** The tester's script expects a removal without `--force`, so it still exits 1.
+
+## Retest
+
+An independent tester (a model): On 8b9869ab, the message changed only once the last of 2,500 tiles was deleted, and `--force` worked.

@@ -12,3 +12,7 @@
 - **Cost.** 2,540 descriptions of 928 real files, failing inputs, fixtures and generated ordinary layouts were compared with those of the previous build. This fix changes one:
   a limb sounder's file without `coordinates` attributes, whose `o3(profile, level)` was skipped beside `tangent_lat(profile, level)`, needs `--lat`.
 - **Tests.** `PlacementCheckTest.refusesPlainTrackThatSkipsMeasurement`, `refusesPlainPairDescribedAsSatellitePosition`, `acceptsPlainTrackOfMeasurements`.
+
+## Retest
+
+An independent tester (a model): On 16ad2224, in `inspect`, altimeters with eight kinds of finer coordinates were read as before. A radio occultation with `lat_tp` now needs `--lat`.

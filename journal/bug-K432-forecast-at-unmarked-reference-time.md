@@ -10,3 +10,7 @@
 - **Cost.** A rerun over such a file needs `--replace`. In the comparison of [K430](bug-K430-plain-track-outranks-measurements.md), 300 descriptions change, all
   of such forecasts, from the reference time or a refusal to `valid_time`.
 - **Tests.** `TimeComparisonTest.usesValidTimeThatEqualsTimePlusStep`, `refusesConflictingFinerNumber`.
+
+## Retest
+
+An independent tester (a model): On 16ad2224, forecasts and their subsets got `valid_time`, except that of K492.

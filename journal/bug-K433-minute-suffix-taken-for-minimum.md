@@ -7,3 +7,7 @@
 - **Failed attempts.** None.
 - **Cost.** A rerun over such a file needs `--replace`.
 - **Test.** `TimeComparisonTest.readsMinSuffixAsMinutesUnlessFileHasMaximum`.
+
+## Retest
+
+An independent tester (a model): On 16ad2224, `obs_time_min` and `scan_time_min` applied, but `time_min` did not (K488).

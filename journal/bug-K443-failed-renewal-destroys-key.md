@@ -8,3 +8,7 @@
 - **Limit.** SIGKILL, a power loss or an I/O error between two renames can leave a mismatched pair. A rerun repairs it.
 - **Cost.** None.
 - **Tests.** `test_mismatched_authority_key_changes_nothing`, `test_invalid_later_host_changes_nothing` and `test_renewal_replaces_only_key_and_certificate`.
+
+## Retest
+
+An independent tester (a model): On 8b9869ab, renewals, duplicate and IPv6 hosts and symbolic links worked, and failed runs left no file. A dangling link named `ca.key` is now replaced instead of followed.

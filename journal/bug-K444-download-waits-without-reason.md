@@ -12,3 +12,7 @@
 - **Cost.** A query that has succeeded can have a `reason`.
 - **Tests.** `MixedNodeSizesTest.statusNamesTheDrainingNodeThatARecomputationWaitsFor`, `ResultDownloaderTest.reportsTheReasonWhileATransferIsPending`.
 - **Rerun.** On real processes, `kelvin query` printed the reason once, after 22 s, and succeeded after the drain was undone.
+
+## Retest
+
+An independent tester (a model): On 8b9869ab, the status's `reason` named the draining node, and the recomputation ended after `--undo`.

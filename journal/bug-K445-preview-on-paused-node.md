@@ -7,3 +7,7 @@
 - **Rejected.** A retry after each timeout: it takes 30 s, and repeats an expensive request on three nodes.
 - **Cost.** One ping a second for a call that lasts longer than a second. A node that resumes finishes the abandoned request.
 - **Tests.** In `HttpApiTest`: `previewSkipsAPausedComputeNode`, `explanationSkipsAPausedComputeNode` and `slowPreviewAndExplanationAreNotRepeated`.
+
+## Retest
+
+An independent tester (a model): On 8b9869ab, previews and explanations succeeded within 3.3 s with one or two of three compute nodes paused.

@@ -6,3 +6,7 @@
 - **Fix.** It counts as ready, like `certificate_fault`. Both commands print the node's real state.
 - **Cost.** Exit status 0 does not imply that every disk is healthy; it never did for a node in its first 6 s.
 - **Test.** `LocalClusterTest.startReportsDiskFaultOfRunningNode`.
+
+## Retest
+
+An independent tester (a model): On 8b9869ab, `cluster start` returned in 0.6 s and printed the state.

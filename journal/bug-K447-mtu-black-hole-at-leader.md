@@ -13,3 +13,7 @@
 - **Cost.** Up to 16 echoes and 16 more pings a second while a sampled compute node is late or fails pings, and their bulk connections.
 - **Tests.** In `ConnectivityTest`: `leaderWhoseLargeMessagesAreDroppedResigns` and `mtuBlackHolesAtNodesOrOfShortDurationCauseNoElection`. The scenario `drop_large_packets_of_leader`.
 - **Rerun.** The scenario's query succeeded after 30 to 32 s in 5 of 5 runs.
+
+## Retest
+
+An independent tester (a model): On 8b9869ab, the leader resigned, and a query succeeded in 17 and 26 s. The fix caused K475, and did not cover K474.
