@@ -44,27 +44,12 @@ Simultaneous HTTP uploads through two compute nodes, with `tbf` on the link into
 | 20 Mbit/s | 48 of 4 MB | 148 s, 364 MB sent | 119 s, 290 MB sent |
 | 20 Mbit/s | 32 of 8 MB, two runs | 20 and 6 acknowledged within 200 s | 10 and 10 |
 
-## Large tiles on a saturated link (partly fixed)
+**Failed attempt.** Commit 57b9dd03 allowed 8 MiB of large tiles in flight from each compute node to each storage node. At 20 Mbit/s, 32 tiles of 10 MB then took 157 s,
+against 10 of them in 300 s. It did not help with many senders, and caused [K467](bug-K467-uploads-stay-on-slow-link.md), [K468](bug-K468-large-tiles-starve-later-upload.md) and
+[K469](bug-K469-limiter-reduces-write-concurrency.md); the repair of K467 caused [K513](bug-K513-third-replica-aborted.md). It is undone.
 
-- **How it showed.** If the link needed over 20 s for eight tiles, as in the last row above, pieces still timed out, and their tiles were sent again.
-- **Cause.** Tiles whose admissions had expired kept their four pieces in flight, so the connection's queue grew past the timeout of a piece.
-- **Fix.** A compute node has at most eight pieces of tiles over 4 MiB in flight to each storage node (`PieceLimiter`). The others wait, those of started tiles first,
-  and their timeouts restart whenever that node accepts a piece.
-- **Cost.** One pair of nodes transfers at most 8 MiB of such tiles per round trip. The limiter caused [K467](bug-K467-uploads-stay-on-slow-link.md) and
-  [K468](bug-K468-large-tiles-starve-later-upload.md), which are fixed, and [K469](bug-K469-limiter-reduces-write-concurrency.md), which is open.
-- **Tests.** `WriteAdmissionTest.writersOfLargeTilesWaitForASaturatedLink` and the two after it.
-
-Four `kelvin generate` commands sent tiles of 10 MB to two storage nodes, on 32 cores at a load of 70 to 90:
-
-| One storage node has | Compute nodes | Tiles | Before | After |
-|---|---|---|---|---|
-| A link of 20 Mbit/s | 2 | 32 | 10 acknowledged within 300 s, 712 MB sent | All in 157 s, 346 MB sent |
-| 1 s of delay per fsync and rename | 2 | 32 | 62 s | 61 s |
-| No limit, three runs | 1 | 96 | 53, 23 and 30 s | 23, 33 and 22 s |
-
-**Open.** The limit is per compute node, so pieces still time out if the link needs over 20 s for 8 MiB from each of those that send.
-`manySendersOfLargeTilesWaitForASaturatedLink`, with eight senders and 2 MiB/s, is expected to fail.
-The guarantees say "No query, download or ingest fails under the tolerated faults below"
+**Open.** If the link needs over 20 s for eight tiles, as in the last row, pieces still time out and are sent again.
+`writersOfLargeTilesWaitForASaturatedLink` is expected to fail. The guarantees say "No query, download or ingest fails under the tolerated faults below"
 and "No time limit is promised". Overload is not among those faults, so this breaks no promise.
 
 ## 200 uploaders

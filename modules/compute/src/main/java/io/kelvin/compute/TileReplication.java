@@ -10,7 +10,6 @@ import io.kelvin.protocol.BlobWriter;
 import io.kelvin.protocol.LeaderMethods;
 import io.kelvin.protocol.PackedBox;
 import io.kelvin.protocol.PeerProber;
-import io.kelvin.protocol.PieceLimiter;
 import io.kelvin.protocol.SampleMessages;
 import io.kelvin.protocol.StatsMessages;
 import io.kelvin.protocol.proto.BlobCopy;
@@ -24,7 +23,6 @@ import io.kelvin.protocol.proto.TileAcknowledgement;
 import io.kelvin.protocol.proto.TileSection;
 import io.kelvin.protocol.proto.TileUpload;
 import io.kelvin.storage.BlobContext;
-import io.kelvin.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -45,7 +43,6 @@ final class TileReplication {
   private static final long PROBE_TIMEOUT_MILLIS = 2000;
 
   private final BlobContext context;
-  private final PieceLimiter pieceLimiter;
   private final TileUpload upload;
   private final TileSpool source;
   private final CompletableFuture<TileIndex> index;
@@ -54,12 +51,10 @@ final class TileReplication {
 
   TileReplication(
       BlobContext context,
-      PieceLimiter pieceLimiter,
       TileUpload upload,
       TileSpool source,
       CompletableFuture<TileIndex> index) {
     this.context = context;
-    this.pieceLimiter = pieceLimiter;
     this.upload = upload;
     this.source = source;
     this.index = index;
@@ -84,25 +79,19 @@ final class TileReplication {
 
   /** Avoids the nodes that have failed, unless too few others remain. */
   private CompletableFuture<PlaceTileResponse> placeTile() {
-    PlaceTileRequest request = createPlacementRequest().build();
+    PlaceTileRequest request =
+        PlaceTileRequest.newBuilder().setUpload(upload).setLength(source.getLength()).build();
     if (failuresByNodeId.isEmpty()) {
       return context.leader().call(LeaderMethods.PLACE_TILE, request, leaderTimeoutMillis);
     }
-    return placeWithoutFailedNodes(request.toBuilder())
-        .exceptionallyCompose(
-            _ -> context.leader().call(LeaderMethods.PLACE_TILE, request, leaderTimeoutMillis));
-  }
-
-  private PlaceTileRequest.Builder createPlacementRequest() {
-    return PlaceTileRequest.newBuilder().setUpload(upload).setLength(source.getLength());
-  }
-
-  private CompletableFuture<PlaceTileResponse> placeWithoutFailedNodes(
-      PlaceTileRequest.Builder request) {
-    request.addAllExcludedNodeIds(failuresByNodeId.keySet());
     return context
         .leader()
-        .call(LeaderMethods.PLACE_TILE, request.build(), EXCLUDING_PLACEMENT_TIMEOUT_MILLIS);
+        .call(
+            LeaderMethods.PLACE_TILE,
+            request.toBuilder().addAllExcludedNodeIds(failuresByNodeId.keySet()).build(),
+            EXCLUDING_PLACEMENT_TIMEOUT_MILLIS)
+        .exceptionallyCompose(
+            _ -> context.leader().call(LeaderMethods.PLACE_TILE, request, leaderTimeoutMillis));
   }
 
   private CompletableFuture<List<BlobCopy>> writeCopies(PlaceTileResponse placement, int attempt) {
@@ -110,24 +99,17 @@ final class TileReplication {
     // The timeout grows with each attempt, so that disks that are merely slow succeed.
     long timeoutMillis = PIECE_TIMEOUT_MILLIS * attempt;
     CompletableFuture<List<BlobCopy>> copies = index.thenApply(_ -> new ArrayList<>());
-    CompletableFuture<NodeInfo> fastestTarget = new CompletableFuture<>();
     for (NodeInfo target : placement.getTargetsList()) {
       CompletableFuture<BlobCopy> copy =
-          BlobWriter.write(pieceLimiter, target.getAddress(), blob, source, timeoutMillis);
+          BlobWriter.write(context.transport(), target.getAddress(), blob, source, timeoutMillis);
       new PeerProber(context.transport(), context.loop())
           .watchCall(
               target.getAddress(), copy, PROBE_INTERVAL_MILLIS, PROBE_TIMEOUT_MILLIS * attempt);
-      // Only the first attempt leaves a slow node, so that slowness cannot exhaust the attempts.
-      if (attempt == 1) {
-        copy.thenRun(() -> fastestTarget.complete(target));
-        fastestTarget.thenAccept(fastest -> watchLaggingWrite(target, fastest, copy));
-      }
       CompletableFuture<List<BlobCopy>> outcome =
           copy.thenApply(List::of)
               .exceptionally(
                   failure -> {
                     failuresByNodeId.put(target.getNodeId(), KelvinException.from(failure));
-                    pieceLimiter.cancelWaitingPieces(target.getAddress(), blob);
                     return List.of();
                   });
       copies =
@@ -139,32 +121,6 @@ final class TileReplication {
               });
     }
     return copies;
-  }
-
-  /** Periodically compares {@code target} with {@code fastest}, which has stored its copy. */
-  private void watchLaggingWrite(
-      NodeInfo target, NodeInfo fastest, CompletableFuture<BlobCopy> copy) {
-    if (copy.isDone()) {
-      return;
-    }
-    Runnable check =
-        () -> {
-          if (pieceLimiter.isSlow(target.getAddress())
-              && !pieceLimiter.isSlow(fastest.getAddress())) {
-            abortIfReplaceable(target, copy);
-          } else {
-            watchLaggingWrite(target, fastest, copy);
-          }
-        };
-    EventLoop.Timer timer = context.loop().schedule(PIECE_TIMEOUT_MILLIS, check);
-    copy.whenComplete((_, _) -> timer.cancel());
-  }
-
-  /** The write continues if the leader cannot place the tile without {@code target}. */
-  private void abortIfReplaceable(NodeInfo target, CompletableFuture<BlobCopy> copy) {
-    String message = target.getAddress() + " accepts pieces more slowly than another target";
-    placeWithoutFailedNodes(createPlacementRequest().addExcludedNodeIds(target.getNodeId()))
-        .thenRun(() -> copy.completeExceptionally(new KelvinException(ErrorCode.TIMEOUT, message)));
   }
 
   private CompletableFuture<TileAcknowledgement> commitOrRetry(

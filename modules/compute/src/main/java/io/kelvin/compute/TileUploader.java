@@ -4,7 +4,6 @@ import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.core.TileMetadata;
 import io.kelvin.format.TileIndex;
-import io.kelvin.protocol.PieceLimiter;
 import io.kelvin.protocol.proto.TileAcknowledgement;
 import io.kelvin.protocol.proto.TileUpload;
 import io.kelvin.storage.BlobContext;
@@ -30,7 +29,6 @@ public final class TileUploader {
 
   private final BlobContext context;
   private final ByteBudget budget;
-  private final PieceLimiter pieceLimiter;
 
   /** An upload that exceeds the budget runs alone, in the heap's margin. */
   private final long maxIndexLength;
@@ -39,7 +37,6 @@ public final class TileUploader {
   public TileUploader(BlobContext context, long memoryBytes) {
     this.context = context;
     budget = new ByteBudget(memoryBytes);
-    pieceLimiter = new PieceLimiter(context.transport(), context.loop());
     maxIndexLength = 2 * memoryBytes;
   }
 
@@ -134,7 +131,7 @@ public final class TileUploader {
     CompletableFuture<TileIndex> index =
         spool.receive().exceptionallyCompose(TileUploader::failSpool);
     CompletableFuture<TileAcknowledgement> replication =
-        new TileReplication(context, pieceLimiter, upload, spool, index).run();
+        new TileReplication(context, upload, spool, index).run();
     // Even an early answer waits for the body, since most clients read no response until then.
     return index
         .thenCompose(_ -> replication)

@@ -12,7 +12,6 @@ import io.kelvin.fakes.FakeNetwork;
 import io.kelvin.protocol.BlobMessages;
 import io.kelvin.protocol.BlobMethods;
 import io.kelvin.protocol.BlobWriter;
-import io.kelvin.protocol.PieceLimiter;
 import io.kelvin.protocol.proto.AdmitBlobRequest;
 import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.BlobKind;
@@ -35,10 +34,9 @@ class WriteAdmissionTest {
 
   private final FakeLoop loop = new FakeLoop();
   private final FakeNetwork network = new FakeNetwork(loop);
-  private final Transport sender = new PieceLimiter(network.connect("compute:1", loop), loop);
+  private final Transport sender = network.connect("compute:1", loop);
   private final MemoryBlobStore store = new MemoryBlobStore(Long.MAX_VALUE);
   private ByteBuffer tile = ByteBuffer.allocate(4 << 20);
-  private List<Transport> senders = List.of(sender);
   private long linkIdleMillis;
   private long operationMillis = 250;
   private long diskIdleMillis = Long.MIN_VALUE;
@@ -102,65 +100,7 @@ class WriteAdmissionTest {
     limitLink(500);
     tile = ByteBuffer.allocate(12 << 20);
     assertEquals(0, countWriteTimeouts(1, 2));
-    assertEquals(0, countWriteTimeouts(3, 16));
-  }
-
-  @Test
-  void draftsOfLargeTilesDoNotExpireBehindLaterTiles() {
-    limitLink(2_000);
-    tile = ByteBuffer.allocate(9 << 20);
-    List<CompletableFuture<BlobCopy>> writes = startWrites(1, 16);
-    loop.runUntil(() -> writes.stream().allMatch(CompletableFuture::isDone), 300_000);
-    assertFalse(writes.stream().anyMatch(CompletableFuture::isCompletedExceptionally));
-  }
-
-  @Test
-  void shortTileDoesNotWaitUntilLongTilesEnd() {
-    limitLink(500);
-    tile = ByteBuffer.allocate(48 << 20);
-    startWrites(1, 3);
-    loop.runFor(10_000);
-    tile = ByteBuffer.allocate(6 << 20);
-    CompletableFuture<BlobCopy> write = startWrites(4, 1).getFirst();
-    loop.runUntil(write::isDone, TIMEOUT_MILLIS);
-    assertEquals("storage", write.resultNow().getNodeId());
-  }
-
-  @Test
-  void draftOfALongTileDoesNotExpireBehindShortTiles() {
-    limitLink(2_000);
-    tile = ByteBuffer.allocate(32 << 20);
-    CompletableFuture<BlobCopy> write = startWrites(1, 1).getFirst();
-    loop.runFor(10_000);
-    tile = ByteBuffer.allocate(6 << 20);
-    CompletableFuture<?> shortWrites =
-        CompletableFuture.allOf(startWrites(2, 24).toArray(CompletableFuture[]::new));
-    loop.runUntil(() -> write.isDone() && shortWrites.isDone(), 600_000);
-    assertFalse(write.isCompletedExceptionally());
-    assertFalse(shortWrites.isCompletedExceptionally());
-  }
-
-  @Test
-  void queuedPiecesFailWithinOneTimeoutAndReleaseTheirPermits() {
-    tile = ByteBuffer.allocate(12 << 20);
-    network.requestDelayMillis = call -> call.method().equals(BlobMethods.PUT_BLOB) ? -1 : 1;
-    long startMillis = loop.getMillis();
-    assertEquals(8, countWriteTimeouts(1, 8));
-    assertTrue(loop.getMillis() - startMillis < TIMEOUT_MILLIS + 1_000);
-    limitLink(1);
-    assertEquals(0, countWriteTimeouts(9, 8));
-  }
-
-  @Test
-  void manySendersOfLargeTilesWaitForASaturatedLink() {
-    limitLink(500);
-    tile = ByteBuffer.allocate(12 << 20);
-    senders =
-        IntStream.range(0, 8)
-            .<Transport>mapToObj(
-                index -> new PieceLimiter(network.connect("relay:" + index, loop), loop))
-            .toList();
-    int timeoutCount = countWriteTimeouts(1, 16);
+    int timeoutCount = countWriteTimeouts(3, 16);
     KnownBugs.expectFailure(
         "K38", timeoutCount > 0, timeoutCount + " of 16 writes timed out on a saturated link");
   }
@@ -211,14 +151,7 @@ class WriteAdmissionTest {
   private List<CompletableFuture<BlobCopy>> startWrites(int firstBlobId, int count) {
     return IntStream.range(firstBlobId, firstBlobId + count)
         .mapToObj(BlobMessages::createTileId)
-        .map(
-            blob ->
-                BlobWriter.write(
-                    senders.get((int) blob.getId() % senders.size()),
-                    ADDRESS,
-                    blob,
-                    tile,
-                    TIMEOUT_MILLIS))
+        .map(blob -> BlobWriter.write(sender, ADDRESS, blob, tile, TIMEOUT_MILLIS))
         .toList();
   }
 
