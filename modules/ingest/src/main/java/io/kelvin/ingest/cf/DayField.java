@@ -95,7 +95,7 @@ record DayField(VariableCatalog catalog, SourceVariable year, SourceVariable day
       return values -> computeEpochDay(values[0], values[1]);
     }
     Optional<String> evidence = findMonthEvidence();
-    LocalDate start = findStartDate().filter(date -> date.getMonthValue() > 1).orElse(null);
+    LocalDate start = findStartDate().orElse(null);
     boolean isGenericStart = findStart().filter(FileTime::isGenericAttribute).isPresent();
     return values -> {
       double epochDay = computeEpochDay(values[0], values[1]);
@@ -104,7 +104,7 @@ record DayField(VariableCatalog catalog, SourceVariable year, SourceVariable day
       }
       if (start != null
           && values[0] == start.getYear()
-          && ((int) values[1] == start.getDayOfMonth()
+          && ((start.getMonthValue() > 1 && (int) values[1] == start.getDayOfMonth())
               || (!isGenericStart
                   && values[1] < MONTH_DAY_LIMIT
                   && epochDay < (double) (start.toEpochDay() - 1)))) {

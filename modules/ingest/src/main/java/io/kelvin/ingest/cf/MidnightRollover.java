@@ -11,10 +11,11 @@ import java.util.stream.IntStream;
  *
  * @param thresholdMillis times of day below it are on the second day
  * @param firstDayOffset the first day minus the file's date, in days
- * @param isAmbiguous whether no start attribute confirms the rollover
+ * @param isAmbiguous whether readings may be on another date, without a confirmed rollover
  */
 record MidnightRollover(double thresholdMillis, int firstDayOffset, boolean isAmbiguous) {
   static final MidnightRollover NONE = new MidnightRollover(Double.NEGATIVE_INFINITY, 0, false);
+  static final MidnightRollover AMBIGUOUS = new MidnightRollover(Double.NEGATIVE_INFINITY, 0, true);
 
   /**
    * Finds the rollover of {@code clockMillis}, the times of day in storage order.
@@ -26,20 +27,19 @@ record MidnightRollover(double thresholdMillis, int firstDayOffset, boolean isAm
         IntStream.range(1, clockMillis.length)
             .mapToDouble(index -> clockMillis[index - 1] - clockMillis[index])
             .filter(decrease -> decrease > 0)
-            .limit(2)
             .toArray();
-    if (decreases.length == 1
-        && decreases[0] > MILLIS_PER_DAY / 2
-        && clockMillis[clockMillis.length - 1] < clockMillis[0]) {
+    if (Arrays.stream(decreases)
+        .noneMatch(decrease -> decrease >= MILLIS_PER_DAY - MILLIS_PER_HOUR)) {
+      return compareWithStart(clockMillis, startMillis);
+    }
+    if (decreases.length == 1 && clockMillis[clockMillis.length - 1] < clockMillis[0]) {
       double threshold = (clockMillis[0] + clockMillis[clockMillis.length - 1]) / 2;
       int dayOffset = startMillis < 0 ? -1 : 0;
       double startClockMillis = startMillis - dayOffset * MILLIS_PER_DAY;
-      if (startClockMillis > threshold
-          && Math.abs(clockMillis[0] - startClockMillis) <= MILLIS_PER_HOUR) {
-        return new MidnightRollover(threshold, dayOffset, false);
-      } else if (decreases[0] >= MILLIS_PER_DAY - MILLIS_PER_HOUR) {
-        return new MidnightRollover(threshold, 0, true);
-      }
+      return startClockMillis > threshold
+              && Math.abs(clockMillis[0] - startClockMillis) <= MILLIS_PER_HOUR
+          ? new MidnightRollover(threshold, dayOffset, false)
+          : AMBIGUOUS;
     }
     // In any other order, the start must be the earliest time of the first day.
     double earliestMillis = startMillis - MILLIS_PER_DAY / 2;
@@ -48,12 +48,30 @@ record MidnightRollover(double thresholdMillis, int firstDayOffset, boolean isAm
             .filter(millis -> millis >= earliestMillis)
             .min()
             .orElse(Double.NaN);
-    return decreases.length > 0
-            && startMillis < MILLIS_PER_DAY
+    return startMillis < MILLIS_PER_DAY
             && Math.abs(firstMillis - startMillis) <= MILLIS_PER_HOUR
             && Arrays.stream(clockMillis).anyMatch(millis -> millis >= 0 && millis < earliestMillis)
         ? new MidnightRollover(earliestMillis, 0, false)
-        : NONE;
+        : compareWithStart(clockMillis, startMillis);
+  }
+
+  /**
+   * Returns AMBIGUOUS if the file's date puts a reading before the start, or the first a day after
+   * it.
+   */
+  private static MidnightRollover compareWithStart(double[] clockMillis, double startMillis) {
+    double earliestMillis = startMillis - MILLIS_PER_HOUR;
+    boolean precedesStart =
+        startMillis < 2 * MILLIS_PER_DAY
+            && Arrays.stream(clockMillis)
+                .anyMatch(millis -> millis >= 0 && millis < earliestMillis);
+    boolean startsOnPreviousDay =
+        startMillis < 0
+            && startMillis > -MILLIS_PER_DAY / 2
+            && Arrays.stream(clockMillis)
+                .limit(1)
+                .anyMatch(millis -> millis >= earliestMillis + MILLIS_PER_DAY);
+    return precedesStart || startsOnPreviousDay ? AMBIGUOUS : NONE;
   }
 
   /** Returns the milliseconds from the file's date to the day of {@code clockMillis}. */

@@ -73,13 +73,21 @@ record PartialTimes(
 
   /** Returns the rule for {@code --time clock} beside {@code calendarRules} or other dates. */
   Optional<TimeRule> findClockRule(SourceVariable clock, List<TimeRule> calendarRules) {
+    return findClockDates(clock, calendarRules).map(dates -> addClock(dates, clock));
+  }
+
+  /** As {@link #findClockRule}, but throws if a single date may not be that of all readings. */
+  Optional<TimeRule> findCheckedClockRule(SourceVariable clock, List<TimeRule> calendarRules) {
+    return findClockDates(clock, calendarRules).map(dates -> addCheckedClock(dates, clock));
+  }
+
+  private Optional<TimeRule> findClockDates(SourceVariable clock, List<TimeRule> calendarRules) {
     return !isClock(clock) || findMillisPerUnit(clock).isEmpty()
         ? Optional.empty()
         : Stream.concat(calendarRules.stream(), findDateRules())
             .filter(dates -> dates.inputs().getFirst().getGroupPath().equals(clock.getGroupPath()))
             .filter(this::lacksHour)
-            .findFirst()
-            .map(dates -> addClock(dates, clock));
+            .findFirst();
   }
 
   /** Returns whether the dates of {@code clockRule} vary and contradict {@code startDayRule}. */
@@ -95,29 +103,54 @@ record PartialTimes(
     return isClock(clock)
             && findMillisPerUnit(clock).isPresent()
             && !findRollover(date, clock).equals(MidnightRollover.NONE)
-        ? Optional.of(addClock(date, clock))
+        ? Optional.of(addCheckedClock(date, clock))
         : Optional.empty();
   }
 
   private MidnightRollover findRollover(TimeRule dates, SourceVariable clock) {
-    // Calendar fields can include minutes and seconds, which vary beside a single date.
-    if (!lacksHour(dates)
-        || dates.getUsedInputs().stream()
-            .anyMatch(
-                input -> input.getElementCount() != 1 && !CalendarFields.isClockField(input))) {
+    if (!lacksHour(dates)) {
       return MidnightRollover.NONE;
     }
-    double dateMillis = truncateToDay(evaluateFirstTime(sourceFactory.createFromRule(dates)));
+    TimeSource source = sourceFactory.createFromRule(dates);
+    double[] dateMillis =
+        source
+            .evaluate(source.getSpace(), source.findAxes(source.getSpace()))
+            .filter(Double::isFinite)
+            .map(PartialTimes::truncateToDay)
+            .distinct()
+            .limit(2)
+            .toArray();
+    if (dateMillis.length != 1) {
+      return MidnightRollover.NONE;
+    }
     double millisPerUnit = findMillisPerUnit(clock).orElseThrow();
-    return MidnightRollover.detectRollover(
-        decodeValues(clock).map(value -> value * millisPerUnit).toArray(),
-        findStartMillis() - dateMillis);
+    MidnightRollover rollover =
+        MidnightRollover.detectRollover(
+            decodeValues(clock).map(value -> value * millisPerUnit).toArray(),
+            findStartMillis() - dateMillis[0]);
+    // Equal dates per reading are either exact or a broadcast scalar, so they are never advanced.
+    boolean isScalarDate =
+        dates.getUsedInputs().stream()
+            .allMatch(input -> input.getElementCount() == 1 || CalendarFields.isClockField(input));
+    return isScalarDate || rollover.equals(MidnightRollover.NONE)
+        ? rollover
+        : MidnightRollover.AMBIGUOUS;
+  }
+
+  private TimeRule addCheckedClock(TimeRule dates, SourceVariable clock) {
+    if (findRollover(dates, clock).isAmbiguous()) {
+      throw Failures.createInvalid(
+          "the time is ambiguous: %s may pass midnight beside a single date; give --time '%1$s=UNIT since DATE' if all readings have one date, or --time with one instant for all, or write each reading's date to the file"
+              .formatted(clock));
+    }
+    return addClock(dates, clock);
   }
 
   private double findStartMillis() {
     try {
       return startFinder
           .get()
+          .filter(start -> !start.isGenericAttribute())
           .map(start -> (double) start.instant().toEpochMilli())
           .orElse(Double.NaN);
     } catch (KelvinException _) {
@@ -261,12 +294,7 @@ record PartialTimes(
           && Arrays.stream(sourceFactory.decoder().apply(clock))
               .allMatch(value -> value >= 0 && value * millisPerUnit <= MILLIS_PER_DAY)
           && (rule.equals(dates) || !sourceFactory.dropsMeasurement(addClock(dates, clock)))) {
-        if (findRollover(dates, clock).isAmbiguous()) {
-          throw Failures.createInvalid(
-              "the time is ambiguous: %s passes midnight beside a single date; give --time %1$s if that is the date of the first reading, or --time '%1$s=UNIT since DATE' if all readings have one date"
-                  .formatted(clock));
-        }
-        return Optional.of(addClock(dates, clock));
+        return Optional.of(addCheckedClock(dates, clock));
       }
       throw createAmbiguity(clock, "the readings' time of day in UTC", chosen);
     } else if (lacksHour || (chosen.isScalar() && hasSeveralValues(clock))) {

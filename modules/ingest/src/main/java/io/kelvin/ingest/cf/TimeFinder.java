@@ -629,12 +629,13 @@ final class TimeFinder {
     }
     PartialTimes parts = createPartialTimes();
     if (isTimeOfDay(variable)) {
-      return parts
-          .findClockRule(variable, findCalendarRules())
-          .filter(
-              rule ->
-                  findFileTime().isEmpty() || parts.hasOtherDates(rule, createTimeOfDay(variable)))
-          .orElseGet(() -> createTimeOfDay(variable));
+      Optional<TimeRule> dated =
+          findFileTime().isEmpty()
+              ? parts.findCheckedClockRule(variable, findCalendarRules())
+              : parts
+                  .findClockRule(variable, findCalendarRules())
+                  .filter(rule -> parts.hasOtherDates(rule, createTimeOfDay(variable)));
+      return dated.orElseGet(() -> createTimeOfDay(variable));
     }
     Optional<TimeRule> fields =
         catalog
@@ -658,7 +659,7 @@ final class TimeFinder {
     }
     return parts
         .findDateRule(variable)
-        .or(() -> parts.findClockRule(variable, findCalendarRules()))
+        .or(() -> parts.findCheckedClockRule(variable, findCalendarRules()))
         .orElseGet(() -> createAbsolute(variable));
   }
 

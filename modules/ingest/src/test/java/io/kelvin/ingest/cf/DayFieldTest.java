@@ -128,6 +128,14 @@ class DayFieldTest {
   }
 
   @Test
+  void refusesDaysBeforeStartInJanuary() {
+    MemoryFile file = new MemoryFile().set("time_coverage_start", "2020-01-28");
+    assertRefused(addFields(file, 28, 1)::read, "the file starts on 2020-01-28");
+    MemoryFile january = new MemoryFile().set("time_coverage_start", "2020-01-14");
+    assertEquals(JANUARY, formatTimes(addFields(january, 14, 15).read()));
+  }
+
+  @Test
   void refusesDaysOfJanuaryBeforeStart() {
     MemoryFile file =
         new MemoryFile()

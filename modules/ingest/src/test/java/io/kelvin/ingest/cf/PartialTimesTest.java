@@ -157,7 +157,7 @@ class PartialTimesTest {
           expected, formatTimes(addDate.apply(addMidnightTrack(withStart, 23.5, 0, 0.5)).read()));
       MemoryFile withoutStart = addDate.apply(addMidnightTrack(new MemoryFile(), 23.5, 0, 0.5));
       assertRefused(withoutStart::read, "--time");
-      assertEquals(expected, formatTimes(withoutStart.read("--time", "/hour_utc")));
+      assertRefused(() -> withoutStart.read("--time", "/hour_utc"), "may pass midnight");
     }
   }
 
@@ -165,7 +165,6 @@ class PartialTimesTest {
   @CsvSource({
     "23:30, 20200715, 23.5, 0, 0.5, 2020-07-15T00:30:00Z",
     "23:30, 20200714, 0.25, 23.5, 0.5, 2020-07-15T00:30:00Z",
-    "10:00, 20200714, 10, 20, 6, 2020-07-15T06:00:00Z",
     "00:00, 20200714, 10, 20, 6, 2020-07-14T06:00:00Z",
     "10:00, 20200714, 10.5, 20, 10, 2020-07-14T10:00:00Z",
     "00:00, 20200714, 0, 23.5, 0.25, 2020-07-14T00:15:00Z"
@@ -180,6 +179,40 @@ class PartialTimesTest {
     MemoryFile file = new MemoryFile().set("time_coverage_start", "2020-07-14T" + start + ":00Z");
     addMidnightTrack(file, firstHour, middleHour, lastHour).add("/date", "", date);
     assertEquals(expected, formatTimes(file.read()).getLast());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "23:30, 14, 0, 0.25, 0.5",
+    "12:00, 14, 12, 0, 12",
+    "10:00, 14, 10, 20, 6",
+    "18:00, 14, 18, 18.5, 6",
+    "00:00, 14, 23.5, 0, 17",
+    "23:30, 15, 23.5, 23.6, 23.7"
+  })
+  void refusesSingleDateWithUnconfirmedRollover(
+      String start, int day, double firstHour, double middleHour, double lastHour) {
+    for (UnaryOperator<MemoryFile> addDate :
+        List.<UnaryOperator<MemoryFile>>of(
+            file -> file.add("/date", "", 20200700 + day),
+            file -> file.add("/time", "").set("units", "days since 2020-07-" + day))) {
+      MemoryFile file = new MemoryFile().set("time_coverage_start", "2020-07-14T" + start + ":00Z");
+      MemoryFile track = addDate.apply(addMidnightTrack(file, firstHour, middleHour, lastHour));
+      assertRefused(track::read, "--time");
+      assertRefused(() -> track.read("--time", "/hour_utc"), "--time '/hour_utc=UNIT since DATE'");
+      assertEquals(
+          "2020-07-14",
+          formatTimes(track.read("--time", "/hour_utc=hours since 2020-07-14"))
+              .getLast()
+              .substring(0, 10));
+    }
+  }
+
+  @Test
+  void refusesBroadcastDateAcrossMidnight() {
+    MemoryFile file = new MemoryFile().set("time_coverage_start", "2020-07-14T23:30:00Z");
+    addMidnightTrack(file, 23.5, 0.25).add("/date", "n=2", 20200714, 20200714);
+    assertRefused(file::read, "may pass midnight");
   }
 
   @Test
