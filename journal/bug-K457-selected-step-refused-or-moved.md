@@ -5,5 +5,5 @@
 - **Cause.** The new rules took a selected step for a reference time.
 - **Fix.** A `date` per station that lacks the measurements' time dimension is ignored. So is a time of day that repeats a single declared time. A mask or flag repeats along `valid_time`.
 - **Failed attempts.** None.
-- **Cost.** None.
+- **Cost.** A scalar step of such stations is still refused: [K504](bug-K504-scalar-step-of-stations-refused.md).
 - **Tests.** `PartialTimesTest.keepsSingleStepBesideDatesOfStations`, `ignoresTimeOfDayThatRepeatsSingleTime`, `ignoresHour24BesideDeclaredMidnight`; `TimeComparisonTest.usesValidTimeBesideFieldWithoutSteps`.

@@ -5,5 +5,6 @@
 - **Cause.** `PartialTimes.addClock` added every time of day to the same date.
 - **Fix.** `MidnightRollover` advances a scalar date if the start attribute confirms it. Ordered values that cross midnight without such an attribute are refused.
 - **Failed attempts.** None.
-- **Cost.** Without a start attribute, such a file needs `--time`. Values in no order, or with a gap of over an hour at midnight, then stay on the stated date.
+- **Cost.** Without a start attribute, such a file is refused. Values in no order, or with a gap of over an hour at midnight, then stay on the stated date: [K458](bug-K458-midnight-without-start.md).
+  [K500](bug-K500-subset-after-midnight.md) and [K503](bug-K503-time-flag-moves-readings.md) narrowed the rule.
 - **Tests.** `PartialTimesTest.advancesSingleDateAtMidnight`, `usesStartAttributeToDetectMidnight`.

@@ -7,6 +7,7 @@ import static io.kelvin.ingest.cf.VariableCatalog.getLowerCaseName;
 import io.kelvin.core.KelvinException;
 import io.kelvin.ingest.source.Failures;
 import io.kelvin.ingest.source.FileTime;
+import io.kelvin.ingest.source.Instants;
 import io.kelvin.ingest.source.SourceVariable;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -132,7 +133,12 @@ record PartialTimes(
     boolean isScalarDate =
         dates.getUsedInputs().stream()
             .allMatch(input -> input.getElementCount() == 1 || CalendarFields.isClockField(input));
-    return isScalarDate || rollover.equals(MidnightRollover.NONE)
+    double midnightMillis = dateMillis[0] + (rollover.firstDayOffset() + 1) * MILLIS_PER_DAY;
+    boolean endsBeforeMidnight =
+        Instants.parse(catalog.getFileAttributes().getText("time_coverage_end"))
+            .filter(end -> (double) end.toEpochMilli() < midnightMillis)
+            .isPresent();
+    return (isScalarDate && !endsBeforeMidnight) || rollover.equals(MidnightRollover.NONE)
         ? rollover
         : MidnightRollover.AMBIGUOUS;
   }

@@ -209,6 +209,22 @@ class PartialTimesTest {
   }
 
   @Test
+  void refusesRolloverAfterEndAttribute() {
+    UnaryOperator<MemoryFile> addTrack =
+        file ->
+            addMidnightTrack(file.set("time_coverage_start", "2020-07-14T23:30:00Z"), 23.5, 0.25)
+                .add("/date", "", 20200714);
+    assertRefused(
+        addTrack.apply(new MemoryFile().set("time_coverage_end", "2020-07-14T23:59:00Z"))::read,
+        "may pass midnight");
+    String end = "2020-07-15T00:15:00Z";
+    assertEquals(
+        end,
+        formatTimes(addTrack.apply(new MemoryFile().set("time_coverage_end", end)).read())
+            .getLast());
+  }
+
+  @Test
   void refusesBroadcastDateAcrossMidnight() {
     MemoryFile file = new MemoryFile().set("time_coverage_start", "2020-07-14T23:30:00Z");
     addMidnightTrack(file, 23.5, 0.25).add("/date", "n=2", 20200714, 20200714);
