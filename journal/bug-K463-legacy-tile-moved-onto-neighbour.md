@@ -7,6 +7,6 @@
   (`DuplicateRules.checkKeptUnhashedTiles`). The state machine's decisions are unchanged.
 - **Rejected.** The same rule beside a tile that has a hash. Ensemble members whose positions are corrected one after another would conflict with the first corrected one.
   So a move onto a tile of a later release with the same extent is still accepted.
-- **Cost.** Replacing such a tile with other content reads its coordinates and those of the unhashed tiles with its extent and a common variable, if there are any.
-  If one of them is lost, the replacement needs `--keep-both`.
+- **Cost.** Replacing such a tile with other content reads its coordinates if other unhashed tiles have its extent and a common variable,
+  and theirs too if its positions change. If one of them is lost, the replacement needs `--keep-both`.
 - **Tests.** `test_near_legacy_tiles_can_be_replaced_together_but_not_by_each_other`; `test_legacy_tile_cannot_move_onto_replaced_neighbour` is expected to fail.

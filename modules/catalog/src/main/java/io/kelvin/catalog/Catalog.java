@@ -102,7 +102,8 @@ public interface Catalog {
   /**
    * Returns the live tiles that have no hash or sample of their positions, or no hash of a
    * coordinate of {@code command}, and that may be duplicates of it by their variables, reading
-   * count and bounds. Only reading them can decide that.
+   * count and bounds. Only reading them can decide that. The tiles that were kept beside a replaced
+   * tile are included only once a computed hash in {@code command} shows that its positions change.
    */
   List<TileRecord> findUnhashedTiles(CommitTile command);
 

@@ -145,7 +145,10 @@ final class DuplicateRules {
     List<Tile> found = new ArrayList<>(findUnhashedCandidates());
     if (!keptUnhashedTiles.isEmpty()) {
       found.add(getReplacedTile());
-      found.addAll(keptUnhashedTiles);
+      if (findComputedHash(getReplacedTile()).isPresent()
+          && getPositionHash(getReplacedTile()) != commit.getPositionHash()) {
+        found.addAll(keptUnhashedTiles);
+      }
     }
     Set<Long> blobIds = new TreeSet<>();
     return found.stream().filter(tile -> blobIds.add(tile.getBlobId())).toList();

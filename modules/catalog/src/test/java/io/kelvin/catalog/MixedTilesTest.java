@@ -63,6 +63,20 @@ class MixedTilesTest {
   }
 
   @Test
+  void keptLegacyTilesAreReadOnlyIfTheReplacementMoves() {
+    TileRecord replaced = catalog.commitTile(createCommit("a", 0, "K").clearPositionHash());
+    TileRecord kept = catalog.commitTile(createCommit("b", 0, "K").clearPositionHash());
+    CommitTile.Builder commit = createCommit("a", 1, "K").setContentHash("01").setReplace(true);
+    assertEquals(List.of(replaced), catalog.state.findUnhashedTiles(commit.build()));
+    commit.addComputedHashesBuilder().setBlobId(replaced.getBlobId()).setPositionHash(1);
+    assertEquals(List.of(replaced), catalog.state.findUnhashedTiles(commit.build()));
+    catalog.state.checkNewCommit(commit.build());
+    commit.setPositionHash(2);
+    assertEquals(List.of(replaced, kept), catalog.state.findUnhashedTiles(commit.build()));
+    catalog.assertRejected(ErrorCode.CONFLICT, () -> catalog.state.checkNewCommit(commit.build()));
+  }
+
+  @Test
   void replaceLosesNoVariable() {
     VariableInfo wind = TestCatalog.createVariable("wind", 1);
     catalog.commitTile(createCommit("a", 1, "K").addVariables(wind));

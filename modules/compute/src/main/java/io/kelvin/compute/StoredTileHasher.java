@@ -17,6 +17,8 @@ import io.kelvin.storage.BlobKey;
 import io.kelvin.storage.RemoteBlob;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -38,19 +40,27 @@ record StoredTileHasher(
 
   CompletableFuture<List<ComputedPositionHash>> hashTiles(List<UnhashedTile> tiles) {
     List<ComputedPositionHash> hashes = new ArrayList<>();
+    Set<String> failedAddresses = new HashSet<>();
     CompletableFuture<?> completion = CompletableFuture.completedFuture(null);
     for (UnhashedTile tile : tiles) {
       completion =
           completion
-              .thenCompose(_ -> hashTile(tile, 0))
+              .thenCompose(_ -> hashTile(sortReplicas(tile, failedAddresses), 0, failedAddresses))
               .thenAccept(hash -> hashes.add(hash.setBlobId(tile.getBlobId()).build()));
     }
     return completion.thenApply(_ -> hashes);
   }
 
+  /** Orders {@code failedAddresses} last, so that a paused node does not time out for each tile. */
+  private static UnhashedTile sortReplicas(UnhashedTile tile, Set<String> failedAddresses) {
+    List<String> addresses = new ArrayList<>(tile.getReplicaAddressesList());
+    addresses.sort(Comparator.comparing(failedAddresses::contains));
+    return tile.toBuilder().clearReplicaAddresses().addAllReplicaAddresses(addresses).build();
+  }
+
   /** Hashes the first readable replica from {@code replicaIndex} on. */
   private CompletableFuture<ComputedPositionHash.Builder> hashTile(
-      UnhashedTile tile, int replicaIndex) {
+      UnhashedTile tile, int replicaIndex, Set<String> failedAddresses) {
     if (replicaIndex == tile.getReplicaAddressesCount()) {
       throw new KelvinException(
           tile.getIsLost() ? ErrorCode.CONFLICT : ErrorCode.UNAVAILABLE,
@@ -80,7 +90,8 @@ record StoredTileHasher(
         .exceptionallyCompose(
             failure -> {
               blob.reportIfCorrupt(KelvinException.from(failure));
-              return hashTile(tile, replicaIndex + 1);
+              failedAddresses.add(tile.getReplicaAddresses(replicaIndex));
+              return hashTile(tile, replicaIndex + 1, failedAddresses);
             });
   }
 

@@ -16,6 +16,7 @@ import io.kelvin.protocol.StatsMessages;
 import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.BlobId;
 import io.kelvin.protocol.proto.CommitUploadRequest;
+import io.kelvin.protocol.proto.ComputedPositionHash;
 import io.kelvin.protocol.proto.CoordinateHash;
 import io.kelvin.protocol.proto.NodeInfo;
 import io.kelvin.protocol.proto.PlaceTileRequest;
@@ -179,7 +180,7 @@ final class TileReplication {
         .exceptionallyCompose(
             failure ->
                 KelvinException.from(failure).getCode() == ErrorCode.CONFLICT
-                    ? commitWithComputedHashes(request, failure)
+                    ? commitWithComputedHashes(request)
                     : CompletableFuture.failedFuture(failure))
         .exceptionallyCompose(
             failure ->
@@ -188,9 +189,16 @@ final class TileReplication {
                     : CompletableFuture.failedFuture(failure));
   }
 
-  /** A conflict is final unless it can be due to tiles that the catalog lacks a hash of. */
+  /**
+   * Adds hashes to {@code request} until the leader needs no more, and commits it. It commits even
+   * without any, since the unhashed tile that caused the conflict can have ended since.
+   */
   private CompletableFuture<TileAcknowledgement> commitWithComputedHashes(
-      CommitUploadRequest request, Throwable conflict) {
+      CommitUploadRequest request) {
+    Set<Long> hashedBlobIds =
+        request.getComputedHashesList().stream()
+            .map(ComputedPositionHash::getBlobId)
+            .collect(Collectors.toSet());
     Set<String> coordinateNames =
         upload.getMetadata().getCoordinatesList().stream()
             .map(CoordinateHash::getName)
@@ -205,17 +213,18 @@ final class TileReplication {
                         coordinateNames,
                         SampleMessages.getSample(upload.getMetadata()),
                         index.resultNow())
-                    .hashTiles(response.getTilesList()))
+                    .hashTiles(
+                        response.getTilesList().stream()
+                            .filter(tile -> !hashedBlobIds.contains(tile.getBlobId()))
+                            .toList()))
         .thenCompose(
             hashes ->
                 hashes.isEmpty()
-                    ? CompletableFuture.failedFuture(conflict)
-                    : context
+                    ? context
                         .leader()
-                        .call(
-                            LeaderMethods.COMMIT_UPLOAD,
-                            request.toBuilder().addAllComputedHashes(hashes).build(),
-                            leaderTimeoutMillis));
+                        .call(LeaderMethods.COMMIT_UPLOAD, request, leaderTimeoutMillis)
+                    : commitWithComputedHashes(
+                        request.toBuilder().addAllComputedHashes(hashes).build()));
   }
 
   private CompletableFuture<TileAcknowledgement> retry(int attempt) {

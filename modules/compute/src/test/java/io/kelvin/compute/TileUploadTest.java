@@ -14,10 +14,12 @@ import io.kelvin.protocol.LeaderMethods;
 import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.BlobKind;
 import io.kelvin.protocol.proto.CommitUploadRequest;
+import io.kelvin.protocol.proto.FindUnhashedTilesResponse;
 import io.kelvin.protocol.proto.NodeInfo;
 import io.kelvin.protocol.proto.PlaceTileRequest;
 import io.kelvin.protocol.proto.PlaceTileResponse;
 import io.kelvin.protocol.proto.TileAcknowledgement;
+import io.kelvin.protocol.proto.UnhashedTile;
 import io.kelvin.storage.BlobKey;
 import io.kelvin.storage.RemoteBlob;
 import io.kelvin.synthetic.SyntheticDataset;
@@ -35,6 +37,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -54,6 +58,7 @@ class TileUploadTest {
   private final List<CommitUploadRequest> commits = new CopyOnWriteArrayList<>();
   private volatile ErrorCode placementError;
   private volatile int fencedCommitCount;
+  private volatile int conflictingCommitNumber;
   private long lastBlobId;
   private RelayCluster cluster;
 
@@ -127,6 +132,37 @@ class TileUploadTest {
   }
 
   @Test
+  void commitsAgainIfTheUnhashedTileHasEnded() throws Exception {
+    addNode(Long.MAX_VALUE);
+    addNode(Long.MAX_VALUE);
+    rejectNextCommit(_ -> List.of());
+    upload(TILE, 200);
+    assertEquals(2, commits.size());
+  }
+
+  @Test
+  void hashesEachTileOnceAndTriesAFailedReplicaLast() throws Exception {
+    String address = addNode(Long.MAX_VALUE).getInfo().getAddress();
+    addNode(Long.MAX_VALUE);
+    AtomicInteger failedReadCount = new AtomicInteger();
+    NettyTransport failing = cluster.createTransport();
+    failing.register(
+        BlobMethods.READ_BLOBS,
+        _ -> {
+          failedReadCount.incrementAndGet();
+          throw new KelvinException(ErrorCode.TIMEOUT, "the read timed out");
+        });
+    List<String> addresses = List.of(failing.getAddress(), address);
+    List<UnhashedTile> tiles =
+        List.of(storeTile(List.of(address)), storeTile(addresses), storeTile(addresses));
+    rejectNextCommit(
+        request -> request.getComputedHashesCount() == 0 ? tiles.subList(0, 1) : tiles);
+    upload(TILE, 200);
+    assertEquals(3, commits.getLast().getComputedHashesCount());
+    assertEquals(1, failedReadCount.get());
+  }
+
+  @Test
   void ticketExpiresByTheLeadersClock() throws Exception {
     addNode(Long.MAX_VALUE);
     addNode(Long.MAX_VALUE);
@@ -169,6 +205,27 @@ class TileUploadTest {
   private static byte[] createHeader(int indexLength) {
     ByteBuffer bytes = ByteBuffer.allocate(indexLength).order(ByteOrder.LITTLE_ENDIAN);
     return bytes.put(TILE, 0, 8).putInt(indexLength).array();
+  }
+
+  private UnhashedTile storeTile(List<String> replicaAddresses) throws Exception {
+    upload(TILE, 200);
+    return UnhashedTile.newBuilder()
+        .setBlobId(commits.getLast().getBlobId())
+        .setIndexLength(commits.getLast().getIndexLength())
+        .addAllReplicaAddresses(replicaAddresses)
+        .build();
+  }
+
+  private void rejectNextCommit(Function<CommitUploadRequest, List<UnhashedTile>> findTiles) {
+    conflictingCommitNumber = commits.size() + 1;
+    cluster.leader.register(
+        LeaderMethods.FIND_UNHASHED_TILES,
+        cluster.compute.createEventLoop("catalog"),
+        request ->
+            CompletableFuture.completedFuture(
+                FindUnhashedTilesResponse.newBuilder()
+                    .addAllTiles(findTiles.apply(request))
+                    .build()));
   }
 
   private String createUrl() {
@@ -222,6 +279,9 @@ class TileUploadTest {
     commits.add(request);
     if (commits.size() <= fencedCommitCount) {
       throw new KelvinException(ErrorCode.FENCED, "a copy names an old incarnation");
+    }
+    if (commits.size() == conflictingCommitNumber) {
+      throw new KelvinException(ErrorCode.CONFLICT, "a computed hash is missing");
     }
     return CompletableFuture.completedFuture(
         TileAcknowledgement.newBuilder().setTileId(request.getUpload().getTileId()).build());
