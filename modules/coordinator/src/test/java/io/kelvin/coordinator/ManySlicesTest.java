@@ -3,12 +3,14 @@ package io.kelvin.coordinator;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.sun.management.ThreadMXBean;
 import io.kelvin.protocol.BlobMessages;
 import io.kelvin.protocol.LeaderMethods;
 import io.kelvin.protocol.proto.ListFinishedSlicesRequest;
 import io.kelvin.protocol.proto.RecoverSliceRequest;
 import io.kelvin.protocol.proto.SliceResult;
 import io.kelvin.protocol.proto.StartDriverRequest;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -67,15 +69,32 @@ class ManySlicesTest {
   @Test
   void recomputationWithAnotherPlanReplacesAllSlices() {
     cluster.await(query.finish(1, query.writeSlice(0, owner)));
-    RecoverSliceRequest loss =
-        RecoverSliceRequest.newBuilder()
-            .setBlob(BlobMessages.createPackId(query.shape.getPlanHash(), 0))
-            .addLackingAddresses(owner.getInfo().getAddress())
-            .build();
-    cluster.await(cluster.callLeader(LeaderMethods.RECOVER_SLICE, loss));
+    cluster.await(cluster.callLeader(LeaderMethods.RECOVER_SLICE, createLossReport()));
     query.shape = query.shape.toBuilder().setPlanHash(7).build();
     cluster.await(query.finish(2, slices));
     assertPublished();
+  }
+
+  @Test
+  void pollForALostSliceDoesNotCopyTheSliceList() {
+    slices[0] = query.writeSlice(0, owner);
+    cluster.await(query.finish(1, slices));
+    cluster.await(cluster.callLeader(LeaderMethods.RECOVER_SLICE, createLossReport()));
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+    int pollCount = 100;
+    for (int index = 0; index < pollCount; index++) {
+      var _ = cluster.getLeader().queries().getRecovery().recoverSlice(createLossReport());
+    }
+    long bytesPerPoll = (threads.getCurrentThreadAllocatedBytes() - startBytes) / pollCount;
+    assertTrue(bytesPerPoll < SLICE_COUNT, bytesPerPoll + " bytes allocated per poll");
+  }
+
+  private RecoverSliceRequest createLossReport() {
+    return RecoverSliceRequest.newBuilder()
+        .setBlob(BlobMessages.createPackId(query.shape.getPlanHash(), 0))
+        .addLackingAddresses(owner.getInfo().getAddress())
+        .build();
   }
 
   @Test

@@ -139,17 +139,20 @@ public final class SliceRecovery {
                     || request.getLackingAddressesList().contains(address))) {
       return completedFuture(createResponse(slice));
     }
-    // The reader would otherwise find the other slices of these nodes one timeout after another.
+    long queryId = record.getSpec().getQueryId();
+    // The first report of a slice scans for the others on these nodes, which readers would
+    // otherwise find one timeout after another.
     ActiveQuery query =
-        recomputeSlices(
-            record,
-            blob.getId(),
-            other ->
-                other.getSlice() == slice.getSlice()
-                    || unreachable.containsAll(getAddresses(other)));
+        isSliceLost(queryId, blob.getId(), slice.getSlice())
+            ? table.findActiveQuery(queryId)
+            : recomputeSlices(
+                record,
+                blob.getId(),
+                other ->
+                    other.getSlice() == slice.getSlice()
+                        || unreachable.containsAll(getAddresses(other)));
     CompletableFuture<?> change =
         query == null ? completedFuture(record) : table.awaitChange(query, true, HOLD_MILLIS);
-    long queryId = record.getSpec().getQueryId();
     return change.thenApply(_ -> describeOutcome(queryId, blob, slice));
   }
 
