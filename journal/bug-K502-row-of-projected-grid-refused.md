@@ -5,5 +5,5 @@
 - **Cause.** The subset has the layout of a track with a projection, whose time of day applies.
 - **Fix.** None, since accepting it would give such a track its single time. The message names `--time /time`.
 - **Failed attempts.** None.
-- **Cost.** None.
+- **Cost.** A rerun with the new option needs `--replace`.
 - **Tests.** `tests/known_bugs/scripts/k502_row_of_projected_grid.py`, expected to fail.

@@ -5,5 +5,5 @@
 - **Cause.** The flag applied a rollover that no start attribute confirmed, and any decrease of over 12 hours could count as midnight.
 - **Fix.** An unconfirmed rollover is refused with the flag too. A confirmed one needs a step of at most an hour across midnight, and no `time_coverage_end` before it.
 - **Failed attempts.** None.
-- **Cost.** These files, which 835affc9 read correctly with that flag, need `--time 'time_of_day=UNIT since DATE'`. A track across midnight with a longer gap, or without a start attribute, needs a date per reading for exact times.
+- **Cost.** These files, which 835affc9 read correctly with that flag, need `--time 'time_of_day=UNIT since DATE'`. A track across midnight with a longer gap, or without a start attribute, needs a date per reading for exact times. A rerun with the new option needs `--replace`.
 - **Tests.** `PartialTimesTest.refusesSingleDateWithUnconfirmedRollover`, `refusesRolloverAfterEndAttribute`.

@@ -5,5 +5,5 @@
 - **Cause.** The subset has the layout of points with their own dates beside a reference time.
 - **Fix.** None, since accepting it would ignore those dates. The message names `--time /time`.
 - **Failed attempts.** None.
-- **Cost.** None.
+- **Cost.** A rerun with the new option needs `--replace`.
 - **Tests.** `tests/known_bugs/scripts/k504_scalar_step_of_stations.py`, expected to fail.
