@@ -46,7 +46,7 @@ Simultaneous HTTP uploads through two compute nodes, with `tbf` on the link into
 
 **Failed attempt.** Commit 57b9dd03 allowed 8 MiB of large tiles in flight from each compute node to each storage node. At 20 Mbit/s, 32 tiles of 10 MB then took 157 s,
 against 10 of them in 300 s. It did not help with many senders, and caused [K467](bug-K467-uploads-stay-on-slow-link.md), [K468](bug-K468-large-tiles-starve-later-upload.md) and
-[K469](bug-K469-limiter-reduces-write-concurrency.md); the repair of K467 caused [K513](bug-K513-third-replica-aborted.md). It is undone.
+[K469](bug-K469-limiter-reduces-write-concurrency.md); the repair of K467 caused [K513](bug-K513-third-replica-aborted.md) and [K515](bug-K515-write-moves-to-unreachable-node.md). It is undone.
 
 **Open.** If the link needs over 20 s for eight tiles, as in the last row, pieces still time out and are sent again.
 `writersOfLargeTilesWaitForASaturatedLink` is expected to fail. The guarantees say "No query, download or ingest fails under the tolerated faults below"

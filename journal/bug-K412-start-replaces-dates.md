@@ -12,3 +12,5 @@
 ## Retest
 
 An independent tester (a model): On 16ad2224, the script passed. The fix caused K487 and a part of K486.
+
+An independent tester (a model): On c5b43c87, a rerun over the cases that 835affc9 had misread gave a conflict or a refusal, and the controls kept their acknowledgements.

@@ -16,3 +16,5 @@
 ## Retest
 
 An independent tester (a model): On 8b9869ab, the status's `reason` named the draining node, and the recomputation ended after `--undo`.
+
+An independent tester (a model): On c5b43c87, `kelvin query` printed the reason for one lost slice, but not within 90 s for 839 (K514).

@@ -7,3 +7,7 @@
 - **Failed attempts.** None.
 - **Cost.** An undeclared fill code of 99 in April, 127 in May or 255 in September, with all other fields valid, is now a date; `--fill` declares it.
 - **Test.** `DayFieldTest.readsDayOfYearBesideNumericMonth`.
+
+## Retest
+
+An independent tester (a model): On c5b43c87, days 31, 32, 196 and 366, and fractional days, gave the right counts and times.

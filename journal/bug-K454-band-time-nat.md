@@ -7,3 +7,7 @@
 - **Failed attempts.** None.
 - **Cost.** Such a file needs `--time` unless it has a start attribute.
 - **Tests.** `GdalConversionsTest.numpyNotATimeIsMissing`.
+
+## Retest
+
+An independent tester (a model): On c5b43c87, a GeoTIFF with NaT was refused, or got its start attribute.

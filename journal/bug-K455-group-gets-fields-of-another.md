@@ -7,3 +7,7 @@
 - **Failed attempts.** None.
 - **Cost.** One ingest per group. Stored tiles must be deleted or replaced.
 - **Tests.** `OtherTimesTest.timeFlagSkipsGroupWithOtherFieldsOrText`, `refusesOtherFieldsOrTextBesideGroupOfCoordinates`.
+
+## Retest
+
+An independent tester (a model): On c5b43c87, two groups with different calendar fields were refused, and `--time` gave each its dates. Text times were not tried.

@@ -7,3 +7,7 @@
 - **Failed attempts.** None.
 - **Cost.** A scalar step of such stations is still refused: [K504](bug-K504-scalar-step-of-stations-refused.md).
 - **Tests.** `PartialTimesTest.keepsSingleStepBesideDatesOfStations`, `ignoresTimeOfDayThatRepeatsSingleTime`, `ignoresHour24BesideDeclaredMidnight`; `TimeComparisonTest.usesValidTimeBesideFieldWithoutSteps`.
+
+## Retest
+
+An independent tester (a model): On c5b43c87, hour 24, a redundant `seconds_of_day` and `isel(time=[1])` were right, but a scalar step was refused (K504).

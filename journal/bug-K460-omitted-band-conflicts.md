@@ -7,3 +7,7 @@
 - **Failed attempts.** None.
 - **Cost.** A selected band that is swapped with an omitted one is a conflict only if their regions or ranges differ.
 - **Test.** `test_only_selected_bands_must_keep_their_order`.
+
+## Retest
+
+An independent tester (a model): On c5b43c87, the script passed.

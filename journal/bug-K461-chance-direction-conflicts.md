@@ -8,3 +8,7 @@
 - **Cost.** That undoes the fix of K256 for files of fewer profiles: their levels are matched by index, as on 835affc9. Files of 16 or more down casts
   and of as many up casts still need `--assume-same-groups`.
 - **Test.** `test_direction_along_track_counts_only_for_channels_and_many_profiles`.
+
+## Retest
+
+An independent tester (a model): On c5b43c87, the script passed. The test of a single profile is now an expected failure of K256, which is weaker.

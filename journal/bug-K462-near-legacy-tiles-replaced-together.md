@@ -7,3 +7,7 @@
 - **Rejected.** Setting `keep_both` in advance: two concurrent replacements could then move to the same positions.
 - **Cost.** A second log entry for such a commit.
 - **Test.** `test_near_legacy_tiles_can_be_replaced_together_but_not_by_each_other`.
+
+## Retest
+
+An independent tester (a model): On c5b43c87, the script passed three times, and replacing 1,500 tiles across a leader's death gave exact sums.

@@ -10,3 +10,7 @@
 - **Cost.** Replacing such a tile with other content reads its coordinates if other unhashed tiles have its extent and a common variable,
   and theirs too if its positions change. If one of them is lost, the replacement needs `--keep-both`.
 - **Tests.** `test_near_legacy_tiles_can_be_replaced_together_but_not_by_each_other`; `test_legacy_tile_cannot_move_onto_replaced_neighbour` is expected to fail.
+
+## Retest
+
+An independent tester (a model): On c5b43c87, the script passed. The fix caused K507 and K508.

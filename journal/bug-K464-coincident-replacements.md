@@ -7,3 +7,7 @@
 - **Failed attempts.** None.
 - **Cost.** Such replacements commit one after another.
 - **Test.** `test_one_of_two_coincident_replacements_commits`.
+
+## Retest
+
+An independent tester (a model): On c5b43c87, exactly one replacement of each of 200 coincident pairs committed. By the code, a resubmission is not ordered again; that was not tried.

@@ -9,3 +9,7 @@
 - **Cost.** Up to 16 echoes of 10 kB and 16 more pings a second while all relayed reads wait.
 - **Tests.** In `ConnectivityTest`: `leaderWhoseRelayedReadsStallBehindAnMtuBlackHoleResigns` and `relayedReadsThatStallAtTheNodeCauseNoElection`.
 - **Rerun.** In 3 of 3 steps of the tester's script the leader resigned once, reads resumed after 30 s, and none failed.
+
+## Retest
+
+An independent tester (a model): On c5b43c87, the leader resigned once, and reads resumed after 30 s without a failure.

@@ -20,3 +20,7 @@ All links of the coordinators have 10 Mbit/s. The machine was overloaded. Each n
 | 16, 4 and 64 other TCP flows through the first leader's link, queue of 900 ms, 120 s | 0, 0, 0 | 0, 0, 0 | | |
 
 With the queue of 900 ms, leaders of both builds also change without a resignation, and most reads fail in most steps. That lead has not been investigated.
+
+## Retest
+
+An independent tester (a model): On c5b43c87, no leader resigned on links saturated at 2 to 10 Mbit/s.

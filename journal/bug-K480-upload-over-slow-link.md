@@ -11,3 +11,7 @@
   The bytes in the socket's buffer are not seen to leave, so they still rely on the extensions.
 - **Test.** `SlowUploadTest`.
 - **Rerun.** The single tile took 224 s, and the eight took 239 s, with a queue of 100 or of 1,000 packets at the link.
+
+## Retest
+
+An independent tester (a model): On c5b43c87, eight tiles at 3 Mbit/s took 222 s, and one at 110 kbit/s 917 s.

@@ -7,3 +7,7 @@
 - **Failed attempts.** None.
 - **Cost.** Until the renewal, the other nodes get all new tiles, even if they share a host.
 - **Test.** `CertificateFaultTest.newTilesGoToNodesWithAFaultOnlyIfNoOtherCanTakeThem`.
+
+## Retest
+
+An independent tester (a model): On c5b43c87, with two of four certificates expired, all new tiles went to the other nodes.

@@ -8,3 +8,7 @@
 - **Cost.** Without a start attribute, such a file is refused. Values in no order, or with a gap of over an hour at midnight, then stay on the stated date: [K458](bug-K458-midnight-without-start.md).
   [K500](bug-K500-subset-after-midnight.md) and [K503](bug-K503-time-flag-moves-readings.md) narrowed the rule.
 - **Tests.** `PartialTimesTest.advancesSingleDateAtMidnight`, `usesStartAttributeToDetectMidnight`.
+
+## Retest
+
+An independent tester (a model): On c5b43c87, the script passed, but subsets, tracks of 24 hours and reordered files did not (K500, K501, K503).

@@ -7,3 +7,7 @@
 - **Failed attempts.** None.
 - **Cost.** Planning decodes the measurements if the dates have gaps.
 - **Tests.** `PartialTimesTest.keepsReferenceTimeWhereOffsetIsMissing`, `refusesDatesThatDropMeasurement`.
+
+## Retest
+
+An independent tester (a model): On c5b43c87, the script passed, and `inspect` of offsets with gaps showed only documented changes.

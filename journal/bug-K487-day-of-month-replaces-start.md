@@ -7,3 +7,7 @@
 - **Failed attempts.** None.
 - **Cost.** Such a file needs `--time`; 835affc9 stored it at its start.
 - **Tests.** `DayFieldTest.refusesDaysOfJanuaryBeforeStart`.
+
+## Retest
+
+An independent tester (a model): On c5b43c87, July was refused, but a start in January was misread (K505).

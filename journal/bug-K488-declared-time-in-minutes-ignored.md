@@ -7,3 +7,7 @@
 - **Failed attempts.** None.
 - **Cost.** A declared, complete `time_of_max` that is listed as a coordinate replaces a single time, as on 835affc9.
 - **Tests.** `TimeComparisonTest.usesDeclaredTimePerPixelInMinutes`, `usesEventTimeThatIsCoordinateOfImage`.
+
+## Retest
+
+An independent tester (a model): On c5b43c87, the script passed; nothing else was tried.

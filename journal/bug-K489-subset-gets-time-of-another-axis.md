@@ -7,3 +7,7 @@
 - **Failed attempts.** None.
 - **Cost.** Such a subset needs `--time` even if `time` was right, since the file no longer links a variable to its axis.
 - **Tests.** `OtherTimesTest.usesUndeclaredNumberedTime`, `refusesSelectedStepsOfTwoAxesUnlessEqual`.
+
+## Retest
+
+An independent tester (a model): On c5b43c87, the script passed, and further subsets got only the stated refusals.

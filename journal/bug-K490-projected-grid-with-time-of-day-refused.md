@@ -7,3 +7,7 @@
 - **Failed attempts.** None.
 - **Cost.** A swath with those properties keeps its single time, as on 835affc9: [K456](bug-K456-swath-resembles-daily-grid.md).
 - **Tests.** `PartialTimesTest.keepsStepOfProjectedGrid`.
+
+## Retest
+
+An independent tester (a model): On c5b43c87, grids and their steps were accepted, but not one row of one step (K502).

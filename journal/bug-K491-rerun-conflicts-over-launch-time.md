@@ -7,3 +7,7 @@
 - **Failed attempts.** None.
 - **Cost.** None.
 - **Tests.** `TimeComparisonTest.launchTimePerProfileIsNoVariable`.
+
+## Retest
+
+An independent tester (a model): On c5b43c87, the script passed, and a sonde's subsets were read as by 835affc9.

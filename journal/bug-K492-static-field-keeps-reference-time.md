@@ -7,3 +7,7 @@
 - **Failed attempts.** None.
 - **Cost.** A file with both kinds needs `--time` or `--variables`. Stored tiles need `--replace`.
 - **Tests.** `TimeComparisonTest.usesValidTimeBesideFieldWithoutSteps`.
+
+## Retest
+
+An independent tester (a model): On c5b43c87, the script passed, and cfgrib's layouts were read as by 835affc9.
