@@ -7,3 +7,7 @@
 - **Failed attempts.** None.
 - **Cost.** Such a file needs `--time 'PATH=UNIT since DATE'` or an instant, even if only its start attribute is wrong. If it covers two days, exact times need a date per reading.
 - **Tests.** `PartialTimesTest.refusesSingleDateWithUnconfirmedRollover`, `refusesBroadcastDateAcrossMidnight`.
+
+## Retest
+
+An independent tester (a model): On be5af27e, the triggers were refused. Variants showed K527 to K530.

@@ -7,3 +7,7 @@
 - **Failed attempts.** None.
 - **Cost.** As for K500.
 - **Tests.** `PartialTimesTest.refusesSingleDateWithUnconfirmedRollover`.
+
+## Retest
+
+An independent tester (a model): On be5af27e, the triggers and a track of 30 hours were refused, but not one in `seconds of day` (K529).

@@ -7,3 +7,7 @@
 - **Failed attempts.** None.
 - **Cost.** These files, which 835affc9 read correctly with that flag, need `--time 'time_of_day=UNIT since DATE'`. A track across midnight with a longer gap, or without a start attribute, needs a date per reading for exact times. A rerun with the new option needs `--replace`.
 - **Tests.** `PartialTimesTest.refusesSingleDateWithUnconfirmedRollover`, `refusesRolloverAfterEndAttribute`.
+
+## Retest
+
+An independent tester (a model): On be5af27e, the triggers were refused, but the check of the end was incomplete (K526).

@@ -7,3 +7,7 @@
 - **Failed attempts.** None.
 - **Cost.** Such a file needs `--time` or the `long_name` "day of year". If no day precedes the start, as with a start on 1 January, the values are valid days of the year and are still read so.
 - **Tests.** `DayFieldTest.refusesDaysBeforeStartInJanuary`; for the remainder, `tests/known_bugs/scripts/k505_days_of_two_months.py`, expected to fail.
+
+## Retest
+
+An independent tester (a model): On be5af27e, the script passed; nothing else was tried.

@@ -7,3 +7,7 @@
 - **Fix.** `TileReplication.commitWithComputedHashes` commits again even if there is no tile to hash.
 - **Cost.** Every commit that conflicts is sent twice.
 - **Test.** `TileUploadTest.commitsAgainIfTheUnhashedTileHasEnded`. The tester's script had 13 conflicts in 1,200 files before, and none after.
+
+## Retest
+
+An independent tester (a model): On be5af27e, 1,200 replacements had no conflict and exact sums.

@@ -8,3 +8,7 @@
 - **Cost.** One or two more calls to the leader per upload that reads stored tiles. A read from a paused node still waits 10 s.
   A replacement that changes positions still reads every unhashed tile with its extent.
 - **Tests.** `MixedTilesTest.keptLegacyTilesAreReadOnlyIfTheReplacementMoves`, `TileUploadTest.hashesEachTileOnceAndTriesAFailedReplicaLast`.
+
+## Retest
+
+An independent tester (a model): On be5af27e, two runs with a paused node took 12 and 7 s, and all 50 moves onto a neighbour were refused.

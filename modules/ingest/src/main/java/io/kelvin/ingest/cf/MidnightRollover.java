@@ -74,6 +74,24 @@ record MidnightRollover(double thresholdMillis, int firstDayOffset, boolean isAm
     return precedesStart || startsOnPreviousDay ? AMBIGUOUS : NONE;
   }
 
+  boolean isConfirmed() {
+    return Double.isFinite(thresholdMillis);
+  }
+
+  /**
+   * Returns whether the rollover follows the end, or a reading does by over an hour.
+   *
+   * @param endMillis the end attribute minus the file's date, or NaN if there is none
+   */
+  boolean contradictsEnd(double[] clockMillis, double endMillis) {
+    return (isConfirmed() && endMillis < (firstDayOffset + 1) * MILLIS_PER_DAY)
+        || (endMillis > 0
+            && Arrays.stream(clockMillis)
+                .anyMatch(
+                    millis ->
+                        millis + computeDateOffsetMillis(millis) > endMillis + MILLIS_PER_HOUR));
+  }
+
   /** Returns the milliseconds from the file's date to the day of {@code clockMillis}. */
   double computeDateOffsetMillis(double clockMillis) {
     return (firstDayOffset + (clockMillis < thresholdMillis ? 1 : 0)) * MILLIS_PER_DAY;

@@ -125,38 +125,59 @@ record PartialTimes(
       return MidnightRollover.NONE;
     }
     double millisPerUnit = findMillisPerUnit(clock).orElseThrow();
-    MidnightRollover rollover =
-        MidnightRollover.detectRollover(
-            decodeValues(clock).map(value -> value * millisPerUnit).toArray(),
-            findStartMillis() - dateMillis[0]);
+    double[] clockMillis = decodeValues(clock).map(value -> value * millisPerUnit).toArray();
+    double startMillis = findStartMillis(start -> !start.isGenericAttribute()) - dateMillis[0];
+    double genericStartMillis = findStartMillis(FileTime::isGenericAttribute) - dateMillis[0];
+    double endMillis = findEndMillis() - dateMillis[0];
+    MidnightRollover rollover = MidnightRollover.detectRollover(clockMillis, startMillis);
+    if (MidnightRollover.detectRollover(clockMillis, genericStartMillis).isConfirmed()
+        || (endMillis != startMillis && rollover.contradictsEnd(clockMillis, endMillis))) {
+      return MidnightRollover.AMBIGUOUS;
+    }
     // Equal dates per reading are either exact or a broadcast scalar, so they are never advanced.
     boolean isScalarDate =
         dates.getUsedInputs().stream()
             .allMatch(input -> input.getElementCount() == 1 || CalendarFields.isClockField(input));
-    double midnightMillis = dateMillis[0] + (rollover.firstDayOffset() + 1) * MILLIS_PER_DAY;
-    boolean endsBeforeMidnight =
-        Instants.parse(catalog.getFileAttributes().getText("time_coverage_end"))
-            .filter(end -> (double) end.toEpochMilli() < midnightMillis)
-            .isPresent();
-    return (isScalarDate && !endsBeforeMidnight) || rollover.equals(MidnightRollover.NONE)
+    return isScalarDate || rollover.equals(MidnightRollover.NONE)
         ? rollover
         : MidnightRollover.AMBIGUOUS;
   }
 
   private TimeRule addCheckedClock(TimeRule dates, SourceVariable clock) {
+    TimeRule rule = addClock(dates, clock);
     if (findRollover(dates, clock).isAmbiguous()) {
+      // A flag with units reads one variable, so it would drop separate minutes and seconds.
+      String unitsAdvice =
+          rule.inputs().size() > dates.inputs().size() + 1
+              ? ""
+              : "--time '%s=UNIT since DATE' if all readings have one date, or ".formatted(clock);
       throw Failures.createInvalid(
-          "the time is ambiguous: %s may pass midnight beside a single date; give --time '%1$s=UNIT since DATE' if all readings have one date, or --time with one instant for all, or write each reading's date to the file"
-              .formatted(clock));
+          "the time is ambiguous: %s may pass midnight beside a single date; give %s--time with one instant for all, or write each reading's date to the file"
+              .formatted(clock, unitsAdvice));
     }
-    return addClock(dates, clock);
+    return rule;
   }
 
-  private double findStartMillis() {
+  /**
+   * Returns the end attribute, or NaN. A date without a time of day denotes the end of that day.
+   */
+  private double findEndMillis() {
+    for (String name : List.of("time_coverage_end", "end_time", "stop_time")) {
+      String text = catalog.getFileAttributes().getText(name);
+      Optional<Double> millis = Instants.parse(text).map(end -> (double) end.toEpochMilli());
+      if (millis.isPresent()) {
+        boolean isDate = millis.get() % MILLIS_PER_DAY == 0 && !text.matches(".*\\d[T:]\\d.*");
+        return millis.get() + (isDate ? MILLIS_PER_DAY : 0);
+      }
+    }
+    return Double.NaN;
+  }
+
+  private double findStartMillis(Predicate<FileTime> filter) {
     try {
       return startFinder
           .get()
-          .filter(start -> !start.isGenericAttribute())
+          .filter(filter)
           .map(start -> (double) start.instant().toEpochMilli())
           .orElse(Double.NaN);
     } catch (KelvinException _) {

@@ -224,6 +224,54 @@ class PartialTimesTest {
             .getLast());
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "18:00, time_coverage_end, 2020-07-15T00:00:00Z, 20200714, 18, 23.5, 0, 6",
+    "18:00, end_time, 2020-07-14T23:59:59Z, 20200714, 18, 23.5, 0, 6",
+    "23:30, time_coverage_end, 2020-07-15T00:25:00Z, 20200715, 0.25, 0, 23.75, 23.5"
+  })
+  void refusesReadingAfterEndAttribute(
+      String start,
+      String endName,
+      String end,
+      double date,
+      double firstHour,
+      double secondHour,
+      double thirdHour,
+      double lastHour) {
+    MemoryFile file =
+        new MemoryFile()
+            .set("time_coverage_start", "2020-07-14T" + start + ":00Z")
+            .set(endName, end);
+    addMidnightTrack(file, firstHour, secondHour, thirdHour, lastHour).add("/date", "", date);
+    assertRefused(file::read, "may pass midnight");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2020-07-14", "2020-07-14T00:00:00Z", "2020-07-14T23:59:59Z", "2020-07-15T00:00:00Z"})
+  void acceptsDailyFileWithEndAttribute(String end) {
+    MemoryFile file =
+        new MemoryFile()
+            .set("time_coverage_start", "2020-07-14T00:00:00Z")
+            .set("time_coverage_end", end);
+    addMidnightTrack(file, 1, 23.5).add("/date", "", 20200714);
+    assertEquals("2020-07-14T23:30:00Z", formatTimes(file.read()).getLast());
+  }
+
+  @Test
+  void refusesRolloverThatOnlyGenericAttributeIndicates() {
+    MemoryFile file = new MemoryFile().set("datetime", "2020-07-14T23:30:00Z");
+    addMidnightTrack(file, 23.5, 0.25, 23.5, 0.25).add("/date", "", 20200714);
+    assertRefused(file::read, "may pass midnight");
+  }
+
+  @Test
+  void suggestsNoFlagThatDropsMinutes() {
+    MemoryFile file = new MemoryFile().set("time_coverage_start", "2020-07-14T23:30:00Z");
+    addMidnightTrack(file, 1, 1).add("/minute_utc", "n=2", 5, 25).add("/date", "", 20200714);
+    assertRefused(file::read, "single date; give --time with one instant");
+  }
+
   @Test
   void refusesBroadcastDateAcrossMidnight() {
     MemoryFile file = new MemoryFile().set("time_coverage_start", "2020-07-14T23:30:00Z");
