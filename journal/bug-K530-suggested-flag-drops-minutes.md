@@ -4,5 +4,5 @@
 - **How it showed.** With the suggested `--time 'hour_utc=hours since DATE'`, all readings were at whole hours.
 - **Cause.** That flag reads one variable.
 - **Fix.** The message omits it beside separate minutes or seconds.
-- **Cost.** Such a file needs one instant, or a date per reading.
+- **Cost.** Such a file needs one instant, or a date per reading. The tester's script passes that flag regardless, so it still exits 1.
 - **Test.** `PartialTimesTest.suggestsNoFlagThatDropsMinutes`.

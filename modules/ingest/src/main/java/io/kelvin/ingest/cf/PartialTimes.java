@@ -130,8 +130,10 @@ record PartialTimes(
     double genericStartMillis = findStartMillis(FileTime::isGenericAttribute) - dateMillis[0];
     double endMillis = findEndMillis() - dateMillis[0];
     MidnightRollover rollover = MidnightRollover.detectRollover(clockMillis, startMillis);
+    // Granules of one day that xarray has joined keep the end of the first.
+    boolean spansMidnight = rollover.isConfirmed() || startMillis < 0;
     if (MidnightRollover.detectRollover(clockMillis, genericStartMillis).isConfirmed()
-        || (endMillis != startMillis && rollover.contradictsEnd(clockMillis, endMillis))) {
+        || (spansMidnight && rollover.contradictsEnd(clockMillis, endMillis))) {
       return MidnightRollover.AMBIGUOUS;
     }
     // Equal dates per reading are either exact or a broadcast scalar, so they are never advanced.

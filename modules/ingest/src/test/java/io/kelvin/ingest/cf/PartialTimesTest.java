@@ -248,7 +248,7 @@ class PartialTimesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"2020-07-14", "2020-07-14T00:00:00Z", "2020-07-14T23:59:59Z", "2020-07-15T00:00:00Z"})
+  @CsvSource({"2020-07-14", "2020-07-14T06:00:00Z", "2020-07-14T23:59:59Z", "2020-07-15T00:00:00Z"})
   void acceptsDailyFileWithEndAttribute(String end) {
     MemoryFile file =
         new MemoryFile()
