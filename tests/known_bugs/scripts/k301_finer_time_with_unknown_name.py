@@ -1,10 +1,9 @@
 """K301: a time per pixel with an unknown name is ignored beside a time per line."""
 
-import json
-import subprocess
 import sys
 
 import xarray as xr
+from inspection import inspect_input
 
 DIMENSIONS = ("line", "pixel")
 TIME_ATTRIBUTES = {"units": "hours since 2020-01-01"}
@@ -18,8 +17,4 @@ xr.Dataset(
     },
 ).to_netcdf("input.nc")
 
-result = subprocess.run([sys.argv[1], "inspect", "--json", "input.nc"], capture_output=True, text=True, check=False)
-print(result.stdout, result.stderr)
-if result.returncode != 0:
-    sys.exit(0 if "--time" in result.stdout + result.stderr else 2)
-sys.exit(not json.loads(result.stdout)["time"].startswith("/tb_time"))
+sys.exit(not inspect_input("--time")["time"].startswith("/tb_time"))

@@ -1,10 +1,9 @@
 """K307: with --lat, a scalar record without a time of its own is repeated at each time of a track."""
 
-import json
-import subprocess
 import sys
 
 import xarray as xr
+from inspection import inspect_input
 
 dataset = xr.Dataset({"ssh": 1.0, "gain": ("time", [1.0, 1, 1])}, {"lat": 11.0, "lon": 21.0})
 dataset = dataset.assign_coords(
@@ -14,9 +13,4 @@ dataset = dataset.assign_coords(
 )
 dataset.to_netcdf("input.nc")
 
-command = [sys.argv[1], "inspect", "--json", "input.nc", "--lat", "/lat", "--lon", "/lon"]
-result = subprocess.run(command, capture_output=True, text=True, check=False)
-print(result.stdout, result.stderr)
-if result.returncode != 0:
-    sys.exit(0 if "--variables" in result.stdout + result.stderr else 2)
-sys.exit(json.loads(result.stdout)["reading_count"] != 1)
+sys.exit(inspect_input("--variables", "--lat", "/lat", "--lon", "/lon")["reading_count"] != 1)

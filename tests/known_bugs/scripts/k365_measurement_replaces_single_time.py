@@ -1,11 +1,10 @@
 """K365: a measurement that is declared as a time, and spans less than two days, replaces a single time."""
 
-import json
-import subprocess
 import sys
 
 import numpy as np
 import xarray as xr
+from inspection import inspect_input
 
 DIMENSIONS = ("y", "x")
 TIME_ATTRIBUTES = {"units": "hours since 2020-01-01", "standard_name": "time"}
@@ -19,8 +18,4 @@ xr.Dataset(
     },
 ).to_netcdf("input.nc")
 
-result = subprocess.run([sys.argv[1], "inspect", "--json", "input.nc"], capture_output=True, text=True, check=False)
-print(result.stdout, result.stderr)
-if result.returncode != 0:
-    sys.exit(0 if "--time" in result.stdout + result.stderr else 2)
-sys.exit(not json.loads(result.stdout)["time"].startswith("/time"))
+sys.exit(not inspect_input("--time")["time"].startswith("/time"))

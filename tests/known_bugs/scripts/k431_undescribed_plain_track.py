@@ -1,10 +1,9 @@
 """K431: a measurement that lists no pair is stored along a satellite's track with plain names."""
 
-import json
-import subprocess
 import sys
 
 import xarray as xr
+from inspection import inspect_input
 
 xr.Dataset(
     {
@@ -17,8 +16,4 @@ xr.Dataset(
     {"time": ("time", [3.0, 4, 5], {"units": "seconds since 2020-01-01"})},
 ).to_netcdf("input.nc")
 
-result = subprocess.run([sys.argv[1], "inspect", "--json", "input.nc"], capture_output=True, text=True, check=False)
-print(result.stdout, result.stderr)
-if result.returncode != 0:
-    sys.exit(0 if "--lat" in result.stdout + result.stderr else 2)
-sys.exit("/nav_lat" not in json.loads(result.stdout).values())
+sys.exit("/nav_lat" not in inspect_input("--lat").values())

@@ -1,11 +1,10 @@
 """K456: a swath's time of day with a missing value is ignored beside a single time at midnight."""
 
-import json
 import math
-import subprocess
 import sys
 
 import xarray as xr
+from inspection import inspect_input
 
 DIMENSIONS = ("line", "pixel")
 
@@ -21,8 +20,4 @@ xr.Dataset(
     },
 ).to_netcdf("input.nc")
 
-result = subprocess.run([sys.argv[1], "inspect", "--json", "input.nc"], capture_output=True, text=True, check=False)
-print(result.stdout, result.stderr)
-if result.returncode != 0:
-    sys.exit(0 if "--time" in result.stdout + result.stderr else 2)
-sys.exit("/hour_utc" not in json.loads(result.stdout)["time"])
+sys.exit("/hour_utc" not in inspect_input("--time")["time"])

@@ -1,9 +1,9 @@
 """K459: concatenated tracks keep their first date after midnight."""
 
-import subprocess
 import sys
 
 import xarray as xr
+from inspection import inspect_input
 
 xr.Dataset(
     {
@@ -14,10 +14,5 @@ xr.Dataset(
     attrs={"time_coverage_start": "2020-07-14T23:45:00Z"},
 ).assign_coords(lat=("n", [70.0, 71, 72, 73]), lon=("n", [10.0, 11, 12, 14])).to_netcdf("input.nc")
 
-result = subprocess.run(
-    [sys.argv[1], "inspect", "--json", "--time", "hour_utc", "input.nc"], capture_output=True, text=True, check=False
-)
-print(result.stdout, result.stderr)
-if result.returncode != 0:
-    sys.exit(0 if "--time" in result.stdout + result.stderr else 2)
+inspect_input("--time", "--time", "hour_utc")
 sys.exit(1)  # The file is ambiguous, so only a refusal is correct.

@@ -1,9 +1,7 @@
 """K504: a scalar step of stations with a date of installation is refused."""
 
-import subprocess
-import sys
-
 import xarray as xr
+from inspection import inspect_input
 
 xr.Dataset(
     {
@@ -13,7 +11,4 @@ xr.Dataset(
     {"time": ((), 0, {"units": "days since 2020-07-14"})},
 ).assign_coords(lat=("n", [70.0, 71, 72, 73]), lon=("n", [10.0, 11, 12, 14])).to_netcdf("input.nc")
 
-result = subprocess.run([sys.argv[1], "inspect", "--json", "input.nc"], capture_output=True, text=True, check=False)
-print(result.stdout, result.stderr)
-if result.returncode != 0:
-    sys.exit(1 if "--time /time to ignore" in result.stdout + result.stderr else 2)
+inspect_input("--time /time to ignore", refusal_status=1)
