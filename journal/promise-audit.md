@@ -16,24 +16,29 @@ Violations were attributed to bugs by their message and the fault that they over
 | 70b88443 | 47 | 1,761 uploads, 425 deletions | 683 queries | None |
 | c391550f | 130 | 21,359 | 2,522 | 17 raw HTTP uploads got an expired ticket just after a clock jump of 30 days; the harness fetched no new URL |
 | f7ba2a0f | 42 | 505 uploads, 106 deletions | 425 queries, 51 downloads | None |
+| 835affc9 | 253 | 38,617 | 3,159 queries, 354 downloads | 21: K398 (3), errors of the harness (17), and one unexplained `unavailable` during 15 consecutive outages of all nodes |
+| 93f27ea2 | 91 | 22,070 | 2,225 | None |
+| be5af27e | 33 | 14,202 | 1,425 | None |
+| c9500255 | 26 | 7,184 | 730 | None |
 
 No run lost an acknowledged tile. The second did not check that disks and memory are released. Most bugs were found by reading the code and
 trying unusual inputs, not by these runs: see the `bug-*.md` files.
 
-On d850d5d5, 84 of the 95 scripts for the known bugs of d6359ce passed unchanged. The others:
+The last four rows include TLS, operators' procedures and an emulated power loss that tears no write. In the last three, up to five simultaneous faults count as one.
+Those checks omit how files are parsed, the export formats, the web page, most of the query language, scheduling and most limits. They accept any explicit error in an outage.
+
+On 93f27ea2, 85 of the 95 scripts for the known bugs of d6359ce passed unchanged. Adapted scripts ran on 35463c66. The others:
 
 | Scripts | Outcome |
 |---|---|
 | `answers/04`, `history/09`, `outputs/03`, `outputs/06` | Their set-up ingests duplicates, which are now a `conflict`. They pass with `--keep-both` |
 | `limits/07` | It passes when it asks for a redirect, and expects 302 |
 | `clock-and-log/04` | Its set-up never finished filling the log. It passes when it allows 1,000 bytes per entry instead of 200 |
-| `clock-and-log/02` | Its cluster did not become healthy once, on a starved host; the logs were not kept, so the cause is unknown. A second run passed |
 | `ingest/cases` | 17 of 19 cases pass. Two ingest a GeoTIFF by its `DateTime` tag, which is now refused |
 | `clock-and-log/03`, `durability/02` with SIGKILL | They did not get to their check: the nodes now refuse the empty catalog, and no signal interrupted a write |
 | `clients/09` | It fails: `chunk()` without an argument makes one chunk. The manual says to call `chunk("auto")` |
 
-On 1ce0a8ee, 36 of the 43 scripts in `answers`, `clients`, `ingest`, `operator` and `outputs` passed. Five of the others are in the table; two need a build of
-20aa34f, and were not run.
+The seven scripts of `answers` and `ingest` had the same outcomes on c9500255.
 
 ## The audit of 2cc840d
 
