@@ -7,3 +7,7 @@
 - **Failed attempt.** Checking every file refused granules of one day that xarray had joined in order.
 - **Cost.** Such a file needs `--time`, even if only its end attribute is wrong. Without an end, the joined file equals a track across midnight, and is read as one.
 - **Test.** `PartialTimesTest.refusesReadingAfterEndAttribute`, `acceptsDailyFileWithEndAttribute`.
+
+## Retest
+
+An independent tester (a model): On c9500255, the script passed, but variants showed K531 and K532.

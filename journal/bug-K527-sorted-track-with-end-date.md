@@ -6,3 +6,7 @@
 - **Fix.** The refusal of [K526](bug-K526-rollover-despite-end.md).
 - **Cost.** As for K526.
 - **Test.** `PartialTimesTest.refusesReadingAfterEndAttribute`.
+
+## Retest
+
+An independent tester (a model): On c9500255, the script passed, but variants showed K533.

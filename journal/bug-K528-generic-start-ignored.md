@@ -6,3 +6,7 @@
 - **Fix.** The file is refused if such an attribute would confirm a rollover.
 - **Cost.** It needs `--time`.
 - **Test.** `PartialTimesTest.refusesRolloverThatOnlyGenericAttributeIndicates`.
+
+## Retest
+
+An independent tester (a model): On c9500255, the script passed, but a variant showed K534.

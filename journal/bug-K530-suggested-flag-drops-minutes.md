@@ -6,3 +6,7 @@
 - **Fix.** The message omits it beside separate minutes or seconds.
 - **Cost.** Such a file needs one instant, or a date per reading. The tester's script passes that flag regardless, so it still exits 1.
 - **Test.** `PartialTimesTest.suggestsNoFlagThatDropsMinutes`.
+
+## Retest
+
+An independent tester (a model): On c9500255, the refusal no longer suggested the flag.

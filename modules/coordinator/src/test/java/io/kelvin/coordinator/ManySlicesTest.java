@@ -2,6 +2,7 @@ package io.kelvin.coordinator;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sun.management.ThreadMXBean;
 import io.kelvin.protocol.BlobMessages;
@@ -80,14 +81,31 @@ class ManySlicesTest {
     slices[0] = query.writeSlice(0, owner);
     cluster.await(query.finish(1, slices));
     cluster.await(cluster.callLeader(LeaderMethods.RECOVER_SLICE, createLossReport()));
+    long bytesPerPoll = measureBytesPerPoll(createLossReport(), 100);
+    assertTrue(bytesPerPoll < SLICE_COUNT, bytesPerPoll + " bytes allocated per poll");
+  }
+
+  @Test
+  void firstReportOfAnotherSliceDoesNotScanThePlan() {
+    slices[0] = query.writeSlice(0, owner);
+    slices[1] = slices[0].toBuilder().setSlice(1).build();
+    cluster.await(query.finish(1, slices));
+    cluster.await(cluster.callLeader(LeaderMethods.RECOVER_SLICE, createLossReport()));
+    RecoverSliceRequest report =
+        createLossReport().toBuilder()
+            .setBlob(BlobMessages.createPackId(query.shape.getPlanHash(), 1))
+            .build();
+    assumeTrue(
+        measureBytesPerPoll(report, 1) < SLICE_COUNT, "XFAIL K514: the report scans the plan");
+  }
+
+  private long measureBytesPerPoll(RecoverSliceRequest report, int pollCount) {
     var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long startBytes = threads.getCurrentThreadAllocatedBytes();
-    int pollCount = 100;
     for (int index = 0; index < pollCount; index++) {
-      var _ = cluster.getLeader().queries().getRecovery().recoverSlice(createLossReport());
+      var _ = cluster.getLeader().queries().getRecovery().recoverSlice(report);
     }
-    long bytesPerPoll = (threads.getCurrentThreadAllocatedBytes() - startBytes) / pollCount;
-    assertTrue(bytesPerPoll < SLICE_COUNT, bytesPerPoll + " bytes allocated per poll");
+    return (threads.getCurrentThreadAllocatedBytes() - startBytes) / pollCount;
   }
 
   private RecoverSliceRequest createLossReport() {

@@ -4,6 +4,7 @@ import static io.kelvin.ingest.cf.TimeSource.MILLIS_PER_DAY;
 import static io.kelvin.ingest.cf.TimeSource.MILLIS_PER_HOUR;
 
 import java.util.Arrays;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 
 /**
@@ -66,12 +67,15 @@ record MidnightRollover(double thresholdMillis, int firstDayOffset, boolean isAm
             && Arrays.stream(clockMillis)
                 .anyMatch(millis -> millis >= 0 && millis < earliestMillis);
     boolean startsOnPreviousDay =
-        startMillis < 0
-            && startMillis > -MILLIS_PER_DAY / 2
-            && Arrays.stream(clockMillis)
-                .limit(1)
-                .anyMatch(millis -> millis >= earliestMillis + MILLIS_PER_DAY);
+        mayIncludePreviousEvening(Arrays.stream(clockMillis).limit(1), startMillis);
     return precedesStart || startsOnPreviousDay ? AMBIGUOUS : NONE;
+  }
+
+  /** Returns whether the start is on the previous evening, and a time of day may belong to that. */
+  static boolean mayIncludePreviousEvening(DoubleStream clockMillis, double startMillis) {
+    return startMillis < 0
+        && startMillis > -MILLIS_PER_DAY / 2
+        && clockMillis.anyMatch(millis -> millis >= startMillis - MILLIS_PER_HOUR + MILLIS_PER_DAY);
   }
 
   boolean isConfirmed() {
@@ -85,7 +89,7 @@ record MidnightRollover(double thresholdMillis, int firstDayOffset, boolean isAm
    */
   boolean contradictsEnd(double[] clockMillis, double endMillis) {
     return (isConfirmed() && endMillis < (firstDayOffset + 1) * MILLIS_PER_DAY)
-        || (endMillis > 0
+        || (endMillis >= 0
             && Arrays.stream(clockMillis)
                 .anyMatch(
                     millis ->

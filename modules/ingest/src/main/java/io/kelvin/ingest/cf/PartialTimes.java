@@ -132,7 +132,16 @@ record PartialTimes(
     MidnightRollover rollover = MidnightRollover.detectRollover(clockMillis, startMillis);
     // Granules of one day that xarray has joined keep the end of the first.
     boolean spansMidnight = rollover.isConfirmed() || startMillis < 0;
-    if (MidnightRollover.detectRollover(clockMillis, genericStartMillis).isConfirmed()
+    boolean hasUnknownEnd =
+        Double.isNaN(endMillis)
+            && (rollover.isConfirmed()
+                ? hasEndAttribute()
+                : MidnightRollover.mayIncludePreviousEvening(
+                    Arrays.stream(clockMillis), startMillis));
+    if (hasUnknownEnd
+        || (Double.isFinite(genericStartMillis)
+            && !MidnightRollover.detectRollover(clockMillis, genericStartMillis)
+                .equals(MidnightRollover.NONE))
         || (spansMidnight && rollover.contradictsEnd(clockMillis, endMillis))) {
       return MidnightRollover.AMBIGUOUS;
     }
@@ -169,10 +178,17 @@ record PartialTimes(
       Optional<Double> millis = Instants.parse(text).map(end -> (double) end.toEpochMilli());
       if (millis.isPresent()) {
         boolean isDate = millis.get() % MILLIS_PER_DAY == 0 && !text.matches(".*\\d[T:]\\d.*");
-        return millis.get() + (isDate ? MILLIS_PER_DAY : 0);
+        return millis.get() + (isDate ? MILLIS_PER_DAY - 1 : 0);
       }
     }
     return Double.NaN;
+  }
+
+  private boolean hasEndAttribute() {
+    return catalog.getFileAttributes().values().keySet().stream()
+        .map(VariableCatalog::splitWords)
+        .anyMatch(
+            words -> words.contains("end") || words.contains("ending") || words.contains("stop"));
   }
 
   private double findStartMillis(Predicate<FileTime> filter) {

@@ -227,6 +227,10 @@ class PartialTimesTest {
   @ParameterizedTest
   @CsvSource({
     "18:00, time_coverage_end, 2020-07-15T00:00:00Z, 20200714, 18, 23.5, 0, 6",
+    "23:00, time_coverage_end, 2020-07-14, 20200714, 23, 23.75, 0, 0.75",
+    "18:00, end_time, 23:59:59, 20200714, 18, 23.5, 0, 6",
+    "23:30, time_coverage_end, 2020-07-15T00:00:00Z, 20200715, 0, 23.9, 23.75, 23.5",
+    "23:30, title, track, 20200715, 0.25, 0, 23.75, 23.5",
     "18:00, end_time, 2020-07-14T23:59:59Z, 20200714, 18, 23.5, 0, 6",
     "23:30, time_coverage_end, 2020-07-15T00:25:00Z, 20200715, 0.25, 0, 23.75, 23.5"
   })
@@ -263,6 +267,9 @@ class PartialTimesTest {
     MemoryFile file = new MemoryFile().set("datetime", "2020-07-14T23:30:00Z");
     addMidnightTrack(file, 23.5, 0.25, 23.5, 0.25).add("/date", "", 20200714);
     assertRefused(file::read, "may pass midnight");
+    MemoryFile subset = new MemoryFile().set("datetime", "2020-07-14T23:30:00Z");
+    assertRefused(
+        addMidnightTrack(subset, 0.25, 0.5).add("/date", "", 20200714)::read, "may pass midnight");
   }
 
   @Test
