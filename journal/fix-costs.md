@@ -24,4 +24,4 @@ docs/benchmarks.md, whose figures were measured before these fixes.
 Earlier comparisons of d6359ce gave these medians: with abed4fc0, 0.82 and 1.00 s for a round, and 6.76 and 6.77 s for ingest; with 11808c44, 0.83 and 1.02 s, and 6.89 and 6.92 s; with 4d34641, on a contended
 host, 1.46 and 1.60 s, and 10.59 and 10.36 s.
 
-The costs of single fixes are in their files, such as that of a [sparse count's Zarr output](bug-K74-gdal-masks-zero.md).
+The costs of single fixes are in their files, such as that of a [sparse count's Zarr output](bugs/bug-K74-gdal-masks-zero.md).

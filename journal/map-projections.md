@@ -50,7 +50,7 @@ library. Each format built its own PROJ string, with 0 or 1 for a missing parame
 
 Of the 3,448 wrong results, 213 were over 1 km off, and the worst 5,378 km; the median was 110 m. CF mappings got no datum shift at all.
 359 systems used another published shift than PROJ's default, 15 m away at the median and 453 m at most, until each shift got its
-[area of use](bug-K44-datum-shifts.md).
+[area of use](bugs/bug-K44-datum-shifts.md).
 
 ### Design
 

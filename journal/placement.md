@@ -33,7 +33,7 @@ With scatter width S (the nodes with which one node shares tiles) and two replic
 For independent failures the exposure is S times the repair time, which is constant, so copysets help only against
 simultaneous losses. They cost query time whenever one node is down, which is far more common. Full scatter was chosen.
 **Two replicas tolerate one lost disk or host at a time; two lost before repair ends lose tiles.** `replica_count=3`
-tolerates two. Hosts with several storage nodes have an exception, [K481](bug-K481-replicas-stay-on-one-host.md).
+tolerates two. Hosts with several storage nodes have an exception, [K481](bugs/bug-K481-replicas-stay-on-one-host.md).
 
 ## Repair
 

@@ -40,7 +40,7 @@ Ratis has no injection point for the last two, so `SafetyGuardTest` tests only t
 ## Cost
 
 Medians of `RaftBenchmark latency` in alternating runs, at a load average of 65 to 95 on 32 cores. The second column includes the syncs of
-the log's directory ([K64](bug-K64-missing-fsyncs.md)). A third pair of runs did not finish under that load.
+the log's directory ([K64](bugs/bug-K64-missing-fsyncs.md)). A third pair of runs did not finish under that load.
 
 | | d6359ce | After |
 |---|---|---|

@@ -20,7 +20,7 @@ The 12 public queries on a fifth of 1,492 tiles, in one thread: checksum, decode
 | Change | Before | After | Kept |
 |---|---|---|---|
 | Map coarse keys to cells in one pass, edges included; take missing values from the bitmap; compress 32-bit keys and convert only the selected | 7.46 | 7.21 | Yes |
-| No bounds checks on vector accesses | 7.21 | 6.62 | No: [K18](bug-K18-vector-bounds-checks.md) |
+| No bounds checks on vector accesses | 7.21 | 6.62 | No: [K18](bugs/bug-K18-vector-bounds-checks.md) |
 | The ramp predictor in strips of four vectors, with its state in registers | 5.44 | 5.35 | No: 2% for 50 repetitive lines |
 | Unpacking with tables that need no bounds check | 5.44 | 5.45 | No |
 | 256-bit vectors, so that fewer accesses split a cache line | 5.44 | 6.72 | No |

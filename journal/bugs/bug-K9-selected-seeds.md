@@ -7,7 +7,7 @@
 - **Fix.** A directed scenario forces each rare path, and must reach it under every seed. The random run has 6,400 seeds on any machine, with
   unchanged draws, and must reach every path but the two rarest. At first it was excused from all paths with a scenario; the second check
   found that less strict than before. `.ci/run` runs every fault scenario and both configurations of `tests/random_queries`.
-- **Failed attempts.** More seeds, a bias in the fault schedule, and selected seeds; [unreleased/simulation.md](unreleased/simulation.md) has their
+- **Failed attempts.** More seeds, a bias in the fault schedule, and selected seeds; [unreleased/simulation.md](../unreleased/simulation.md) has their
   figures, and the wrong guesses behind the scripts.
 - **What it found.** K135, and in the random queries on nodes of 8 MiB, K107.
 - **Cost.** A longer CI run, above all on few cores.

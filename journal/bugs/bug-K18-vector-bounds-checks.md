@@ -4,7 +4,7 @@
 - **Cause.** `JvmSizing` turned off the Vector API's bounds checks for the whole compute JVM, which also validates uploads. A wrong
   length would have read or written outside an array.
 - **Fix.** The option is removed.
-- **Cost.** The option had saved 8% of the scan's time ([scan-passes.md](scan-passes.md)).
+- **Cost.** The option had saved 8% of the scan's time ([scan-passes.md](../scan-passes.md)).
 - **Test.** `BoundsCheckTest` checks the options of each role.
 
 ## Retest

@@ -11,7 +11,7 @@
 - **Limits.** A disk that later zeroes a sector of the last few synced entries is indistinguishable from a torn write. With several members that is an
   old disk, which the restart gate covers; a group of one drops those entries. If they held an acknowledged version, the storage nodes
   know it, and the leader halts instead of answering without the tile and collecting it, as 61d18a1 did
-  ([lineage](lineage.md#rollbacks-within-a-generation)).
+  ([lineage](../lineage.md#rollbacks-within-a-generation)).
 - **Cost.** A start reads the log twice.
 - **Tests.** `DiskFaultTest.groupRestartsAfterATornWriteOnEveryDisk`, which fails on d6359ce. `LogRecoveryTest` zeroes each sector of a write, and
   flips each bit of a segment.

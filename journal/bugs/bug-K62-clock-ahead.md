@@ -5,7 +5,7 @@
   empty catalog collected the archive.
 - **Cause.** Retention and blob ids came from the leader's wall clock.
 - **Fix.** Commands carry a running time, which each leader continues with its monotonic clock. Retention counts in it. Blob ids use no
-  clock ([lineage](lineage.md)).
+  clock ([lineage](../lineage.md)).
 - **Cost.** The time in which the cluster is stopped does not count, and retention starts anew at the upgrade. Both cost only disk space. Snapshots
   have format version 2.
 - **Tests.** `RetentionTest`, `UpgradeTest`, `LineageTest.emptyCatalogCollectsNothingWhateverItsClock`.

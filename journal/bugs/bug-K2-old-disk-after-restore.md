@@ -4,7 +4,7 @@
 - **How it showed.** Queries omitted tiles that were acknowledged after the restore, and collection deleted them; or the cluster stayed
   down.
 - **Cause.** A restored log starts at term 1, and Raft compares logs by position alone.
-- **Fix.** A restore starts a new generation ([lineage](lineage.md)). Members of different generations exchange no message, and nodes refuse
+- **Fix.** A restore starts a new generation ([lineage](../lineage.md)). Members of different generations exchange no message, and nodes refuse
   a generation that they have left. The fix in 846ce79 took the position from the clock, and was not used: it lets a wrong clock order the
   restores, and overwrites the older disk.
 - **Cost.** Such a disk no longer catches up by itself; an operator empties it. A restore that an earlier release made fences nothing.
@@ -19,7 +19,7 @@
   log segment. In the first two, collection then deleted both files of the third tile.
 - **Cause.** Nothing outside the coordinators recorded how far the catalog had come.
 - **Fix.** Two storage nodes record each version before its acknowledgement, and a leader that lacks one halts
-  ([lineage](lineage.md#rollbacks-within-a-generation)). The lost catalog entries cannot be rebuilt, since a tile's file has neither its
+  ([lineage](../lineage.md#rollbacks-within-a-generation)). The lost catalog entries cannot be rebuilt, since a tile's file has neither its
   dataset nor its id.
 - **Cost.** A round trip and a durable write per acknowledgement. `generate` of 1,000 tiles of 32 × 32 readings took 3.4 s twice on
   61d18a1, and 4.8 and 3.7 s afterwards, on a loaded machine and with other fixes included. Snapshots have format version 3.

@@ -20,7 +20,7 @@ is only its likely explanation. Start a test that pauses nodes from a shell that
 
 ## False deaths on a starved host (partly fixed)
 
-- **How it showed.** 243 nodes on a host at load 500 had 75 false deaths, and 2 of 12 queries failed ([scaling](scaling.md)).
+- **How it showed.** 243 nodes on a host at load 500 had 75 false deaths, and 2 of 12 queries failed ([scaling](../scaling.md)).
 - **Reproduced** once, with 45 compute nodes, 3 storage nodes and 3 coordinators. After their start, `taskset` confined them to two cores of a 32-core
   machine at load 140. Of 12 simultaneous `partitioned` queries, 9 succeeded, one still ran when the script stopped waiting, and 2 failed after about 260 s
   because a node had been unreachable for 30 s. The leaders logged 23 deaths, and the drivers 759 evictions.

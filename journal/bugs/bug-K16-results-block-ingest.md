@@ -11,7 +11,7 @@
   A storage node refuses a tile that would fit without its packs as `unavailable`, so that the leader decides on `disk_full`.
 - **Failed attempts.** Tiles first evicted slice packs without regard to other copies, as in 846ce79. See the retest.
 - **Cost.** The largest result is a quarter smaller. An evicted result has one copy, and is recomputed if that is lost. An upload waits for the compute
-  nodes' reads. [Some results](../docs/ingest.md#full-disks) are not evicted, and can still cause `disk_full`. A node with the limit starts later on a large, cold disk.
+  nodes' reads. [Some results](../../docs/ingest.md#full-disks) are not evicted, and can still cause `disk_full`. A node with the limit starts later on a large, cold disk.
 - **Tests.** `FileBlobStoreTest.packsLeaveAQuarterOfTheSpaceToTilesAndAreEvictedOnlyOnRequest`, `RepairProgressTest.uploadEvictsAResultThatAComputeNodeHasVerified` and
   `uploadKeepsAResultThatCouldBeLost`, and `BlobServiceTest.tileThatFitsOnlyWithoutThePacksIsRefusedAsUnavailable`. The `reason` and the measurement at start
   have no test of their own.

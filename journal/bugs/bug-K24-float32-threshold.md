@@ -3,7 +3,7 @@
 - **Found by** a comparison of everyday queries with xarray and NumPy, in an earlier check of d6359ce.
 - **How it showed.** `sea_ice_fraction >= 0.95` selected 68,446 readings of an OISST file where xarray selects 71,739.
 - **Cause.** The float32 0.95 is below the float64 0.95.
-- **Fix.** The parser marks a constant that is compared with a bare variable, and each tile rounds it if the variable decodes to float32 there. A query that was accepted before the upgrade keeps its old meaning; see [query-semantics.md](query-semantics.md).
+- **Fix.** The parser marks a constant that is compared with a bare variable, and each tile rounds it if the variable decodes to float32 there. A query that was accepted before the upgrade keeps its old meaning; see [query-semantics.md](../query-semantics.md).
 - **Remainder.** A float32 variable with a float64 `scale_factor` of 1 or `add_offset` of 0 decodes to float64, which a tile did not record. A flag of its
   column now does (`PackingTest.float64ScaleOfOneMakesTheDecodedTypeFloat64`). The reference disagreed with 61d18a1 on such a file, and agrees now.
 - **Cost.** Such a file has another content hash, so its rerun is a conflict until `--replace` stores it again.

@@ -7,7 +7,7 @@
 - **Fix.** `LoopStateMachine.pause`, which Ratis calls before it publishes a snapshot, syncs the transfer. `LogDirectorySync` syncs the log's
   directory, if it has changed, before entries count as durable and before each reply and vote request. A start syncs the open segment and the parent
   directories. A backup syncs its directory.
-- **Cost.** A listing of the log's directory for each flush and each reply; see [raft-safety.md](raft-safety.md).
+- **Cost.** A listing of the log's directory for each flush and each reply; see [raft-safety.md](../raft-safety.md).
 - **Tests.** `DiskFaultTest.receivedSnapshotAndNewSegmentsAreSynced`, which fails on d6359ce, and `AdminClientTest` read the JDK's fsync events. Only
   the script checks the order of the calls.
 - **Rerun.** `clock-and-log/08` passes.

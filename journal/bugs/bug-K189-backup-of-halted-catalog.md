@@ -1,7 +1,7 @@
 # K189: the backup of a halted catalog failed
 
 - **Found by** an independent tester (a model), on c430205.
-- **How it showed.** After a [rollback](../docs/catalog.md#rollbacks), the documented remedy `kelvin cluster backup` failed with `corrupt_data`.
+- **How it showed.** After a [rollback](../../docs/catalog.md#rollbacks), the documented remedy `kelvin cluster backup` failed with `corrupt_data`.
 - **Cause.** The fix of [K171](bug-K171-backup-one-silent-coordinator.md) first requests the cluster's status, which a halted leader refuses.
 - **Fix.** Any definite reply to that request shows that the coordinator responds.
 - **Cost.** None.

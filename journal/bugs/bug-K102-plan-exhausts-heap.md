@@ -4,7 +4,7 @@
 - **How it showed.** A very fine grid over tiles of scattered points built a plan larger than the heap. Each node that planned or explained it exited.
 - **Cause.** A task keeps 12 bytes for each slice that it reaches, and was charged 350 bytes in all. Blocks, slices, partials and coverage were not charged.
 - **Fix.** The planner reserves each allocation through `PlanningControl` before it makes it, and the driver's state before it starts (`PlanSize`;
-  the table is in [strategies](../docs/strategies.md#memory-and-admission)). A plan that cannot grow now returns its memory and waits at its old position.
+  the table is in [strategies](../../docs/strategies.md#memory-and-admission)). A plan that cannot grow now returns its memory and waits at its old position.
   One over 4 MiB plus 7/8 of the accumulator memory is refused; a lower bound on its pairs does that before the blocks are visited. K35 has the budget,
   and K36 the guard against a wrong estimate.
 - **Failed attempt.** Charging the coverage sets as they were stored refused a million full-size tiles on nodes of 64 MiB, at 141 MB. They are now

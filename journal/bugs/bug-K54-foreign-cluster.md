@@ -3,7 +3,7 @@
 - **Found by** an independent tester (a model).
 - **How it showed.** One start with a staging configuration deleted every tile file within 3 s.
 - **Cause.** Nothing identified a cluster, and blob ids were times, so each cluster took the other's tiles for garbage.
-- **Fix.** A node records its cluster id, and a leader registers no node of another ([lineage](lineage.md)). Collection is limited to ids
+- **Fix.** A node records its cluster id, and a leader registers no node of another ([lineage](../lineage.md)). Collection is limited to ids
   that the catalog reserved. A directory of an earlier release joins only if the catalog knows one of its tiles.
 - **Cost.** One more round trip at a node's first start. An old directory that holds only garbage is refused until it is emptied.
 - **Tests.** `LineageTest.nodeOfAnotherClusterIsRefusedAndKeepsItsTiles` and `directoryOfAnEarlierReleaseIsRecognizedByItsTiles`;

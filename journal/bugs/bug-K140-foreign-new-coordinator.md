@@ -3,7 +3,7 @@
 - **Found by** an independent tester (a model).
 - **How it showed.** A new host whose file listed no running member formed a catalog. After `set-coordinators`, every dataset was gone.
 - **Cause.** The leader took the other log for a prefix of its own.
-- **Fix.** The two exchange nothing ([lineage](lineage.md)), so the change is refused. Both log the reason.
+- **Fix.** The two exchange nothing ([lineage](../lineage.md)), so the change is refused. Both log the reason.
 - **Cost.** None.
 - **Tests.** `LogIdentityTest.leaderExchangesNothingWithAMemberThatFormedItsOwnGroup`.
 - **Rerun.** `01-move-coordinator.py` passes, also with `--three` and `--three --corrected`.

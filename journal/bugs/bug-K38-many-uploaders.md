@@ -12,7 +12,7 @@
   - A client waits for up to 20 times as long while its compute node is healthy and uploads end. A full queue on the compute node does not
     count against its retry timeout while they do.
   - A closed HTTP connection releases its input at once, and reads are of at most 8 KiB until a handler reads the body.
-- **Failed attempts.** A limit at the leader was not released; see [upload admission](unreleased/upload-admission.md). A limit on the received bytes
+- **Failed attempts.** A limit at the leader was not released; see [upload admission](../unreleased/upload-admission.md). A limit on the received bytes
   cannot work, because a storage node accepts only 8 MiB, and the rest waits in the connections. With 48 MiB in flight, the second case below left 167 files for 96 tiles.
 - **Cost.** The new call `admit_blob` adds a round trip per replica, and replication starts only once the compute node has 4 MiB of the tile. A storage
   node receives at most 8 large tiles at once; on unthrottled disks of a busy host, 96 tiles of 8 MB took 12.8 and 10.2 s, against 21.3 and 12.4 s before. An upload that hangs on a healthy compute node is retried

@@ -3,9 +3,9 @@
 - **Found by** a comparison of everyday queries with xarray and NumPy, in an earlier check of d6359ce.
 - **How it showed.** Both filters selected every reading.
 - **Cause.** `~` was always bitwise, and -1 and -2 are both true. Python reads the second as a chain around `4 & b`.
-- **Fix.** `~` of a condition is `not`. Such a chain is invalid, and the message shows the parentheses. A query that was accepted before the upgrade keeps its old meaning; see [query-semantics.md](query-semantics.md).
+- **Fix.** `~` of a condition is `not`. Such a chain is invalid, and the message shows the parentheses. A query that was accepted before the upgrade keeps its old meaning; see [query-semantics.md](../query-semantics.md).
 - **No bug.** `~((a > 3) * (a < 8))` and `~((a > 3) & True)` invert bits. The contract and its reference list what a condition is, and a product or a
-  constant is none. [The manual](../docs/queries.md) says so, and `ExpressionTest` has the case.
+  constant is none. [The manual](../../docs/queries.md) says so, and `ExpressionTest` has the case.
 - **Cost.** A deliberate chain such as `0 < flags & 3 < 3` now needs parentheses.
 - **Tests.** `ExpressionTest.evaluatesAsSpecified` and `rejectsInvalidSyntax`. `tests/random_queries` draws such queries too.
 - **Rerun.** There is no script in shared/bugs; `tests/random_queries/run` agrees with the reference.

@@ -3,7 +3,7 @@
 - **Found by** a comparison of everyday queries with xarray and NumPy, in an earlier check of d6359ce.
 - **How it showed.** The median of TROPOMI methane was 1.2 ppb below that of NumPy.
 - **Cause.** Percentiles never interpolated. `//` rounded a quotient that ends in a half to even.
-- **Fix.** Percentiles interpolate as NumPy does by default, and `"method": "inverted_cdf"` gives the old result. `//` has the bits of `numpy.floor_divide`. A query that was accepted before the upgrade keeps its old meaning; see [query-semantics.md](query-semantics.md).
+- **Fix.** Percentiles interpolate as NumPy does by default, and `"method": "inverted_cdf"` gives the old result. `//` has the bits of `numpy.floor_divide`. A query that was accepted before the upgrade keeps its old meaning; see [query-semantics.md](../query-semantics.md).
 - **Cost.** An interpolated percentile is always float64, and selection takes 85 bytes per cell, not 69.
 - **Tests.** `PercentileTest.defaultMethodMatchesNumPy`, `ExpressionTest.evaluatesAsSpecified`, `HttpApiTest.storedQueryKeepsItsLanguageVersion`. `tests/random_queries` draws such queries too.
 - **Rerun.** There is no script in shared/bugs; `tests/random_queries/run` agrees with the reference.

@@ -1,7 +1,7 @@
 # K37: dense replicas on 200 nodes stall the driver
 
 - **Found by** the project's own measurements.
-- **How it showed.** With `disabled_optimizations`, the driver of a replicated query on 200 nodes was replaced five times ([the study](strategy-study.md)).
+- **How it showed.** With `disabled_optimizations`, the driver of a replicated query on 200 nodes was replaced five times ([the study](../strategy-study.md)).
 - **Cause.** Each finished slice sent one call to every holder, to release its partial. With stub executors, a real driver made 134,131 calls for 722 slices, up to 9,000 in 100 ms.
   A task's report was also matched to its slices in quadratic time.
 - **Fix.** If a slice has over two partials, each release goes with the next message or poll of its holder, and at once when that holder gets another partial. The same
