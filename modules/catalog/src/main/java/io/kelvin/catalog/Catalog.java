@@ -5,6 +5,7 @@ import io.kelvin.protocol.proto.AcceptQuery;
 import io.kelvin.protocol.proto.CatalogPosition;
 import io.kelvin.protocol.proto.CommitTile;
 import io.kelvin.protocol.proto.DatasetRecord;
+import io.kelvin.protocol.proto.LayoutRecord;
 import io.kelvin.protocol.proto.Lineage;
 import io.kelvin.protocol.proto.ListTilesRequest;
 import io.kelvin.protocol.proto.NodeRecord;
@@ -72,6 +73,9 @@ public interface Catalog {
   List<DatasetRecord> getDatasets();
 
   Optional<DatasetRecord> findDataset(String name);
+
+  /** Returns the layouts that are saved with {@code dataset}, in order of name. */
+  List<LayoutRecord> getLayouts(String dataset);
 
   Optional<TileRecord> findLiveTile(String dataset, String tileId);
 

@@ -13,6 +13,7 @@ import io.kelvin.protocol.proto.CommandResult;
 import io.kelvin.protocol.proto.CommitTile;
 import io.kelvin.protocol.proto.DatasetRecord;
 import io.kelvin.protocol.proto.Expire;
+import io.kelvin.protocol.proto.LayoutRecord;
 import io.kelvin.protocol.proto.Lineage;
 import io.kelvin.protocol.proto.ListTilesRequest;
 import io.kelvin.protocol.proto.NodeRecord;
@@ -115,6 +116,10 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
               command.getEnableCollection().getLastConfirmedNodeNumber());
       case PUT_USER -> tables.users.putUser(command.getPutUser().getUser());
       case REMOVE_USER -> tables.users.removeUser(command.getRemoveUser().getName());
+      case PUT_LAYOUT -> tables.layouts.putLayout(command.getPutLayout());
+      case REMOVE_LAYOUT ->
+          tables.layouts.removeLayout(
+              command.getRemoveLayout().getDataset(), command.getRemoveLayout().getName());
       case RECORD_REPLY -> tables.replies.recordReply(command.getRecordReply());
       case KIND_NOT_SET -> {
         if (!command.getUnknownFields().isEmpty()) {
@@ -236,6 +241,11 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
   public Optional<DatasetRecord> findDataset(String name) {
     return Optional.ofNullable(tables.tiles.getDatasets().get(name))
         .map(dataset -> dataset.summary().toRecord());
+  }
+
+  @Override
+  public List<LayoutRecord> getLayouts(String dataset) {
+    return tables.layouts.getLayouts(dataset);
   }
 
   @Override

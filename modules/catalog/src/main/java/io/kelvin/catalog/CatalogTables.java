@@ -22,6 +22,7 @@ final class CatalogTables {
   final NodeRegistry nodes = new NodeRegistry();
   final QueryTable queries = new QueryTable();
   final UserTable users = new UserTable();
+  final LayoutTable layouts = new LayoutTable();
   final ReplyTable replies = new ReplyTable();
   final TileCommands tileCommands = new TileCommands(tiles, history, nodes, blobIds);
   final TileSelector tileSelector = new TileSelector(tiles, history);
@@ -31,6 +32,7 @@ final class CatalogTables {
     StoredCatalog.Builder stored =
         StoredCatalog.newBuilder()
             .addAllUsers(users.getUsers())
+            .addAllLayouts(layouts.getLayouts())
             .addAllReplies(replies.getReplies())
             .setQueryCount(queryRecords.size())
             .setDatasetCount(tiles.getDatasets().size());
@@ -65,6 +67,7 @@ final class CatalogTables {
     tables.nodes.load(stored);
     tables.tiles.getReplicaSets().load(stored);
     stored.getRepliesList().forEach(tables.replies::recordReply);
+    stored.getLayoutsList().forEach(tables.layouts::putLayout);
     stored.getUsersList().forEach(tables.users::putUser);
     for (int index = 0; index < stored.getQueryCount(); index++) {
       tables.queries.putQuery(QueryRecord.parseFrom(SnapshotFrames.readFrame(input)));

@@ -14,7 +14,7 @@ import java.util.zip.CRC32C;
  * its bytes, and the bytes.
  */
 final class SnapshotFrames {
-  static final int FORMAT_VERSION = 3;
+  static final int FORMAT_VERSION = 4;
 
   private static final int MAGIC = 0x4b434154;
 

@@ -84,6 +84,20 @@ public final class KelvinClient {
     return coordinators.sendJson("DELETE", path + "?base_version=" + baseVersion, null);
   }
 
+  /** Lists the layouts that are saved with the dataset, which need not have a tile. */
+  public Map<String, Object> listLayouts(String dataset) {
+    return coordinators.getJson(getDatasetPath(dataset) + "/layouts");
+  }
+
+  /** Saves a layout with the dataset, or replaces the one of that name. */
+  public Map<String, Object> saveLayout(String dataset, String name, Map<String, Object> layout) {
+    return coordinators.sendJson("PUT", getLayoutPath(dataset, name), Json.writeBytes(layout));
+  }
+
+  public Map<String, Object> removeLayout(String dataset, String name) {
+    return coordinators.sendJson("DELETE", getLayoutPath(dataset, name), null);
+  }
+
   /** Returns the requests that need the role admin. */
   public AdminClient getAdmin() {
     return new AdminClient(coordinators);
@@ -101,6 +115,10 @@ public final class KelvinClient {
     } catch (KelvinException failure) {
       return false;
     }
+  }
+
+  private static String getLayoutPath(String dataset, String name) {
+    return getDatasetPath(dataset) + "/layouts/" + encode(name);
   }
 
   private static String getDatasetPath(String dataset) {

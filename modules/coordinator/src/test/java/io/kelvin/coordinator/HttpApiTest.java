@@ -201,6 +201,29 @@ class HttpApiTest {
   }
 
   @Test
+  void layoutsAreSavedBeforeTheFirstTileAndOncePerKey() {
+    String path = "/v1/datasets/empty/layouts";
+    getJson(400, "PUT", path + "/pixel", "[]");
+    getJson(400, "PUT", path + "/-pixel", "{}");
+    getJson(413, "PUT", path + "/pixel", Json.write(Map.of("lat", "x".repeat(1 << 16))));
+    getJson(404, "DELETE", path + "/pixel", "");
+    headers.put("Idempotency-Key", "early");
+    getJson(200, "PUT", path + "/pixel", "{\"lat\": \"old\"}");
+    getJson(200, "DELETE", path + "/pixel", "");
+    assertEquals(List.of(), getJson(200, "GET", path, "").get("layouts"));
+    headers.put("Idempotency-Key", "late");
+    getJson(200, "PUT", path + "/pixel", "{\"lat\": \"new\"}");
+    cluster.electLeader(2);
+
+    headers.put("Idempotency-Key", "early");
+    getJson(200, "PUT", path + "/pixel", "{\"lat\": \"old\"}");
+    getJson(200, "DELETE", path + "/pixel", "");
+    assertEquals(
+        List.of(Map.of("name", "pixel", "user", "admin", "layout", Map.of("lat", "new"))),
+        getJson(200, "GET", path, "").get("layouts"));
+  }
+
+  @Test
   void administrativeRequestsSucceedAcrossAnElectionAfterTheirCommit() {
     cluster.raft.addCommitListener(
         (command, _) -> {

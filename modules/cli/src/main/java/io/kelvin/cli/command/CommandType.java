@@ -17,6 +17,8 @@ public enum CommandType {
   DATASET_DESCRIBE("dataset describe", "DATASET", "Show variables, extent and size"),
   DATASET_TILES("dataset tiles", "DATASET", "List the tiles and their replicas"),
   DATASET_DELETE_TILE("dataset delete-tile", "DATASET TILE_ID", "Delete a tile"),
+  DATASET_LAYOUTS("dataset layouts", "DATASET", "Show the layouts that are saved with a dataset"),
+  DATASET_REMOVE_LAYOUT("dataset remove-layout", "DATASET NAME", "Remove a saved layout"),
   QUERIES_LIST("queries list", "", "List queued, running and recent queries"),
   QUERIES_CANCEL("queries cancel", "QUERY_ID", "Cancel a query, or release its result"),
   CLUSTER_START("cluster start", "", "Start a cluster on this machine"),
@@ -80,6 +82,11 @@ public enum CommandType {
           RequestCommand.of(
               (client, arguments) ->
                   client.deleteTile(arguments.getOperand(0), arguments.getOperand(1)));
+      case DATASET_LAYOUTS -> new DatasetLayoutsCommand();
+      case DATASET_REMOVE_LAYOUT ->
+          RequestCommand.of(
+              (client, arguments) ->
+                  client.removeLayout(arguments.getOperand(0), arguments.getOperand(1)));
       case QUERIES_LIST ->
           new ListCommand(
               KelvinClient::listQueries,

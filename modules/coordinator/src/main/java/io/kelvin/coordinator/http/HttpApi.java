@@ -57,6 +57,7 @@ public final class HttpApi implements HttpHandler {
     SliceMapRoute.addTo(leaderRouter, worker);
     new ResultRoutes(urls, worker).addTo(leaderRouter);
     DatasetRoutes.addTo(leaderRouter, urls);
+    LayoutRoutes.addTo(leaderRouter);
     new ClusterRoutes(
             config.nodeId(),
             config.cluster().coordinators(),

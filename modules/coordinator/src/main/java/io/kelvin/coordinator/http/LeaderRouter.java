@@ -45,12 +45,18 @@ final class LeaderRouter {
   /** Adds a route for admins that changes the cluster, and runs once per idempotency key. */
   void addAdminRoute(
       String method, String pattern, Function<ApiCall, CompletableFuture<HttpResponse>> handler) {
+    addIdempotentRoute(method, pattern, UserRole.USER_ROLE_ADMIN, handler);
+  }
+
+  /** Adds a route that runs once per idempotency key. */
+  void addIdempotentRoute(
+      String method,
+      String pattern,
+      UserRole role,
+      Function<ApiCall, CompletableFuture<HttpResponse>> handler) {
     boolean canEndLeadership = pattern.equals(ClusterRoutes.COORDINATORS_PATH);
     addRoute(
-        method,
-        pattern,
-        UserRole.USER_ROLE_ADMIN,
-        call -> adminRequests.serveOnce(call, canEndLeadership, handler));
+        method, pattern, role, call -> adminRequests.serveOnce(call, canEndLeadership, handler));
   }
 
   /** Adds a GET route for every user, whose response is the handler's value as JSON. */

@@ -204,6 +204,47 @@ paths:
             application/json:
               schema: {required: [tile_id, version], properties: {tile_id: {type: string}, version: {type: integer}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/datasets/{name}/layouts:
+    get:
+      summary: List the layouts that are saved with a dataset, which need not have a tile
+      x-role: query
+      parameters: [$ref: "#/components/parameters/Name"]
+      responses:
+        "200":
+          description: The layouts in order of name, each with the user who saved it
+          content:
+            application/json:
+              schema:
+                required: [layouts]
+                properties:
+                  layouts:
+                    type: array
+                    items:
+                      required: [name, user, layout]
+                      properties: {name: {type: string}, user: {type: string}, layout: {type: object}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/datasets/{name}/layouts/{layout}:
+    parameters:
+      - $ref: "#/components/parameters/Name"
+      - $ref: "#/components/parameters/IdempotencyKey"
+      - {name: layout, in: path, required: true, schema: {type: string, maxLength: 128}}
+    put:
+      summary: Save a layout, or replace the one of that name
+      x-role: ingest
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, description: docs/layouts.md has the keys. Only ingest checks them.}
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      summary: Remove a layout; stored tiles do not change
+      x-role: ingest
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/datasets/{name}/uploads:
     post:
       summary: Get URLs to which encoded tiles can be PUT for 15 minutes
