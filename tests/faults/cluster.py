@@ -197,7 +197,8 @@ class Cluster:
     def _write_configuration(self, settings: JsonObject) -> None:
         (self.disk_directory / "token").write_text(self.token)
         (self.disk_directory / "secret").write_text(secrets.token_hex(32))
-        values = {"admin_token_file": "token", "secret_file": "secret", "http.allow_insecure": "true"} | settings
+        values = {"admin_token_file": "token", "secret_file": "secret"}
+        values |= {"http.allow_insecure": "true", "tls.between_nodes": "false"} | settings
         for node in self.get_nodes("coordinator"):
             values[f"coordinator.{node.id}.address"] = f"{self.network.addresses[node.id]}:{NODE_PORT}"
             values[f"coordinator.{node.id}.http_port"] = str(HTTP_PORT)

@@ -4,6 +4,7 @@ import json
 import os
 import secrets
 import shlex
+import shutil
 import subprocess
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -75,6 +76,8 @@ class Deployment:
         self._host_count += 1
         address = f"{self._subnet}.{self._host_count}"
         subprocess.run([self.distribution / "deploy/create-credentials", self.directory, address], check=True)
+        if role == "coordinator":
+            shutil.copy(self.directory / "token", self.directory / address)
         self.nodes.append(Node(role, f"host{self._host_count}", address, self.directory / address))
         return self.nodes[-1]
 

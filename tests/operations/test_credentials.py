@@ -15,6 +15,7 @@ def read_files(directory: Path) -> dict[Path, bytes]:
 def test_missing_credential_is_not_recreated(tmp_path: Path, missing_names: list[str]) -> None:
     directory = tmp_path / "credentials"
     subprocess.run(["sh", SCRIPT, directory, "host1"], check=True)
+    expected_token = (directory / "token").read_bytes()
     for name in missing_names:
         (directory / name).rename(tmp_path / name)
     expected_files = read_files(directory)
@@ -27,8 +28,17 @@ def test_missing_credential_is_not_recreated(tmp_path: Path, missing_names: list
     for name in missing_names:
         (tmp_path / name).rename(directory / name)
     subprocess.run(["sh", SCRIPT, directory, "host2"], check=True)
-    for name in ["ca.crt", "secret", "token"]:
+    for name in ["ca.crt", "secret"]:
         assert (directory / "host2" / name).read_bytes() == expected_files[directory / "host1" / name]
+    assert (directory / "token").read_bytes() == expected_token
+
+
+def test_no_host_directory_has_the_admin_token(tmp_path: Path) -> None:
+    subprocess.run(["sh", SCRIPT, tmp_path, "host1"], check=True)
+    token = (tmp_path / "token").read_bytes()
+    (tmp_path / "host1/token").write_bytes(token)  # as earlier releases left it
+    subprocess.run(["sh", SCRIPT, tmp_path, "host1", "host2"], check=True)
+    assert [path for path, content in read_files(tmp_path).items() if token.strip() in content] == [tmp_path / "token"]
 
 
 def assert_failure_changes_nothing(directory: Path, hosts: list[str]) -> None:

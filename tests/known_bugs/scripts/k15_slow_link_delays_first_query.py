@@ -40,5 +40,8 @@ def find_bug(cluster: LocalCluster) -> bool:
 
 enter_private_namespace("--net")
 run_script(
-    find_bug, compute_count=3, host=BRIDGE_ADDRESS, settings=SMALL_NODE_SETTINGS | {"http.allow_insecure": "true"}
+    find_bug,
+    compute_count=3,
+    host=BRIDGE_ADDRESS,
+    settings=SMALL_NODE_SETTINGS | {"http.allow_insecure": "true", "tls.between_nodes": "false"},
 )

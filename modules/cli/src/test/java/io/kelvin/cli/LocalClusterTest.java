@@ -32,7 +32,9 @@ class LocalClusterTest {
   @BeforeAll
   static void startCluster() {
     cluster = root.resolve("a cluster");
-    runCommand("cluster start --compute 1 --compute-memory 64MiB").getResult();
+    Invocation start = runCommand("cluster start --compute 1 --compute-memory 64MiB");
+    start.getResult();
+    assertTrue(start.errorOutput().contains("all its copies on one disk"), start::toString);
     assertEquals(3, runCommand("generate d --tiles 4 --size 8 --tile-range 0:3").lines().size());
     runCommand("generate d --tiles 4 --size 8 --tile-range 3:").getResult();
   }

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param adminTokenFile needed by coordinators only
  * @param tls if present, HTTP uses TLS
  * @param isTlsBetweenNodes keeps data private on the network. On by default if a trust file is set.
+ * @param isClearTextAllowed lets nodes call each other without TLS on non-loopback addresses. Only
+ *     an explicit {@code tls.between_nodes=false} turns it on, for a trusted network.
  * @param isInsecureHttpAllowed lets HTTP without TLS listen on a non-loopback address. Off by
  *     default because it exposes tokens; turn it on only on a trusted network.
  */
@@ -26,6 +28,7 @@ public record ClusterConfig(
     @Nullable Path adminTokenFile,
     @Nullable TlsFiles tls,
     boolean isTlsBetweenNodes,
+    boolean isClearTextAllowed,
     boolean isInsecureHttpAllowed,
     Map<Setting, Long> settings) {
 
@@ -67,10 +70,11 @@ public record ClusterConfig(
     for (Setting setting : Setting.values()) {
       settings.put(setting, setting.read(values));
     }
+    boolean isTlsExplicit = values.find("tls.between_nodes") != null;
     boolean isTlsBetweenNodes =
-        values.find("tls.between_nodes") == null
-            ? values.find("tls.trust_file") != null
-            : values.getBoolean("tls.between_nodes");
+        isTlsExplicit
+            ? values.getBoolean("tls.between_nodes")
+            : values.find("tls.trust_file") != null;
     TlsFiles tls = readTls(values, isTlsBetweenNodes);
     return new ClusterConfig(
         readCoordinators(values, tls == null ? "http://" : "https://"),
@@ -78,6 +82,7 @@ public record ClusterConfig(
         values.find("admin_token_file") == null ? null : values.getPath("admin_token_file"),
         tls,
         isTlsBetweenNodes,
+        isTlsExplicit && !isTlsBetweenNodes,
         values.getBoolean("http.allow_insecure"),
         settings);
   }

@@ -6,6 +6,8 @@ import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.proto.NodeRole;
 import io.kelvin.transport.CertificateCheck;
 import io.kelvin.transport.HostPort;
+import io.kelvin.transport.LoopbackGuard;
+import io.kelvin.transport.NettyTransport;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
@@ -64,6 +66,19 @@ public record NodeConfig(
     // The first handshake loads classes, which would stall an event loop.
     check.hasFault(System.currentTimeMillis());
     return check::hasFault;
+  }
+
+  /** Returns the options of a transport on this node's host; {@code listenPort} 0 is any port. */
+  public NettyTransport.Options createTransportOptions(
+      int listenPort, long inboundBytes, int maxRequestBytes) {
+    return new NettyTransport.Options(
+        new HostPort(bindHost, listenPort),
+        host,
+        cluster.secret(),
+        cluster.isTlsBetweenNodes() ? cluster.tls() : null,
+        cluster.isClearTextAllowed(),
+        inboundBytes,
+        maxRequestBytes);
   }
 
   /** Returns the name by which peers call this node. */
@@ -167,6 +182,9 @@ public record NodeConfig(
               + bindHost
               + " would send tokens in clear text; set tls.certificate_file and tls.key_file, or"
               + " http.allow_insecure=true on a trusted network");
+    }
+    if (!cluster.isTlsBetweenNodes() && !cluster.isClearTextAllowed() && !isLoopback(bindHost)) {
+      throw ConfigValues.createError(LoopbackGuard.describeRefusal(bindHost));
     }
   }
 

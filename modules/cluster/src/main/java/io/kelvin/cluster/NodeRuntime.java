@@ -74,11 +74,8 @@ public final class NodeRuntime implements AutoCloseable {
           config.role() == NodeRole.NODE_ROLE_COMPUTE ? bufferBytes * 5 / 8 : bufferBytes * 2;
       threads = own(new IoThreads(threadCount, poolBytes));
       NettyTransport.Options options =
-          new NettyTransport.Options(
-              new HostPort(config.bindHost(), config.port()),
-              config.host(),
-              cluster.secret(),
-              cluster.isTlsBetweenNodes() ? cluster.tls() : null,
+          config.createTransportOptions(
+              config.port(),
               bufferBytes,
               isStorage ? MAX_STORAGE_REQUEST_BYTES : MAX_REQUEST_BYTES);
       transport = own(new NettyTransport(threads, options));

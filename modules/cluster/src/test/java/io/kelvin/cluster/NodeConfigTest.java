@@ -115,7 +115,27 @@ class NodeConfigTest {
   void allowsPlainHttpOnAnyAddressOnlyOnRequest() throws IOException {
     assertEquals(
         "0.0.0.0",
-        load(FILE_TEXT, "node.bind_host=0.0.0.0", "http.allow_insecure=true").bindHost());
+        load(
+                FILE_TEXT,
+                "node.bind_host=0.0.0.0",
+                "http.allow_insecure=true",
+                "tls.between_nodes=false")
+            .bindHost());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"n1, storage", "n1, compute", "a, coordinator"})
+  void refusesClearTextBetweenNodesOffLoopbackWithoutOptIn(String nodeId, String role)
+      throws IOException {
+    String text = FILE_TEXT + "tls.certificate_file=a\ntls.key_file=b\nnode.bind_host=0.0.0.0\n";
+    String idKey = "node.id=" + nodeId;
+    String roleKey = "node.role=" + role;
+    KelvinException error = assertThrows(KelvinException.class, () -> load(text, idKey, roleKey));
+    assertEquals(ErrorCode.INVALID_INPUT, error.getCode());
+    assertTrue(error.getMessage().contains("tls.between_nodes=false"), error.getMessage());
+    assertTrue(
+        load(text, idKey, roleKey, "tls.between_nodes=false").cluster().isClearTextAllowed());
+    assertFalse(load(text, idKey, roleKey, "tls.trust_file=c").cluster().isClearTextAllowed());
   }
 
   private NodeConfig load(String text, String... overrides) throws IOException {

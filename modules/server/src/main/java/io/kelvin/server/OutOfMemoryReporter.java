@@ -5,7 +5,6 @@ import io.kelvin.cluster.LeaderClient;
 import io.kelvin.cluster.NodeConfig;
 import io.kelvin.protocol.LeaderMethods;
 import io.kelvin.protocol.proto.NodeInfo;
-import io.kelvin.transport.HostPort;
 import io.kelvin.transport.IoThreads;
 import io.kelvin.transport.NettyTransport;
 import io.kelvin.transport.ThreadEventLoop;
@@ -51,13 +50,7 @@ public final class OutOfMemoryReporter {
     NettyTransport transport =
         new NettyTransport(
             new IoThreads(1, BUFFER_BYTES),
-            new NettyTransport.Options(
-                new HostPort(config.bindHost(), 0),
-                config.host(),
-                cluster.secret(),
-                cluster.isTlsBetweenNodes() ? cluster.tls() : null,
-                BUFFER_BYTES,
-                BUFFER_BYTES));
+            config.createTransportOptions(0, BUFFER_BYTES, BUFFER_BYTES));
     NodeInfo process =
         NodeInfo.newBuilder()
             .setNodeId(config.nodeId())

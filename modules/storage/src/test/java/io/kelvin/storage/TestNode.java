@@ -50,7 +50,8 @@ final class TestNode implements AutoCloseable {
     transport =
         new NettyTransport(
             threads,
-            new NettyTransport.Options(address, address.host(), secret, tls, 8 << 20, 8 << 20));
+            new NettyTransport.Options(
+                address, address.host(), secret, tls, false, 8 << 20, 8 << 20));
     transport.register(
         LeaderMethods.REPORT_LOST_TILES,
         loop,

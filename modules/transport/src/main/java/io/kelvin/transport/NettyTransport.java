@@ -32,6 +32,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
    *
    * @param bindAddress port 0 selects a free port
    * @param tls null for unencrypted connections
+   * @param isClearTextAllowed whether unencrypted connections may go to non-loopback addresses
    * @param inboundBytes the budget for unclosed request payloads, beyond which senders wait
    * @param maxRequestBytes the limit on a request's message, and on its payload
    */
@@ -40,12 +41,13 @@ public final class NettyTransport implements Transport, AutoCloseable {
       String advertisedHost,
       Secret secret,
       @Nullable TlsFiles tls,
+      boolean isClearTextAllowed,
       long inboundBytes,
       int maxRequestBytes) {
 
     public static Options forLoopback(Secret secret) {
       return new Options(
-          new HostPort("127.0.0.1", 0), "127.0.0.1", secret, null, 64 << 20, 64 << 20);
+          new HostPort("127.0.0.1", 0), "127.0.0.1", secret, null, false, 64 << 20, 64 << 20);
     }
   }
 
@@ -251,6 +253,9 @@ public final class NettyTransport implements Transport, AutoCloseable {
                               : clientTls.newHandler(
                                   channel.alloc(), address.host(), address.port());
                       initialize(channel, tls, handshake, decoder, connection);
+                      if (tls == null && !options.isClearTextAllowed()) {
+                        channel.pipeline().addLast(new LoopbackGuard());
+                      }
                     })
                 .addListener(
                     connecting -> {

@@ -286,6 +286,19 @@ class NettyTransportTest {
     }
   }
 
+  @Test
+  void refusesToConnectInClearTextOffLoopback() {
+    NettyTransport client = start(SECRET, null, 0);
+    // The wildcard address is no loopback address, and the port is this test's own.
+    String address = "0.0.0.0:" + HostPort.parse(client.getAddress()).port();
+    String outcome =
+        client
+            .call(address, ECHO, TEXT, TIMEOUT_MILLIS)
+            .handle((reply, failure) -> failure == null ? reply.getValue() : failure.getMessage())
+            .join();
+    assertTrue(outcome.contains("tls.between_nodes=false"), outcome);
+  }
+
   private NettyTransport start(String secret, TlsFiles tls, int port) {
     return start(secret, tls, port, UnauthenticatedConnections.getDefaultCapacityBytes());
   }
@@ -297,7 +310,13 @@ class NettyTransportTest {
         new NettyTransport(
             threads,
             new NettyTransport.Options(
-                address, address.host(), new Secret(secret), tls, INBOUND_BYTES, INBOUND_BYTES),
+                address,
+                address.host(),
+                new Secret(secret),
+                tls,
+                false,
+                INBOUND_BYTES,
+                INBOUND_BYTES),
             maxUnauthenticatedBytes);
     transport.register(ECHO, CompletableFuture::completedFuture);
     return transport;

@@ -50,6 +50,9 @@ final class ClusterCommands {
       ClusterDirectory directory = ConnectionFlags.getClusterDirectory(arguments);
       new LocalCluster(directory, terminal).startCluster(layout -> applyFlags(layout, arguments));
       printStatus(ClusterStatus.getStatus(directory), terminal);
+      terminal.printNote(
+          "A local cluster keeps all its copies on one disk, in %s. Keep the files that you ingest."
+              .formatted(directory.getPath()));
       return 0;
     }
 
