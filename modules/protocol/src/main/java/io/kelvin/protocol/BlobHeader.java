@@ -34,8 +34,10 @@ public record BlobHeader(BlobId blob, long contentLength, int contentChecksum) {
 
   private static final int MAGIC = 'K' | 'V' << 8 | 'B' << 16 | 'L' << 24;
   private static final short VERSION = 1;
+  private static final int ID_OFFSET = 8;
   private static final int LENGTH_OFFSET = 20;
   private static final int CHECKSUM_OFFSET = 28;
+  private static final int HEADER_CHECKSUM_OFFSET = 32;
 
   /**
    * Returns the header that {@code bytes} start with, or null unless it is an intact one of {@code
@@ -57,6 +59,17 @@ public record BlobHeader(BlobId blob, long contentLength, int contentChecksum) {
               .formatted(blob.getId(), blob.getPart()));
     }
     return bytes.slice(bytes.position() + LENGTH, bytes.remaining() - LENGTH);
+  }
+
+  /**
+   * Returns whether {@code bytes}, which can be a damaged header, attribute this header's content
+   * to another blob: they have its content checksum, but neither its id nor its header checksum.
+   */
+  public boolean isContentOfOtherBlob(ByteBuffer bytes) {
+    ByteBuffer actual = bytes.slice(bytes.position(), LENGTH).order(ByteOrder.LITTLE_ENDIAN);
+    return actual.getInt(CHECKSUM_OFFSET) == contentChecksum
+        && actual.getLong(ID_OFFSET) != blob.getId()
+        && actual.getInt(HEADER_CHECKSUM_OFFSET) != encode().getInt(HEADER_CHECKSUM_OFFSET);
   }
 
   public ByteBuffer encode() {

@@ -12,11 +12,16 @@ import io.kelvin.protocol.proto.EchoMessage;
 import io.kelvin.protocol.proto.Empty;
 import io.kelvin.protocol.proto.ListBlobsRequest;
 import io.kelvin.protocol.proto.ListBlobsResponse;
+import io.kelvin.protocol.proto.ListDamagedBlobsResponse;
 import io.kelvin.protocol.proto.PingBackRequest;
 import io.kelvin.protocol.proto.PutBlobRequest;
 import io.kelvin.protocol.proto.PutBlobResponse;
+import io.kelvin.protocol.proto.ReadBlobFileRequest;
+import io.kelvin.protocol.proto.ReadBlobFileResponse;
 import io.kelvin.protocol.proto.ReadBlobsRequest;
 import io.kelvin.protocol.proto.ReadBlobsResponse;
+import io.kelvin.protocol.proto.SalvageBlobRequest;
+import io.kelvin.protocol.proto.SalvageBlobResponse;
 import io.kelvin.protocol.proto.StatBlobResponse;
 import io.kelvin.protocol.proto.VerifyBlobRequest;
 import io.kelvin.transport.Method;
@@ -43,6 +48,16 @@ public final class BlobMethods {
   /** Reads a whole blob, and fails with NOT_FOUND unless it is intact. */
   public static final Method<BlobId, ConfirmBlobResponse> CONFIRM_BLOB =
       new Method<>(106, "confirm_blob", BlobId.parser(), ConfirmBlobResponse.parser());
+
+  public static final Method<Empty, ListDamagedBlobsResponse> LIST_DAMAGED_BLOBS =
+      new Method<>(112, "list_damaged_blobs", Empty.parser(), ListDamagedBlobsResponse.parser())
+          .asBulk();
+  public static final Method<ReadBlobFileRequest, ReadBlobFileResponse> READ_BLOB_FILE =
+      new Method<>(
+              113, "read_blob_file", ReadBlobFileRequest.parser(), ReadBlobFileResponse.parser())
+          .asBulk();
+  public static final Method<SalvageBlobRequest, SalvageBlobResponse> SALVAGE_BLOB =
+      new Method<>(114, "salvage_blob", SalvageBlobRequest.parser(), SalvageBlobResponse.parser());
 
   /** Precedes the first {@link #PUT_BLOB} of a large tile. */
   public static final Method<AdmitBlobRequest, AdmitBlobResponse> ADMIT_BLOB =
