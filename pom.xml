@@ -45,6 +45,7 @@
     <!-- The release option hides incubator modules, which the Vector API needs. -->
     <maven.compiler.source>25</maven.compiler.source>
     <maven.compiler.target>25</maven.compiler.target>
+    <kelvin.report_directory>${project.build.directory}/surefire-reports</kelvin.report_directory>
     <protobuf.version>4.36.2</protobuf.version>
   </properties>
 
@@ -164,6 +165,7 @@
         <configuration>
           <argLine>--add-modules=jdk.incubator.vector --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <reportsDirectory>${kelvin.report_directory}</reportsDirectory>
           <systemPropertyVariables>
             <jqwik.database>${project.build.directory}/jqwik-database</jqwik.database>
             <jqwik.reporting.onlyFailures>true</jqwik.reporting.onlyFailures>

@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import Any
 
 import netCDF4
-from check_workloads import KELVIN, run_kelvin
+from workloads.__main__ import KELVIN, run_kelvin
 
 RELATIVE_TOLERANCE = 1e-6
 

@@ -510,7 +510,9 @@ def test_dataset_is_relabelled_in_place(client: kelvin.Client, tmp_path: Path) -
     assert (result.item(), result.attrs["units"]) == (360, "degC")
 
 
-@pytest.mark.xfail(reason="K23: a revised instant cannot be told from the next image", strict=True)
+@pytest.mark.xfail(
+    raises=pytest.fail.Exception, reason="K23: a revised instant cannot be told from the next image", strict=True
+)
 def test_revised_time_of_a_single_image_is_a_conflict(client: kelvin.Client, tmp_path: Path) -> None:
     image = create_grid(sst=1)
     client.ingest("instants", write_file(image, tmp_path / "a.nc"))

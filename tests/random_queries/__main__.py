@@ -1,7 +1,4 @@
-"""Runs bursts of random queries on a local cluster. The exit status is 1 if one fails or differs from the reference.
-
-The module `reference` must be on PYTHONPATH.
-"""
+"""Runs bursts of random queries on a local cluster. The exit status is 1 if one fails or differs from the reference."""
 
 import argparse
 import json

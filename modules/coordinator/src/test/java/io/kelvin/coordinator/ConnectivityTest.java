@@ -1,10 +1,10 @@
 package io.kelvin.coordinator;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.kelvin.core.ErrorCode;
 import io.kelvin.fakes.FakeNetwork;
+import io.kelvin.fakes.KnownBugs;
 import io.kelvin.protocol.BlobMethods;
 import io.kelvin.protocol.DriverMethods;
 import io.kelvin.protocol.proto.HeartbeatRequest;
@@ -222,11 +222,8 @@ class ConnectivityTest {
     }
     long termNumberDuringReads = getTermNumber();
     cluster.loop.runUntil(() -> getTermNumber() == 2, 35_000);
-    if (termNumberDuringReads == 1) {
-      String message = "XFAIL K496: the leader resigned only after the reads ended";
-      System.out.println(message);
-      abort(message);
-    }
+    KnownBugs.expectFailure(
+        "K496", termNumberDuringReads == 1, "the leader resigned only after the reads ended");
   }
 
   private static boolean exceedsMtu(FakeNetwork.Call call) {

@@ -1,9 +1,9 @@
 package io.kelvin.coordinator;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kelvin.coordinator.membership.Node;
+import io.kelvin.fakes.KnownBugs;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -33,8 +33,8 @@ class HostOutageTest {
   void tilesIngestedInTheOutageMoveToDistinctHosts() {
     runOutage(20);
     long tileCount = countTilesOnOneHost();
-    // KnownBugs is in the testing module, which depends on this one.
-    assumeTrue(tileCount == 0, "XFAIL K481: " + tileCount + " tiles have all replicas on one host");
+    KnownBugs.expectFailure(
+        "K481", tileCount > 0, tileCount + " tiles have all replicas on one host");
   }
 
   @Test

@@ -2,9 +2,9 @@ package io.kelvin.coordinator;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sun.management.ThreadMXBean;
+import io.kelvin.fakes.KnownBugs;
 import io.kelvin.protocol.BlobMessages;
 import io.kelvin.protocol.LeaderMethods;
 import io.kelvin.protocol.proto.ListFinishedSlicesRequest;
@@ -95,8 +95,8 @@ class ManySlicesTest {
         createLossReport().toBuilder()
             .setBlob(BlobMessages.createPackId(query.shape.getPlanHash(), 1))
             .build();
-    assumeTrue(
-        measureBytesPerPoll(report, 1) < SLICE_COUNT, "XFAIL K514: the report scans the plan");
+    KnownBugs.expectFailure(
+        "K514", measureBytesPerPoll(report, 1) >= SLICE_COUNT, "the report scans the plan");
   }
 
   private long measureBytesPerPoll(RecoverSliceRequest report, int pollCount) {

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.kelvin.core.KelvinException;
 import io.kelvin.core.Sources;
+import io.kelvin.fakes.KnownBugs;
 import io.kelvin.ingest.IngestOptions;
 import io.kelvin.ingest.TileReader;
 import io.kelvin.ingest.TileSource;

@@ -1,9 +1,9 @@
 package io.kelvin.testing.simulation;
 
 import io.kelvin.fakes.FakeNetwork;
+import io.kelvin.fakes.KnownBugs;
 import io.kelvin.protocol.proto.ExecutorCommand;
 import io.kelvin.protocol.proto.SyncRequest;
-import io.kelvin.testing.KnownBugs;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,42 +1,46 @@
 package io.kelvin.testing.simulation;
 
 import io.kelvin.coordinator.membership.Node;
+import io.kelvin.fakes.KnownBugs;
 import io.kelvin.protocol.proto.QueryPhase;
-import io.kelvin.testing.KnownBugs;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Storage and compute nodes that wait for a core for seconds at a time. The simulation checks the
  * results, the tiles and the errors as under any other fault.
  */
 class StarvedHostTest {
+  private static final List<Integer> SEEDS = List.of(0, 1, 18);
   private static final int QUERY_COUNT = 4;
   private static final long TIME_SLICE_MILLIS = 50;
   private static final long MAX_PAUSE_MILLIS = 20_000;
   private static final long STARVATION_MILLIS = 300_000;
 
   @TempDir Path directory;
-  private boolean isStarved = true;
+  private boolean isStarved;
   private int deathCount;
   private long failedQueryCount;
 
-  @ParameterizedTest
-  @ValueSource(ints = {0, 1, 18})
-  void starvedNodesStayLiveAndQueriesSucceed(int seed) {
-    new Simulation(seed, new DirectedScenario(this::runStarvedQueries), directory, false).run();
+  @Test
+  void starvedNodesStayLiveAndQueriesSucceed() {
+    for (int seed : SEEDS) {
+      Path spillDirectory = directory.resolve("seed-" + seed);
+      new Simulation(seed, new DirectedScenario(this::runStarvedQueries), spillDirectory, false)
+          .run();
+    }
     KnownBugs.expectFailure(
         "K41",
         deathCount > 0 || failedQueryCount > 0,
         "running nodes were declared dead %d times, and %d of %d queries failed"
-            .formatted(deathCount, failedQueryCount, QUERY_COUNT));
+            .formatted(deathCount, failedQueryCount, SEEDS.size() * QUERY_COUNT));
   }
 
   private void runStarvedQueries(ScenarioContext context) {
+    isStarved = true;
     SimulatedCluster cluster = context.cluster;
     cluster
         .getLeader()
@@ -56,7 +60,7 @@ class StarvedHostTest {
     cluster.dataNodes.forEach(node -> node.process.resume());
     context.waitUntil(
         "the end of the queries", () -> queries.stream().allMatch(QueryClient::hasEnded));
-    failedQueryCount =
+    failedQueryCount +=
         cluster.catalog.getQueries().stream()
             .filter(query -> query.getPhase() == QueryPhase.QUERY_PHASE_FAILED)
             .count();

@@ -2,7 +2,7 @@ package io.kelvin.testing.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.kelvin.testing.KnownBugs;
+import io.kelvin.fakes.KnownBugs;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

@@ -1,10 +1,5 @@
-#!/usr/bin/env python3
-"""Compares a real cluster with a reference implementation, for every workload under every strategy.
+"""Compares a real cluster with the reference implementation, for every workload under every strategy."""
 
-The data directory holds reference/generate_swaths.py, reference/reference.py and workloads/*.json.
-"""
-
-import argparse
 import json
 import subprocess
 import sys
@@ -13,7 +8,10 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
 
-KELVIN = Path(__file__).resolve().parent.parent / "kelvin"
+import reference
+
+WORKLOAD_DIRECTORY = Path(__file__).resolve().parent
+KELVIN = WORKLOAD_DIRECTORY.parents[1] / "kelvin"
 STRATEGIES = ("replicated", "partitioned", "hybrid", "auto")
 MAX_WORKER_COUNT = 4
 
@@ -25,11 +23,8 @@ def run_kelvin(*arguments: str | Path) -> str:
     return process.stdout
 
 
-def check_workload(data_directory: Path, work_directory: Path, workload: Path) -> dict[str, list[str]]:
+def check_workload(work_directory: Path, workload: Path) -> dict[str, list[str]]:
     """Return the differences from the reference by strategy."""
-    sys.path.insert(0, str(data_directory / "reference"))
-    import reference
-
     query = json.loads(workload.read_text())
     expected = reference.evaluate_files(query, [work_directory / "tiles"])
     output = work_directory / f"{workload.stem}.zarr"
@@ -48,21 +43,18 @@ def check_workload(data_directory: Path, work_directory: Path, workload: Path) -
 
 
 def main() -> int:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("data_directory", type=Path)
-    data_directory = parser.parse_args().data_directory.resolve()
-    workloads = sorted((data_directory / "workloads").glob("*.json"))
+    workloads = sorted(WORKLOAD_DIRECTORY.glob("*.json"))
     outcomes = []
     with tempfile.TemporaryDirectory(prefix="kelvin-workloads-") as name:
         work_directory = Path(name)
-        generator = data_directory / "reference" / "generate_swaths.py"
+        generator = WORKLOAD_DIRECTORY / "generate_swaths.py"
         subprocess.run([sys.executable, generator, work_directory / "tiles", "--size", "32"], check=True)
         cluster = ("--cluster", work_directory / "cluster")
         try:
             run_kelvin("cluster", "start", *cluster, "--storage", "3", "--compute", "4", "--compute-memory", "1GiB")
             run_kelvin("ingest", *cluster, "swath", work_directory / "tiles")
             with ProcessPoolExecutor(MAX_WORKER_COUNT) as workers:
-                results = workers.map(partial(check_workload, data_directory, work_directory), workloads)
+                results = workers.map(partial(check_workload, work_directory), workloads)
                 for workload, differences in zip(workloads, results, strict=True):
                     for strategy, messages in differences.items():
                         print(f"{workload.stem} {strategy}: {'; '.join(messages) or 'exact'}", flush=True)

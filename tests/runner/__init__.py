@@ -1,0 +1,1 @@
+"""One queue for every test and check; docs/testing.md describes it."""

@@ -1,0 +1,1 @@
+"""Twelve typical queries, and the generator of their tiles."""
