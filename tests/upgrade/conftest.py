@@ -1,5 +1,7 @@
+import functools
 import shutil
 import subprocess
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
@@ -7,10 +9,7 @@ from faults.testbed import select_distribution
 
 from kelvin.ingest import find_command
 from upgrade.local_cluster import LocalCluster
-from upgrade.release_data import ReleaseData, write_release_data
-
-RELEASE_COMMITS = ("d6359ce", "20aa34f")
-"""The latest first."""
+from upgrade.release_data import RELEASE_COMMITS, ReleaseData, write_release_data
 
 
 def extract_sources(commit: str, directory: Path) -> Path:
@@ -21,15 +20,32 @@ def extract_sources(commit: str, directory: Path) -> Path:
     return directory
 
 
+@pytest.fixture(scope="session", params=RELEASE_COMMITS[:2])
+def release_sources(request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory) -> Path:
+    """The files of a recent release."""
+    return extract_sources(request.param, tmp_path_factory.mktemp("sources"))
+
+
+def pytest_generate_tests(metafunc: pytest.Metafunc) -> None:
+    """Run each test on the data of every release, or of those in its module's TESTED_COMMITS."""
+    if "release_data" in metafunc.fixturenames:
+        commits = getattr(metafunc.module, "TESTED_COMMITS", RELEASE_COMMITS)
+        metafunc.parametrize("release_commit", commits)
+
+
 @pytest.fixture(scope="session")
-def release_sources(tmp_path_factory: pytest.TempPathFactory) -> Path:
-    """The files of the latest release."""
-    return extract_sources(RELEASE_COMMITS[0], tmp_path_factory.mktemp("sources"))
+def get_release_data(tmp_path_factory: pytest.TempPathFactory) -> Callable[[str], ReleaseData]:
+    """Builds and runs each release once."""
+    return functools.cache(lambda commit: create_release_data(commit, tmp_path_factory))
 
 
-@pytest.fixture(scope="session", params=RELEASE_COMMITS)
-def release_data(request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory) -> ReleaseData:
-    sources = extract_sources(request.param, tmp_path_factory.mktemp("release"))
+@pytest.fixture
+def release_data(get_release_data: Callable[[str], ReleaseData], release_commit: str) -> ReleaseData:
+    return get_release_data(release_commit)
+
+
+def create_release_data(commit: str, tmp_path_factory: pytest.TempPathFactory) -> ReleaseData:
+    sources = extract_sources(commit, tmp_path_factory.mktemp("release"))
     data = write_release_data(sources / "kelvin", tmp_path_factory.mktemp("release-data"))
     shutil.copytree(data.cluster.directory, data.cluster.directory.with_name("original"))
     return data

@@ -9,6 +9,9 @@ import xarray as xr
 from kelvin.transport import JsonObject
 from upgrade.local_cluster import LocalCluster
 
+RELEASE_COMMITS = ("4cb9b28", "d6359ce", "20aa34f")
+"""The latest first."""
+
 DATASETS = ("swath", "points", "grid")
 """Each is named after the layout of its tiles."""
 

@@ -12,6 +12,8 @@ import kelvin
 from upgrade.local_cluster import LocalCluster
 from upgrade.release_data import ReleaseData
 
+TESTED_COMMITS = ("d6359ce", "20aa34f")
+
 
 def write_granule(path: Path, middle_lon: float = 2.0, units: str = "K") -> Path:
     """All granules have the same extent and reading count."""

@@ -1,4 +1,4 @@
-"""Runs the programs in the last release's documentation with this checkout's command and Python client."""
+"""Runs the programs in recent releases' documentation with this checkout's command and Python client."""
 
 import os
 import re
