@@ -20,6 +20,7 @@ import io.kelvin.protocol.proto.UserRecord;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 
 /**
@@ -148,6 +149,12 @@ public interface Catalog {
 
   /** Returns the number of retained tiles of which the node is a replica. */
   long getReplicaCount(int nodeNumber);
+
+  /** Returns the total length of the retained tiles of which the node is a replica. */
+  long getReplicaBytes(int nodeNumber);
+
+  /** Passes each distinct replica set of the retained tiles, with its number of tiles. */
+  void visitReplicaSets(ObjIntConsumer<int[]> visitor);
 
   /** Returns the first blob id that has not been reserved. */
   long getNextBlobId();

@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongConsumer;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
@@ -352,6 +353,16 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
   @Override
   public long getReplicaCount(int nodeNumber) {
     return tables.tiles.getReplicaSets().getReplicaCount(nodeNumber);
+  }
+
+  @Override
+  public long getReplicaBytes(int nodeNumber) {
+    return tables.tiles.getReplicaSets().getReplicaBytes(nodeNumber);
+  }
+
+  @Override
+  public void visitReplicaSets(ObjIntConsumer<int[]> visitor) {
+    tables.tiles.getReplicaSets().visitSets(visitor);
   }
 
   @Override

@@ -3,10 +3,9 @@ package io.kelvin.catalog;
 import io.kelvin.protocol.proto.StoredCatalog;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.IntPredicate;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -18,7 +17,8 @@ final class ReplicaSets {
   private final List<int[]> sets = new ArrayList<>();
   private final HandleIndex index = new HandleIndex();
   private int[] tileCounts = new int[16];
-  private final Map<Integer, Long> replicaCountsByNode = new HashMap<>();
+  private long[] replicaCountsByNode = {};
+  private long[] replicaBytesByNode = {};
 
   /** Returns the id of the set with the given ascending {@code nodeNumbers}. */
   int intern(int[] nodeNumbers) {
@@ -43,26 +43,40 @@ final class ReplicaSets {
     return sets.get(id);
   }
 
-  /** Records that {@code delta} more tiles have the set {@code id}. */
-  void addTiles(int id, int delta) {
+  /** Records that {@code delta} more tiles of {@code length} bytes have the set {@code id}. */
+  void addTiles(int id, int delta, long length) {
     tileCounts[id] += delta;
     for (int nodeNumber : sets.get(id)) {
-      replicaCountsByNode.merge(nodeNumber, (long) delta, Long::sum);
+      if (nodeNumber >= replicaCountsByNode.length) {
+        replicaCountsByNode = Arrays.copyOf(replicaCountsByNode, 2 * nodeNumber + 1);
+        replicaBytesByNode = Arrays.copyOf(replicaBytesByNode, 2 * nodeNumber + 1);
+      }
+      replicaCountsByNode[nodeNumber] += delta;
+      replicaBytesByNode[nodeNumber] += delta * length;
+    }
+  }
+
+  /** Passes each set that a tile has to {@code visitor}, with its number of tiles. */
+  void visitSets(ObjIntConsumer<int[]> visitor) {
+    for (int id = 0; id < sets.size(); id++) {
+      if (tileCounts[id] > 0) {
+        visitor.accept(sets.get(id), tileCounts[id]);
+      }
     }
   }
 
   long countTiles(Predicate<int[]> filter) {
-    long tileCount = 0;
-    for (int id = 0; id < sets.size(); id++) {
-      if (tileCounts[id] > 0 && filter.test(sets.get(id))) {
-        tileCount += tileCounts[id];
-      }
-    }
-    return tileCount;
+    long[] totalCount = {0};
+    visitSets((set, tileCount) -> totalCount[0] += filter.test(set) ? tileCount : 0);
+    return totalCount[0];
   }
 
   long getReplicaCount(int nodeNumber) {
-    return replicaCountsByNode.getOrDefault(nodeNumber, 0L);
+    return nodeNumber < replicaCountsByNode.length ? replicaCountsByNode[nodeNumber] : 0;
+  }
+
+  long getReplicaBytes(int nodeNumber) {
+    return nodeNumber < replicaBytesByNode.length ? replicaBytesByNode[nodeNumber] : 0;
   }
 
   /** Returns a predicate on set ids that evaluates {@code filter} at most once for each. */

@@ -133,6 +133,10 @@ final class Segment {
     return TileDetails.decode(records.openRecord(row));
   }
 
+  long getLength(int row) {
+    return TileDetails.decodeLength(records.openRecord(row));
+  }
+
   /** Passes each section of the row to {@code visitor}, and returns the tile's index length. */
   int visitSections(int row, TileDetails.SectionVisitor visitor) {
     return TileDetails.decodeSections(records.openRecord(row), minTimes[row], visitor);

@@ -123,6 +123,20 @@ record TileDetails(
     return Arrays.copyOf(details, output.getTotalBytesWritten());
   }
 
+  /** Reads only {@link #length} from the start of a record, and creates no strings. */
+  static long decodeLength(CodedInputStream record) {
+    try {
+      record.readUInt32(); // byte count
+      record.skipRawBytes(record.readUInt32()); // tile id
+      record.readUInt32(); // flags
+      record.skipRawBytes(record.readUInt32() + Long.BYTES); // hash and request hash
+      record.readUInt64(); // previous version
+      return record.readUInt64();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   /** Reads the details from the start of a record. */
   static TileDetails decode(CodedInputStream record) {
     try {

@@ -200,7 +200,7 @@ final class TileTable {
 
   /** Adds {@code delta} to each count that includes {@code tile} in its current state. */
   private void updateCounts(Tile tile, int delta) {
-    replicaSets.addTiles(tile.getReplicaSetId(), delta);
+    replicaSets.addTiles(tile.getReplicaSetId(), delta, tile.getSegment().getLength(tile.row()));
     if (!tile.isLive() && getReplicas(tile).length == 0) {
       lostEndedTileCount += delta;
     }

@@ -454,7 +454,7 @@ public final class Membership implements Admission.ComputeNodes {
     Map<String, Integer> nodeCountsByHost = new HashMap<>();
     int maxHostNodeCount = 0;
     for (Node node : getNodes(Node::isLive)) {
-      int count = nodeCountsByHost.merge(node.getInfo().getHost(), 1, Integer::sum);
+      int count = nodeCountsByHost.merge(node.getHost(), 1, Integer::sum);
       maxHostNodeCount = Math.max(maxHostNodeCount, count);
     }
     for (String nodeId : detector.removeSilentNodes(maxHostNodeCount)) {

@@ -62,6 +62,15 @@ public final class Node {
     return getInfo().getAddress();
   }
 
+  public String getHost() {
+    return getInfo().getHost();
+  }
+
+  /** Returns the value of node.rack, which is empty if that is not set. */
+  public String getRack() {
+    return getInfo().getRack();
+  }
+
   public long getIncarnation() {
     return getInfo().getIncarnation();
   }
@@ -77,6 +86,11 @@ public final class Node {
   /** Returns the latest heartbeat, or an empty one. */
   public HeartbeatRequest getHeartbeat() {
     return heartbeat;
+  }
+
+  /** Returns the bytes that the node has stored and can still store; at least 1. */
+  public long getCapacityBytes() {
+    return Math.max(1, heartbeat.getStoredBytes() + heartbeat.getFreeDiskBytes());
   }
 
   /** Returns the disk space that slice packs can take. */

@@ -1,0 +1,49 @@
+package io.kelvin.coordinator.placement;
+
+import io.kelvin.coordinator.membership.Node;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
+
+/** An immutable set of nodes, to be intersected with replica sets, which are node numbers. */
+public final class NodeSet {
+  private final BitSet numbers = new BitSet();
+  private final int size;
+
+  public NodeSet(Collection<Node> nodes) {
+    nodes.forEach(node -> numbers.set(node.getNumber()));
+    size = numbers.cardinality();
+  }
+
+  public int size() {
+    return size;
+  }
+
+  /** Counts the {@code replicas} that are in this set. */
+  public int countReplicas(int[] replicas) {
+    int count = 0;
+    for (int nodeNumber : replicas) {
+      count += numbers.get(nodeNumber) ? 1 : 0;
+    }
+    return count;
+  }
+
+  /** Returns whether this set has a node that is not one of {@code replicas}. */
+  public boolean hasOtherNode(int[] replicas) {
+    return countReplicas(replicas) < size;
+  }
+
+  /** Returns the {@code replicas} that are in this set; the same array if all are. */
+  int[] selectReplicas(int[] replicas) {
+    return countReplicas(replicas) == replicas.length
+        ? replicas
+        : Arrays.stream(replicas).filter(numbers::get).toArray();
+  }
+
+  /** Returns the ids of the domains of this set's nodes. */
+  BitSet getDomainIds(FailureDomains.Level level) {
+    BitSet ids = new BitSet();
+    numbers.stream().map(level::getDomainId).forEach(ids::set);
+    return ids;
+  }
+}
