@@ -7,6 +7,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,6 +99,90 @@ public record IngestOptions(
 
   public IngestOptions withAssumedCompleteness(boolean isAssumed) {
     return new IngestOptions(lat, lon, time, variables, fillValues, validRanges, scales, isAssumed);
+  }
+
+  public IngestOptions withPosition(@Nullable String newLat, @Nullable String newLon) {
+    return new IngestOptions(
+        newLat, newLon, time, variables, fillValues, validRanges, scales, assumesComplete);
+  }
+
+  public IngestOptions withTime(@Nullable String newTime) {
+    return new IngestOptions(
+        lat, lon, newTime, variables, fillValues, validRanges, scales, assumesComplete);
+  }
+
+  public IngestOptions withVariables(List<String> newVariables) {
+    return new IngestOptions(
+        lat, lon, time, newVariables, fillValues, validRanges, scales, assumesComplete);
+  }
+
+  public IngestOptions withScales(Map<String, Scale> newScales) {
+    return new IngestOptions(
+        lat, lon, time, variables, fillValues, validRanges, newScales, assumesComplete);
+  }
+
+  public boolean hasPosition() {
+    return lat != null || lon != null;
+  }
+
+  /** Returns these options with each flag of {@code defaults} that they lack altogether. */
+  public IngestOptions withDefaults(IngestOptions defaults) {
+    return new IngestOptions(
+        hasPosition() ? lat : defaults.lat,
+        hasPosition() ? lon : defaults.lon,
+        time != null ? time : defaults.time,
+        variables.isEmpty() ? defaults.variables : variables,
+        fillValues.isEmpty() ? defaults.fillValues : fillValues,
+        validRanges.isEmpty() ? defaults.validRanges : validRanges,
+        scales.isEmpty() ? defaults.scales : scales,
+        assumesComplete || defaults.assumesComplete);
+  }
+
+  /** Returns the words of a command line that has these options. */
+  public List<String> formatFlags() {
+    List<String> words = new ArrayList<>();
+    addFlag(words, "--lat", Stream.ofNullable(lat).toList());
+    addFlag(words, "--lon", Stream.ofNullable(lon).toList());
+    addFlag(words, "--time", Stream.ofNullable(time).toList());
+    addFlag(
+        words,
+        "--variables",
+        variables.isEmpty() ? List.of() : List.of(String.join(",", variables)));
+    addFlag(words, "--fill", formatFillValues());
+    addFlag(words, "--valid-range", formatValidRanges());
+    addFlag(words, "--scale", formatScales());
+    if (assumesComplete) {
+      words.add("--assume-complete");
+    }
+    return words;
+  }
+
+  private static void addFlag(List<String> words, String flag, List<String> values) {
+    values.forEach(value -> words.addAll(List.of(flag, value)));
+  }
+
+  public List<String> formatFillValues() {
+    return formatAssignments(fillValues, values -> values.stream().map(String::valueOf));
+  }
+
+  public List<String> formatValidRanges() {
+    return formatAssignments(validRanges, range -> Stream.of(range.min + ":" + range.max));
+  }
+
+  public List<String> formatScales() {
+    return formatAssignments(scales, scale -> Stream.of(scale.factor + ":" + scale.offset));
+  }
+
+  private static <T> List<String> formatAssignments(
+      Map<String, T> values, Function<T, Stream<String>> formatter) {
+    List<String> assignments = new ArrayList<>();
+    values.forEach(
+        (key, value) ->
+            formatter
+                .apply(value)
+                .forEach(
+                    text -> assignments.add(key.equals(ALL_VARIABLES) ? text : key + "=" + text)));
+    return assignments;
   }
 
   /**

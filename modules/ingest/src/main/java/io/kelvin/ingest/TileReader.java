@@ -1,6 +1,7 @@
 package io.kelvin.ingest;
 
 import io.kelvin.format.TileData;
+import io.kelvin.ingest.layout.LayoutRequest;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.regex.Pattern;
@@ -39,6 +40,11 @@ public final class TileReader {
 
   /** Parses the file's metadata once, for a caller that needs its description and its data. */
   public static TileSource open(Path path, IngestOptions options) {
-    return TileSource.open(path, options);
+    return open(path, LayoutRequest.fromOptions(options));
+  }
+
+  /** Like {@link #open(Path, IngestOptions)}, with the layouts that a dataset has saved. */
+  public static TileSource open(Path path, LayoutRequest request) {
+    return TileSource.open(path, request.withFile(path.toString()));
   }
 }

@@ -7,6 +7,10 @@ import io.kelvin.format.TileData;
 import io.kelvin.ingest.cf.CfTilePlan;
 import io.kelvin.ingest.geotiff.GeoTiffPlan;
 import io.kelvin.ingest.hdf5.Hdf5Reader;
+import io.kelvin.ingest.layout.FileTraits;
+import io.kelvin.ingest.layout.Layout;
+import io.kelvin.ingest.layout.LayoutRequest;
+import io.kelvin.ingest.layout.Resolution;
 import io.kelvin.ingest.netcdf3.ClassicReader;
 import io.kelvin.ingest.source.Container;
 import io.kelvin.ingest.source.Failures;
@@ -22,6 +26,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -33,18 +38,22 @@ public final class TileSource implements AutoCloseable {
   private final Path path;
   private final InputFile file;
   private final TilePlan plan;
+  private final Resolution resolution;
 
-  private TileSource(Path path, InputFile file, TilePlan plan) {
+  private record ResolvedPlan(TilePlan plan, Resolution resolution) {}
+
+  private TileSource(Path path, InputFile file, ResolvedPlan resolved) {
     this.path = path;
     this.file = file;
-    this.plan = plan;
+    plan = resolved.plan();
+    resolution = resolved.resolution();
   }
 
-  static TileSource open(Path path, IngestOptions options) {
+  static TileSource open(Path path, LayoutRequest request) {
     InputFile file = translateFailures(path, () -> openFile(path));
     try {
       return new TileSource(
-          path, file, translateFailures(path, () -> createPlan(file, path, options)));
+          path, file, translateFailures(path, () -> createPlan(file, path, request)));
     } catch (RuntimeException e) {
       file.close();
       throw e;
@@ -53,6 +62,16 @@ public final class TileSource implements AutoCloseable {
 
   public FileDescription getDescription() {
     return plan.getDescription();
+  }
+
+  /** Returns the layout that the file is read by, with its granule key expanded. */
+  public Layout getLayout() {
+    return resolution.layout();
+  }
+
+  /** See {@link Resolution#layoutToSave}. */
+  public Layout getLayoutToSave() {
+    return resolution.layoutToSave();
   }
 
   /** Decodes the coordinates and variables, unless they would not fit in the heap. */
@@ -105,7 +124,8 @@ public final class TileSource implements AutoCloseable {
     }
   }
 
-  private static TilePlan createPlan(InputFile file, Path path, IngestOptions options) {
+  private static ResolvedPlan createPlan(InputFile file, Path path, LayoutRequest request) {
+    IngestOptions options = request.options().options();
     if (!options.assumesComplete()) {
       file.checkNoWriter();
       Hdf5Reader.checkClosed(file);
@@ -115,7 +135,7 @@ public final class TileSource implements AutoCloseable {
             .decode(file.readMetadata(0, Math.min(file.getSize(), 16)))
             .toString();
     if (GeoTiffPlan.hasTiffSignature(file)) {
-      return new GeoTiffPlan(file, path, options);
+      return createGeoTiffPlan(file, path, request);
     }
     Container container =
         magic.startsWith("CDF")
@@ -126,7 +146,36 @@ public final class TileSource implements AutoCloseable {
     if (plan.usesStartAttribute()) {
       GdalSeries.checkStartOfSingleStep(container.groupAttributes().getFirst().get());
     }
-    return plan;
+    FileTraits traits = FileTraits.fromContainer(container, String.valueOf(path.getFileName()));
+    Layout layout =
+        request.options().withDefaults(LayoutRequest.findProfileLayout(traits, _ -> true));
+    return new ResolvedPlan(
+        plan, Resolution.create(layout, request.options(), Layout.NETCDF, List.of()));
+  }
+
+  private static ResolvedPlan createGeoTiffPlan(InputFile file, Path path, LayoutRequest request) {
+    FileTraits traits =
+        new FileTraits(Layout.GEOTIFF, String.valueOf(path.getFileName()), List.of(), List.of());
+    Layout profile = LayoutRequest.findProfileLayout(traits, _ -> true);
+    Function<Layout, ResolvedPlan> planner =
+        saved -> {
+          Layout stated = request.options().withDefaults(saved);
+          Layout layout = stated.withDefaults(profile);
+          TilePlan plan = new GeoTiffPlan(file, path, layout.options());
+          return new ResolvedPlan(
+              plan, Resolution.create(layout, stated, Layout.GEOTIFF, plan.getAlternatives()));
+        };
+    for (Layout saved : request.findSavedLayouts(traits)) {
+      try {
+        ResolvedPlan resolved = planner.apply(saved);
+        if (Set.copyOf(resolved.plan().getAlternatives()).equals(Set.copyOf(saved.overrides()))) {
+          return resolved;
+        }
+      } catch (KelvinException _) {
+        // The layout is for other files. A fault of this file recurs without it.
+      }
+    }
+    return planner.apply(Layout.EMPTY);
   }
 
   private static String describeUnsupported(String magic) {

@@ -2,13 +2,13 @@ package io.kelvin.cli.launcher;
 
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
+import io.kelvin.core.ShellWords;
 import java.io.BufferedReader;
 import java.io.BufferedWriter;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.Collectors;
 
 /**
  * A detached shell that starts processes at low priority, all in its own session.
@@ -31,9 +31,7 @@ final class SharedSession implements AutoCloseable {
   ProcessHandle startProcess(List<String> command, Path logFile) throws IOException {
     commands.write(
         "nice -n 15 %s </dev/null >>%s 2>&1 & echo $!\n"
-            .formatted(
-                command.stream().map(SharedSession::quoteWord).collect(Collectors.joining(" ")),
-                quoteWord(logFile.toString())));
+            .formatted(ShellWords.join(command), ShellWords.quote(logFile.toString())));
     commands.flush();
     String processId = processIds.readLine();
     if (processId == null) {
@@ -49,9 +47,5 @@ final class SharedSession implements AutoCloseable {
   public void close() throws IOException {
     commands.close();
     processIds.close();
-  }
-
-  private static String quoteWord(String word) {
-    return "'" + word.replace("'", "'\\''") + "'";
   }
 }

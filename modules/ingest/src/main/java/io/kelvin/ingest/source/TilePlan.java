@@ -25,6 +25,15 @@ public interface TilePlan {
     return List.of();
   }
 
+  /**
+   * Names what a GeoTIFF states that has several interpretations, such as {@code
+   * scale_factor=0.01}, whether or not the layout settles it. A saved layout applies to the files
+   * that have exactly the alternatives that it overrides.
+   */
+  default List<String> getAlternatives() {
+    return List.of();
+  }
+
   /** Returns the number of readings in {@code shape}, or throws if a tile cannot have so many. */
   static int checkReadingCount(long... shape) {
     long count = NumericArray.countElements(shape);

@@ -1,0 +1,26 @@
+package io.kelvin.ingest.layout;
+
+import java.util.Collection;
+
+/**
+ * The layout that a file is read by.
+ *
+ * @param layout the decoder's input, from all sources
+ * @param layoutToSave what {@code --save-layout} stores: the options and the saved layout that they
+ *     extend, with the alternatives that they override
+ */
+public record Resolution(Layout layout, Layout layoutToSave) {
+  /** Derives the layout to save from {@code stated}, without a literal instant. */
+  public static Resolution create(
+      Layout layout, Layout stated, String format, Collection<String> alternatives) {
+    String time = stated.options().time();
+    boolean hasInstant = time != null && TimeExpression.parse(time).hasInstant();
+    return new Resolution(
+        layout,
+        stated
+            .withOptions(
+                stated.options().withTime(hasInstant ? null : time).withAssumedCompleteness(false))
+            .withFormat(format)
+            .withOverrides(alternatives));
+  }
+}
