@@ -12,6 +12,7 @@ import zarr
 from harness import print_measurement, read_peak_memory_mib, start_cluster
 from numpy.typing import NDArray
 
+EDGE_TOLERANCE_DEGREES = 2.0**-38
 CELLS_PER_DEGREE = 200
 WIDTH, HEIGHT = 360 * CELLS_PER_DEGREE, 180 * CELLS_PER_DEGREE
 QUERY = {
@@ -26,8 +27,8 @@ def read_cell_indices(granule: Path) -> NDArray[np.int64]:
     with netCDF4.Dataset(granule) as dataset:
         lat, lon = (np.ma.filled(dataset[name][:].astype(np.float64), np.nan).ravel() for name in ("lat", "lon"))
     is_valid = np.isfinite(lat) & np.isfinite(lon)
-    rows = np.minimum(np.floor((lat[is_valid] + 90) * CELLS_PER_DEGREE), HEIGHT - 1)
-    columns = np.minimum(np.floor((lon[is_valid] + 180) % 360 * CELLS_PER_DEGREE), WIDTH - 1)
+    rows = np.minimum(np.floor((lat[is_valid] + 90 + EDGE_TOLERANCE_DEGREES) * CELLS_PER_DEGREE), HEIGHT - 1)
+    columns = np.minimum(np.floor(((lon[is_valid] + 180) % 360 + EDGE_TOLERANCE_DEGREES) * CELLS_PER_DEGREE), WIDTH - 1)
     return np.asarray(rows * WIDTH + columns, np.int64)
 
 

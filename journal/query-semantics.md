@@ -55,3 +55,33 @@ The catalog stores a query's text, and derives the result's data types from it o
 would be labelled float64, a stored chain would no longer parse, and a recomputed slice would lie beside slices of the old meaning.
 Refusing to recompute would lose results that the previous release promised to keep, and would still need the old types. So each query has a
 `language_version`, absent and therefore 0 in old records. Only the parser reads it: every difference is a different expression tree.
+
+## Cell and bin edges
+
+Longitudes 5.0, 5.1, ... on cells of 0.1° counted 2, 0, 2, 0: `(5.1 - 5) * 10` is 0.9999999999999964. Version 2 adds 2^-38 degrees, or 2^-30 bins,
+before the floor. That is 64 times the rounding error of a longitude offset, and with the other errors it stays under the 1e-11 margin of stored
+coarse coordinates, so no tile changes. The tolerance is a field of `Grid` and `Histogram`, 0 for earlier versions: a recomputed slice of a stored
+result must have the bits of its neighbours. The float32 approximations need no new proof, since the term only moves the position that they start from.
+
+Masks have the same kind of error at the limits of the globe: Natural Earth has vertices at -90.00000000000003, which were refused. Clamping would
+accept those, but a vertex at 89.99999999999997 would still leave out the pole. Vertices within 1e-9° of a pole, ±180° or ±360° are snapped instead.
+
+## Bit operations on large integers
+
+`flags & 1` selected nothing from uint64 flags with bit 60 set, because a value is rounded to float64 as it is decoded.
+
+| Option | Verdict |
+|---|---|
+| An integer type in the evaluator | Exact, but a second set of kernels, ranges and lookup tables for a rare input; not built |
+| Make the query invalid if a variable under a bit operation reaches 2^53 | Built first. It misses `flags & ~(1 << 60)` and `flags & ((1 << 60) - 1)`, which are wrong for 8-bit flags too |
+| Also refuse every large constant | Refuses `flags & (1 << 60)`, which is exact |
+| Track which values are rounded | Chosen (`BitOperations`). `&`, `<<` and `>>` of exact values are exact; `~`, `\|` and `^` are not above 2^53 |
+
+The check uses the snapshot's bounds, and runs again in the driver, because a tile can commit between the leader's check and the acceptance.
+The bounds cannot tell a rounded integer from a large float, so a bit operation on the latter is invalid too.
+
+## Reused idempotency keys
+
+A key that was reused with another query returned the first query's result. Comparing texts would refuse a retry that a client serialized in another
+order, and the text of an old record is dropped when the history is full. So the record holds a fingerprint of the parsed JSON. It is no SHA-256,
+since every command and executor parses queries, and it only has to tell one user's queries apart. Records without one are compared by text.

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  */
 record Float32Bins(float low, float high, float scale) {
   /** Returns null if the formula differs from the definition for some value. */
-  static @Nullable Float32Bins tryCreate(double low, double high, int binCount) {
+  static @Nullable Float32Bins tryCreate(
+      double low, double high, int binCount, double toleranceBins) {
     double scale = binCount / (high - low);
     Float32Bins bins = new Float32Bins(roundUp(low), -roundUp(-high), roundUp(scale));
     if (!(bins.low < bins.high && (bins.high - bins.low) * bins.scale < binCount + 1)) {
@@ -28,8 +29,8 @@ record Float32Bins(float low, float high, float scale) {
     for (int bin = 1; bin < binCount; bin++) {
       float first = bins.findFirstValue(bin);
       if (bins.getBin(first) < bin
-          || (first - low) * scale < bin
-          || (Math.nextDown(first) - low) * scale >= bin) {
+          || (first - low) * scale + toleranceBins < bin
+          || (Math.nextDown(first) - low) * scale + toleranceBins >= bin) {
         return null;
       }
     }

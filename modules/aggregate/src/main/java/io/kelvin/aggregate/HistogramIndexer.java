@@ -13,13 +13,25 @@ import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
 
 /** Counts each value in [low, high] in the counter {@code cell * binCount + bin}. */
-record HistogramIndexer(int input, double low, double high, int binCount, LazyFloat32Bins lazyBins)
+record HistogramIndexer(
+    int input,
+    double low,
+    double high,
+    int binCount,
+    double toleranceBins,
+    LazyFloat32Bins lazyBins)
     implements CounterIndexer {
   /** Adding this to a number of small magnitude leaves the nearest integer in the low 32 bits. */
   private static final double INTEGER_BIAS = 0x1.8p52;
 
-  HistogramIndexer(int input, double low, double high, int binCount) {
-    this(input, low, high, binCount, new LazyFloat32Bins(low, high, binCount));
+  HistogramIndexer(int input, double low, double high, int binCount, double toleranceBins) {
+    this(
+        input,
+        low,
+        high,
+        binCount,
+        toleranceBins,
+        new LazyFloat32Bins(low, high, binCount, toleranceBins));
   }
 
   @Override
@@ -49,7 +61,7 @@ record HistogramIndexer(int input, double low, double high, int binCount, LazyFl
       DoubleVector vector = DoubleVector.fromArray(DOUBLES, values, index);
       VectorMask<Double> hasBin =
           vector.compare(VectorOperators.GE, low).and(vector.compare(VectorOperators.LE, high));
-      DoubleVector position = vector.sub(low).mul(scale);
+      DoubleVector position = vector.sub(low).mul(scale).add(toleranceBins);
       DoubleVector nearest = position.add(INTEGER_BIAS);
       DoubleVector floor = nearest.blend(nearest.sub(1), position.lt(nearest.sub(INTEGER_BIAS)));
       noBin

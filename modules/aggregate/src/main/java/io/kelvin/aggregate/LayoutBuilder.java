@@ -56,8 +56,14 @@ final class LayoutBuilder {
             : inputs.indexOf(aggregate.getInputs().getFirst());
     switch (aggregate) {
       case Aggregate.Count _ -> addCounts(aggregate, 0, addCountSpec(input));
-      case Aggregate.Histogram(var _, var _, double low, double high, int binCount) -> {
-        HistogramIndexer indexer = new HistogramIndexer(input, low, high, binCount);
+      case Aggregate.Histogram(
+              var _,
+              var _,
+              double low,
+              double high,
+              int binCount,
+              double toleranceBins) -> {
+        HistogramIndexer indexer = new HistogramIndexer(input, low, high, binCount, toleranceBins);
         boolean isNarrow = gridCellCount * binCount > MAX_WIDE_COUNTER_COUNT;
         addCounts(aggregate, binCount, addSpec(new AccumulatorSpec.Counts(indexer, isNarrow)));
       }

@@ -11,20 +11,22 @@ final class LazyFloat32Bins {
   private final double low;
   private final double high;
   private final int binCount;
+  private final double toleranceBins;
   private @Nullable Float32Bins bins;
   private volatile boolean isCreated;
 
-  LazyFloat32Bins(double low, double high, int binCount) {
+  LazyFloat32Bins(double low, double high, int binCount, double toleranceBins) {
     this.low = low;
     this.high = high;
     this.binCount = binCount;
+    this.toleranceBins = toleranceBins;
   }
 
   /** Returns null if the histogram has no float32 formula. */
   @Nullable Float32Bins findBins() {
     if (!isCreated) {
       // Concurrent callers compute equal values.
-      bins = Float32Bins.tryCreate(low, high, binCount);
+      bins = Float32Bins.tryCreate(low, high, binCount, toleranceBins);
       isCreated = true;
     }
     return bins;
@@ -35,11 +37,12 @@ final class LazyFloat32Bins {
     return other instanceof LazyFloat32Bins lazy
         && Double.compare(low, lazy.low) == 0
         && Double.compare(high, lazy.high) == 0
-        && binCount == lazy.binCount;
+        && binCount == lazy.binCount
+        && toleranceBins == lazy.toleranceBins;
   }
 
   @Override
   public int hashCode() {
-    return Objects.hash(low, high, binCount);
+    return Objects.hash(low, high, binCount, toleranceBins);
   }
 }

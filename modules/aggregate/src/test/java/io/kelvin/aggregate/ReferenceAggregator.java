@@ -63,7 +63,10 @@ final class ReferenceAggregator {
     double scale = counts.length / (histogram.high() - histogram.low());
     for (double value : values) {
       if (histogram.low() <= value && value <= histogram.high()) {
-        counts[(int) Math.min(Math.floor((value - histogram.low()) * scale), counts.length - 1)]++;
+        counts[
+            (int)
+                Math.min(
+                    Math.floor((value - histogram.low()) * scale + 0x1p-30), counts.length - 1)]++;
       }
     }
     return counts;

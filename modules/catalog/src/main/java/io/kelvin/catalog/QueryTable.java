@@ -91,6 +91,9 @@ final class QueryTable {
     if (command.getMaxHistoryBytes() > 0) {
       trimHistory(command.getMaxHistoryBytes());
     }
+    if (command.hasQueryFingerprint()) {
+      query.setQueryFingerprint(command.getQueryFingerprint());
+    }
     if (command.hasDriver()) {
       query.setEpoch(1).setDriver(command.getDriver());
     }

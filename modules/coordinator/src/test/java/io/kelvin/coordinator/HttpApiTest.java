@@ -169,7 +169,10 @@ class HttpApiTest {
     cluster.ingestTiles(1);
     cluster.electLeader(2);
     assertEquals(first, getJson(202, "POST", "/v1/queries", TestCluster.QUERY_JSON));
-    assertEquals(first, getJson(202, "POST", "/v1/queries", "{}"));
+    String reformatted = Json.write(new TreeMap<>(Json.parseObject(TestCluster.QUERY_JSON)));
+    assertEquals(first, getJson(202, "POST", "/v1/queries", reformatted));
+    getJson(409, "POST", "/v1/queries", TestCluster.QUERY_JSON.replace("\"max\"", "\"min\""));
+    getJson(400, "POST", "/v1/queries", "{}");
     assertEquals(3L, first.get("snapshot_version"));
     assertEquals(1, Json.getList(getJson(200, "GET", "/v1/queries", ""), "queries").size());
   }

@@ -45,9 +45,22 @@ public sealed interface Aggregate {
 
   record Max(String name, Expression value) implements OfValue {}
 
-  /** Equal bins over the closed range from {@code low} to {@code high}. */
-  record Histogram(String name, Expression value, double low, double high, int binCount)
-      implements OfValue {}
+  /**
+   * Equal bins over the closed range from {@code low} to {@code high}.
+   *
+   * @param edgeToleranceBins is added to a value's fractional bin
+   */
+  record Histogram(
+      String name,
+      Expression value,
+      double low,
+      double high,
+      int binCount,
+      double edgeToleranceBins)
+      implements OfValue {
+    /** Keeps a value on a bin edge from rounding into the bin below. */
+    public static final double EDGE_TOLERANCE_BINS = 0x1p-30;
+  }
 
   /** The {@code values} of the reading with the greatest {@code (score, values...)}. */
   record Best(String name, Expression score, List<Expression> values, List<String> arrayNames)

@@ -117,7 +117,9 @@ final class AggregateParser {
           "%s.range must have low < high and a bin width within the float64 range, got %s",
           field, Json.describe(range));
     }
-    return new Aggregate.Histogram(name, value, low, high, binCount);
+    double tolerance =
+        version.isAtLeast(LanguageVersion.V2) ? Aggregate.Histogram.EDGE_TOLERANCE_BINS : 0;
+    return new Aggregate.Histogram(name, value, low, high, binCount, tolerance);
   }
 
   private Aggregate parseBest() {

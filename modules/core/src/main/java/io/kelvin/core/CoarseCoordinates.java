@@ -6,10 +6,10 @@ import java.util.function.DoubleToIntFunction;
  * The rules under which a coordinate can be replaced by the centre of its quantum, 1/600 degree,
  * without changing its cell. Quanta take a seventh of the bytes; see journal/coarse-coordinates.md.
  *
- * <p>The mapping to cells is monotonic, and its rounding errors stay under 1e-12 degree. So if
- * every cell edge is a quantum boundary, only a coordinate within that distance of a boundary can
- * map differently from its quantum's centre. A chunk that has such a coordinate stores no quanta,
- * unless the coordinate is exactly on the boundary; a grid is checked at all of those.
+ * <p>The mapping to cells is monotonic, and its rounding errors and edge tolerance stay under 5e-12
+ * degree. So if every cell edge is a quantum boundary, only a coordinate within that distance of a
+ * boundary can map differently from its quantum's centre. A chunk that has such a coordinate stores
+ * no quanta, unless the coordinate is exactly on the boundary; a grid is checked at all of those.
  */
 public final class CoarseCoordinates {
   /** Divisible by 1/0.005, 1/0.025, and the 12, 24, 60 and 120 of arc-minute grids. */

@@ -21,6 +21,18 @@ final class Conditions {
         };
   }
 
+  /**
+   * Returns whether {@code expression} is a condition or is computed from conditions alone, as
+   * {@code (a > 3) * (a < 8)} is. NumPy keeps many such values boolean.
+   */
+  static boolean hasOnlyConditions(Expression expression) {
+    return isCondition(expression)
+        || (expression instanceof Expression.Operation(var operator, var operands, var _)
+            && operands.stream()
+                .skip(operator == Operator.CONDITIONAL ? 1 : 0)
+                .allMatch(Conditions::hasOnlyConditions));
+  }
+
   /** Returns whether {@code expression} joins a condition and a number with {@code & | ^}. */
   static boolean mixesConditionAndNumber(Expression expression) {
     return !isCondition(expression) && hasConditionTerm(expression);

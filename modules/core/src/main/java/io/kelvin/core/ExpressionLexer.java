@@ -1,5 +1,6 @@
 package io.kelvin.core;
 
+import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.Locale;
@@ -26,6 +27,7 @@ final class ExpressionLexer {
   private Kind kind = Kind.END;
   private String text = "";
   private double number;
+  private int remainderSign;
 
   ExpressionLexer(String source, String field) {
     this.source = source;
@@ -57,6 +59,11 @@ final class ExpressionLexer {
 
   double getNumber() {
     return number;
+  }
+
+  /** Returns the sign of an integer literal minus {@link #getNumber}; 0 for any other number. */
+  int getRemainderSign() {
+    return remainderSign;
   }
 
   /** Returns the current token if it is a symbol, and otherwise an empty string. */
@@ -106,6 +113,7 @@ final class ExpressionLexer {
 
   private void finishToken(Kind tokenKind) {
     kind = tokenKind;
+    remainderSign = 0;
     text = source.substring(start, end);
   }
 
@@ -145,6 +153,10 @@ final class ExpressionLexer {
             : new BigInteger(digits.substring(2), radix).doubleValue();
     if (Double.isInfinite(number)) {
       throw createError("the number " + Json.describe(text) + " exceeds the float64 range");
+    }
+    if (number >= 0x1p53 && (radix != 10 || digits.chars().allMatch(Character::isDigit))) {
+      BigInteger integer = new BigInteger(radix == 10 ? digits : digits.substring(2), radix);
+      remainderSign = integer.compareTo(new BigDecimal(number).toBigInteger());
     }
   }
 

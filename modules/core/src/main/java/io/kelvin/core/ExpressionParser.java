@@ -68,6 +68,7 @@ final class ExpressionParser {
 
   private final ExpressionLexer lexer;
   private final boolean isVersion0;
+  private final boolean checksBitOperations;
 
   /** The outermost expression is level 0. */
   private int nesting = -1;
@@ -75,6 +76,7 @@ final class ExpressionParser {
   private ExpressionParser(ExpressionLexer lexer, LanguageVersion version) {
     this.lexer = lexer;
     isVersion0 = version == LanguageVersion.V0;
+    checksBitOperations = version.isAtLeast(LanguageVersion.V2);
   }
 
   /** Parses {@code text}; errors name {@code field}. */
@@ -206,9 +208,15 @@ final class ExpressionParser {
     if (lexer.acceptSymbol("-")) {
       return combine(Operator.NEGATE, parseInfix(UNARY_PRECEDENCE));
     }
+    int startOffset = lexer.getOffset();
     if (lexer.acceptSymbol("~")) {
       Node operand = parseInfix(UNARY_PRECEDENCE);
       boolean isLogical = !isVersion0 && Conditions.isCondition(operand.expression());
+      if (checksBitOperations && !isLogical && Conditions.hasOnlyConditions(operand.expression())) {
+        throw lexer.createError(
+            "~ of arithmetic on conditions would invert the bits of a number; join the conditions with & or |, or write \"not\" for the ~",
+            startOffset);
+      }
       return combine(isLogical ? Operator.NOT : Operator.BIT_NOT, operand);
     }
     if (lexer.acceptSymbol("+")) {
@@ -223,8 +231,14 @@ final class ExpressionParser {
   private Node parseAtom() {
     if (lexer.getKind() == ExpressionLexer.Kind.NUMBER) {
       Expression constant = new Expression.Constant(lexer.getNumber());
+      Node leaf = Node.createLeaf(constant);
+      if (checksBitOperations && lexer.getRemainderSign() != 0) {
+        // The sum has the same value, and shows BitOperations that the literal was rounded.
+        Expression remainder = new Expression.Constant(lexer.getRemainderSign());
+        leaf = leaf.enclose(new Expression.Operation(Operator.ADD, List.of(constant, remainder)));
+      }
       lexer.advance();
-      return Node.createLeaf(constant);
+      return leaf;
     }
     if (lexer.getKind() == ExpressionLexer.Kind.NAME) {
       String name = lexer.getText();

@@ -13,6 +13,9 @@ public final class Grid {
 
   static final int MAX_LONGITUDE_SHIFT = 1080;
 
+  /** Keeps a coordinate on a cell edge from rounding into the cell below. */
+  static final double EDGE_TOLERANCE_DEGREES = 0x1p-38;
+
   private final double west;
   private final double south;
   private final double span;
@@ -21,6 +24,7 @@ public final class Grid {
   private final int height;
   private final long[] stepEdges;
   private final boolean hasTimeStep;
+  private final double edgeToleranceDegrees;
 
   Grid(
       double west,
@@ -30,7 +34,8 @@ public final class Grid {
       int width,
       int height,
       long[] stepEdges,
-      boolean hasTimeStep) {
+      boolean hasTimeStep,
+      double edgeToleranceDegrees) {
     this.west = west;
     this.south = south;
     this.span = span;
@@ -39,6 +44,7 @@ public final class Grid {
     this.height = height;
     this.stepEdges = stepEdges;
     this.hasTimeStep = hasTimeStep;
+    this.edgeToleranceDegrees = edgeToleranceDegrees;
   }
 
   /** Returns the west edge as the query gives it, in [-180, 360]. */
@@ -110,6 +116,21 @@ public final class Grid {
     return height / (north - south);
   }
 
+  /** Returns the amount that is added to an offset from the grid's origin before it is scaled. */
+  public double getEdgeToleranceDegrees() {
+    return edgeToleranceDegrees;
+  }
+
+  /** Returns the fractional column at {@code offset} degrees east of the west edge. */
+  public double getColumnPosition(double offset) {
+    return (offset + edgeToleranceDegrees) * getColumnScale();
+  }
+
+  /** Returns the fractional row of a latitude. */
+  public double getRowPosition(double latitude) {
+    return (latitude - south + edgeToleranceDegrees) * getRowScale();
+  }
+
   /** Returns the exclusive upper limit of the selected latitudes, which includes the pole. */
   public double getLatitudeLimit() {
     return north == 90 ? Math.nextUp(north) : north;
@@ -144,11 +165,11 @@ public final class Grid {
 
   /** Returns the column at {@code offset} degrees east of the west edge, clamped to the grid. */
   public int getNearestColumn(double offset) {
-    return Math.clamp((long) (offset * getColumnScale()), 0, width - 1);
+    return Math.clamp((long) getColumnPosition(offset), 0, width - 1);
   }
 
   public int getNearestRow(double latitude) {
-    return Math.clamp((long) ((latitude - south) * getRowScale()), 0, height - 1);
+    return Math.clamp((long) getRowPosition(latitude), 0, height - 1);
   }
 
   public int getNearestStep(long timeMillis) {
@@ -226,6 +247,7 @@ public final class Grid {
         && width == grid.width
         && height == grid.height
         && hasTimeStep == grid.hasTimeStep
+        && edgeToleranceDegrees == grid.edgeToleranceDegrees
         && Arrays.equals(stepEdges, grid.stepEdges);
   }
 

@@ -16,9 +16,11 @@ final class GridParser {
   private final double south;
   private final double north;
   private final double span;
+  private final double edgeToleranceDegrees;
 
-  private GridParser(List<Object> bbox) {
+  private GridParser(List<Object> bbox, LanguageVersion version) {
     this.bbox = bbox;
+    edgeToleranceDegrees = version.isAtLeast(LanguageVersion.V2) ? Grid.EDGE_TOLERANCE_DEGREES : 0;
     west = readEdge(0, "west", -180, 360);
     south = readEdge(1, "south", -90, 90);
     double east = readEdge(2, "east", -180, 360);
@@ -34,10 +36,11 @@ final class GridParser {
     }
   }
 
-  static Grid parse(Map<String, Object> query) {
+  static Grid parse(Map<String, Object> query, LanguageVersion version) {
     GridParser parser =
         new GridParser(
-            QueryFields.readTuple(query.get("bbox"), "bbox", "west", "south", "east", "north"));
+            QueryFields.readTuple(query.get("bbox"), "bbox", "west", "south", "east", "north"),
+            version);
     Map<String, Object> grid = Json.getObject(query, "grid");
     QueryFields.checkKeys(grid, "grid", List.of("width", "height", "resolution", "time_step"));
     boolean hasResolution = grid.get("resolution") != null;
@@ -82,7 +85,8 @@ final class GridParser {
     if (Double.isInfinite(width / span) || Double.isInfinite(height / (north - south))) {
       throw createError("bbox %s is too small for float64 cell sizes", Json.describe(bbox));
     }
-    return new Grid(west, south, span, north, width, height, stepEdges, hasTimeStep);
+    return new Grid(
+        west, south, span, north, width, height, stepEdges, hasTimeStep, edgeToleranceDegrees);
   }
 
   private void checkResolution(double resolution) {

@@ -10,10 +10,15 @@ public enum LanguageVersion {
    * is valid, {@code lon} is as stored, and percentiles do not interpolate.
    */
   V0(0),
-  V1(1);
+  /**
+   * Cell and bin edges have no tolerance, mask vertices are not snapped, and inexact bit operations
+   * and {@code ~} of arithmetic on conditions are valid.
+   */
+  V1(1),
+  V2(2);
 
   /** The version of every new query. */
-  public static final LanguageVersion CURRENT = V1;
+  public static final LanguageVersion CURRENT = V2;
 
   private final int number;
 
@@ -29,6 +34,10 @@ public enum LanguageVersion {
     }
     throw QueryFields.createError(
         "the query has language_version %d; this release reads 0 to %d", number, CURRENT.number);
+  }
+
+  public boolean isAtLeast(LanguageVersion other) {
+    return number >= other.number;
   }
 
   public int getNumber() {

@@ -16,16 +16,21 @@ final class MaskParser {
           "(?i).*(CRS:?8[34]h?|EPSG[:/].*\\b"
               + "(4326|4979|4269|6318|4617|4258|4171|4283|7844|4167|4674|4490|4612|6668))");
 
+  /** A vertex this near a pole or the antimeridian is on it: reprojection leaves such errors. */
+  private static final double SNAP_DISTANCE_DEGREES = 1e-9;
+
   private final boolean checksCrs;
+  private final double snapDistanceDegrees;
   private final List<Mask.Polygon> polygons = new ArrayList<>();
   private int vertexCount;
 
-  private MaskParser(boolean checksCrs) {
+  private MaskParser(boolean checksCrs, LanguageVersion version) {
+    snapDistanceDegrees = version.isAtLeast(LanguageVersion.V2) ? SNAP_DISTANCE_DEGREES : 0;
     this.checksCrs = checksCrs;
   }
 
-  static Mask parse(Object geoJson, boolean checksCrs) {
-    MaskParser parser = new MaskParser(checksCrs);
+  static Mask parse(Object geoJson, boolean checksCrs, LanguageVersion version) {
+    MaskParser parser = new MaskParser(checksCrs, version);
     parser.addObject(geoJson, "mask");
     if (parser.polygons.isEmpty()) {
       throw createError("mask has no polygon: %s", Json.describe(geoJson));
@@ -139,19 +144,25 @@ final class MaskParser {
     return ring;
   }
 
-  private static void readPosition(Object value, String field, double[] ring, int offset) {
+  private void readPosition(Object value, String field, double[] ring, int offset) {
     if (value instanceof List<?> position
         && position.size() >= 2
         && position.get(0) instanceof Number longitude
-        && position.get(1) instanceof Number latitude
-        && Math.abs(longitude.doubleValue()) <= 360
-        && Math.abs(latitude.doubleValue()) <= 90) {
-      ring[offset] = longitude.doubleValue();
-      ring[offset + 1] = latitude.doubleValue() + 0.0;
-      return;
+        && position.get(1) instanceof Number latitude) {
+      ring[offset] = snapDegrees(snapDegrees(longitude.doubleValue(), 180), 360);
+      ring[offset + 1] = snapDegrees(latitude.doubleValue(), 90) + 0.0;
+      if (Math.abs(ring[offset]) <= 360 && Math.abs(ring[offset + 1]) <= 90) {
+        return;
+      }
     }
     throw createError(
         "%s must be [longitude, latitude] in degrees, within [-360, 360] and [-90, 90]; got %s",
         field, Json.describe(value));
+  }
+
+  private double snapDegrees(double degrees, double magnitude) {
+    return Math.abs(Math.abs(degrees) - magnitude) <= snapDistanceDegrees
+        ? Math.copySign(magnitude, degrees)
+        : degrees;
   }
 }

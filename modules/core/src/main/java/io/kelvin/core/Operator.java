@@ -89,6 +89,13 @@ public enum Operator {
     return isFunction;
   }
 
+  boolean isBitOperation() {
+    return switch (this) {
+      case BIT_NOT, BIT_AND, BIT_OR, BIT_XOR, SHIFT_LEFT, SHIFT_RIGHT -> true;
+      default -> false;
+    };
+  }
+
   String getFunctionName() {
     return name().toLowerCase(Locale.ROOT);
   }
@@ -165,7 +172,7 @@ public enum Operator {
   }
 
   /** Truncates toward zero; a value outside the 64-bit range becomes -2^63, as in NumPy on x86. */
-  private static long truncate(double value) {
+  static long truncate(double value) {
     return value >= 0x1p63 ? Long.MIN_VALUE : (long) value;
   }
 

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param groupCount the number of groups of {@link Strategy#HYBRID}; 0 for the default
  * @param cache whether the query may use the tile indexes that earlier queries have cached
  * @param json the text of the query, without a byte order mark
+ * @param fingerprint equal for texts that are the same JSON value
  */
 public record Query(
     String dataset,
@@ -26,7 +27,8 @@ public record Query(
     OptionalLong snapshotVersion,
     boolean cache,
     @Nullable Mask mask,
-    String json) {
+    String json,
+    long fingerprint) {
 
   public boolean isEnabled(Optimization optimization) {
     return !disabledOptimizations.contains(optimization);

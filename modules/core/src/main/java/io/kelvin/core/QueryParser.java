@@ -63,9 +63,13 @@ public final class QueryParser {
     }
   }
 
-  /** Returns the grid of a valid query of any {@link LanguageVersion}. */
+  /**
+   * Returns the grid of a valid query of any {@link LanguageVersion}, for its extent and shape. Its
+   * edge tolerance may not be the query's.
+   */
   public static Grid parseGrid(String json) {
-    return GridParser.parse(Json.parseMembers(json, Set.of("bbox", "time", "grid")));
+    return GridParser.parse(
+        Json.parseMembers(json, Set.of("bbox", "time", "grid")), LanguageVersion.CURRENT);
   }
 
   private static Query readQuery(String json, LanguageVersion languageVersion, boolean isAccepted) {
@@ -83,7 +87,7 @@ public final class QueryParser {
     Query query =
         new Query(
             dataset,
-            GridParser.parse(object),
+            GridParser.parse(object, languageVersion),
             where == null
                 ? null
                 : expressions.parseExpression(Json.asString(where, "where"), "where"),
@@ -97,8 +101,9 @@ public final class QueryParser {
                 : OptionalLong.of(
                     QueryFields.readInteger(version, "snapshot_version", 0, Long.MAX_VALUE)),
             Json.getBoolean(object, "cache", true),
-            mask == null ? null : MaskParser.parse(mask, !isAccepted),
-            json);
+            mask == null ? null : MaskParser.parse(mask, !isAccepted, languageVersion),
+            json,
+            JsonFingerprint.hashValue(object));
     checkExpressionTotals(query);
     return query;
   }

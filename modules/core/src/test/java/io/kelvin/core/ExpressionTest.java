@@ -83,7 +83,6 @@ class ExpressionTest {
           ~((two > 1) & (two < 3) | (two > 5) ^ ~(two > 1)); 0
           ~((two > 1) & 3); -2
           ~+(two > 1); -2
-          ~((two > 1) * (two < 3)); -2
           ~(missing < 4); NaN
           0 < (two & 3) < 3; 1
           (two > 1) & (two > 3) == 0; 1

@@ -51,7 +51,7 @@ class QueryParserTest {
         List.of(
             new Aggregate.Std("spread", sst, 1),
             new Aggregate.Percentile("middle", sst, 50, Aggregate.PercentileMethod.LINEAR),
-            new Aggregate.Histogram("bins", sst, 270, 310, 16)),
+            new Aggregate.Histogram("bins", sst, 270, 310, 16, 0x1p-30)),
         query.aggregates().subList(0, 3));
     assertEquals(List.of("top_time", "top_1"), query.aggregates().get(3).getArrayNames());
     assertEquals(

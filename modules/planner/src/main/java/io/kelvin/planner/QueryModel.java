@@ -1,10 +1,12 @@
 package io.kelvin.planner;
 
 import io.kelvin.aggregate.AccumulatorLayout;
+import io.kelvin.core.BitOperations;
 import io.kelvin.core.CoarseCoordinates;
 import io.kelvin.core.DatasetStats;
 import io.kelvin.core.Expression;
 import io.kelvin.core.ExpressionCost;
+import io.kelvin.core.LanguageVersion;
 import io.kelvin.core.Optimization;
 import io.kelvin.core.Query;
 import io.kelvin.core.VariableStats;
@@ -39,6 +41,9 @@ public record QueryModel(
   /** Like {@link #create(QuerySpec)}, where {@code query} is the parsed text of {@code spec}. */
   public static QueryModel create(QuerySpec spec, Query query) {
     DatasetStats stats = StatsMessages.getDatasetStats(spec);
+    if (spec.getLanguageVersion() >= LanguageVersion.V2.getNumber()) {
+      BitOperations.checkExactness(query, stats);
+    }
     AccumulatorLayout accumulator = AccumulatorLayout.create(query, stats);
 
     Set<String> columns = new TreeSet<>(query.getVariableNames());

@@ -17,22 +17,40 @@ final class AxisKernels {
 
   /** Maps coordinates that are all in the grid. */
   static void mapInterior(
-      double[] degrees, double origin, double shift, double scale, int[] output, int count) {
+      double[] degrees,
+      double origin,
+      double shift,
+      double tolerance,
+      double scale,
+      int[] output,
+      int count) {
     for (int index = 0; index < count; index++) {
-      output[index] = computeIndex(degrees[index], origin, shift, scale);
+      output[index] = computeIndex(degrees[index], origin, shift, tolerance, scale);
     }
   }
 
   static void mapInterior(
-      float[] degrees, double origin, double shift, double scale, int[] output, int count) {
+      float[] degrees,
+      double origin,
+      double shift,
+      double tolerance,
+      double scale,
+      int[] output,
+      int count) {
     for (int index = 0; index < count; index++) {
-      output[index] = computeIndex(degrees[index], origin, shift, scale);
+      output[index] = computeIndex(degrees[index], origin, shift, tolerance, scale);
     }
   }
 
   /** Maps valid or missing longitudes; the column of one outside the grid is -1. */
   static void mapAnyLongitudes(
-      double[] longitudes, double west, double span, double scale, int[] output, int count) {
+      double[] longitudes,
+      double west,
+      double span,
+      double tolerance,
+      double scale,
+      int[] output,
+      int count) {
     for (int index = 0; index < count; index += DOUBLE_LANES) {
       DoubleVector offset = DoubleVector.fromArray(DOUBLES, longitudes, index).sub(west);
       offset = offset.add(360.0, offset.compare(VectorOperators.LT, 0.0));
@@ -40,7 +58,7 @@ final class AxisKernels {
       offset = offset.sub(360.0, offset.compare(VectorOperators.GE, 360.0));
       DoubleVector position =
           DoubleVector.broadcast(DOUBLES, -1.0)
-              .blend(offset.mul(scale), offset.compare(VectorOperators.LT, span));
+              .blend(offset.add(tolerance).mul(scale), offset.compare(VectorOperators.LT, span));
       ((IntVector) position.convertShape(VectorOperators.D2I, HALF_INTS, 0))
           .intoArray(output, index);
     }
@@ -48,7 +66,13 @@ final class AxisKernels {
 
   /** Maps valid or missing latitudes; the row of one outside {@code [south, limit)} is -1. */
   static void mapAnyLatitudes(
-      double[] latitudes, double south, double limit, double scale, int[] output, int count) {
+      double[] latitudes,
+      double south,
+      double limit,
+      double tolerance,
+      double scale,
+      int[] output,
+      int count) {
     for (int index = 0; index < count; index += DOUBLE_LANES) {
       DoubleVector latitude = DoubleVector.fromArray(DOUBLES, latitudes, index);
       VectorMask<Double> isSelected =
@@ -56,7 +80,8 @@ final class AxisKernels {
               .compare(VectorOperators.GE, south)
               .and(latitude.compare(VectorOperators.LT, limit));
       DoubleVector position =
-          DoubleVector.broadcast(DOUBLES, -1.0).blend(latitude.sub(south).mul(scale), isSelected);
+          DoubleVector.broadcast(DOUBLES, -1.0)
+              .blend(latitude.sub(south).add(tolerance).mul(scale), isSelected);
       ((IntVector) position.convertShape(VectorOperators.D2I, HALF_INTS, 0))
           .intoArray(output, index);
     }
@@ -75,7 +100,8 @@ final class AxisKernels {
     }
   }
 
-  private static int computeIndex(double degrees, double origin, double shift, double scale) {
-    return (int) ((degrees - origin + shift) * scale);
+  private static int computeIndex(
+      double degrees, double origin, double shift, double tolerance, double scale) {
+    return (int) ((degrees - origin + shift + tolerance) * scale);
   }
 }

@@ -40,19 +40,22 @@ final class CellMapper {
   private final Grid grid;
   private final double columnScale;
   private final double rowScale;
+  private final double tolerance;
 
   CellMapper(BlockLayout layout) {
     this.layout = layout;
     grid = layout.grid();
     columnScale = grid.getColumnScale();
     rowScale = grid.getRowScale();
+    tolerance = grid.getEdgeToleranceDegrees();
   }
 
   /** Maps readings that are all in the grid, at {@code (longitude - west) + longitudeShift}. */
   void mapInterior(
       double[] latitudes, double[] longitudes, double longitudeShift, int step, int count) {
-    AxisKernels.mapInterior(longitudes, grid.west(), longitudeShift, columnScale, columns, count);
-    AxisKernels.mapInterior(latitudes, grid.south(), 0, rowScale, rows, count);
+    AxisKernels.mapInterior(
+        longitudes, grid.west(), longitudeShift, tolerance, columnScale, columns, count);
+    AxisKernels.mapInterior(latitudes, grid.south(), 0, tolerance, rowScale, rows, count);
     combineIndices(step, count);
   }
 
@@ -158,8 +161,9 @@ final class CellMapper {
       int count) {
     approximateCells(latitudes, longitudes, axes.rows(), axes.columns(), step, count);
     if (Page.countSelected(uncertain) > MAX_CORRECTION_COUNT) {
-      AxisKernels.mapInterior(longitudes, grid.west(), longitudeShift, columnScale, columns, count);
-      AxisKernels.mapInterior(latitudes, grid.south(), 0, rowScale, rows, count);
+      AxisKernels.mapInterior(
+          longitudes, grid.west(), longitudeShift, tolerance, columnScale, columns, count);
+      AxisKernels.mapInterior(latitudes, grid.south(), 0, tolerance, rowScale, rows, count);
       combineIndices(step, count);
       return;
     }
@@ -177,9 +181,10 @@ final class CellMapper {
 
   /** Maps any readings, and removes those outside the grid from {@code selection}. */
   void mapBoundary(double[] latitudes, double[] longitudes, int step, long[] selection, int count) {
-    AxisKernels.mapAnyLongitudes(longitudes, grid.west(), grid.span(), columnScale, columns, count);
+    AxisKernels.mapAnyLongitudes(
+        longitudes, grid.west(), grid.span(), tolerance, columnScale, columns, count);
     AxisKernels.mapAnyLatitudes(
-        latitudes, grid.south(), grid.getLatitudeLimit(), rowScale, rows, count);
+        latitudes, grid.south(), grid.getLatitudeLimit(), tolerance, rowScale, rows, count);
     AxisKernels.deselectNegative(columns, rows, selection, count);
     combineIndices(step, count);
   }

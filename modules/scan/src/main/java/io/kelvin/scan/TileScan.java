@@ -225,8 +225,8 @@ public final class TileScan {
         || !index.isFloat32(sourceColumns[LON_COLUMN])) {
       return null;
     }
-    double minRow = (latitudes.min() - grid.south()) * grid.getRowScale();
-    double minColumn = (longitudes.min() - grid.west() + shift) * grid.getColumnScale();
+    double minRow = grid.getRowPosition(latitudes.min());
+    double minColumn = grid.getColumnPosition(longitudes.min() - grid.west() + shift);
     Float32Axis rows = Float32Axis.create(latitudes, minRow, grid.getRowScale());
     Float32Axis columns = Float32Axis.create(longitudes, minColumn, grid.getColumnScale());
     return rows == null || columns == null ? null : new ChunkPlan.Float32Axes(rows, columns);

@@ -32,8 +32,10 @@ class CellMapperTest {
             .grid();
     float[] longitudes = drawCoordinates(random, west, size, grid.width());
     float[] latitudes = drawCoordinates(random, south, size, grid.height());
-    Float32Axis columns = createAxis(longitudes, grid.getColumnScale(), degrees -> degrees - west);
-    Float32Axis rows = createAxis(latitudes, grid.getRowScale(), degrees -> degrees - south);
+    Float32Axis columns =
+        createAxis(
+            longitudes, grid.getColumnScale(), degrees -> grid.getColumnPosition(degrees - west));
+    Float32Axis rows = createAxis(latitudes, grid.getRowScale(), grid::getRowPosition);
     Assume.that(columns != null && rows != null);
     BlockLayout layout = new BlockLayout(grid, 12, 12, 1);
     CellMapper mapper = new CellMapper(layout);
@@ -71,10 +73,10 @@ class CellMapperTest {
   }
 
   private static Float32Axis createAxis(
-      float[] degrees, double scale, DoubleUnaryOperator toOffset) {
+      float[] degrees, double scale, DoubleUnaryOperator toPosition) {
     float[] sorted = degrees.clone();
     Arrays.sort(sorted);
     ValueRange range = new ValueRange(sorted[0], sorted[COUNT - 1], false);
-    return Float32Axis.create(range, toOffset.applyAsDouble(range.min()) * scale, scale);
+    return Float32Axis.create(range, toPosition.applyAsDouble(range.min()), scale);
   }
 }

@@ -1,6 +1,8 @@
 package io.kelvin.scan;
 
+import io.kelvin.core.Expression;
 import io.kelvin.core.Json;
+import io.kelvin.core.KelvinException;
 import io.kelvin.core.Query;
 import io.kelvin.core.QueryParser;
 import io.kelvin.format.PackedColumn;
@@ -184,6 +186,17 @@ final class RandomInputs {
     return SPECIAL_VALUES[random.nextInt(random.nextBoolean() ? 7 : SPECIAL_VALUES.length)];
   }
 
+  /** {@code ~} of arithmetic on conditions is invalid unless a unary plus makes it a number. */
+  private static String applyPrefix(String prefix, String operand) {
+    String text = "(" + prefix + "(" + operand + "))";
+    try {
+      Expression.parse(text);
+      return text;
+    } catch (KelvinException invalid) {
+      return "(" + prefix + "+(" + operand + "))";
+    }
+  }
+
   private String drawExpression(int maxDepth) {
     if (maxDepth == 0 || random.nextInt(6) == 0) {
       return random.nextInt(3) == 0 ? "(" + drawSpecialValue() + ")" : chooseElement(NAMES);
@@ -191,7 +204,7 @@ final class RandomInputs {
     String first = drawExpression(maxDepth - 1);
     String second = random.nextInt(8) == 0 ? first : drawExpression(maxDepth - 1);
     return switch (random.nextInt(16)) {
-      case 0, 1, 2 -> "(" + chooseElement(PREFIXES) + "(" + first + "))";
+      case 0, 1, 2 -> applyPrefix(chooseElement(PREFIXES), first);
       case 3 -> chooseElement("min", "max", "atan2") + "(" + first + ", " + second + ")";
       case 4 -> "(" + first + " if " + drawExpression(maxDepth - 1) + " else " + second + ")";
       case 5, 6 -> drawThresholdComparison();

@@ -3,6 +3,7 @@ package io.kelvin.coordinator.http;
 import static io.kelvin.protocol.proto.UserRole.USER_ROLE_ADMIN;
 import static io.kelvin.protocol.proto.UserRole.USER_ROLE_QUERY;
 
+import com.google.protobuf.ByteString;
 import io.kelvin.coordinator.query.QueryStatus;
 import io.kelvin.coordinator.query.QueryTable;
 import io.kelvin.coordinator.term.LeaderTerm;
@@ -79,13 +80,14 @@ final class QueryRoutes {
             });
   }
 
-  /** A known key gets its query whatever the body, even one that this release would reject. */
+  /** A known key with its own text gets its query, even one that this release would reject. */
   private CompletableFuture<QueryRecord> findOrSubmitQuery(ApiCall call, byte[] body, String key) {
     String user = call.user().getName();
     return call.leader()
         .term()
         .getCatalog()
         .findQuery(user, key)
+        .filter(record -> record.getSpec().getQueryJsonBytes().equals(ByteString.copyFrom(body)))
         .map(CompletableFuture::completedFuture)
         .orElseGet(
             () ->

@@ -7,6 +7,7 @@ import io.kelvin.coordinator.membership.Node;
 import io.kelvin.coordinator.replication.ResultCollector;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.ErrorCode;
+import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
 import io.kelvin.core.LanguageVersion;
 import io.kelvin.core.Query;
@@ -14,6 +15,7 @@ import io.kelvin.planner.Feasibility;
 import io.kelvin.planner.QueryModel;
 import io.kelvin.protocol.DriverMethods;
 import io.kelvin.protocol.QueryIds;
+import io.kelvin.protocol.QuerySpecs;
 import io.kelvin.protocol.proto.AcceptQuery;
 import io.kelvin.protocol.proto.CancelQuery;
 import io.kelvin.protocol.proto.CheckpointQuery;
@@ -107,15 +109,18 @@ public final class QueryService {
   /**
    * Accepts a query with one commit, which fixes its snapshot and its first driver. The caller
    * confirms the leadership before it passes on a rejection. A known {@code idempotencyKey} of the
-   * user returns that query.
+   * user returns that query, or is a conflict if that is another query.
    */
   public CompletableFuture<QueryRecord> submitQuery(
       Query query, String user, String idempotencyKey) {
     Optional<QueryRecord> known = term.getCatalog().findQuery(user, idempotencyKey);
     if (known.isPresent()) {
-      return CompletableFuture.completedFuture(known.get());
+      return CompletableFuture.completedFuture(checkSameQuery(known.get(), query));
     }
-    AcceptQuery.Builder command = createAcceptance(query, user).setIdempotencyKey(idempotencyKey);
+    AcceptQuery.Builder command =
+        createAcceptance(query, user)
+            .setIdempotencyKey(idempotencyKey)
+            .setQueryFingerprint(query.fingerprint());
     Feasibility.check(
         QueryModel.create(term.getCatalog().createSpec(command.build()), query),
         getUsableNodes(),
@@ -127,7 +132,21 @@ public final class QueryService {
     acceptingUsers.add(user);
     return term.submit(Command.newBuilder().setAcceptQuery(command.setDriver(node.toCopy())))
         .whenComplete((result, failure) -> acceptingUsers.remove(user))
-        .thenApply(result -> startQuery(result.getQuery()));
+        .thenApply(result -> checkSameQuery(startQuery(result.getQuery()), query));
+  }
+
+  private static QueryRecord checkSameQuery(QueryRecord record, Query query) {
+    if (record.hasQueryFingerprint()
+        ? record.getQueryFingerprint() != query.fingerprint()
+        : !QuerySpecs.decodeQueryJson(record.getSpec()).equals(query.json())) {
+      throw new KelvinException(
+          ErrorCode.CONFLICT,
+          "Idempotency-Key %s belongs to query %s, which differs from this one; use a new key for each query"
+              .formatted(
+                  Json.describe(record.getIdempotencyKey()),
+                  QueryIds.format(record.getSpec().getQueryId())));
+    }
+    return record;
   }
 
   /**
