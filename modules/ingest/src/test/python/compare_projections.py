@@ -1,4 +1,4 @@
-"""Compare the positions that ingest computes with PROJ's, for every projected EPSG system.
+"""Compare the positions that ingest computes with PROJ's, for every projected and geographic EPSG system.
 
 Each system is written as a 2 x 2 grid in every encoding of ENCODINGS, and read by the build in build/current. The exit
 status is 1 if any position is wrong. Requires `./kelvin build`, and a JDK 25 in JAVA_HOME.
@@ -93,6 +93,8 @@ class Grid:
     def __init__(self, definition: str) -> None:
         self.crs = CRS(definition)
         self.meters_per_unit = self.crs.axis_info[0].unit_conversion_factor
+        if self.crs.is_geographic:
+            self.meters_per_unit *= self.crs.ellipsoid.semi_major_metre
         self.transformer = Transformer.from_crs(self.crs, 4326, always_xy=True)
         center, radius_meters = (1e5 / self.meters_per_unit, 0.0), 9e5
         if area := self.crs.area_of_use:
@@ -151,6 +153,8 @@ def write_netcdf(path: Path, grid: Grid, mapping: dict[str, Any]) -> bool:
             target.createDimension(name, 2)
             axis = target.createVariable(name, "f8", (name,))
             axis.units = "m" if grid.meters_per_unit == 1 else f"{grid.meters_per_unit} metre"
+            if grid.crs.is_geographic:
+                axis.units = {"x": "degrees_east", "y": "degrees_north"}[name]
             axis[:] = values
         target.createVariable("value", "f4", ("y", "x")).grid_mapping = "crs"
     return True
@@ -264,7 +268,8 @@ def main() -> int:
     parser.add_argument("--library-directory", type=Path, default=LIBRARY_DIRECTORY, help="the JAR files to test")
     parser.add_argument("--output", type=Path, help="write every result to this file as JSON lines")
     arguments = parser.parse_args()
-    codes = sorted(get_codes("EPSG", "PROJECTED_CRS"), key=int)[:: arguments.stride]
+    kinds = ("PROJECTED_CRS", "GEOGRAPHIC_2D_CRS")
+    codes = sorted((code for kind in kinds for code in get_codes("EPSG", kind)), key=int)[:: arguments.stride]
     definitions = arguments.definitions or [
         *(f"EPSG:{code}" for code in codes),
         *(f"+proj={projection} {ellipsoid}" for projection in CUSTOM_PROJECTIONS for ellipsoid in ELLIPSOIDS),

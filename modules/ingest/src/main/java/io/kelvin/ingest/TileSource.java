@@ -16,6 +16,7 @@ import io.kelvin.ingest.source.Container;
 import io.kelvin.ingest.source.Failures;
 import io.kelvin.ingest.source.GdalSeries;
 import io.kelvin.ingest.source.InputFile;
+import io.kelvin.ingest.source.RepeatedMeridians;
 import io.kelvin.ingest.source.TilePlan;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -26,6 +27,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -74,8 +76,16 @@ public final class TileSource implements AutoCloseable {
     return resolution.layoutToSave();
   }
 
-  /** Decodes the coordinates and variables, unless they would not fit in the heap. */
   public TileData read() {
+    return read(_ -> {});
+  }
+
+  /**
+   * Decodes the coordinates and variables, unless they would not fit in the heap.
+   *
+   * @param warnings receives those that depend on the values, unlike the description's
+   */
+  public TileData read(Consumer<String> warnings) {
     return translateFailures(
         path,
         () -> {
@@ -86,7 +96,7 @@ public final class TileSource implements AutoCloseable {
                 "reading needs %d MiB of heap, but %d MiB are available; select fewer --variables or split the file"
                     .formatted(neededBytes >> 20, availableBytes >> 20));
           }
-          TileData data = plan.read();
+          TileData data = RepeatedMeridians.removeColumns(plan.read(), warnings);
           file.checkUnchanged();
           return data;
         });

@@ -57,7 +57,7 @@ public final class InputFiles {
       try (TileSource source = TileReader.open(file, options)) {
         source.getDescription().warnings().forEach(warnings);
         reserveHeap.accept(source.getDescription().estimatedHeapBytes());
-        TileData data = source.read();
+        TileData data = source.read(warnings);
         return groupedNames.assignNames(
             new TileContent(data, source.readMetadata(data)),
             source::findUnlabelledVariables,

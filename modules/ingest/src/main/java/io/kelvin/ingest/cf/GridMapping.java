@@ -97,6 +97,29 @@ record GridMapping(String path, Attributes attributes) {
     }
   }
 
+  /** Returns the datum of the first usable definition, else of the properties, else WGS 84. */
+  Datum readDatum() {
+    try {
+      return DEFINITION_NAMES.stream()
+          .flatMap(List::stream)
+          .filter(name -> !getDefinitionText(name).isEmpty())
+          .flatMap(name -> Datum.findStated(() -> parseDefinition(name).datum()).stream())
+          .findFirst()
+          .map(this::addStatedShift)
+          .or(() -> Datum.findStated(getProperties()::readDatum))
+          .orElse(Datum.WGS84);
+    } catch (KelvinException e) {
+      throw Failures.addContext("grid mapping " + path, e);
+    }
+  }
+
+  /** The attribute towgs84 applies if the definition has no shift for {@code datum}. */
+  private Datum addStatedShift(Datum datum) {
+    return datum.shift().isEmpty() && attributes.contains("towgs84")
+        ? Datum.findStated(getProperties()::readDatum).orElse(datum)
+        : datum;
+  }
+
   Georeference createGeoreference(SourceVariable x, SourceVariable y) {
     try {
       List<String> names = findDefinitionNames();

@@ -254,7 +254,7 @@ final class ProjectedGrid {
     return new double[] {values[0], values[values.length - 1]};
   }
 
-  private static double[] readValues(SourceVariable variable, Overrides overrides) {
+  static double[] readValues(SourceVariable variable, Overrides overrides) {
     return ColumnReader.create(variable, overrides, true).read().decodeValues();
   }
 

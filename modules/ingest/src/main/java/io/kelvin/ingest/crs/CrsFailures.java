@@ -5,7 +5,25 @@ import io.kelvin.core.KelvinException;
 
 /** The exceptions for an invalid or unsupported coordinate system. */
 public final class CrsFailures {
+  /** The cause of a refusal of a regional datum whose shift is unknown. */
+  private static final class UnknownDatumException extends Exception {
+    private static final long serialVersionUID = 1;
+  }
+
   private CrsFailures() {}
+
+  static KelvinException createUnknownDatum(String name) {
+    return new KelvinException(
+        ErrorCode.INVALID_INPUT,
+        createUnsupported("datum '" + name + "' without towgs84 parameters").getMessage(),
+        new UnknownDatumException());
+  }
+
+  /** Returns whether {@code failure} or one of its causes is of {@link #createUnknownDatum}. */
+  static boolean isUnknownDatum(Throwable failure) {
+    Throwable cause = failure.getCause();
+    return cause instanceof UnknownDatumException || (cause != null && isUnknownDatum(cause));
+  }
 
   static KelvinException createInvalid(String message) {
     return new KelvinException(ErrorCode.INVALID_INPUT, message);

@@ -1,8 +1,10 @@
 package io.kelvin.ingest.crs;
 
+import io.kelvin.core.KelvinException;
 import io.kelvin.ingest.crs.RegionalShifts.Region;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
@@ -58,6 +60,22 @@ public record Datum(
     return new Datum(major, minor, 0, List.of());
   }
 
+  /**
+   * Returns the datum that {@code parser} reads for stored latitudes and longitudes. These need no
+   * valid coordinate system, so an unusable definition states none. A regional datum without a
+   * known shift is refused, since its positions are known not to be in WGS 84.
+   */
+  public static Optional<Datum> findStated(Supplier<Datum> parser) {
+    try {
+      return Optional.of(parser.get());
+    } catch (KelvinException e) {
+      if (CrsFailures.isUnknownDatum(e)) {
+        throw e;
+      }
+      return Optional.empty();
+    }
+  }
+
   /** Returns this datum with one shift for all positions. */
   public Datum withShift(List<Double> parameters) {
     return parameters.equals(shift)
@@ -88,8 +106,7 @@ public record Datum(
     if (!names.isEmpty()
         && (lacksShift() || names.getFirst().matches(".*Xrail84|EPSG:10993"))
         && !UNSPECIFIED_NAME.matcher(names.getFirst()).find()) {
-      throw CrsFailures.createUnsupported(
-          "datum '" + names.getFirst() + "' without towgs84 parameters");
+      throw CrsFailures.createUnknownDatum(names.getFirst());
     }
     return this;
   }

@@ -2,6 +2,7 @@ package io.kelvin.ingest.geotiff;
 
 import io.kelvin.core.KelvinException;
 import io.kelvin.ingest.crs.CoordinateSystem;
+import io.kelvin.ingest.crs.Datum;
 import io.kelvin.ingest.crs.EpsgTable;
 import io.kelvin.ingest.geotiff.GdalMetadata.BandItem;
 import io.kelvin.ingest.projection.MapProjection;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import javax.xml.parsers.DocumentBuilder;
 import javax.xml.parsers.DocumentBuilderFactory;
 import javax.xml.parsers.ParserConfigurationException;
@@ -64,12 +66,19 @@ record AuxiliaryXml(
 
   /** Returns the projection of {@link #coordinateSystem}, or nothing if that is geographic. */
   Optional<MapProjection> createProjection() {
+    return convertSystem(MapProjection::createIfProjected);
+  }
+
+  Datum readDatum() {
+    return convertSystem(CoordinateSystem::datum);
+  }
+
+  private <T> T convertSystem(Function<CoordinateSystem, T> converter) {
     try {
-      CoordinateSystem system =
+      return converter.apply(
           coordinateSystem.matches("(?i)EPSG:\\d{1,9}")
               ? EpsgTable.getSystem(Integer.parseInt(coordinateSystem.substring("EPSG:".length())))
-              : Wkt.parseSystem(coordinateSystem);
-      return MapProjection.createIfProjected(system);
+              : Wkt.parseSystem(coordinateSystem));
     } catch (KelvinException e) {
       throw Failures.addContext("SRS of the .aux.xml sidecar", e);
     }

@@ -161,6 +161,15 @@ final class GeoKeys {
         : Optional.empty();
   }
 
+  /** Returns the datum of model coordinates for which {@link #createProjection} gives nothing. */
+  Datum readGeographicDatum() {
+    return findCitation("ESRI PE String")
+        .filter(_ -> findRegisteredDatum().isEmpty() && findShift().isEmpty())
+        .flatMap(wkt -> Datum.findStated(() -> Wkt.parseSystem(wkt).datum()))
+        .or(() -> Datum.findStated(this::readDatum))
+        .orElse(Datum.WGS84);
+  }
+
   private void checkDegreesFromGreenwich() {
     int units = getCode(ANGULAR_UNITS);
     if ((units != 0 && units != DEGREE_CODE && units != SUPPLIER_DEGREE_CODE)

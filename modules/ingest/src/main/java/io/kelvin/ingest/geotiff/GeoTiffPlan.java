@@ -14,6 +14,8 @@ import io.kelvin.ingest.FileDescription.Skipped;
 import io.kelvin.ingest.IngestOptions;
 import io.kelvin.ingest.cf.FileConventions;
 import io.kelvin.ingest.cf.PackingAttributes;
+import io.kelvin.ingest.crs.Datum;
+import io.kelvin.ingest.projection.GeographicShift;
 import io.kelvin.ingest.projection.MapProjection;
 import io.kelvin.ingest.source.Failures;
 import io.kelvin.ingest.source.FileTime;
@@ -89,10 +91,13 @@ public final class GeoTiffPlan implements TilePlan {
             .orElse(AuxiliaryXml.EMPTY);
     GeoKeys keys = new GeoKeys(image);
     transform = PixelTransform.parse(image, keys.isPixelPoint(), auxiliaryXml, sidecars);
+    boolean hasSidecarSystem = !auxiliaryXml.coordinateSystem().isEmpty();
     projection =
-        (auxiliaryXml.coordinateSystem().isEmpty()
-                ? keys.createProjection()
-                : auxiliaryXml.createProjection())
+        (hasSidecarSystem ? auxiliaryXml.createProjection() : keys.createProjection())
+            .or(
+                () ->
+                    findDatumShift(
+                        hasSidecarSystem ? auxiliaryXml.readDatum() : keys.readGeographicDatum()))
             .orElse(null);
     metadata = new GdalMetadata(image, auxiliaryXml);
     masks = new PixelMasks(directories, image, raster, metadata, sidecars);
@@ -101,6 +106,22 @@ public final class GeoTiffPlan implements TilePlan {
     if (directories.stream().anyMatch(TiffDirectory::isOverview)) {
       skipped.add(new Skipped("overviews", "they repeat the image at lower resolutions"));
     }
+  }
+
+  private Optional<GeographicShift> findDatumShift(Datum datum) {
+    return GeographicShift.create(datum)
+        .filter(
+            shift ->
+                shift.isSignificant(
+                    raster.rowCount, raster.columnCount, this::getLongitude, this::getLatitude));
+  }
+
+  private double getLongitude(int row, int column) {
+    return wrapLongitude(transform.getX(row, column));
+  }
+
+  private double getLatitude(int row, int column) {
+    return clampToPole(transform.getY(row, column));
   }
 
   private FileTime findTime(@Nullable String flag, TiffDirectory image, String fileName) {
@@ -259,12 +280,10 @@ public final class GeoTiffPlan implements TilePlan {
     }
     if (isRegularGrid()) {
       double[] lats =
-          IntStream.range(0, raster.rowCount)
-              .mapToDouble(row -> clampToPole(transform.getY(row, 0)))
-              .toArray();
+          IntStream.range(0, raster.rowCount).mapToDouble(row -> getLatitude(row, 0)).toArray();
       double[] lons =
           IntStream.range(0, raster.columnCount)
-              .mapToDouble(column -> wrapLongitude(transform.getX(0, column)))
+              .mapToDouble(column -> getLongitude(0, column))
               .toArray();
       return new TileData(
           shape,
@@ -275,16 +294,12 @@ public final class GeoTiffPlan implements TilePlan {
     }
     double[] lons = new double[shape.getReadingCount()];
     double[] lats = new double[shape.getReadingCount()];
-    MapProjection inverse =
-        projection != null
-            ? projection
-            : (xs, ys, start, end) -> {
-              for (int index = start; index < end; index++) {
-                xs[index] = wrapLongitude(xs[index]);
-                ys[index] = clampToPole(ys[index]);
-              }
-            };
-    inverse.locatePixels(raster.columnCount, transform::getX, transform::getY, lons, lats);
+    if (projection == null || projection instanceof GeographicShift) {
+      MapProjection shift = projection == null ? (_, _, _, _) -> {} : projection;
+      shift.locatePixels(raster.columnCount, this::getLongitude, this::getLatitude, lons, lats);
+    } else {
+      projection.locatePixels(raster.columnCount, transform::getX, transform::getY, lons, lats);
+    }
     Strides dense = shape.getDenseStrides();
     return new TileData(
         shape,

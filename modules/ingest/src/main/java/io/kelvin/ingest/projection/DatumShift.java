@@ -19,7 +19,7 @@ final class DatumShift {
    * The general shift stays in use where it is this near to the regional one, since a tile's
    * content hash covers every bit of its positions.
    */
-  private static final double TOLERANCE_METERS = 2;
+  static final double TOLERANCE_METERS = 2;
 
   private static final CRSFactory FACTORY = new CRSFactory();
   private static final CoordinateReferenceSystem WGS84 =
@@ -36,13 +36,13 @@ final class DatumShift {
     this.datum = datum;
     this.generalSystem = generalSystem;
     regionalSystems =
-        datum.regions().stream()
-            .map(region -> new Datum(datum.major(), datum.minor(), 0, region.shift()))
-            .map(
-                regional ->
-                    FACTORY.createFromParameters(
-                        null, "+proj=longlat " + regional.formatParameters()))
-            .toList();
+        datum.regions().stream().map(region -> createSystem(datum, region.shift())).toList();
+  }
+
+  /** Returns the geographic system on the ellipsoid of {@code datum} with {@code shift}. */
+  static CoordinateReferenceSystem createSystem(Datum datum, List<Double> shift) {
+    Datum shifted = new Datum(datum.major(), datum.minor(), 0, shift);
+    return FACTORY.createFromParameters(null, "+proj=longlat " + shifted.formatParameters());
   }
 
   /** Returns a function that converts a position in place. One thread at a time may use it. */
@@ -78,7 +78,7 @@ final class DatumShift {
     return -1;
   }
 
-  private double computeDistanceMeters(ProjCoordinate first, ProjCoordinate second) {
+  double computeDistanceMeters(ProjCoordinate first, ProjCoordinate second) {
     double eastDegrees =
         Math.IEEEremainder(first.x - second.x, 360) * Math.cos(Math.toRadians(first.y));
     return Math.toRadians(Math.hypot(eastDegrees, first.y - second.y)) * datum.major();

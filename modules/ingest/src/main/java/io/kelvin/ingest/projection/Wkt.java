@@ -46,7 +46,8 @@ public final class Wkt {
   private static CoordinateSystem createSystem(WktNode node, List<Double> shift) {
     return switch (node.keyword()) {
       case "PROJCS", "PROJCRS", "PROJECTEDCRS" -> new Wkt(node).createProjected(shift);
-      case "GEOGCS", "GEOGCRS", "GEODCRS", "GEOGRAPHICCRS", "GEODETICCRS" -> createGeographic(node);
+      case "GEOGCS", "GEOGCRS", "GEODCRS", "GEOGRAPHICCRS", "GEODETICCRS" ->
+          createGeographic(node, shift);
       case "COMPD_CS", "COMPOUNDCRS", "SOURCECRS" ->
           createSystem(
               node.getChild("PROJCS", "PROJCRS", "GEOGCS", "GEOGCRS", "GEODCRS", "BOUNDCRS"),
@@ -56,7 +57,7 @@ public final class Wkt {
     };
   }
 
-  private static CoordinateSystem createGeographic(WktNode node) {
+  private static CoordinateSystem createGeographic(WktNode node, List<Double> shift) {
     if (node.findChild("DERIVINGCONVERSION").isPresent()
         || findProjString(node).contains("ob_tran")) {
       throw CrsFailures.createUnsupported("a derived geographic system in WKT");
@@ -64,7 +65,8 @@ public final class Wkt {
     if (convertToDegrees(getAxisUnit(node)) != 1) {
       throw CrsFailures.createUnsupported("a geographic system that is not in degrees");
     }
-    return new CoordinateSystem(ProjectionMethod.GEOGRAPHIC, Map.of(), readEllipsoid(node), 1);
+    return new CoordinateSystem(
+        ProjectionMethod.GEOGRAPHIC, Map.of(), readDatum(node, node, shift), 1);
   }
 
   private CoordinateSystem createProjected(List<Double> shift) {
@@ -80,7 +82,7 @@ public final class Wkt {
     ProjectionMethod method = getMethod();
     checkAxisDirections(method);
     return CoordinateSystem.create(
-            method, readParameters(method), readDatum(shift), getAxisUnit(root))
+            method, readParameters(method), readDatum(root, geographic, shift), getAxisUnit(root))
         .resolveSphericalVariant(root.getText(0) + " " + methodNode.getText(0));
   }
 
@@ -333,7 +335,7 @@ public final class Wkt {
         * findUnit(node).map(Wkt::convertToDegrees).orElse(isInGrads ? Datum.DEGREES_PER_GRAD : 1);
   }
 
-  private Datum readDatum(List<Double> boundShift) {
+  private static Datum readDatum(WktNode root, WktNode geographic, List<Double> boundShift) {
     Datum datum = readEllipsoid(geographic);
     WktNode datumNode = getDatumNode(geographic);
     List<Double> shift =
