@@ -14,7 +14,8 @@ from pathlib import Path
 from typing import Any
 
 import netCDF4
-from workloads.__main__ import KELVIN, run_kelvin
+from clusters.base import CommandError, select_distribution
+from clusters.local import LocalCluster
 
 RELATIVE_TOLERANCE = 1e-6
 
@@ -30,7 +31,9 @@ def list_expectations(expected: dict[str, Any]) -> list[tuple[dict[str, str], fl
     return expectations
 
 
-def check_file(cluster: Path, path: Path, entry: dict[str, Any], dataset: str, work_directory: Path) -> list[str]:
+def check_file(
+    cluster: LocalCluster, path: Path, entry: dict[str, Any], dataset: str, work_directory: Path
+) -> list[str]:
     """Return the differences from the expected values of `entry`."""
     expectations = list_expectations(entry["expected"])
     query = {
@@ -42,9 +45,9 @@ def check_file(cluster: Path, path: Path, entry: dict[str, Any], dataset: str, w
     query_path, output_path = work_directory / f"{dataset}.json", work_directory / f"{dataset}.nc"
     query_path.write_text(json.dumps(query))
     try:
-        run_kelvin("ingest", "--cluster", cluster, dataset, path, *entry["flags"])
-        run_kelvin("query", "--cluster", cluster, query_path, "--output", output_path)
-    except RuntimeError as failure:
+        cluster.run_command("ingest", dataset, path, *entry["flags"])
+        cluster.run_command("query", query_path, "--output", output_path)
+    except CommandError as failure:
         return [str(failure)]
     with netCDF4.Dataset(output_path) as result:
         result.set_auto_mask(False)
@@ -61,17 +64,16 @@ def main() -> int:
     parser.add_argument("input_directory", type=Path)
     input_directory = parser.parse_args().input_directory.resolve()
     with tempfile.TemporaryDirectory(prefix="kelvin-inputs-") as name:
-        cluster = Path(name) / "cluster"
-        try:
-            run_kelvin("cluster", "start", "--cluster", cluster, "--storage", "2", "--compute", "1")
-            cases = subprocess.run([sys.executable, input_directory / "ingest_cases.py", KELVIN, cluster], check=False)
+        cluster = LocalCluster(select_distribution(), Path(name) / "cluster")
+        with cluster.run_nodes("--storage", "2", "--compute", "1"):
+            cases = subprocess.run(
+                [sys.executable, input_directory / "ingest_cases.py", cluster.command, cluster.directory], check=False
+            )
             has_passed = cases.returncode == 0
             for index, entry in enumerate(json.loads((input_directory / "files.json").read_text())):
                 differences = check_file(cluster, input_directory / entry["file"], entry, f"file-{index}", Path(name))
                 print("FAIL" if differences else "PASS", entry["file"], *differences, flush=True)
                 has_passed &= not differences
-        finally:
-            run_kelvin("cluster", "stop", "--cluster", cluster)
     return 0 if has_passed else 1
 
 

@@ -25,9 +25,9 @@ from harness import JsonObject
 
 sys.path.extend([str(harness.REPOSITORY / "tests"), str(harness.REPOSITORY / "python/src")])
 
-from faults.cluster import Cluster, Node
-from faults.network import enter_namespaces
-from faults.testbed import select_distribution
+from clusters.base import select_distribution
+from clusters.isolated import IsolatedCluster, IsolatedNode
+from clusters.network import enter_namespaces
 
 STRATEGIES = ("auto", "replicated", "partitioned", "hybrid")
 FAULT_KINDS = ("kill", "pause", "cut")
@@ -41,9 +41,9 @@ CALIBRATION_TERM_COUNT = 8
 class EndpointClient(harness.Cluster):
     """The command line, connected by endpoints."""
 
-    def __init__(self, cluster: Cluster) -> None:
+    def __init__(self, cluster: IsolatedCluster) -> None:
         super().__init__(cluster.disk_directory)
-        os.environ |= {"KELVIN_ENDPOINT": ",".join(cluster.endpoints), "KELVIN_TOKEN": cluster.token}
+        os.environ |= {"KELVIN_ENDPOINT": ",".join(cluster.get_endpoints()), "KELVIN_TOKEN": cluster.token}
 
     def create_command(self, *arguments: str | Path | int) -> list[str]:
         return [os.environ["KELVIN_COMMAND"], *map(str, arguments), "--allow-plaintext", "--json"]
@@ -84,7 +84,7 @@ def create_queries(term_count: int) -> dict[str, JsonObject]:
 
 class Benchmark:
     def __init__(self, directory: Path, compute_count: int, tile_count: int) -> None:
-        self.cluster = Cluster(directory, 4, compute_count, {"node.memory": 512 << 20})
+        self.cluster = IsolatedCluster(directory, 4, compute_count, {"node.memory": 512 << 20})
         cores = sorted(os.sched_getaffinity(0))
         if len(cores) < compute_count:
             raise SystemExit(f"--compute {compute_count} exceeds the {len(cores)} available cores")
@@ -120,7 +120,7 @@ class Benchmark:
         """Return a run with the fault, and the victim's role for each query. The cluster then recovers."""
         kind, victim_name = case.split(":")
         roles: dict[str, str] = {}
-        victims: list[Node] = []
+        victims: list[IsolatedNode] = []
 
         def inject_fault() -> None:
             threading.Event().wait(delay_seconds)
@@ -144,7 +144,7 @@ class Benchmark:
         self.run_queries(create_queries(1))
         return run, roles
 
-    def _find_drivers(self, queries: dict[str, JsonObject]) -> dict[str, Node]:
+    def _find_drivers(self, queries: dict[str, JsonObject]) -> dict[str, IsolatedNode]:
         """Return the driver of each query that is running."""
         transport = self.cluster.transport
         drivers = {}
@@ -154,7 +154,7 @@ class Benchmark:
             drivers[name] = self.cluster.nodes[status["driver"]]
         return drivers
 
-    def _choose_victim(self, victim_name: str, drivers: dict[str, Node]) -> Node:
+    def _choose_victim(self, victim_name: str, drivers: dict[str, IsolatedNode]) -> IsolatedNode:
         if victim_name == "leader":
             return self.cluster.get_leader()
         if victim_name == "storage":

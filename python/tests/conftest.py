@@ -1,18 +1,19 @@
-import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-
-from kelvin.ingest import find_command
+from clusters.base import select_distribution
+from clusters.local import LocalCluster
 
 
 @pytest.fixture(scope="session")
-def cluster_directory(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path]:
+def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LocalCluster]:
     """A running local cluster."""
-    directory = tmp_path_factory.mktemp("cluster")
-    try:
-        subprocess.run([find_command(), "cluster", "start", "--cluster", directory], check=True)
-        yield directory
-    finally:
-        subprocess.run([find_command(), "cluster", "stop", "--cluster", directory], check=True)
+    cluster = LocalCluster(select_distribution(), tmp_path_factory.mktemp("cluster"))
+    with cluster.run_nodes():
+        yield cluster
+
+
+@pytest.fixture(scope="session")
+def cluster_directory(cluster: LocalCluster) -> Path:
+    return cluster.directory

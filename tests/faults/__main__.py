@@ -13,14 +13,17 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from random import Random
 
+from clusters.base import select_distribution
+from clusters.network import enter_namespaces
+from clusters.waiting import wait_until
+
 from faults import load, model
 from faults.checker import Checker
-from faults.history import History, get_time, read_history, wait_until
+from faults.history import History, get_time, read_history
 from faults.injector import SHORT_DURATIONS_SECONDS, Injector
-from faults.network import enter_namespaces
 from faults.scenarios import SCENARIO_OPTIONS, SCENARIOS
 from faults.session import Session, Target
-from faults.testbed import Options, Testbed, select_distribution
+from faults.testbed import Options, Testbed
 from faults.tiles import create_tiles
 
 _MAX_PRINTED_VIOLATIONS = 10

@@ -16,7 +16,6 @@
 import json
 import threading
 import time
-from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -30,20 +29,6 @@ _CLOCK_OFFSET_SECONDS = time.time() - time.monotonic()
 def get_time() -> float:
     """Return Unix seconds from a clock that never steps."""
     return time.monotonic() + _CLOCK_OFFSET_SECONDS
-
-
-def wait_until(condition: Callable[[], object], timeout_seconds: float) -> bool:
-    """Poll condition, and return whether it became true. A KelvinError counts as false."""
-    deadline = get_time() + timeout_seconds
-    while True:
-        try:
-            if condition():
-                return True
-        except KelvinError:
-            pass
-        if get_time() > deadline:
-            return False
-        time.sleep(0.2)
 
 
 def describe_error(error: KelvinError) -> Event:

@@ -11,10 +11,12 @@ from dataclasses import dataclass
 from pathlib import Path
 from random import Random
 
-from faults.cluster import RECOVERY_TIMEOUT_SECONDS, Cluster, Node
-from faults.history import History, get_time, wait_until
+from clusters.isolated import RECOVERY_TIMEOUT_SECONDS, IsolatedCluster, IsolatedNode
+from clusters.network import Block
+from clusters.waiting import wait_until
+
+from faults.history import History, get_time
 from faults.load import run_threads
-from faults.network import Block
 from kelvin.errors import KelvinError
 
 _DAMAGE_KINDS = ("wipe", "older_disk", "flip_bits")
@@ -54,13 +56,15 @@ def flip_bit(path: Path, random: Random) -> BitFlip | None:
 class Injector:
     """Runs one sequence of faults per role. Each waits until its node has recovered from the last."""
 
-    def __init__(self, cluster: Cluster, history: History, seed: int, durations_seconds: Sequence[float]) -> None:
+    def __init__(
+        self, cluster: IsolatedCluster, history: History, seed: int, durations_seconds: Sequence[float]
+    ) -> None:
         self._cluster = cluster
         self._history = history
         self._seed = seed
         self._durations_seconds = durations_seconds
         self._damage_lock = threading.Lock()
-        self._corrupt_node: Node | None = None
+        self._corrupt_node: IsolatedNode | None = None
         self._bit_flips: list[BitFlip] = []
 
     @contextlib.contextmanager
@@ -131,7 +135,7 @@ class Injector:
             node.save_disk()
 
     @contextlib.contextmanager
-    def _apply_fault(self, node: Node, kind: str, random: Random) -> Iterator[list[Block]]:
+    def _apply_fault(self, node: IsolatedNode, kind: str, random: Random) -> Iterator[list[Block]]:
         if kind in ("isolate", "one_way", "pairwise"):
             blocks = self._choose_blocks(node, kind, random)
             self._cluster.network.add_blocks(blocks)
@@ -168,7 +172,7 @@ class Injector:
             yield []
             self._cluster.start_node(node)
 
-    def _choose_blocks(self, node: Node, kind: str, random: Random) -> list[Block]:
+    def _choose_blocks(self, node: IsolatedNode, kind: str, random: Random) -> list[Block]:
         network = self._cluster.network
         if kind == "pairwise":
             role = random.choice((node.role, "coordinator", "compute"))
@@ -184,7 +188,7 @@ class Injector:
             if (block.source == network.addresses[node.id]) == is_outgoing
         ]
 
-    def _await_recovery(self, node: Node, kind: str) -> None:
+    def _await_recovery(self, node: IsolatedNode, kind: str) -> None:
         def has_recovered() -> bool:
             # A coordinator that cannot read or write its log exits; these are the documented remedies.
             if node.role == "coordinator" and kind in ("full_disk", "flip_bits") and node.has_exited():

@@ -10,8 +10,10 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from random import Random
 
+from clusters.waiting import wait_until
+
 from faults import model
-from faults.history import Event, History, get_time, wait_until
+from faults.history import Event, History, get_time
 from faults.session import Session, Target
 
 QUERY_CLIENT_COUNT = 12

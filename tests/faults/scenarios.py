@@ -12,12 +12,13 @@ from pathlib import Path
 from random import Random
 
 import pytest
+from clusters.isolated import RECOVERY_TIMEOUT_SECONDS, IsolatedNode
+from clusters.network import Block
+from clusters.waiting import wait_until
 
 from faults import load, model
-from faults.cluster import RECOVERY_TIMEOUT_SECONDS, Node
-from faults.history import Event, wait_until
+from faults.history import Event
 from faults.injector import flip_bit
-from faults.network import Block
 from faults.testbed import SNAPSHOT_RETENTION_SECONDS, Options, Testbed
 from kelvin.errors import KelvinError
 
@@ -48,7 +49,7 @@ def assert_error(event: Event, codes: Iterable[str], text: str = "") -> None:
     assert event["end"] - event["start"] < ERROR_TIMEOUT_SECONDS, f"the error came late: {event}"
 
 
-def assert_no_reply(testbed: Testbed, coordinators: list[Node], seconds: float) -> None:
+def assert_no_reply(testbed: Testbed, coordinators: list[IsolatedNode], seconds: float) -> None:
     """Assert that the coordinators answer no read during the given time."""
     headers = {"Authorization": f"Bearer {testbed.cluster.token}"}
     deadline = time.monotonic() + seconds
@@ -61,17 +62,17 @@ def assert_no_reply(testbed: Testbed, coordinators: list[Node], seconds: float) 
         time.sleep(0.1)
 
 
-def get_replica_nodes(testbed: Testbed) -> list[Node]:
+def get_replica_nodes(testbed: Testbed) -> list[IsolatedNode]:
     """Return the nodes that hold the tile base-0."""
     tile = next(testbed.session.client.list_tiles(testbed.target.dataset))
     return [testbed.cluster.nodes[node_id] for node_id in tile["replicas"]]
 
 
-def find_replica_file(node: Node, tile_bytes: bytes) -> Path:
+def find_replica_file(node: IsolatedNode, tile_bytes: bytes) -> Path:
     return next(path for path in node.list_files("tiles") if path.read_bytes().endswith(tile_bytes))
 
 
-def split_coordinators(testbed: Testbed) -> tuple[Node, list[Node]]:
+def split_coordinators(testbed: Testbed) -> tuple[IsolatedNode, list[IsolatedNode]]:
     leader = testbed.cluster.get_leader()
     return leader, [node for node in testbed.cluster.get_nodes("coordinator") if node is not leader]
 
@@ -86,7 +87,7 @@ def wait_for_shared_scan(testbed: Testbed, submits: list[Event]) -> None:
     assert wait_until(lambda: any(query.get_status()["stats"].get("shared_reading_count") for query in queries), 30)
 
 
-def find_pack_nodes(testbed: Testbed, submit: Event) -> list[Node]:
+def find_pack_nodes(testbed: Testbed, submit: Event) -> list[IsolatedNode]:
     """Return the nodes that the URL of the result's first slice names as its copies."""
     url = testbed.session.transport.request_json("GET", f"/v1/queries/{submit['query_id']}/slices")["slices"][0][
         "urls"
@@ -237,7 +238,7 @@ def isolate_leader_with_clients(testbed: Testbed) -> None:
         assert_no_reply(testbed, [leader], 5)
 
 
-def forget_committed_entry(testbed: Testbed, damage_disk: Callable[[Node], None]) -> None:
+def forget_committed_entry(testbed: Testbed, damage_disk: Callable[[IsolatedNode], None]) -> None:
     """An entry is on the leader and one follower, which forgets it. The followers must not elect a leader."""
     leader, (forgetful_node, lagging_node) = split_coordinators(testbed)
     with testbed.record_fault("forgotten_entry", is_tolerated=False):
@@ -255,12 +256,12 @@ def forget_committed_entry(testbed: Testbed, damage_disk: Callable[[Node], None]
 
 @register_scenario
 def roll_back_follower(testbed: Testbed) -> None:
-    forget_committed_entry(testbed, Node.restore_disk)
+    forget_committed_entry(testbed, IsolatedNode.restore_disk)
 
 
 @register_scenario
 def wipe_follower(testbed: Testbed) -> None:
-    forget_committed_entry(testbed, Node.wipe_disk)
+    forget_committed_entry(testbed, IsolatedNode.wipe_disk)
 
 
 @register_scenario
@@ -324,7 +325,7 @@ def recompute_lost_slices(testbed: Testbed) -> None:
 
         cluster.destroy_packs()
         headers = {"Authorization": f"Bearer {cluster.token}"}
-        chunk_url = cluster.endpoints[0] + chunk_path
+        chunk_url = cluster.get_endpoints()[0] + chunk_path
         redirect = session.transport.send_once("GET", chunk_url, 10, headers | {"Kelvin-Allow-Redirect": "true"})
         assert session.transport.send_once("GET", redirect.headers["location"], 60).data == expected_chunk
         session.fetch_outcome(submit)

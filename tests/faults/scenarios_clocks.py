@@ -6,9 +6,10 @@ import subprocess
 import time
 from datetime import datetime
 
+from clusters.isolated import RECOVERY_TIMEOUT_SECONDS
+from clusters.waiting import wait_until
+
 from faults import directed_load, load
-from faults.cluster import RECOVERY_TIMEOUT_SECONDS
-from faults.history import wait_until
 from faults.scenarios import register_scenario
 from faults.testbed import Testbed
 

@@ -9,9 +9,10 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 from random import Random
 
+from clusters.isolated import RECOVERY_TIMEOUT_SECONDS, IsolatedNode
+from clusters.waiting import wait_until
+
 from faults import load
-from faults.cluster import RECOVERY_TIMEOUT_SECONDS, Node
-from faults.history import wait_until
 from faults.injector import flip_bit
 from faults.scenarios import find_replica_file, get_replica_nodes, register_scenario
 from faults.testbed import Testbed
@@ -20,7 +21,7 @@ READ_SYSCALLS = "pread64,preadv2,sendfile,copy_file_range"
 
 
 @contextlib.contextmanager
-def inject_io_errors(node: Node, syscalls: str, paths: Iterable[Path]) -> Iterator[None]:
+def inject_io_errors(node: IsolatedNode, syscalls: str, paths: Iterable[Path]) -> Iterator[None]:
     """Make the node's system calls on paths fail with EIO during the with block."""
     assert node.process, f"{node.id} is not running"
     command = ["strace", "--follow-forks", f"--attach={node.process.pid}", "--output=/dev/null", f"--trace={syscalls}"]
@@ -36,11 +37,11 @@ def inject_io_errors(node: Node, syscalls: str, paths: Iterable[Path]) -> Iterat
             tracer.communicate()
 
 
-def _get_state(testbed: Testbed, node: Node) -> str:
+def _get_state(testbed: Testbed, node: IsolatedNode) -> str:
     return str(next(entry["state"] for entry in testbed.cluster.get_status()["nodes"] if entry["id"] == node.id))
 
 
-def _has_replicas_elsewhere(testbed: Testbed, nodes: list[Node]) -> bool:
+def _has_replicas_elsewhere(testbed: Testbed, nodes: list[IsolatedNode]) -> bool:
     """Return whether each tile has two live replicas beside those on nodes."""
     node_ids = {node.id for node in nodes}
     tiles = testbed.session.client.list_tiles(testbed.target.dataset)

@@ -1,8 +1,9 @@
 """Leaders that keep their majority, and cannot reach the nodes."""
 
+from clusters.isolated import RECOVERY_TIMEOUT_SECONDS
+from clusters.waiting import wait_until
+
 from faults import model
-from faults.cluster import RECOVERY_TIMEOUT_SECONDS
-from faults.history import wait_until
 from faults.scenarios import register_scenario
 from faults.testbed import Testbed
 

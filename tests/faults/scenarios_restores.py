@@ -4,10 +4,11 @@ import shutil
 import signal
 import time
 
+from clusters.isolated import RECOVERY_TIMEOUT_SECONDS, IsolatedNode
+from clusters.network import run_tool
+from clusters.waiting import wait_until
+
 from faults import model
-from faults.cluster import RECOVERY_TIMEOUT_SECONDS, Node
-from faults.history import wait_until
-from faults.network import run_tool
 from faults.scenarios import register_scenario, split_coordinators
 from faults.testbed import Testbed
 from kelvin.ingest import find_command
@@ -33,7 +34,7 @@ def _restore_catalog(testbed: Testbed) -> None:
         assert "version" in testbed.session.put_tile(f"new-{index}", model.BASE_CONTENT_COUNT + index)
 
 
-def _swap_disk(node: Node) -> None:
+def _swap_disk(node: IsolatedNode) -> None:
     """Stop the node, and exchange its disk with its saved copy."""
     node.kill_process()
     current = shutil.copytree(node.data_directory, node.data_directory.with_suffix(".current"))
@@ -43,7 +44,7 @@ def _swap_disk(node: Node) -> None:
     current.rename(saved)
 
 
-def _wait_for_log_text(testbed: Testbed, node: Node, text: str) -> None:
+def _wait_for_log_text(testbed: Testbed, node: IsolatedNode, text: str) -> None:
     log_file = testbed.cluster.directory / "logs" / f"{node.id}.log"
     assert wait_until(lambda: text in log_file.read_text(), RECOVERY_TIMEOUT_SECONDS), f"{log_file} lacks {text!r}"
 

@@ -1,8 +1,9 @@
 """Catalogs that go back in time without a restore."""
 
+from clusters.isolated import RECOVERY_TIMEOUT_SECONDS
+from clusters.waiting import wait_until
+
 from faults import model
-from faults.cluster import RECOVERY_TIMEOUT_SECONDS
-from faults.history import wait_until
 from faults.scenarios import register_scenario
 from faults.scenarios_restores import _swap_disk
 from faults.testbed import Testbed

@@ -1,15 +1,14 @@
 """A private cluster that holds the base tiles, with the history of its clients."""
 
 import contextlib
-import os
-import subprocess
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from random import Random
 
+from clusters.isolated import IsolatedCluster
+
 from faults import load
-from faults.cluster import Cluster
 from faults.history import History, get_time
 from faults.session import Session, Target
 from faults.tiles import create_tiles
@@ -22,14 +21,6 @@ _SETTINGS = {
     "snapshot_retention_seconds": SNAPSHOT_RETENTION_SECONDS,
     "upload_timeout_seconds": 15,
 }
-
-
-def select_distribution() -> None:
-    """Unless KELVIN_COMMAND is set, set it to this checkout's build, so that later edits do not affect a run."""
-    if "KELVIN_COMMAND" not in os.environ:
-        repository = Path(__file__).resolve().parents[2]
-        subprocess.run([repository / "kelvin", "build"], check=True)
-        os.environ["KELVIN_COMMAND"] = str((repository / "build/current/bin/kelvin").resolve())
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -50,12 +41,18 @@ class Testbed:
     def __init__(self, directory: Path, options: Options) -> None:
         self.history = History(directory / "history.jsonl")
         settings = _SETTINGS | {"replica_count": options.replica_count}
-        self.cluster = cluster = Cluster(directory, options.storage_count, 4, settings, options.uses_tls)
+        self.cluster = cluster = IsolatedCluster(directory, options.storage_count, 4, settings, options.uses_tls)
         cluster.max_core_count = options.core_count
         tiles = create_tiles(cluster.disk_directory / "tiles")
         cluster.start_stopped_nodes()
         self.target = Target(
-            cluster.endpoints, cluster.token, "faults", tiles, self.history, cluster.disk_directory, cluster.ca_file
+            cluster.get_endpoints(),
+            cluster.token,
+            "faults",
+            tiles,
+            self.history,
+            cluster.disk_directory,
+            cluster.ca_file,
         )
         self.session = Session(self.target, Random(0))
         load.ingest_base_tiles(self.session, SNAPSHOT_RETENTION_SECONDS)

@@ -12,7 +12,7 @@ import sys
 from pathlib import Path
 
 import pytest
-from faults.testbed import select_distribution
+from clusters.base import select_distribution
 
 from kelvin.ingest import find_command
 

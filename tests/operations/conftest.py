@@ -4,18 +4,15 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from faults.testbed import select_distribution
+from clusters.base import select_distribution
+from clusters.deployment import Deployment
 from selenium import webdriver
-
-from kelvin.ingest import find_command
-from operations.deployment import Deployment
 
 
 @pytest.fixture(scope="session")
 def distribution() -> Path:
     """The directory that the archive holds. KELVIN_COMMAND can select the bin/kelvin of another."""
-    select_distribution()
-    return Path(find_command()).parents[1]
+    return select_distribution().parents[1]
 
 
 @pytest.fixture(scope="session")

@@ -9,8 +9,8 @@ import urllib.request
 from pathlib import Path
 
 import pytest
-
-from operations.deployment import Deployment, create_query
+from clusters.base import create_query
+from clusters.deployment import Deployment
 
 
 def add_user(deployment: Deployment, name: str, role: str) -> str:
@@ -23,10 +23,10 @@ def test_users_cancel_only_their_own_queries(deployment: Deployment) -> None:
     for token in (owner_token, deployment.token):
         query = deployment.create_client(owner_token).submit(create_query())
         query.wait(progress=False)
-        denial = deployment.run_command("queries", "cancel", query.id, token=other_token, status=1)
+        denial = deployment.run_command("queries", "cancel", query.id, token=other_token, status=1)[-1]
         assert denial["error"]["code"] == "forbidden"
         assert not query.get_status()["is_released"]
-        assert deployment.run_command("queries", "cancel", query.id, token=token)["is_released"]
+        assert deployment.run_command("queries", "cancel", query.id, token=token)[-1]["is_released"]
 
 
 def test_replaced_and_revoked_tokens_fail_on_every_coordinator(deployment: Deployment) -> None:
@@ -49,7 +49,7 @@ def test_http_needs_tls_and_clients_verify_the_certificate(deployment: Deploymen
         opener.open(endpoint + "/health")
     assert isinstance(failure.value.args[0], ssl.SSLCertVerificationError)
     other_certificate = deployment.get_nodes("storage")[0].directory / "host.crt"
-    error = deployment.run_command("dataset", "list", "--ca-file", other_certificate, status=1)["error"]
+    error = deployment.run_command("dataset", "list", "--ca-file", other_certificate, status=1)[-1]["error"]
     assert "certificate" in error["message"]
 
 

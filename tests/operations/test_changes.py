@@ -11,8 +11,9 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-
-from operations.deployment import Deployment, Node, create_query, wait_for
+from clusters.base import create_query
+from clusters.deployment import DeployedNode, Deployment
+from clusters.waiting import wait_for
 
 
 @contextlib.contextmanager
@@ -48,8 +49,8 @@ def run_queries(deployment: Deployment) -> Iterator[None]:
             check.result()
 
 
-def remove_node(deployment: Deployment, node: Node) -> None:
-    assert deployment.run_command("cluster", "drain", node.id)["is_drained"]
+def remove_node(deployment: Deployment, node: DeployedNode) -> None:
+    assert deployment.run_command("cluster", "drain", node.id)[-1]["is_drained"]
     node.stop_process()
     deployment.run_command("cluster", "remove-node", node.id)
     deployment.nodes.remove(node)
@@ -80,7 +81,7 @@ def test_added_nodes_take_over_from_removed_ones(deployment: Deployment) -> None
 
 def test_live_node_is_not_removed(deployment: Deployment) -> None:
     node = deployment.get_nodes("storage")[0]
-    assert deployment.run_command("cluster", "remove-node", node.id, status=2)["error"]["code"] == "conflict"
+    assert deployment.run_command("cluster", "remove-node", node.id, status=2)[-1]["error"]["code"] == "conflict"
     assert deployment.get_node_status(node)["state"] == "live"
 
 
@@ -112,7 +113,7 @@ def test_one_node_of_each_role_is_restarted(deployment: Deployment) -> None:
 
 
 def test_catalog_is_restored_from_a_backup(deployment: Deployment, tmp_path: Path) -> None:
-    def count_copies(*nodes: Node) -> Counter[str]:
+    def count_copies(*nodes: DeployedNode) -> Counter[str]:
         trees = [os.walk(node.data_directory / "tiles") for node in nodes]
         return Counter(name for tree in trees for _, _, names in tree for name in names)
 
@@ -121,7 +122,7 @@ def test_catalog_is_restored_from_a_backup(deployment: Deployment, tmp_path: Pat
 
     client = deployment.create_client()
     expected = client.query(create_query(), progress=False)
-    token = deployment.run_command("user", "add", "before-backup")["token"]
+    token = deployment.run_command("user", "add", "before-backup")[-1]["token"]
     deployment.run_command("cluster", "backup", tmp_path / "backup")
     datasets = client.list_datasets()
     # The backup then names replicas that no longer exist, and lacks others and four tiles.
@@ -147,7 +148,7 @@ def test_catalog_is_restored_from_a_backup(deployment: Deployment, tmp_path: Pat
     wait_for_deletions()
     assert {*count_copies(drained, *others)} == file_names
     assert not deployment.get_status()["is_collection_enabled"]
-    refusal = deployment.run_command("cluster", "enable-collection", status=2)
+    refusal = deployment.run_command("cluster", "enable-collection", status=2)[-1]
     assert "--delete-tiles 4" in refusal["error"]["message"]
     deployment.run_command("cluster", "enable-collection", "--delete-tiles", "4")
     assert deployment.get_status()["is_collection_enabled"]

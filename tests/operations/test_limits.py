@@ -9,7 +9,7 @@ from random import Random
 
 import netCDF4
 import pytest
-from upgrade.local_cluster import LocalCluster
+from clusters.local import LocalCluster
 
 import kelvin
 from kelvin.errors import KelvinError
@@ -38,17 +38,13 @@ def cluster(node_size: str, distribution: Path, tmp_path_factory: pytest.TempPat
         yield cluster
 
 
-def list_process_ids(cluster: LocalCluster) -> dict[str, int | None]:
-    return {node["id"]: node["pid"] for node in cluster.run_command("cluster", "status")[-1]["nodes"]}
-
-
 @pytest.fixture
 def client(cluster: LocalCluster) -> Iterator[kelvin.Client]:
     """A client. Its teardown fails if a node's process has ended."""
-    expected_process_ids = list_process_ids(cluster)
+    expected_process_ids = cluster.list_process_ids()
     assert all(expected_process_ids.values())
     yield kelvin.connect(cluster.directory)
-    assert list_process_ids(cluster) == expected_process_ids
+    assert cluster.list_process_ids() == expected_process_ids
     assert not [path for path in cluster.directory.glob("logs/*.log") if "OutOfMemoryError" in path.read_text()]
 
 

@@ -7,12 +7,13 @@ import jsonschema
 import numpy as np
 import openapi_spec_validator
 import yaml
+from clusters.base import create_query
+from clusters.deployment import Deployment
+from clusters.waiting import wait_for
 from prometheus_client.parser import text_string_to_metric_families
 from selenium import webdriver
 from selenium.webdriver.common.by import By
 from selenium.webdriver.support.select import Select
-
-from operations.deployment import Deployment, create_query, wait_for
 
 MARKUP = "<img src=x onerror=alert(1)>"
 

@@ -1,6 +1,7 @@
 from concurrent.futures import ThreadPoolExecutor
 
-from operations.deployment import Deployment, create_query
+from clusters.base import create_query
+from clusters.deployment import Deployment
 
 
 def test_burst_whose_plans_exceed_the_heap_completes(deployment: Deployment) -> None:

@@ -1,10 +1,11 @@
 from pathlib import Path
 
 import pytest
+from clusters.base import create_query
+from clusters.deployment import Deployment
 
 from kelvin.errors import RefusedError
 from kelvin.transport import JsonObject
-from operations.deployment import Deployment, create_query
 
 
 def create_median_query(resolution: float) -> JsonObject:

@@ -2,7 +2,9 @@ import shutil
 import subprocess
 from pathlib import Path
 
-from operations.deployment import Deployment, create_query, wait_for
+from clusters.base import create_query
+from clusters.deployment import Deployment
+from clusters.waiting import wait_for
 
 
 def test_nodes_with_untrusted_certificates_fail_no_request(distribution: Path, tmp_path: Path) -> None:

@@ -3,12 +3,13 @@
 import re
 import signal
 
+from clusters.base import create_query
+from clusters.deployment import Deployment
+from clusters.waiting import wait_for
 from selenium import webdriver
 from selenium.webdriver import ActionChains, Keys
 from selenium.webdriver.common.by import By
 from selenium.webdriver.support.select import Select
-
-from operations.deployment import Deployment, create_query, wait_for
 
 INSTANT_PATTERN = r"\d{4}-\d\d-\d\d \d\d:\d\d:\d\d UTC"
 

@@ -4,20 +4,18 @@ import argparse
 import json
 import os
 import signal
-import subprocess
 import sys
 import time
 import warnings
 from collections import Counter
 from pathlib import Path
 from random import Random
-from typing import Any
 
-from faults.testbed import select_distribution
+from clusters.base import select_distribution
+from clusters.local import LocalCluster
 
 import kelvin
 from kelvin.errors import KelvinError
-from kelvin.ingest import find_command
 from kelvin.query import RemoteQuery
 from random_queries import expected, queries, tiles
 
@@ -38,12 +36,12 @@ def create_parser() -> argparse.ArgumentParser:
 
 
 class Comparison:
-    """The cluster in a directory, its tiles' readings, and the counts of what has been compared."""
+    """A cluster, its tiles' readings, and the counts of what has been compared."""
 
-    def __init__(self, cluster_directory: Path, paths: list[Path]) -> None:
+    def __init__(self, cluster: LocalCluster, client: kelvin.Client, paths: list[Path]) -> None:
         self.counts = Counter[str](violations=0)
-        self._cluster_directory = cluster_directory
-        self._client = kelvin.connect(cluster_directory)
+        self._cluster = cluster
+        self._client = client
         self._client.ingest(queries.DATASET, paths, keep_both=True)
         self._readings = expected.read_tiles(paths)
 
@@ -68,10 +66,10 @@ class Comparison:
                 self._check_error(burst_index, query, error)
             handle.cancel()
         if killed_node:
-            run_cluster_command("start-node", self._cluster_directory, killed_node["id"])
+            self._cluster.run_command("cluster", "start-node", killed_node["id"])
 
     def check_nodes(self) -> None:
-        for node in run_cluster_command("status", self._cluster_directory)["nodes"]:
+        for node in self._cluster.run_command("cluster", "status")[-1]["nodes"]:
             if node["state"] != "live":
                 self.counts["violations"] += 1
                 print(f"VIOLATION: {node['id']} is {node['state']}")
@@ -118,27 +116,18 @@ class Comparison:
         print(f"VIOLATION in burst {burst_index}: {message}\n  {json.dumps(query)}", flush=True)
 
 
-def run_cluster_command(name: str, directory: Path, *arguments: str) -> Any:
-    command = [find_command(), "cluster", name, "--json", "--cluster", str(directory), *arguments]
-    return json.loads(subprocess.run(command, stdout=subprocess.PIPE, check=True).stdout or "{}")
-
-
 def compare_queries(arguments: argparse.Namespace) -> bool:
-    select_distribution()
     warnings.simplefilter("ignore", kelvin.EmptyResultWarning)
     paths = tiles.write_tiles(arguments.output / "tiles", arguments.tiles, arguments.seed)
-    directory = arguments.output / "cluster"
+    cluster = LocalCluster(select_distribution(), arguments.output / "cluster")
     sizes = ("--storage", "3", "--compute", arguments.compute, "--compute-memory", arguments.compute_memory)
-    run_cluster_command("start", directory, *sizes)
-    try:
-        comparison = Comparison(directory, paths)
+    with cluster.run_nodes(*sizes) as client:
+        comparison = Comparison(cluster, client, paths)
         deadline, burst_index = time.monotonic() + arguments.seconds, arguments.first_burst
         while time.monotonic() < deadline:
             comparison.run_burst(arguments.seed, burst_index, arguments.kill_share)
             burst_index += 1
         comparison.check_nodes()
-    finally:
-        run_cluster_command("stop", directory)
     print(json.dumps(comparison.counts))
     return not comparison.counts["violations"]
 

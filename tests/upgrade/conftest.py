@@ -5,10 +5,10 @@ from collections.abc import Callable
 from pathlib import Path
 
 import pytest
-from faults.testbed import select_distribution
+from clusters.base import select_distribution
+from clusters.local import LocalCluster
 
 from kelvin.ingest import find_command
-from upgrade.local_cluster import LocalCluster
 from upgrade.release_data import RELEASE_COMMITS, ReleaseData, write_release_data
 
 

@@ -5,9 +5,9 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import xarray as xr
+from clusters.local import LocalCluster
 
 from kelvin.transport import JsonObject
-from upgrade.local_cluster import LocalCluster
 
 RELEASE_COMMITS = ("4cb9b28", "d6359ce", "20aa34f")
 """The latest first."""

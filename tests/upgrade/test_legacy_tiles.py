@@ -6,10 +6,10 @@ from pathlib import Path
 import numpy as np
 import pytest
 import xarray as xr
-from faults.history import wait_until
+from clusters.local import LocalCluster
+from clusters.waiting import wait_until
 
 import kelvin
-from upgrade.local_cluster import LocalCluster
 from upgrade.release_data import ReleaseData
 
 TESTED_COMMITS = ("d6359ce", "20aa34f")

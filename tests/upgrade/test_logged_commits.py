@@ -9,9 +9,9 @@ from typing import Any
 import numpy as np
 import pytest
 import xarray as xr
+from clusters.local import LocalCluster
 
 import kelvin
-from upgrade.local_cluster import LocalCluster
 from upgrade.release_data import ReleaseData
 
 TESTED_COMMITS = ("4cb9b28",)

@@ -10,11 +10,11 @@ from pathlib import Path
 import numpy as np
 import pytest
 import xarray as xr
-from faults.testbed import select_distribution
+from clusters.base import select_distribution
+from clusters.local import LocalCluster
 
 import kelvin
 from kelvin.ingest import find_command
-from upgrade.local_cluster import LocalCluster
 
 _SST = 300.0
 _READING = {"sea_surface_temperature": _SST, "sst": _SST, "quality": 5.0, "flags": 0.0, "red": 0.25, "nir": 0.5}

@@ -2,7 +2,7 @@ import shutil
 import subprocess
 from pathlib import Path
 
-from faults.testbed import select_distribution
+from clusters.base import select_distribution
 
 from kelvin.ingest import find_command
 

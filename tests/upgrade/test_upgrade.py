@@ -3,10 +3,10 @@ import shutil
 
 import pytest
 import xarray as xr
-from faults.history import wait_until
+from clusters.local import LocalCluster
+from clusters.waiting import wait_until
 
 import kelvin
-from upgrade.local_cluster import LocalCluster
 from upgrade.release_data import ReleaseData, StoredResult
 
 _TILE_FIELDS = ("tile_id", "version", "reading_count", "stored_bytes")

@@ -9,31 +9,25 @@ from functools import partial
 from pathlib import Path
 
 import reference
+from clusters.base import CommandError, select_distribution
+from clusters.local import LocalCluster
 
 WORKLOAD_DIRECTORY = Path(__file__).resolve().parent
-KELVIN = WORKLOAD_DIRECTORY.parents[1] / "kelvin"
 STRATEGIES = ("replicated", "partitioned", "hybrid", "auto")
 MAX_WORKER_COUNT = 4
 
 
-def run_kelvin(*arguments: str | Path) -> str:
-    process = subprocess.run([KELVIN, *arguments, "--json"], stdout=subprocess.PIPE, text=True, check=False)
-    if process.returncode != 0:
-        raise RuntimeError(f"kelvin {arguments[0]} ended with status {process.returncode}: {process.stdout[-2000:]}")
-    return process.stdout
-
-
-def check_workload(work_directory: Path, workload: Path) -> dict[str, list[str]]:
+def check_workload(cluster: LocalCluster, work_directory: Path, workload: Path) -> dict[str, list[str]]:
     """Return the differences from the reference by strategy."""
     query = json.loads(workload.read_text())
     expected = reference.evaluate_files(query, [work_directory / "tiles"])
     output = work_directory / f"{workload.stem}.zarr"
     differences = {}
     for strategy in STRATEGIES:
-        flags = ("--cluster", work_directory / "cluster", "--strategy", strategy, "--output", output)
+        flags = ("--strategy", strategy, "--output", output)
         try:
-            actual_strategy = json.loads(run_kelvin("query", workload, *flags))["strategy"]
-        except RuntimeError as failure:
+            actual_strategy = cluster.run_command("query", workload, *flags)[-1]["strategy"]
+        except CommandError as failure:
             differences[strategy] = [str(failure)]
             continue
         differences[strategy] = reference.compare_result(query, expected, output)
@@ -49,18 +43,15 @@ def main() -> int:
         work_directory = Path(name)
         generator = WORKLOAD_DIRECTORY / "generate_swaths.py"
         subprocess.run([sys.executable, generator, work_directory / "tiles", "--size", "32"], check=True)
-        cluster = ("--cluster", work_directory / "cluster")
-        try:
-            run_kelvin("cluster", "start", *cluster, "--storage", "3", "--compute", "4", "--compute-memory", "1GiB")
-            run_kelvin("ingest", *cluster, "swath", work_directory / "tiles")
+        cluster = LocalCluster(select_distribution(), work_directory / "cluster")
+        with cluster.run_nodes("--storage", "3", "--compute", "4", "--compute-memory", "1GiB"):
+            cluster.run_command("ingest", "swath", work_directory / "tiles")
             with ProcessPoolExecutor(MAX_WORKER_COUNT) as workers:
-                results = workers.map(partial(check_workload, work_directory), workloads)
+                results = workers.map(partial(check_workload, cluster, work_directory), workloads)
                 for workload, differences in zip(workloads, results, strict=True):
                     for strategy, messages in differences.items():
                         print(f"{workload.stem} {strategy}: {'; '.join(messages) or 'exact'}", flush=True)
                         outcomes.append(not messages)
-        finally:
-            run_kelvin("cluster", "stop", *cluster)
     print(f"workloads: {outcomes.count(True)} passed, {outcomes.count(False)} failed")
     return 0 if outcomes and all(outcomes) else 1
 

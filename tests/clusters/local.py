@@ -7,23 +7,27 @@ import subprocess
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
 
 import kelvin
+from clusters.base import Cluster
+from kelvin.transport import JsonObject
 
 
 @dataclass(frozen=True)
-class LocalCluster:
+class LocalCluster(Cluster):
     command: Path
     directory: Path
 
-    def run_command(self, *arguments: str | Path, standard_input: str = "") -> list[Any]:
-        """Run a command against the cluster, and return its output's JSON lines. Raise RuntimeError if it fails."""
-        command = [self.command, *arguments, "--json", "--cluster", self.directory]
-        process = subprocess.run(command, input=standard_input, stdout=subprocess.PIPE, text=True)
-        if process.returncode != 0:
-            raise RuntimeError(f"kelvin {arguments} ended with status {process.returncode}: {process.stdout[-2000:]}")
-        return [json.loads(line) for line in process.stdout.splitlines()]
+    @property
+    def ca_file(self) -> Path | None:
+        name = self._read_layout().get("ca_file")
+        return self.directory / name if name else None
+
+    def get_endpoints(self) -> list[str]:
+        return list(self._read_layout()["endpoints"])
+
+    def list_process_ids(self) -> dict[str, int | None]:
+        return {node["id"]: node["pid"] for node in self.run_command("cluster", "status")[-1]["nodes"]}
 
     @contextlib.contextmanager
     def run_nodes(self, *start_options: str) -> Iterator[kelvin.Client]:
@@ -42,3 +46,9 @@ class LocalCluster:
 
     def list_packs(self) -> list[Path]:
         return [path for path in self.directory.glob("data/*/results/**/*") if path.is_file()]
+
+    def _read_layout(self) -> JsonObject:
+        return dict(json.loads((self.directory / "cluster.json").read_text()))
+
+    def _get_connection_settings(self, token: str | None) -> tuple[list[str | Path], dict[str, str]]:
+        return ["--cluster", self.directory], {"KELVIN_TOKEN": token} if token else {}

@@ -6,13 +6,15 @@ import secrets
 import shutil
 import signal
 import subprocess
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
+from functools import cached_property
 from pathlib import Path
 
-from faults.history import wait_until
-from faults.network import HTTP_PORT, NODE_PORT, Network, run_tool
-from kelvin.ingest import find_command
+from clusters.base import select_distribution
+from clusters.network import HTTP_PORT, NODE_PORT, Network, run_tool
+from clusters.nodes import Node, ProcessCluster
+from clusters.waiting import wait_until
 from kelvin.transport import JsonObject, Retry, Transport
 
 RECOVERY_TIMEOUT_SECONDS = 90
@@ -21,40 +23,8 @@ _DISK_BYTES = 8 << 30
 
 
 @dataclass
-class Node:
-    id: str
-    role: str
-    data_directory: Path
+class IsolatedNode(Node):
     cores: Sequence[int] = field(default_factory=lambda: sorted(os.sched_getaffinity(0)))
-    process: subprocess.Popen[bytes] | None = None
-    environment: dict[str, str] = field(default_factory=dict)
-    """Additional variables for the next process."""
-
-    def has_exited(self) -> bool:
-        """Return whether the process has ended although the harness did not kill it."""
-        process = self.process
-        return process is not None and process.poll() is not None and self.process is process
-
-    def check_process(self) -> None:
-        if self.has_exited():
-            raise RuntimeError(f"{self.id} has exited by itself: {self.process}")
-
-    def send_signal(self, number: signal.Signals) -> None:
-        if self.process:
-            self.process.send_signal(number)
-
-    def kill_process(self) -> None:
-        process, self.process = self.process, None
-        if process:
-            process.kill()
-            process.wait()
-
-    def wipe_disk(self) -> None:
-        for path in self.data_directory.iterdir():
-            if path.is_dir():
-                shutil.rmtree(path)
-            else:
-                path.unlink()
 
     def save_disk(self) -> None:
         """Copy the disk as of one instant, like a volume snapshot."""
@@ -79,43 +49,49 @@ class Node:
             if subprocess.run(command, capture_output=is_full, check=not is_full).returncode == 0:
                 return
 
-    def list_files(self, subdirectory: str) -> list[Path]:
-        tree = os.walk(self.data_directory / subdirectory)
-        return sorted(Path(directory, name) for directory, _, names in tree for name in names)
 
-
-class Cluster:
+class IsolatedCluster(ProcessCluster[IsolatedNode]):
     """Needs enter_namespaces. The nodes' logs stay in directory/logs."""
+
+    allows_plaintext = True
 
     def __init__(
         self, directory: Path, storage_count: int, compute_count: int, settings: JsonObject, uses_tls: bool = False
     ) -> None:
+        self.command = select_distribution()
         self.directory = directory
         self.disk_directory = directory / "disks"
         self.nodes = {
-            f"{role}-{number}": Node(f"{role}-{number}", role, self.disk_directory / f"{role}-{number}")
+            f"{role}-{number}": IsolatedNode(f"{role}-{number}", role, self.disk_directory / f"{role}-{number}")
             for role, count in (("coordinator", 3), ("storage", storage_count), ("compute", compute_count))
             for number in range(1, count + 1)
         }
         self.max_core_count = 2
         self.network = Network(self.nodes)
-        (directory / "logs").mkdir(parents=True)
+        self.log_directory.mkdir(parents=True)
         for path in (self.disk_directory, *(node.data_directory for node in self.nodes.values())):
             path.mkdir()
             run_tool("mount", "-t", "tmpfs", "-o", f"size={_DISK_BYTES}", "disk", str(path))
         self.ca_file = self._create_certificates() if uses_tls else None
-        self.token = secrets.token_hex(16)
-        self.endpoints = [self.get_endpoint(node) for node in self.get_nodes("coordinator")]
-        self.transport = Transport(self.endpoints, self.token, self.ca_file, True, 0)
+        self._token = secrets.token_hex(16)
         self._write_configuration(settings)
 
-    def get_nodes(self, role: str) -> list[Node]:
-        return [node for node in self.nodes.values() if node.role == role]
+    @property
+    def token(self) -> str:
+        return self._token
 
-    def get_endpoint(self, node: Node) -> str:
+    @cached_property
+    def transport(self) -> Transport:
+        """The administrator's, without retries."""
+        return self.create_transport(retry_timeout_seconds=0)
+
+    def list_nodes(self) -> Iterable[IsolatedNode]:
+        return self.nodes.values()
+
+    def get_endpoint(self, node: IsolatedNode) -> str:
         return f"{'https' if self.ca_file else 'http'}://{self.network.addresses[node.id]}:{HTTP_PORT}"
 
-    def start_node(self, node: Node, *overrides: str) -> None:
+    def start_node(self, node: IsolatedNode, *overrides: str) -> None:
         values = {
             "id": node.id,
             "role": node.role,
@@ -126,21 +102,13 @@ class Cluster:
             "core_count": min(self.max_core_count, len(node.cores)),
         }
         command = [*self.network.get_command_prefix(node.id), "taskset", "-c", ",".join(map(str, node.cores))]
-        command += [find_command(), "node", str(self.disk_directory / "nodes.conf")]
+        command += [str(self.command), "node", str(self.disk_directory / "nodes.conf")]
         command += [f"node.{name}={value}" for name, value in values.items()]
         if self.ca_file:
             host_directory = self.ca_file.parent / self.network.addresses[node.id]
             command += [f"tls.certificate_file={host_directory}/host.crt", f"tls.key_file={host_directory}/host.key"]
             command += [f"tls.trust_file={self.ca_file}", "tls.between_nodes=true"]
-        with (self.directory / "logs" / f"{node.id}.log").open("ab") as log:
-            node.process = subprocess.Popen(
-                [*command, *overrides],
-                env=os.environ | node.environment,
-                stdin=subprocess.DEVNULL,
-                stdout=log,
-                stderr=log,
-                start_new_session=True,
-            )
+        self._start_process(node, [*command, *overrides], is_session_leader=True)
 
     def start_stopped_nodes(self) -> None:
         """Start every node that is not running, and wait until the whole cluster has recovered."""
@@ -150,7 +118,7 @@ class Cluster:
         if not wait_until(lambda: self.has_recovered(list(self.nodes.values())), RECOVERY_TIMEOUT_SECONDS):
             raise TimeoutError(f"the cluster has not recovered in {RECOVERY_TIMEOUT_SECONDS} s: {self.get_status()}")
 
-    def set_draining(self, node: Node, is_draining: bool) -> None:
+    def set_draining(self, node: IsolatedNode, is_draining: bool) -> None:
         path = f"/v1/cluster/nodes/{node.id}/drain"
         self.transport.request("PUT" if is_draining else "DELETE", path, retry=Retry(RECOVERY_TIMEOUT_SECONDS))
 
@@ -166,13 +134,7 @@ class Cluster:
                 else:
                     file.truncate()
 
-    def get_status(self) -> JsonObject:
-        return self.transport.request_json("GET", "/v1/cluster")
-
-    def get_leader(self) -> Node:
-        return self.nodes[self.get_status()["leader"]]
-
-    def has_recovered(self, nodes: Sequence[Node]) -> bool:
+    def has_recovered(self, nodes: Sequence[IsolatedNode]) -> bool:
         """Return whether the present processes of nodes serve, and storage nodes' tiles have all replicas."""
         for node in nodes:
             node.check_process()
@@ -190,7 +152,7 @@ class Cluster:
     def _create_certificates(self) -> Path:
         """Return the authority's certificate."""
         directory = self.disk_directory / "credentials"
-        script = Path(find_command()).resolve().parents[1] / "deploy/create-credentials"
+        script = self.command.resolve().parents[1] / "deploy/create-credentials"
         run_tool(str(script), str(directory), *self.network.addresses.values())
         return directory / "ca.crt"
 

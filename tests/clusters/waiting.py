@@ -1,0 +1,26 @@
+"""Polling with a timeout."""
+
+import time
+from collections.abc import Callable
+
+from kelvin.errors import KelvinError
+
+TIMEOUT_SECONDS = 120
+
+
+def wait_until(condition: Callable[[], object], timeout_seconds: float) -> bool:
+    """Poll condition, and return whether it became true. A KelvinError counts as false."""
+    deadline = time.monotonic() + timeout_seconds
+    while True:
+        try:
+            if condition():
+                return True
+        except KelvinError:
+            pass
+        if time.monotonic() > deadline:
+            return False
+        time.sleep(0.2)
+
+
+def wait_for(condition: Callable[[], object], description: str) -> None:
+    assert wait_until(condition, TIMEOUT_SECONDS), f"timed out waiting until {description}"
