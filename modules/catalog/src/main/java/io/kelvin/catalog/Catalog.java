@@ -13,6 +13,7 @@ import io.kelvin.protocol.proto.QueryRecord;
 import io.kelvin.protocol.proto.QuerySpec;
 import io.kelvin.protocol.proto.RecordSources;
 import io.kelvin.protocol.proto.RequestReply;
+import io.kelvin.protocol.proto.Retention;
 import io.kelvin.protocol.proto.TilePage;
 import io.kelvin.protocol.proto.TileRecord;
 import io.kelvin.protocol.proto.UploadMetadata;
@@ -67,6 +68,8 @@ public interface Catalog {
 
   /** Returns whether {@code position} is of this generation, and not in this catalog's history. */
   boolean lacksPosition(CatalogPosition position);
+
+  Retention getRetention();
 
   /** Returns the lowest snapshot version that a new query can name. */
   long getOldestVersion();

@@ -22,6 +22,7 @@ import io.kelvin.protocol.proto.QuerySpec;
 import io.kelvin.protocol.proto.RecordSources;
 import io.kelvin.protocol.proto.RequestReply;
 import io.kelvin.protocol.proto.ReserveBlobRange;
+import io.kelvin.protocol.proto.Retention;
 import io.kelvin.protocol.proto.TilePage;
 import io.kelvin.protocol.proto.TileRecord;
 import io.kelvin.protocol.proto.UploadMetadata;
@@ -121,6 +122,9 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
       case REMOVE_LAYOUT ->
           tables.layouts.removeLayout(
               command.getRemoveLayout().getDataset(), command.getRemoveLayout().getName());
+      case UPDATE_RETENTION ->
+          tables.retention =
+              RetentionPeriods.applyUpdate(tables.retention, command.getUpdateRetention());
       case RECORD_REPLY -> tables.replies.recordReply(command.getRecordReply());
       case KIND_NOT_SET -> {
         if (!command.getUnknownFields().isEmpty()) {
@@ -172,7 +176,7 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
   }
 
   @Override
-  public Snapshot captureSnapshot() {
+  public CatalogSnapshot captureSnapshot() {
     return tables.captureSnapshot();
   }
 
@@ -217,6 +221,19 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
         .setVersion(getVersion())
         .setBranchId(tables.history.getBranchId(getVersion()))
         .build();
+  }
+
+  /**
+   * Returns the id of the latest branch, which identifies the state together with its command
+   * count.
+   */
+  public long getLatestBranchId() {
+    return tables.history.getBranchId(Long.MAX_VALUE);
+  }
+
+  @Override
+  public Retention getRetention() {
+    return tables.retention;
   }
 
   @Override

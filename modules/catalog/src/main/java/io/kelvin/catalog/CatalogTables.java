@@ -1,7 +1,7 @@
 package io.kelvin.catalog;
 
-import io.kelvin.consensus.ReplicatedState;
 import io.kelvin.protocol.proto.QueryRecord;
+import io.kelvin.protocol.proto.Retention;
 import io.kelvin.protocol.proto.StoredCatalog;
 import io.kelvin.protocol.proto.StoredDataset;
 import java.io.IOException;
@@ -26,13 +26,15 @@ final class CatalogTables {
   final ReplyTable replies = new ReplyTable();
   final TileCommands tileCommands = new TileCommands(tiles, history, nodes, blobIds);
   final TileSelector tileSelector = new TileSelector(tiles, history);
+  Retention retention = Retention.getDefaultInstance();
 
-  ReplicatedState.Snapshot captureSnapshot() {
+  CatalogSnapshot captureSnapshot() {
     List<QueryRecord> queryRecords = queries.getQueries();
     StoredCatalog.Builder stored =
         StoredCatalog.newBuilder()
             .addAllUsers(users.getUsers())
             .addAllLayouts(layouts.getLayouts())
+            .setRetention(retention)
             .addAllReplies(replies.getReplies())
             .setQueryCount(queryRecords.size())
             .setDatasetCount(tiles.getDatasets().size());
@@ -49,12 +51,7 @@ final class CatalogTables {
       frames.add(dataset.summary().save().setSegmentCount(segmentCount).build()::toByteArray);
       dataset.segments().values().forEach(owner -> frames.add(owner.segment().capture()));
     }
-    return output -> {
-      SnapshotFrames.writeHeader(output);
-      for (Supplier<byte[]> frame : frames) {
-        SnapshotFrames.writeFrame(output, frame.get());
-      }
-    };
+    return new CatalogSnapshot(frames);
   }
 
   /** Reads a snapshot; fails with CORRUPT_DATA if it is damaged or of another format version. */
@@ -62,6 +59,7 @@ final class CatalogTables {
     SnapshotFrames.readHeader(input);
     StoredCatalog stored = StoredCatalog.parseFrom(SnapshotFrames.readFrame(input));
     CatalogTables tables = new CatalogTables();
+    tables.retention = stored.getRetention();
     tables.history.load(stored);
     tables.blobIds.load(stored);
     tables.nodes.load(stored);

@@ -1,5 +1,6 @@
 package io.kelvin.catalog;
 
+import com.google.protobuf.ByteString;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import java.io.IOException;
@@ -16,12 +17,19 @@ import java.util.zip.CRC32C;
 final class SnapshotFrames {
   static final int FORMAT_VERSION = 4;
 
+  /** The bytes of a frame before its content. */
+  static final int PREFIX_BYTES = 12;
+
   private static final int MAGIC = 0x4b434154;
 
   private SnapshotFrames() {}
 
+  static byte[] encodeHeader() {
+    return ByteBuffer.allocate(8).putInt(MAGIC).putInt(FORMAT_VERSION).array();
+  }
+
   static void writeHeader(OutputStream output) throws IOException {
-    output.write(ByteBuffer.allocate(8).putInt(MAGIC).putInt(FORMAT_VERSION).array());
+    output.write(encodeHeader());
   }
 
   static void readHeader(InputStream input) throws IOException {
@@ -38,13 +46,22 @@ final class SnapshotFrames {
   }
 
   static void writeFrame(OutputStream output, byte[] frame) throws IOException {
-    ByteBuffer prefix = ByteBuffer.allocate(12).putInt(frame.length).putInt(~frame.length);
-    output.write(prefix.putInt(computeChecksum(frame)).array());
+    output.write(encodePrefix(frame));
     output.write(frame);
   }
 
+  static ByteString encodeFrame(byte[] frame) {
+    return ByteString.copyFrom(encodePrefix(frame)).concat(ByteString.copyFrom(frame));
+  }
+
+  private static byte[] encodePrefix(byte[] frame) {
+    ByteBuffer prefix =
+        ByteBuffer.allocate(PREFIX_BYTES).putInt(frame.length).putInt(~frame.length);
+    return prefix.putInt(computeChecksum(frame)).array();
+  }
+
   static byte[] readFrame(InputStream input) throws IOException {
-    ByteBuffer prefix = ByteBuffer.wrap(readBytes(input, 12));
+    ByteBuffer prefix = ByteBuffer.wrap(readBytes(input, PREFIX_BYTES));
     int length = prefix.getInt();
     if (length < 0 || prefix.getInt() != ~length) {
       throw createCorruptionError("a frame has an invalid length");

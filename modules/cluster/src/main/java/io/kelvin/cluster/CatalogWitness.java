@@ -48,7 +48,8 @@ public final class CatalogWitness {
     this.loop = loop;
     this.diskExecutor = diskExecutor;
     file = dataDirectory == null ? null : dataDirectory.resolve(FILE_NAME);
-    position = file == null ? CatalogPosition.getDefaultInstance() : readPosition(file);
+    position =
+        dataDirectory == null ? CatalogPosition.getDefaultInstance() : readPosition(dataDirectory);
     savedPosition = position;
     nextBackgroundSaveMillis = loop.getMillis();
     transport.register(BlobMethods.RECORD_POSITION, loop, this::recordPosition);
@@ -139,7 +140,8 @@ public final class CatalogWitness {
   }
 
   /** Other nodes have the position too, so a damaged file does not keep this one from starting. */
-  private static CatalogPosition readPosition(Path file) {
+  static CatalogPosition readPosition(Path dataDirectory) {
+    Path file = dataDirectory.resolve(FILE_NAME);
     try {
       Optional<String> text = ChecksummedLine.readLine(file);
       if (text.isEmpty()) {

@@ -58,6 +58,16 @@ public final class NodeLineage {
     }
   }
 
+  /** Returns the lineage of {@code dataDirectory}, or an empty one if it has no intact file. */
+  static Lineage readLineageOrEmpty(Path dataDirectory) {
+    try {
+      Optional<String> line = ChecksummedLine.readLine(dataDirectory.resolve(FILE_NAME));
+      return line.isPresent() ? parseLine(line.get()) : Lineage.getDefaultInstance();
+    } catch (IOException _) {
+      return Lineage.getDefaultInstance();
+    }
+  }
+
   /** Adds the lineage to {@code heartbeat}, and repeats a write that has failed. */
   HeartbeatRequest.Builder describeLineage(HeartbeatRequest.Builder heartbeat) {
     if (isUnsaved) {

@@ -7,6 +7,8 @@ public enum Setting {
   REPLICA_COUNT(2, 2, 16),
   RESULT_RETENTION_SECONDS(24 * 3600, 1, Integer.MAX_VALUE),
   SNAPSHOT_RETENTION_SECONDS(7 * 24 * 3600, 0, Integer.MAX_VALUE),
+  /** The longest time between two snapshots of the catalog on the storage nodes. */
+  CATALOG_BACKUP_INTERVAL_SECONDS(3600, 1, Integer.MAX_VALUE),
   /** The largest dense result of a query. */
   MAX_RESULT_BYTES(256L << 30, 1, Long.MAX_VALUE),
   /** How long a dead storage node may stay away before its tiles are copied elsewhere. */
@@ -38,6 +40,15 @@ public enum Setting {
 
   public long getDefaultValue() {
     return defaultValue;
+  }
+
+  /** Returns {@code value}, or fails with INVALID_INPUT if it is outside the setting's range. */
+  public long checkValue(long value) {
+    if (value < min || value > max) {
+      throw ConfigValues.createError(
+          "%s must be an integer from %d to %d, got %d".formatted(getKey(), min, max, value));
+    }
+    return value;
   }
 
   long read(ConfigValues values) {
