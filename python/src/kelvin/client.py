@@ -8,7 +8,7 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from datetime import UTC, date, datetime
 from functools import partial
 from pathlib import Path
-from typing import Any
+from typing import Any, Literal
 from urllib.parse import quote
 
 import numpy as np
@@ -74,7 +74,12 @@ class Client:
         valid_ranges: Mapping[str, tuple[float, float]] | None = None,
         units: Mapping[str, str] | None = None,
         scales: Mapping[str, tuple[float, float]] | None = None,
+        copied_scaling: Literal["apply", "ignore"] | None = None,
+        label_aliases: Mapping[str, str] | None = None,
+        match_by_index: bool = False,
         assume_complete: bool = False,
+        layout: Mapping[str, Any] | PathLike | None = None,
+        save_layout: bool = False,
         progress: bool | None = None,
     ) -> list[Acknowledgement]:
         """Ingest files and directories; the keywords are the flags of `kelvin ingest`.
@@ -83,21 +88,25 @@ class Client:
             IngestError: after all other files are saved, if some file failed.
         """
         variable_list = variables if isinstance(variables, str) else ",".join(variables)
-        values = {"lat": lat, "lon": lon, "time": time, "variables": variable_list}
+        values = {"lat": lat, "lon": lon, "time": time, "variables": variable_list, "copied-scaling": copied_scaling}
         flags = [f"--{name}={value}" for name, value in values.items() if value is not None and str(value)]
         for name, fills in (fill_values or {}).items():
             flags += [f"--fill={name}={fill}" for fill in np.array(fills, object).ravel()]
         flags += [f"--scale={name}={factor}:{offset}" for name, (factor, offset) in (scales or {}).items()]
         flags += [f"--valid-range={name}={low}:{high}" for name, (low, high) in (valid_ranges or {}).items()]
         flags += [f"--units={name}={text}" for name, text in (units or {}).items()]
-        if replace:
-            flags.append("--replace")
-        if keep_both:
-            flags.append("--keep-both")
-        if assume_same_groups:
-            flags.append("--assume-same-groups")
-        if assume_complete:
-            flags.append("--assume-complete")
+        flags += [f"--label-alias={label}={alias}" for label, alias in (label_aliases or {}).items()]
+        if layout is not None:
+            flags.append(f"--layout={_format_layout(layout)}")
+        switches = {
+            "replace": replace,
+            "keep-both": keep_both,
+            "assume-same-groups": assume_same_groups,
+            "match-by-index": match_by_index,
+            "assume-complete": assume_complete,
+            "save-layout": save_layout,
+        }
+        flags += [f"--{name}" for name, is_set in switches.items() if is_set]
         path_list = [paths] if isinstance(paths, str | os.PathLike) else paths
         return run_ingest(self._transport, flags, dataset, [os.path.expanduser(path) for path in path_list], progress)
 
@@ -120,6 +129,13 @@ class Client:
         base_version = self._transport.request_json("GET", "/v1/datasets")["version"]
         path = f"{_get_dataset_path(dataset)}/tiles/{quote(tile_id, safe='')}?base_version={base_version}"
         self._transport.request("DELETE", path)
+
+    def list_layouts(self, dataset: str) -> list[JsonObject]:
+        """Return the name, user and layout of each layout that the dataset has saved, the oldest first."""
+        return list(self._transport.request_json("GET", f"{_get_dataset_path(dataset)}/layouts")["layouts"])
+
+    def remove_layout(self, dataset: str, name: str) -> None:
+        self._transport.request("DELETE", f"{_get_dataset_path(dataset)}/layouts/{quote(name, safe='')}")
 
     def get_cluster_status(self) -> JsonObject:
         return self._transport.request_json("GET", "/v1/cluster")
@@ -170,6 +186,16 @@ def connect(
 
 def _get_dataset_path(dataset: str) -> str:
     return f"/v1/datasets/{quote(dataset, safe='')}"
+
+
+def _format_layout(layout: Mapping[str, Any] | PathLike) -> str:
+    """Return the value of `--layout`. An absolute path cannot be mistaken for JSON text."""
+    if not isinstance(layout, Mapping):
+        return str(Path(layout).expanduser().absolute())
+    try:
+        return json.dumps(layout, default=_encode_value, allow_nan=False)
+    except (TypeError, ValueError) as failure:
+        raise create_error("invalid_input", f"the layout has no JSON form: {failure}") from failure
 
 
 def _encode_query(query: Query) -> bytes:

@@ -78,7 +78,7 @@ public interface Catalog {
 
   Optional<DatasetRecord> findDataset(String name);
 
-  /** Returns the layouts that are saved with {@code dataset}, in order of name. */
+  /** Returns the layouts that are saved with {@code dataset}, the oldest first. */
   List<LayoutRecord> getLayouts(String dataset);
 
   Optional<TileRecord> findLiveTile(String dataset, String tileId);

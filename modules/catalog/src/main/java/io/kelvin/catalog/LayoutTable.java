@@ -4,9 +4,10 @@ import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
 import io.kelvin.protocol.proto.LayoutRecord;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
+import java.util.SequencedMap;
 import java.util.TreeMap;
 
 /**
@@ -19,7 +20,7 @@ final class LayoutTable {
   static final int MAX_TOTAL_COUNT = 16_384;
   static final int MAX_TOTAL_BYTES = 8 << 20;
 
-  private final Map<String, SortedMap<String, LayoutRecord>> layoutsByDataset = new TreeMap<>();
+  private final Map<String, SequencedMap<String, LayoutRecord>> layoutsByDataset = new TreeMap<>();
   private int totalCount;
   private long totalBytes;
 
@@ -27,7 +28,7 @@ final class LayoutTable {
     return layoutsByDataset.values().stream().flatMap(byName -> byName.values().stream()).toList();
   }
 
-  /** Returns the layouts of {@code dataset}, in order of name. */
+  /** Returns the layouts of {@code dataset}, in order of saving. */
   List<LayoutRecord> getLayouts(String dataset) {
     return List.copyOf(getLayoutsByName(dataset).values());
   }
@@ -68,8 +69,8 @@ final class LayoutTable {
           MAX_TOTAL_BYTES);
     }
     layoutsByDataset
-        .computeIfAbsent(layout.getDataset(), _ -> new TreeMap<>())
-        .put(layout.getName(), layout);
+        .computeIfAbsent(layout.getDataset(), _ -> new LinkedHashMap<>())
+        .putLast(layout.getName(), layout);
     totalCount = newCount;
     totalBytes = newBytes;
   }
@@ -86,7 +87,7 @@ final class LayoutTable {
     }
   }
 
-  private SortedMap<String, LayoutRecord> getLayoutsByName(String dataset) {
-    return layoutsByDataset.getOrDefault(dataset, Collections.emptySortedMap());
+  private Map<String, LayoutRecord> getLayoutsByName(String dataset) {
+    return layoutsByDataset.getOrDefault(dataset, Collections.emptyNavigableMap());
   }
 }

@@ -16,15 +16,17 @@ class LayoutTableTest {
   @Test
   void layoutsOfADatasetWithoutTilesSurviveASnapshot() throws IOException {
     putLayout("swath", "b", "{\"lat\":\"old\"}");
+    putLayout("swath", "a", "{}");
+    LayoutRecord first = putLayout("swath", "c", "{}");
     LayoutRecord second = putLayout("swath", "b", "{\"lat\":\"new\"}");
-    LayoutRecord first = putLayout("swath", "a", "{}");
+    removeLayout("swath", "a");
     LayoutRecord other = putLayout("grid", "a", "{}");
     catalog.reloadState();
     assertEquals(List.of(first, second), catalog.state.getLayouts("swath"));
     assertEquals(List.of(), catalog.state.getDatasets());
 
-    removeLayout("swath", "a");
-    removeLayout("swath", "a");
+    removeLayout("swath", "c");
+    removeLayout("swath", "c");
     removeLayout("unknown", "a");
     assertEquals(List.of(second), catalog.state.getLayouts("swath"));
     assertEquals(List.of(other), catalog.state.getLayouts("grid"));

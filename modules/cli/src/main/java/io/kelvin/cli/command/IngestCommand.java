@@ -3,6 +3,8 @@ package io.kelvin.cli.command;
 import io.kelvin.cli.console.Arguments;
 import io.kelvin.cli.console.Flag;
 import io.kelvin.cli.console.Terminal;
+import io.kelvin.cli.ingest.DatasetLayouts;
+import io.kelvin.cli.ingest.FileOpener;
 import io.kelvin.cli.ingest.GroupedNames;
 import io.kelvin.cli.ingest.IngestPipeline;
 import io.kelvin.cli.ingest.InputFiles;
@@ -10,7 +12,6 @@ import io.kelvin.cli.ingest.RelabelledInput;
 import io.kelvin.cli.ingest.TileInput;
 import io.kelvin.client.KelvinClient;
 import io.kelvin.client.TileUploader;
-import io.kelvin.ingest.IngestOptions;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
@@ -32,31 +33,43 @@ final class IngestCommand implements Command {
           "assume-same-groups", "Equal variable names denote the same group as in stored tiles");
   private static final Flag TILE_ID =
       new Flag("tile-id", "ID", "The tile id of a single file (its name)");
+  private static final Flag SAVE_LAYOUT =
+      new Flag(
+          "save-layout", "Save the layout that the flags state, for the dataset's later files");
+  private static final List<Flag> TILE_FLAGS =
+      List.of(REPLACE, KEEP_BOTH, TILE_ID, UNITS, ASSUME_SAME_GROUPS);
 
   @Override
   public List<Flag> getFlags() {
-    List<Flag> flags =
-        new ArrayList<>(List.of(REPLACE, KEEP_BOTH, TILE_ID, UNITS, ASSUME_SAME_GROUPS));
+    List<Flag> flags = new ArrayList<>(TILE_FLAGS);
     flags.addAll(FileFlags.ALL);
+    flags.add(SAVE_LAYOUT);
     return ConnectionFlags.appendTo(flags);
   }
 
   @Override
   public int run(Arguments arguments, Terminal terminal) throws IOException {
-    IngestOptions options = FileFlags.parseOptions(arguments);
     Map<String, String> units = parseUnits(arguments);
     KelvinClient client = ConnectionFlags.createClient(arguments);
     List<String> operands = arguments.getOperands();
+    String dataset = operands.getFirst();
+    FileOpener opener =
+        FileFlags.createOpener(
+            arguments,
+            dataset,
+            new DatasetLayouts(client, dataset),
+            arguments.has(SAVE_LAYOUT),
+            TILE_FLAGS);
     List<TileInput> inputs =
         InputFiles.listInputs(
             readPaths(operands.subList(1, operands.size())),
             arguments.getOptional(TILE_ID),
-            options,
+            opener,
             arguments.has(ASSUME_SAME_GROUPS)
                 ? GroupedNames.ignoreDataset()
-                : GroupedNames.forDataset(client, operands.getFirst()),
+                : GroupedNames.forDataset(client, dataset),
             terminal);
-    TileUploader uploader = client.createUploader(operands.getFirst());
+    TileUploader uploader = client.createUploader(dataset);
     return new IngestPipeline(uploader, arguments.has(REPLACE), arguments.has(KEEP_BOTH), terminal)
         .ingestTiles(inputs.size(), index -> new RelabelledInput(inputs.get(index), units));
   }

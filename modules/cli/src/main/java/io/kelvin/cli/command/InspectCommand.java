@@ -3,33 +3,46 @@ package io.kelvin.cli.command;
 import io.kelvin.cli.console.Arguments;
 import io.kelvin.cli.console.Flag;
 import io.kelvin.cli.console.Terminal;
+import io.kelvin.cli.ingest.DatasetLayouts;
+import io.kelvin.cli.ingest.FileOpener;
 import io.kelvin.cli.ingest.InputFiles;
 import io.kelvin.cli.ingest.VectorModule;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
 import io.kelvin.ingest.FileDescription;
-import io.kelvin.ingest.IngestOptions;
-import io.kelvin.ingest.TileReader;
+import io.kelvin.ingest.TileSource;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
-/** Shows the coordinates, time and variables that ingest finds in files. */
+/** Shows the layout that ingest would read files by, and what it would take from them. */
 final class InspectCommand implements Command {
+  private static final Flag DATASET =
+      new Flag("dataset", "NAME", "Apply the layouts that this dataset has saved");
+
   @Override
   public List<Flag> getFlags() {
-    return FileFlags.ALL;
+    List<Flag> flags = new ArrayList<>(FileFlags.ALL);
+    flags.add(DATASET);
+    return ConnectionFlags.appendTo(flags);
   }
 
   @Override
-  public int run(Arguments arguments, Terminal terminal) {
-    IngestOptions options = FileFlags.parseOptions(arguments);
+  public int run(Arguments arguments, Terminal terminal) throws IOException {
+    String dataset = arguments.getString(DATASET, "DATASET");
+    DatasetLayouts layouts =
+        arguments.has(DATASET)
+            ? new DatasetLayouts(ConnectionFlags.createClient(arguments), dataset)
+            : null;
+    FileOpener opener = FileFlags.createOpener(arguments, dataset, layouts, false, List.of());
     VectorModule.loadModule();
     int exitStatus = 0;
     for (String operand : arguments.getOperands()) {
       Path file = Path.of(operand);
-      try {
-        terminal.printResult(toJson(file, TileReader.inspect(file, options)));
+      try (TileSource source = opener.openFile(file)) {
+        terminal.printResult(toJson(file, source));
       } catch (KelvinException failure) {
         terminal.printError(failure, InputFiles.getDefaultTileId(file));
         exitStatus = failure.getCode().getExitStatus();
@@ -38,7 +51,8 @@ final class InspectCommand implements Command {
     return exitStatus;
   }
 
-  private static Map<String, Object> toJson(Path file, FileDescription description) {
+  private static Map<String, Object> toJson(Path file, TileSource source) {
+    FileDescription description = source.getDescription();
     return Json.createObject(
         "tile_id", InputFiles.getDefaultTileId(file),
         "format", description.format(),
@@ -48,6 +62,7 @@ final class InspectCommand implements Command {
         "lat", description.latitude(),
         "lon", description.longitude(),
         "time", description.time(),
+        "applied_layout", source.getLayout().toJson(),
         "warnings", description.warnings(),
         "variables", description.variables().stream().map(InspectCommand::toJson).toList(),
         "skipped",

@@ -1,22 +1,14 @@
 package io.kelvin.cli.command;
 
 import io.kelvin.cli.console.Arguments;
-import io.kelvin.cli.console.ByteSize;
 import io.kelvin.cli.console.Flag;
-import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
-import io.kelvin.core.KelvinException;
-import java.io.BufferedInputStream;
-import java.io.FileInputStream;
-import java.io.IOException;
-import java.io.InputStream;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
 /** Builds the JSON of a query from a file, from flags, or from a file that flags override. */
 final class QueryFlags {
-  private static final int MAX_FILE_BYTES = 16 << 20;
 
   private static final Flag DATASET = new Flag("dataset", "NAME", "The dataset to read");
   private static final Flag BBOX = new Flag("bbox", "W,S,E,N", "The box in degrees (the globe)");
@@ -60,7 +52,7 @@ final class QueryFlags {
       hasFlags |= arguments.has(flag);
     }
     if (!arguments.getOperands().isEmpty()) {
-      String text = readText(arguments.getOperand(0));
+      String text = TextFiles.readText(arguments.getOperand(0));
       return hasFlags ? Json.write(applyFlags(Json.parseObject(text), arguments)) : text;
     }
     if (!arguments.has(DATASET)
@@ -96,7 +88,7 @@ final class QueryFlags {
       query.put("grid", createGrid(query, arguments));
     }
     if (arguments.has(MASK)) {
-      query.put("mask", Json.parseObject(readText(arguments.getString(MASK))));
+      query.put("mask", Json.parseObject(TextFiles.readText(arguments.getString(MASK))));
     }
     if (arguments.has(AGGREGATE)) {
       Map<String, Object> aggregates = new LinkedHashMap<>();
@@ -158,20 +150,6 @@ final class QueryFlags {
     if (aggregates.put(name, aggregate) != null) {
       throw Arguments.createError(
           "two aggregates are named '" + name + "'; name one with " + AGGREGATE + " NAME=OP:VALUE");
-    }
-  }
-
-  private static String readText(String path) {
-    try (InputStream input = path.equals("-") ? System.in : new FileInputStream(path)) {
-      // FileInputStream.readNBytes asks for the file position, which a pipe does not have.
-      byte[] bytes = new BufferedInputStream(input).readNBytes(MAX_FILE_BYTES + 1);
-      if (bytes.length > MAX_FILE_BYTES) {
-        throw new KelvinException(
-            ErrorCode.TOO_LARGE, path + " is larger than " + ByteSize.format(MAX_FILE_BYTES));
-      }
-      return Json.decodeText(bytes);
-    } catch (IOException failure) {
-      throw Arguments.createError("cannot read " + failure.getMessage());
     }
   }
 }

@@ -61,6 +61,14 @@ public final class Arguments {
     return values == null ? List.of() : List.of(values);
   }
 
+  /** Returns the words that repeat each occurrence of the flag. */
+  public List<String> formatFlag(Flag flag) {
+    if (flag.valueName().isEmpty()) {
+      return has(flag) ? List.of(flag.toString()) : List.of();
+    }
+    return getAll(flag).stream().map(value -> flag + "=" + value).toList();
+  }
+
   /** Returns the comma-separated elements of all occurrences of the flag. */
   public List<String> getList(Flag flag) {
     List<String> elements = new ArrayList<>();

@@ -9,10 +9,8 @@ import io.kelvin.core.KelvinException;
 import io.kelvin.core.TileMetadata;
 import io.kelvin.format.EncodedTile;
 import io.kelvin.format.TileEncoder;
-import java.nio.charset.StandardCharsets;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
-import java.util.HexFormat;
+import java.util.Iterator;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -172,13 +170,10 @@ public final class IngestPipeline {
       } finally {
         cores.release(INITIAL_CORE_COUNT + encodedCount.incrementAndGet() <= coreCount ? 2 : 1);
       }
-      byte[] bytes = upload.tile().bytes();
-      reservation.shrink(bytes.length);
+      reservation.shrink(upload.tile().bytes().length);
       checkNoFatalFailure(); // this tile may have waited for the heap of a tile that has failed
       try {
-        report.addAcknowledgement(
-            uploader.uploadTile(tileId, bytes, upload.contentHash(), upload.metadata(), options),
-            upload.tile());
+        report.addAcknowledgement(sendTile(input, upload, options), upload.tile());
         return true;
       } catch (KelvinException failure) {
         if (canRetry
@@ -191,26 +186,34 @@ public final class IngestPipeline {
     }
   }
 
+  /** After a conflict, looks for the same tile under the input's other options texts. */
+  private Map<String, Object> sendTile(TileInput input, Upload upload, ConflictOptions options) {
+    byte[] bytes = upload.tile().bytes();
+    Iterator<String> otherTexts = input.listOptionsTexts().listIterator(1);
+    String contentHash = upload.contentHash();
+    while (true) {
+      try {
+        return uploader.uploadTile(
+            input.getTileId(), bytes, contentHash, upload.metadata(), options);
+      } catch (KelvinException failure) {
+        if (failure.getCode() != ErrorCode.CONFLICT || !otherTexts.hasNext()) {
+          throw failure;
+        }
+        contentHash = Sha256.computeHex(bytes, otherTexts.next());
+      }
+    }
+  }
+
   private static Upload encodeContent(TileInput input, TileContent content) {
     EncodedTile tile = TileEncoder.encode(content.data());
-    return new Upload(tile, computeContentHash(tile, input), content.metadata());
+    String contentHash = Sha256.computeHex(tile.bytes(), input.listOptionsTexts().getFirst());
+    return new Upload(tile, contentHash, content.metadata());
   }
 
   private void checkNoFatalFailure() {
     KelvinException failure = fatalFailure;
     if (failure != null) {
       throw new KelvinException(failure.getCode(), "not attempted: " + failure.getMessage());
-    }
-  }
-
-  private static String computeContentHash(EncodedTile tile, TileInput input) {
-    try {
-      MessageDigest digest = MessageDigest.getInstance("SHA-256");
-      digest.update(tile.bytes());
-      digest.update(input.getOptionsText().getBytes(StandardCharsets.UTF_8));
-      return HexFormat.of().formatHex(digest.digest());
-    } catch (NoSuchAlgorithmException impossible) {
-      throw new IllegalStateException(impossible);
     }
   }
 }

@@ -6,7 +6,6 @@ import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.core.TileMetadata;
 import io.kelvin.format.TileData;
-import io.kelvin.ingest.IngestOptions;
 import io.kelvin.ingest.TileReader;
 import io.kelvin.ingest.TileSource;
 import io.kelvin.ingest.geotiff.Sidecars;
@@ -35,8 +34,9 @@ public final class InputFiles {
   private record FileInput(
       String tileId,
       Path file,
-      IngestOptions options,
+      FileOpener opener,
       GroupedNames groupedNames,
+      Terminal terminal,
       @Nullable KelvinException failure)
       implements TileInput {
     @Override
@@ -45,8 +45,8 @@ public final class InputFiles {
     }
 
     @Override
-    public String getOptionsText() {
-      return options.toString();
+    public List<String> listOptionsTexts() {
+      return opener.listOptionsTexts();
     }
 
     @Override
@@ -54,10 +54,11 @@ public final class InputFiles {
       if (failure != null) {
         throw failure;
       }
-      try (TileSource source = TileReader.open(file, options)) {
+      try (TileSource source = opener.openFile(file)) {
         source.getDescription().warnings().forEach(warnings);
         reserveHeap.accept(source.getDescription().estimatedHeapBytes());
         TileData data = source.read(warnings);
+        opener.saveLayoutIfRequested(source, terminal);
         return groupedNames.assignNames(
             new TileContent(data, source.readMetadata(data)),
             source::findUnlabelledVariables,
@@ -94,7 +95,7 @@ public final class InputFiles {
   public static List<TileInput> listInputs(
       List<Path> paths,
       @Nullable String explicitTileId,
-      IngestOptions options,
+      FileOpener opener,
       GroupedNames groupedNames,
       Terminal terminal)
       throws IOException {
@@ -138,7 +139,7 @@ public final class InputFiles {
                 "%s has the same tile id as %s, but other content or sidecars; ingest it with --tile-id"
                     .formatted(file, firstFile));
       }
-      inputs.add(new FileInput(tileId, file, options, groupedNames, failure));
+      inputs.add(new FileInput(tileId, file, opener, groupedNames, terminal, failure));
     }
     return inputs;
   }

@@ -20,8 +20,8 @@ public record RelabelledInput(TileInput input, Map<String, String> units) implem
   }
 
   @Override
-  public String getOptionsText() {
-    return input.getOptionsText();
+  public List<String> listOptionsTexts() {
+    return input.listOptionsTexts();
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.kelvin.cli.ingest;
 
 import io.kelvin.core.TileMetadata;
 import io.kelvin.synthetic.SyntheticDataset;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
@@ -16,8 +17,8 @@ public record SyntheticInput(SyntheticDataset dataset, int index) implements Til
   }
 
   @Override
-  public String getOptionsText() {
-    return "";
+  public List<String> listOptionsTexts() {
+    return List.of("");
   }
 
   @Override

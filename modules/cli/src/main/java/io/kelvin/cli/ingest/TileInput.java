@@ -1,6 +1,7 @@
 package io.kelvin.cli.ingest;
 
 import io.kelvin.core.TileMetadata;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
@@ -8,8 +9,11 @@ import java.util.function.LongConsumer;
 public interface TileInput {
   String getTileId();
 
-  /** Returns the options that belong to the identity of the tile, as text. */
-  String getOptionsText();
+  /**
+   * Returns the options that belong to the identity of the tile, as text. A new tile gets the first
+   * text; a stored tile with the same bytes and any of the texts is the same tile.
+   */
+  List<String> listOptionsTexts();
 
   /**
    * Produces the readings.

@@ -6,7 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.kelvin.cli.console.Terminal;
 import io.kelvin.core.KelvinException;
-import io.kelvin.ingest.IngestOptions;
+import io.kelvin.ingest.layout.Layout;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -36,7 +36,11 @@ class InputFilesTest {
 
   private List<TileInput> listInputs(Path... paths) throws IOException {
     return InputFiles.listInputs(
-        List.of(paths), null, IngestOptions.DEFAULTS, GroupedNames.ignoreDataset(), terminal);
+        List.of(paths),
+        null,
+        new FileOpener(Layout.EMPTY, Layout.EMPTY, null, false, List.of()),
+        GroupedNames.ignoreDataset(),
+        terminal);
   }
 
   private List<String> listTileIds(Path... paths) throws IOException {
