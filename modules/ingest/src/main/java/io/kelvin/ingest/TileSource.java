@@ -154,7 +154,10 @@ public final class TileSource implements AutoCloseable {
                 .orElseThrow(() -> Failures.createInvalid(describeUnsupported(magic)));
     CfTilePlan plan = new CfTilePlan(container, String.valueOf(path.getFileName()), options);
     if (plan.usesStartAttribute()) {
-      GdalSeries.checkStartOfSingleStep(container.groupAttributes().getFirst().get());
+      GdalSeries.checkStart(
+          container.groupAttributes().getFirst().get(),
+          String.valueOf(path.getFileName()),
+          request);
     }
     FileTraits traits = FileTraits.fromContainer(container, String.valueOf(path.getFileName()));
     Layout layout =
@@ -171,7 +174,7 @@ public final class TileSource implements AutoCloseable {
         saved -> {
           Layout stated = request.options().withDefaults(saved);
           Layout layout = stated.withDefaults(profile);
-          TilePlan plan = new GeoTiffPlan(file, path, layout.options());
+          TilePlan plan = new GeoTiffPlan(file, path, layout, request);
           return new ResolvedPlan(
               plan, Resolution.create(layout, stated, Layout.GEOTIFF, plan.getAlternatives()));
         };

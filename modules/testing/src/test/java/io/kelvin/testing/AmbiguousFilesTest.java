@@ -1,5 +1,6 @@
 package io.kelvin.testing;
 
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.kelvin.core.KelvinException;
@@ -17,16 +18,13 @@ class AmbiguousFilesTest {
   private static final Path FIXTURES = Path.of("../ingest/src/test/resources/fixtures");
 
   @ParameterizedTest
-  @CsvSource({"K281, interpolated_mosaic.tif, --scale", "K410, rioxarray_step.tif, --time"})
-  void refusesFileWithoutFlag(String bugId, String fileName, String expectedFlag) {
-    boolean isAccepted = true;
-    try {
-      TileReader.read(FIXTURES.resolve(fileName), IngestOptions.DEFAULTS);
-    } catch (KelvinException failure) {
-      assertTrue(String.valueOf(failure.getMessage()).contains(expectedFlag), failure::toString);
-      isAccepted = false;
-    }
-    KnownBugs.expectFailure(bugId, isAccepted, fileName + " is accepted without " + expectedFlag);
+  @CsvSource({"interpolated_mosaic.tif, --copied-scaling", "rioxarray_step.tif, --time"})
+  void refusesFileWithoutFlag(String fileName, String expectedFlag) {
+    KelvinException failure =
+        assertThrows(
+            KelvinException.class,
+            () -> TileReader.read(FIXTURES.resolve(fileName), IngestOptions.DEFAULTS));
+    assertTrue(failure.getMessage().contains(expectedFlag), failure::toString);
   }
 
   @ParameterizedTest

@@ -28,7 +28,7 @@ public final class EpsgTable {
   private static final Pattern INCOMPLETE_ENTRY =
       Pattern.compile(
           "# (Anguilla 1957|Chos Malal 1914|DB_REF|FD54|Garoua|Korean 1985|Kousseri|Madrid 1870"
-              + "|Mhast \\(offshore|[PR]D/83|Tokyo 1892)");
+              + "|Mhast \\(offshore|[PR]D/83|Tokyo 1892|Vientiane 1982|Lao 1993|Greek$)");
 
   private static final String ISRAEL_SHIFT = "23.772,17.49,17.859,-0.3132,-1.85274,1.67299,-5.4262";
 

@@ -13,9 +13,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
-/** The times of bands in the NetCDF or GRIB series that GDAL took them from. */
-record BandTimes(GdalMetadata metadata, int bandCount) {
+/**
+ * The times of bands in the NetCDF or GRIB series that GDAL took them from.
+ *
+ * @param calendar replaces the calendar that the items state
+ */
+record BandTimes(GdalMetadata metadata, int bandCount, @Nullable String calendar) {
   /** NetCDF's default fill values of short, int, ushort and uint, by their type codes. */
   private static final Map<String, Double> DEFAULT_FILL_VALUES =
       Map.of("3", -32767.0, "4", -2147483647.0, "8", 65535.0, "9", 4294967295.0);
@@ -54,47 +59,46 @@ record BandTimes(GdalMetadata metadata, int bandCount) {
     }
   }
 
-  /** Returns the file's start attribute, or throws if it may precede the step of {@code bands}. */
-  Optional<FileTime> findStartTime(List<Integer> bands) {
+  /** Returns whether {@code band} has an item that states a time, valid or not. */
+  boolean hasTimeItem(int band) {
     Attributes attributes = metadata.getFileAttributes();
-    GdalSeries.checkStartOfSingleStep(attributes);
-    Optional<FileTime> start = FileTime.findInAttributes(attributes);
-    for (String dimension : metadata.listDimensionNames()) {
-      String item = "NETCDF_DIM_" + dimension;
-      if (start.isPresent()
-          && GdalSeries.isTimeDimension(dimension, attributes)
-          && bands.stream()
-              .anyMatch(band -> metadata.getItem(band, item).equals(GdalSeries.CONFLICT_VALUE))) {
-        throw GdalSeries.createStartAmbiguity(
-            start.get(), item + " differs between the sources of the mosaic");
-      }
-      start.ifPresent(time -> bands.forEach(band -> checkStepAtStart(time, dimension, band)));
-    }
-    return start;
+    return !metadata.getItem(band, "GRIB_VALID_TIME").isEmpty()
+        || metadata.listDimensionNames().stream()
+            .filter(dimension -> attributes.getText(dimension + "#units").contains(" since "))
+            .anyMatch(
+                dimension ->
+                    GdalMetadata.findNumber(metadata.getItem(band, "NETCDF_DIM_" + dimension))
+                        .isPresent());
   }
 
-  /**
-   * Throws if {@code band} has a time with unusable units that is not known to be {@code start}.
-   */
-  private void checkStepAtStart(FileTime start, String dimension, int band) {
+  /** Returns the item that shows that {@code start} may precede the step of {@code band}. */
+  Optional<String> findSeriesEvidence(FileTime start, int band) {
+    return metadata.listDimensionNames().stream()
+        .flatMap(dimension -> findSeriesEvidence(start, dimension, band).stream())
+        .findFirst();
+  }
+
+  private Optional<String> findSeriesEvidence(FileTime start, String dimension, int band) {
     String units = metadata.getFileAttributes().getText(dimension + "#units");
-    String text = metadata.getItem(band, "NETCDF_DIM_" + dimension);
+    String item = "NETCDF_DIM_" + dimension;
+    String text = metadata.getItem(band, item);
+    if (text.equals(GdalSeries.CONFLICT_VALUE)
+        && GdalSeries.isTimeDimension(dimension, metadata.getFileAttributes())) {
+      return Optional.of(item + " differs between the sources of the mosaic");
+    }
     double value = GdalMetadata.findNumber(text).orElse(0.0);
     // CDO's absolute time axis has units such as "day as %Y%m%d.%f".
     boolean isCompactDate = units.contains(" as %Y");
     boolean isUnusableTime =
-        isCompactDate
-            || (dimension.equalsIgnoreCase("time")
-                && !units.isEmpty()
-                && !units.contains(" since "));
-    if (isUnusableTime
-        && value != 0
-        && !isFillValue(dimension, value)
-        && !(isCompactDate && isCompactDateOf(value, start.instant()))) {
-      throw Failures.createInvalid(
-          "the time is ambiguous: NETCDF_DIM_%s of band_%d is '%.80s' in the unusable units '%.80s', and %s may be the start of a series; give --time with the readings' instant"
-              .formatted(dimension, band + 1, text, units, start));
-    }
+        isCompactDate || (dimension.equalsIgnoreCase("time") && !units.contains(" since "));
+    return isUnusableTime
+            && value != 0
+            && !isFillValue(dimension, value)
+            && !(isCompactDate && isCompactDateOf(value, start.instant()))
+        ? Optional.of(
+            "%s of band_%d is '%.80s' in the unusable units '%.80s'"
+                .formatted(item, band + 1, text, units))
+        : Optional.empty();
   }
 
   /** Compares {@code value}, YYYY, YYYYMM or YYYYMMDD.FRACTION, with {@code instant}. */
@@ -131,6 +135,9 @@ record BandTimes(GdalMetadata metadata, int bandCount) {
                 attributes.put(name.substring(dimension.length() + 1), value);
               }
             });
+    if (calendar != null) {
+      attributes.put("calendar", calendar);
+    }
     double value =
         packed.get() * findAttribute(dimension, "scale_factor").orElse(1.0)
             + findAttribute(dimension, "add_offset").orElse(0.0);

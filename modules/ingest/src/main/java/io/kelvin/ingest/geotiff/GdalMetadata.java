@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The nodata values, scaling, units and attributes in GDAL's private TIFF tags and its sidecar. */
 final class GdalMetadata {
@@ -31,8 +32,10 @@ final class GdalMetadata {
           "(?i)item (NETCDF_DIM_(?!.*time).+|GRIB_SHORT_NAME|wavelength|CENTRAL_WAVELENGTH_UM)");
 
   /** The items that a conversion from NetCDF or HDF leaves, with or without GDAL's own. */
-  private static final List<String> SCALING_ITEMS =
-      List.of("scale_factor", "add_offset", "calibrated_nt", "scale_factor_err");
+  private static final List<String> SCALING_ITEMS = List.of("scale_factor", "add_offset");
+
+  /** Beside these, the scaling items may follow HDF4's equation. */
+  private static final List<String> HDF4_ITEMS = List.of("calibrated_nt", "scale_factor_err");
 
   static final List<String> FILL_ITEMS = List.of("_FillValue", "missing_value");
 
@@ -85,6 +88,10 @@ final class GdalMetadata {
     return new Attributes(fileItems);
   }
 
+  boolean hasFileItem(String suffix) {
+    return fileItems.keySet().stream().anyMatch(name -> name.endsWith(suffix));
+  }
+
   /** Returns the metadata item {@code name} of {@code band}, or an empty string. */
   String getItem(int band, String name) {
     return getBandItem(band, "item " + name, "");
@@ -95,9 +102,11 @@ final class GdalMetadata {
     return dimensionNames;
   }
 
-  /** Returns whether {@code band} has GDAL's own units, which gdal_translate -unscale removes. */
-  boolean hasOwnUnits(int band) {
-    return !getBandItem(band, "unittype", "").isEmpty();
+  /** Returns the global attributes of the NetCDF file that GDAL converted. */
+  Attributes getSourceAttributes() {
+    Map<String, Object> attributes = new HashMap<>(fileItems);
+    fileItems.forEach((name, text) -> attributes.put(name.replaceFirst(".*NC_GLOBAL#", ""), text));
+    return new Attributes(attributes);
   }
 
   /** Hashes the items that give the level, member or wavelength of {@code bands}, by item name. */
@@ -146,6 +155,10 @@ final class GdalMetadata {
     return getScale(band) != 1 || getOffset(band) != 0;
   }
 
+  String formatOwnScaling(int band) {
+    return "scale=%s and offset=%s".formatted(getScale(band), getOffset(band));
+  }
+
   private double getScale(int band) {
     return parseNumber("scale", getBandItem(band, "scale", "1"));
   }
@@ -154,14 +167,22 @@ final class GdalMetadata {
     return parseNumber("offset", getBandItem(band, "offset", "0"));
   }
 
-  /** Returns the packing of {@code band} as CF attributes. */
-  Attributes getPackingAttributes(int band, PackedType type) {
+  /**
+   * Returns the packing of {@code band} as CF attributes.
+   *
+   * @param copiedScaling the attributes that replace the band's scaling items, if it has any
+   */
+  Attributes getPackingAttributes(
+      int band, PackedType type, @Nullable Map<String, Object> copiedScaling) {
     Map<String, Object> attributes = new HashMap<>();
     if (hasOwnScaling(band)) {
       attributes.put("scale_factor", Double.toString(getScale(band)));
       attributes.put("add_offset", Double.toString(getOffset(band)));
+    } else if (copiedScaling != null) {
+      copyItems(band, HDF4_ITEMS, attributes);
+      attributes.putAll(copiedScaling);
     } else if (!type.isFloatingPoint() && getBandItem(band, "item NETCDF_VARNAME", "").isEmpty()) {
-      // These may follow HDF4's equation. ScalingItems checks the items of all other bands.
+      // These change no value, but they declare the type that the band decodes to.
       copyItems(band, SCALING_ITEMS, attributes);
     }
     if (!hasNodata(band)) {

@@ -71,6 +71,9 @@ final class GeoKeys {
   private static final Map<Integer, List<Integer>> PREFERRED_KEYS_BY_METHOD =
       Map.of(8, List.of(3084, 3085), 15, List.of(3095));
 
+  /** The later datums that have a shift, although their ellipsoid is a geocentric one. */
+  private static final Map<Integer, Integer> SYSTEMS_BY_DATUM = Map.of(1112, 6311, 1144, 6990);
+
   private static final int USER_DEFINED = 32767;
   private static final int GREENWICH_CODE = 8901;
   private static final int DEGREE_CODE = 9102;
@@ -246,9 +249,10 @@ final class GeoKeys {
     return EpsgTable.findDatum(getCode(GEOGRAPHIC_SYSTEM))
         .or(
             () ->
-                getCode(DATUM) / 1000 == 6
-                    ? EpsgTable.findDatum(getCode(DATUM) - 2000)
-                    : Optional.empty());
+                EpsgTable.findDatum(
+                    getCode(DATUM) / 1000 == 6
+                        ? getCode(DATUM) - 2000
+                        : SYSTEMS_BY_DATUM.getOrDefault(getCode(DATUM), 0)));
   }
 
   private Datum readDatum() {

@@ -1,6 +1,5 @@
 package io.kelvin.ingest.geotiff;
 
-import io.kelvin.core.KelvinException;
 import io.kelvin.core.TileMetadata;
 import io.kelvin.format.PackedColumn;
 import io.kelvin.format.PackedType;
@@ -15,12 +14,16 @@ import io.kelvin.ingest.IngestOptions;
 import io.kelvin.ingest.cf.FileConventions;
 import io.kelvin.ingest.cf.PackingAttributes;
 import io.kelvin.ingest.crs.Datum;
+import io.kelvin.ingest.layout.Candidate;
+import io.kelvin.ingest.layout.Layout;
+import io.kelvin.ingest.layout.LayoutRequest;
 import io.kelvin.ingest.projection.GeographicShift;
 import io.kelvin.ingest.projection.MapProjection;
+import io.kelvin.ingest.source.CopiedScaling;
 import io.kelvin.ingest.source.Failures;
 import io.kelvin.ingest.source.FileTime;
+import io.kelvin.ingest.source.GdalSeries;
 import io.kelvin.ingest.source.InputFile;
-import io.kelvin.ingest.source.Instants;
 import io.kelvin.ingest.source.NumericArray;
 import io.kelvin.ingest.source.Overrides;
 import io.kelvin.ingest.source.PlatformAttributes;
@@ -29,15 +32,17 @@ import io.kelvin.ingest.source.UnwrittenElements;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -45,8 +50,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A GeoTIFF's full-resolution image as a tile: one reading at the centre of each pixel. */
 public final class GeoTiffPlan implements TilePlan {
-  private static final int DATE_TIME_TAG = 306;
-
   /** Exceeds the error of a pixel size with 6 significant digits, summed over 180 degrees. */
   private static final double POLE_TOLERANCE_DEGREES = 1e-3;
 
@@ -61,11 +64,13 @@ public final class GeoTiffPlan implements TilePlan {
   private final GdalMetadata metadata;
   private final FileTime time;
   private final List<Band> bands = new ArrayList<>();
-  private final Map<String, ScalingItems> appliedItemsByName = new HashMap<>();
+  private final SequencedMap<Band, CopiedScaling> unsettledScalings = new LinkedHashMap<>();
+  private final Set<String> alternatives = new TreeSet<>();
   private final List<Skipped> skipped = new ArrayList<>();
   private final List<String> warnings = new ArrayList<>();
 
-  public GeoTiffPlan(InputFile file, Path path, IngestOptions options) {
+  public GeoTiffPlan(InputFile file, Path path, Layout layout, LayoutRequest request) {
+    IngestOptions options = layout.options();
     if (options.lat() != null || options.lon() != null) {
       throw Failures.createInvalid(
           "--lat and --lon do not apply to GeoTIFF, whose tags give the coordinates");
@@ -101,8 +106,18 @@ public final class GeoTiffPlan implements TilePlan {
             .orElse(null);
     metadata = new GdalMetadata(image, auxiliaryXml);
     masks = new PixelMasks(directories, image, raster, metadata, sidecars);
-    selectBands(options);
-    time = findTime(options.time(), image, String.valueOf(path.getFileName()));
+    selectBands(layout);
+    RasterTime times =
+        new RasterTime(
+            image,
+            metadata,
+            raster.bandCount,
+            bands.stream().map(Band::index).toList(),
+            String.valueOf(path.getFileName()),
+            layout);
+    time = times.resolveTime(warnings::add);
+    checkAmbiguities(times, layout, request);
+    alternatives.addAll(times.listAlternatives(time));
     if (directories.stream().anyMatch(TiffDirectory::isOverview)) {
       skipped.add(new Skipped("overviews", "they repeat the image at lower resolutions"));
     }
@@ -124,57 +139,52 @@ public final class GeoTiffPlan implements TilePlan {
     return clampToPole(transform.getY(row, column));
   }
 
-  private FileTime findTime(@Nullable String flag, TiffDirectory image, String fileName) {
-    Optional<Instant> tagTime = Instants.parse(image.getText(DATE_TIME_TAG));
-    if (IngestOptions.DATE_TIME_TAG_NAME.equals(flag)) {
-      return tagTime
-          .map(instant -> new FileTime(instant, "the TIFF DateTime tag"))
-          .orElseThrow(
-              () ->
-                  Failures.createInvalid(
-                      "--time " + flag + " needs a DateTime tag with a date; the file has none"));
+  /** Throws, with a candidate for each interpretation, unless {@code layout} settles them all. */
+  private void checkAmbiguities(RasterTime times, Layout layout, LayoutRequest request) {
+    List<String> problems = new ArrayList<>();
+    List<Candidate> candidates = List.of();
+    if (!unsettledScalings.isEmpty()) {
+      Band band = unsettledScalings.firstEntry().getKey();
+      CopiedScaling scaling = unsettledScalings.firstEntry().getValue();
+      problems.add(scaling.describeProblem(band.name));
+      candidates = scaling.listCandidates(band.name, readStoredValues(band));
     }
-    if (flag != null) {
-      return FileTime.parseFlag(flag)
-          .orElseThrow(
-              () ->
-                  Failures.createInvalid(
-                      "--time " + flag + " is not an ISO 8601 instant, as GeoTIFF needs"));
+    Optional<String> timeProblem =
+        layout.options().time() == null ? times.findAmbiguity(time) : Optional.empty();
+    if (timeProblem.isPresent()) {
+      problems.add(timeProblem.get());
+      Candidate start = GdalSeries.createStartCandidate(time);
+      candidates =
+          candidates.isEmpty()
+              ? List.of(start)
+              : candidates.stream()
+                  .map(
+                      scaled ->
+                          new Candidate(
+                              scaled.layout().withDefaults(start.layout()),
+                              scaled.effect() + "; " + start.effect()))
+                  .toList();
     }
-    BandTimes times = new BandTimes(metadata, raster.bandCount);
-    List<FileTime> bandTimes =
-        bands.stream().flatMap(band -> times.findTime(band.index).stream()).distinct().toList();
-    if (bandTimes.size() > 1) {
-      throw Failures.createInvalid(
-          "the bands have different times (%s); write a file for each with `gdal_translate -b`, select those of one time with --variables, or give --time"
-              .formatted(Failures.formatList(bandTimes)));
+    if (!problems.isEmpty()) {
+      throw request.createRefusal(String.join("; ", problems), candidates);
     }
-    if (!bandTimes.isEmpty()) {
-      bands.forEach(band -> times.checkNotMissing(band.index, bandTimes.getFirst()));
-    }
-    Optional<FileTime> declared =
-        bandTimes.stream()
-            .findFirst()
-            .or(() -> times.findStartTime(bands.stream().map(Band::index).toList()));
-    if (declared.isPresent()) {
-      return declared.get();
-    }
-    FileTime inferred =
-        FileTime.findInProductName(fileName).orElseThrow(() -> createMissingTimeError(tagTime));
-    warnings.add("all readings get the time " + inferred + "; give --time to change that");
-    return inferred;
   }
 
-  /** TIFF defines the DateTime tag as the time of the image's creation, not of its observation. */
-  private static KelvinException createMissingTimeError(Optional<Instant> tagTime) {
-    return Failures.createInvalid(
-        tagTime.isEmpty()
-            ? "the file has no time; give one, as in --time 2026-01-01T00:00:00Z"
-            : "the file's only time is its DateTime tag, %s, which may be when it was written; give --time %s if that is the time of the readings, or else their time, as in --time 2026-01-01T00:00:00Z"
-                .formatted(tagTime.get(), IngestOptions.DATE_TIME_TAG_NAME));
+  /** Returns the values of {@code band}, or none if it is too large to decode for a message. */
+  private double[] readStoredValues(Band band) {
+    if (raster.getPlaneLength() > CopiedScaling.MAX_DESCRIBED_VALUE_COUNT) {
+      return new double[0];
+    }
+    PackedColumn column = readBands(List.of(band)).getFirst();
+    double[] values = column.decodeValues();
+    Strides strides = column.strides();
+    return IntStream.range(0, raster.rowCount * raster.columnCount)
+        .mapToDouble(pixel -> values[strides.offset() + pixel * strides.column()])
+        .toArray();
   }
 
-  private void selectBands(IngestOptions options) {
+  private void selectBands(Layout layout) {
+    IngestOptions options = layout.options();
     List<String> names =
         IntStream.rangeClosed(1, raster.bandCount).mapToObj(number -> "band_" + number).toList();
     options.variables().forEach(name -> checkBandName("--variables", name, names));
@@ -182,41 +192,46 @@ public final class GeoTiffPlan implements TilePlan {
     for (int index = 0; index < names.size(); index++) {
       String name = names.get(index);
       if (options.variables().isEmpty() || options.variables().contains(name)) {
-        Packing packing =
-            new PackingAttributes(
-                    name,
-                    raster.type,
-                    metadata.getPackingAttributes(index, raster.type),
-                    FileConventions.NONE)
-                .createPackings(metadata.getNodataValues(index, raster.type), overrides, false)
-                .getFirst();
-        if (!masks.isAlphaBand(index)
-            && !metadata.hasOwnScaling(index)
-            && overrides.findScale(name, false) == null) {
-          checkScalingItems(index, name, packing);
-        }
-        bands.add(new Band(index, name, metadata.getUnits(index), packing));
+        bands.add(createBand(index, name, overrides, layout.copiedScaling()));
       } else {
         skipped.add(new Skipped(name, "it is not in --variables"));
       }
     }
   }
 
-  /**
-   * Throws unless the band has no scaling items, or looks like floating-point output of -unscale.
-   */
-  private void checkScalingItems(int index, String name, Packing packing) {
-    if (packing.scale() != 1 || packing.offset() != 0) {
-      throw new ScalingItems(name, packing.scale(), packing.offset(), false).createAmbiguity();
+  private Band createBand(int index, String name, Overrides overrides, @Nullable String mode) {
+    boolean hasStatedScale = overrides.findScale(name, false) != null;
+    CopiedScaling copied =
+        metadata.hasOwnScaling(index) ? null : ScalingItems.find(metadata, index).orElse(null);
+    boolean isOpen = copied != null && !hasStatedScale && !masks.isAlphaBand(index);
+    Map<String, Object> copiedAttributes =
+        copied == null
+            ? null
+            : isOpen && CopiedScaling.APPLY.equals(mode) ? copied.toAttributes(name) : Map.of();
+    Packing packing =
+        new PackingAttributes(
+                name,
+                raster.type,
+                metadata.getPackingAttributes(index, raster.type, copiedAttributes),
+                FileConventions.NONE)
+            .createPackings(metadata.getNodataValues(index, raster.type), overrides, false)
+            .getFirst();
+    Band band = new Band(index, name, metadata.getUnits(index), packing);
+    if (copied != null && isOpen) {
+      alternatives.add("copied_scaling");
+      if (mode == null) {
+        unsettledScalings.put(band, copied);
+      }
+    } else if (hasStatedScale && (copied != null || metadata.hasOwnScaling(index))) {
+      // The numbers of a saved --scale are not those of a file that states others.
+      alternatives.add(copied != null ? copied.toString() : metadata.formatOwnScaling(index));
     }
-    Optional<ScalingItems> items = ScalingItems.find(metadata, index, name);
-    if (items.isEmpty()) {
-      return;
-    }
-    if (!raster.type.isFloatingPoint() || metadata.hasOwnUnits(index)) {
-      throw items.get().createAmbiguity();
-    }
-    appliedItemsByName.put(name, items.get());
+    return band;
+  }
+
+  @Override
+  public List<String> getAlternatives() {
+    return List.copyOf(alternatives);
   }
 
   private static String checkBandName(String flag, String name, List<String> names) {
@@ -264,20 +279,13 @@ public final class GeoTiffPlan implements TilePlan {
             (bytesPerSample * planeCount * raster.getPlaneLength()
                 + maskedBytes
                 + coordinateBytes
-                + (appliedItemsByName.isEmpty() ? 0 : Double.BYTES * pixelCount)
                 + raster.getBufferBytes()));
   }
 
   @Override
   public TileData read() {
     Shape shape = Shape.ofRows(raster.rowCount, raster.columnCount);
-    List<PackedColumn> variables = readBands();
-    for (PackedColumn variable : variables) {
-      ScalingItems items = appliedItemsByName.get(variable.name());
-      if (items != null) {
-        items.checkUnpacked(variable);
-      }
-    }
+    List<PackedColumn> variables = readBands(bands);
     if (isRegularGrid()) {
       double[] lats =
           IntStream.range(0, raster.rowCount).mapToDouble(row -> getLatitude(row, 0)).toArray();
@@ -325,12 +333,12 @@ public final class GeoTiffPlan implements TilePlan {
         sources, Set.of(), hashes, Set.of(), PositionSampler.createSample(data, "/"));
   }
 
-  private List<PackedColumn> readBands() {
+  private List<PackedColumn> readBands(List<Band> selectedBands) {
     Map<Integer, Plane> planes = new HashMap<>();
     IntFunction<Plane> planeReader =
         band -> planes.computeIfAbsent(raster.getPlaneIndex(band), this::readPlane);
     IntFunction<BitSet> maskedPixels = masks.readMasks(band -> planeReader.apply(band).array);
-    return bands.stream()
+    return selectedBands.stream()
         .map(
             band ->
                 createColumn(band, planeReader.apply(band.index), maskedPixels.apply(band.index)))

@@ -55,6 +55,9 @@ public record FileTime(Instant instant, String origin, boolean isStartAttribute)
           List.of("date", "time"),
           List.of("time"));
 
+  /** A Sentinel-2 product is one image, although it also states a stop time. */
+  private static final String SENTINEL_2_START_NAME = "product_start_time";
+
   /** These can be the time of the processing. */
   private static final Set<String> GENERIC_NAMES = Set.of("datetime", "date", "time");
 
@@ -90,7 +93,27 @@ public record FileTime(Instant instant, String origin, boolean isStartAttribute)
     return Instants.parse(text).map(instant -> new FileTime(instant, "--time"));
   }
 
-  public static Optional<FileTime> findInAttributes(Attributes attributes) {
+  /** Describes the end attribute that pairs with this start, if it states another time. */
+  public Optional<String> describeDifferentEnd(Attributes attributes) {
+    Map<String, String> texts = collectTexts(attributes);
+    for (String name : origin.replaceFirst("^attribute ", "").split(" and ", -1)) {
+      String start = texts.getOrDefault(name, "");
+      for (String word : List.of("end", "stop")) {
+        String endName = name.replace("beginning", "ending").replace("start", word);
+        String end = texts.getOrDefault(endName, "");
+        if (!end.isEmpty()
+            && !end.equals(start)
+            && !name.equals(SENTINEL_2_START_NAME)
+            && Instants.parse(end).filter(instant::equals).isEmpty()) {
+          return Optional.of("%s is '%.80s'".formatted(endName, end));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Returns the text of each attribute, by its name in lower case. */
+  private static Map<String, String> collectTexts(Attributes attributes) {
     Map<String, String> texts = new TreeMap<>();
     for (String name : new TreeMap<>(attributes.values()).keySet()) {
       // GDAL prefixes the global attributes of a NetCDF file that it converts.
@@ -102,6 +125,11 @@ public record FileTime(Instant instant, String origin, boolean isStartAttribute)
         .results()
         .forEach(
             entry -> texts.putIfAbsent(entry.group(1).toLowerCase(Locale.ROOT), entry.group(2)));
+    return texts;
+  }
+
+  public static Optional<FileTime> findInAttributes(Attributes attributes) {
+    Map<String, String> texts = collectTexts(attributes);
     List<String> unparsedNames = new ArrayList<>();
     for (List<String> names : ATTRIBUTE_NAMES) {
       if (texts.keySet().containsAll(names)) {

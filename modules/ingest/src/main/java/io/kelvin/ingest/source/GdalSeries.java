@@ -1,8 +1,14 @@
 package io.kelvin.ingest.source;
 
-import io.kelvin.core.KelvinException;
+import io.kelvin.ingest.IngestOptions;
+import io.kelvin.ingest.layout.Candidate;
+import io.kelvin.ingest.layout.Layout;
+import io.kelvin.ingest.layout.LayoutRequest;
+import io.kelvin.ingest.layout.TimeExpression;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.Optional;
-import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -26,26 +32,66 @@ public final class GdalSeries {
         || fileAttributes.getText(name + "#units").contains(" since ");
   }
 
-  /** Throws if {@code fileAttributes} have a start time that was copied from several steps. */
-  public static void checkStartOfSingleStep(Attributes fileAttributes) {
-    for (String name : new TreeSet<>(fileAttributes.values().keySet())) {
-      Matcher match = VALUES_NAME.matcher(name);
-      if (match.matches()
-          && isTimeDimension(match.group(1), fileAttributes)
-          && hasSeveralValues(fileAttributes, name)) {
-        Optional<FileTime> start = FileTime.findInAttributes(fileAttributes);
-        if (start.isPresent()) {
-          throw createStartAmbiguity(start.get(), name + " has several times");
-        }
-      }
+  /**
+   * Throws if the start attribute of a NetCDF file, which is its only time, may be that of a series
+   * from which a conversion took a later step.
+   */
+  public static void checkStart(Attributes fileAttributes, String fileName, LayoutRequest request) {
+    FileTime start = FileTime.findInAttributes(fileAttributes).orElse(null);
+    if (start == null) {
+      return;
+    }
+    Optional<String> evidence =
+        fileAttributes.contains("GDAL")
+            ? findSeriesEvidence(start, fileAttributes, fileName)
+            : findStepList(fileAttributes);
+    if (evidence.isPresent()) {
+      throw request.createRefusal(
+          describeProblem(start, evidence.get()), List.of(createStartCandidate(start)));
     }
   }
 
-  /** Refuses {@code start}, which {@code evidence} shows to be that of a whole series. */
-  public static KelvinException createStartAmbiguity(FileTime start, String evidence) {
-    return Failures.createInvalid(
-        "the time is ambiguous: %s is the start of a series (%s), and the conversion by GDAL lost the time of the step; give --time with the readings' instant"
-            .formatted(start, evidence));
+  /**
+   * Returns what indicates that {@code start}, an attribute of a converted file, covers more than
+   * the file's step. A product's name with the same date confirms the start of its period.
+   */
+  public static Optional<String> findSeriesEvidence(
+      FileTime start, Attributes fileAttributes, String fileName) {
+    boolean isConfirmed =
+        FileTime.findInProductName(fileName)
+            .filter(named -> getDay(named).equals(getDay(start)))
+            .isPresent();
+    return findStepList(fileAttributes)
+        .or(() -> isConfirmed ? Optional.empty() : start.describeDifferentEnd(fileAttributes));
+  }
+
+  private static Instant getDay(FileTime time) {
+    return time.instant().truncatedTo(ChronoUnit.DAYS);
+  }
+
+  private static Optional<String> findStepList(Attributes fileAttributes) {
+    return fileAttributes.values().keySet().stream()
+        .filter(
+            name -> {
+              Matcher match = VALUES_NAME.matcher(name);
+              return match.matches()
+                  && isTimeDimension(match.group(1), fileAttributes)
+                  && hasSeveralValues(fileAttributes, name);
+            })
+        .sorted()
+        .findFirst()
+        .map(name -> name + " has several times");
+  }
+
+  public static String describeProblem(FileTime start, String evidence) {
+    return "the time is ambiguous: %s may be the start of a series (%s), and a conversion by GDAL can lose the time of the step; if the file is a later step, give --time with its instant"
+        .formatted(start, evidence);
+  }
+
+  public static Candidate createStartCandidate(FileTime start) {
+    return new Candidate(
+        Layout.fromOptions(IngestOptions.DEFAULTS.withTime(TimeExpression.START)),
+        "all readings are at " + start.instant() + ", as in a composite or a first step");
   }
 
   private static boolean hasSeveralValues(Attributes attributes, String name) {

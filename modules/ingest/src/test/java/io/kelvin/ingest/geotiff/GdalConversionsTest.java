@@ -12,9 +12,12 @@ import io.kelvin.core.Sources;
 import io.kelvin.format.TileData;
 import io.kelvin.ingest.TileReader;
 import io.kelvin.ingest.TileSource;
+import io.kelvin.ingest.layout.Layout;
+import io.kelvin.ingest.layout.LayoutRequest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,6 +30,8 @@ class GdalConversionsTest {
   private static final String START = "NC_GLOBAL#time_coverage_start=2020-03-01T00:00:00Z;";
   private static final String TIME_UNITS = "time#units=days since 2020-03-01;";
   private static final String SERIES = START + TIME_UNITS + "NETCDF_DIM_time_VALUES={0,1,2,3};";
+
+  private static final Layout APPLY = Layout.EMPTY.withCopiedScaling("apply");
 
   @TempDir Path directory;
 
@@ -66,21 +71,102 @@ class GdalConversionsTest {
     }
   }
 
+  private static TileSource openFile(Path path, Layout options, Layout... savedLayouts) {
+    return TileReader.open(path, new LayoutRequest(options, List.of(savedLayouts), List.of()));
+  }
+
+  /** Returns the second value of band_1, which the fixtures store as 7 or 7.5. */
+  private static double readValue(Path path, Layout options, Layout... savedLayouts) {
+    try (TileSource source = openFile(path, options, savedLayouts)) {
+      return decode(source.read(), "band_1")[1];
+    }
+  }
+
+  private static Layout saveLayout(Path path, Layout options) {
+    try (TileSource source = openFile(path, options)) {
+      return source.getLayoutToSave();
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({
-    "plain, NETCDF_VARNAME=sst;scale_factor=0.02, --scale band_1=0.02:0.0",
-    "plain, NETCDF_VARNAME=sst;add_offset=273, --scale band_1=1.0:273.0",
-    "plain, NETCDF_VARNAME=sst;scale_factor=*, mosaic",
-    "lzw, NETCDF_VARNAME=sst;scale_factor=0.02;UNITTYPE=K, --scale band_1=0.02:0.0",
-    "lzw, NETCDF_VARNAME=sst;scale_factor=0.02;units=K, --scale band_1=0.02:0.0",
-    "lzw, NETCDF_VARNAME=sst;add_offset=273.15, --scale band_1=1.0:273.15",
-    "lzw, NETCDF_VARNAME=ndvi;scale_factor=0.001, --scale band_1=0.001:0.0"
+    "plain, NETCDF_VARNAME=sst;scale_factor=0.02, 7, 0.14",
+    "plain, scale_factor=0.02, 7, 0.14",
+    "plain, NETCDF_VARNAME=sst;add_offset=273, 7, 280",
+    "lzw, NETCDF_VARNAME=sst;scale_factor=0.02;UNITTYPE=K, 7, 0.14",
+    "lzw, NETCDF_VARNAME=sst;scale_factor=0.02;units=K, 7, 0.14",
+    "lzw, NETCDF_VARNAME=sst;add_offset=273.15, 7, 280.15",
+    "lzw, NETCDF_VARNAME=ndvi;scale_factor=0.001, 7, 0.007",
+    "lzw, NETCDF_VARNAME=sst;add_offset=5, 7, 12",
+    "fractional, scale_factor=0.0001;_FillValue=-32768, 7.5, 0.00075",
+    "fractional, scale_factor=0.02;units=K;_FillValue=-32768, 7.5, 0.15",
+    "fractional, scale_factor=0.0001;_FillValue=-2147483647, 7.5, 0.00075"
   })
-  void refusesBandThatMayStillBePacked(String encoding, String items, String expected)
-      throws IOException {
+  void copiedScalingNeedsLayoutWhateverTheValues(
+      String encoding, String items, double stored, double unpacked) throws IOException {
     Path path = createImage(encoding, START, items);
-    assertRefused(() -> readFile(path), expected);
+    assertRefused(
+        () -> readFile(path),
+        "--copied-scaling apply --save-layout",
+        "--copied-scaling ignore --save-layout",
+        "values from");
+    assertEquals(unpacked, readValue(path, APPLY), 1e-12);
+    assertEquals(stored, readValue(path, Layout.EMPTY.withCopiedScaling("ignore")));
+    assertEquals(stored / 2, decode(readFile(path, "--scale", "band_1=0.5"), "band_1")[1]);
+  }
+
+  @Test
+  void refusesToApplyScalingThatDiffersWithinMosaic() throws IOException {
+    Path path = createImage("plain", START, "NETCDF_VARNAME=sst;scale_factor=*");
+    assertRefused(() -> readFile(path), "mosaic", "--copied-scaling ignore");
+    assertRefused(() -> readValue(path, APPLY), "mosaic");
     assertEquals(3.5, decode(readFile(path, "--scale", "band_1=0.5"), "band_1")[1]);
+  }
+
+  @Test
+  void savedLayoutAppliesScalingOfEachFileButNoNumbersOfAnother() throws IOException {
+    Path first = createImage("plain", START, "scale_factor=2");
+    Path second = createImage("plain", START, "scale_factor=3");
+    assertEquals(21, readValue(second, Layout.EMPTY, saveLayout(first, APPLY)));
+    Layout literal = saveLayout(first, Layout.fromOptions(parseOptions("--scale", "band_1=2")));
+    assertEquals(14, readValue(first, Layout.EMPTY, literal));
+    assertRefused(() -> readValue(second, Layout.EMPTY, literal), "scale_factor=3.0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        START + "NC_GLOBAL#time_coverage_end=2020-03-03T00:00:00Z",
+        "start_time=2020-03-01T00:00:00Z;stop_time=2020-03-01T00:05:00Z",
+        "RangeBeginningDate=2020-03-01;RangeEndingDate=2020-03-08"
+      })
+  void startBesideDifferentEndNeedsLayout(String items) throws IOException {
+    Path path = createImage("plain", items);
+    assertRefused(() -> readFile(path), "start of a series", "--time @start --save-layout");
+    assertEquals("2020-03-01T00:00:00Z", readTime(path, "--time", "@start"));
+    Layout saved = saveLayout(path, Layout.fromOptions(parseOptions("--time", "@start")));
+    assertEquals(7, readValue(path, Layout.EMPTY, saved));
+    Path step = createImage("plain", items + ";" + TIME_UNITS, "NETCDF_DIM_time=2");
+    try (TileSource source = openFile(step, Layout.EMPTY, saved)) {
+      assertEquals("2020-03-03T00:00:00Z", formatTimes(source.read()).getFirst());
+    }
+  }
+
+  @Test
+  void readsStartThatItsEndOrProductNameConfirms() throws IOException {
+    assertEquals(
+        "2020-03-01T00:00:00Z",
+        readTime(createImage("plain", START + "time_coverage_end=2020-03-01 00:00")));
+    Path path = createImage("plain", "RANGEBEGINNINGDATE=2020-03-01;RANGEENDINGDATE=2020-03-08");
+    String name = "MOD09A1.A2020061.h18v04.061.tif";
+    Files.move(path.resolveSibling("image.tif.aux.xml"), path.resolveSibling(name + ".aux.xml"));
+    assertEquals("2020-03-01T00:00:00Z", readTime(Files.move(path, path.resolveSibling(name))));
+  }
+
+  @Test
+  void oneCommandSettlesScalingAndStart() throws IOException {
+    Path path = createImage("plain", SERIES, "scale_factor=2");
+    assertRefused(() -> readFile(path), "--time @start --copied-scaling apply --save-layout");
   }
 
   @ParameterizedTest
@@ -116,7 +202,7 @@ class GdalConversionsTest {
             + "x#scale_factor=2;row#axis=Y;row#scale_factor=2;NETCDF_DIM_z_DEF={1,6};z#add_offset=5;";
     assertEquals(7, decode(readFile(createImage("plain", axes)), "band_1")[1]);
     Path path = createImage("plain", axes + "sst#scale_factor=0.02;sst#add_offset=273");
-    assertRefused(() -> readFile(path), "--scale band_1=0.02:273.0");
+    assertRefused(() -> readFile(path), "scale_factor=0.02 and add_offset=273.0");
   }
 
   @Test
@@ -144,22 +230,10 @@ class GdalConversionsTest {
   }
 
   @Test
-  void refusesInterpolatedValuesBeyondRangeOfPackedType() throws IOException {
-    Path path = createImage("fractional", START, "scale_factor=0.0001;_FillValue=-32768");
-    assertRefused(() -> readFile(path), "--scale band_1=1.0E-4:0.0");
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "fractional, scale_factor=0.02;units=K;_FillValue=-32768, 7.5",
-    "fractional, scale_factor=0.0001;_FillValue=-2147483647, 7.5",
-    "lzw, add_offset=5, 7",
-    "plain, scale_factor=1;add_offset=0;UNITTYPE=K, 7"
-  })
-  void readsUnpackedBandWithScalingItems(String encoding, String items, double expected)
-      throws IOException {
-    Path path = createImage(encoding, START, "NETCDF_VARNAME=sst;" + items);
-    assertEquals(expected, decode(readFile(path), "band_1")[1]);
+  void readsBandWhoseScalingItemsChangeNoValue() throws IOException {
+    Path path =
+        createImage("plain", START, "NETCDF_VARNAME=sst;scale_factor=1;add_offset=0;UNITTYPE=K");
+    assertEquals(7, decode(readFile(path), "band_1")[1]);
   }
 
   @ParameterizedTest

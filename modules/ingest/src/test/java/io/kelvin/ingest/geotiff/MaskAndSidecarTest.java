@@ -13,12 +13,16 @@ import io.kelvin.format.TileData;
 import io.kelvin.ingest.IngestOptions;
 import io.kelvin.ingest.Readings;
 import io.kelvin.ingest.TileReader;
+import io.kelvin.ingest.TileSource;
+import io.kelvin.ingest.layout.Layout;
+import io.kelvin.ingest.layout.LayoutRequest;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -118,14 +122,14 @@ class MaskAndSidecarTest {
   void appliesFillItemAndRefusesScalingItemOfIntegersWithoutGdalScaling() throws IOException {
     String items = formatItem("scale_factor", "2") + formatBand(1, formatItem("_FillValue", "0"));
     Path path = copyWithXml("encoding_plain", items);
-    assertRefused(() -> readImage(path), "--scale band_1=2.0:0.0", "--scale band_1=1");
+    assertRefused(() -> readImage(path), "scale_factor=2.0", "--copied-scaling");
     for (int factor : new int[] {1, 2}) {
       IngestOptions options =
           Readings.parseOptions("--time", "2026-01-01", "--scale", Integer.toString(factor));
       assertStartsWith(TileReader.read(path, options), "band_1", NaN, 7 * factor);
     }
-    assertStartsWith(readImage(copyWithXml("encoding_lzw", items)), "band_1", NaN, 7);
-    assertStartsWith(readImage(copyWithXml("south_up", items)), "band_1", NaN, 100, 105);
+    assertStartsWith(readImage(copyWithXml("encoding_lzw", items), "ignore"), "band_1", NaN, 7);
+    assertStartsWith(readImage(copyWithXml("south_up", items), "ignore"), "band_1", NaN, 100, 105);
   }
 
   @ParameterizedTest
@@ -193,13 +197,26 @@ class MaskAndSidecarTest {
   void doesNotApplyStaleOrAmbiguousScalingItems() throws IOException {
     String stale =
         formatBand(1, formatItem("scale_factor", "2") + formatItem("NETCDF_VARNAME", "sst"));
-    assertStartsWith(readImage(copyWithXml("encoding_lzw", stale)), "band_1", 0, 7);
-    assertRefused(() -> readImage(copyWithXml("encoding_plain", stale)), "--scale band_1=1");
+    Path unpacked = copyWithXml("encoding_lzw", stale);
+    assertRefused(() -> readImage(unpacked), "--copied-scaling ignore");
+    assertStartsWith(readImage(unpacked, "ignore"), "band_1", 0, 7);
+    assertRefused(() -> readImage(copyWithXml("encoding_plain", stale)), "--copied-scaling apply");
 
     Path modis =
         copyWithXml(
             "encoding_lzw_predictor",
             formatItem("scale_factor", "10000") + formatItem("calibrated_nt", "5"));
-    assertRefused(() -> readImage(modis), "divisor");
+    assertRefused(() -> readImage(modis), "--copied-scaling");
+    assertRefused(() -> readImage(modis, "apply"), "divisor");
+  }
+
+  private static TileData readImage(Path path, String copiedScaling) {
+    Layout layout =
+        Layout.fromOptions(Readings.parseOptions("--time", "2026-01-01"))
+            .withCopiedScaling(copiedScaling);
+    try (TileSource source =
+        TileReader.open(path, new LayoutRequest(layout, List.of(), List.of()))) {
+      return source.read();
+    }
   }
 }
