@@ -6,9 +6,7 @@ import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -68,18 +66,19 @@ public final class AdminClient {
 
   /** Writes a backup of the catalog to a new file of mode 600, and returns its length. */
   public long downloadBackup(Path file) throws IOException {
-    Path temporary = Files.createTempFile(file.toAbsolutePath().resolveSibling(""), ".kelvin-", "");
-    try {
-      long byteCount =
-          sendSlowRequest(
-              "GET", "/v1/cluster/backup", null, reply -> copyDurably(reply, temporary));
+    return FileTrees.writePrivateFile(
+        file,
+        temporary ->
+            sendSlowRequest(
+                "GET", "/v1/cluster/backup", null, reply -> copyDurably(reply, temporary)));
+  }
 
-      Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
-      FileTrees.syncPath(file.toAbsolutePath().resolveSibling(""));
-      return byteCount;
-    } finally {
-      Files.deleteIfExists(temporary);
-    }
+  /** Sets the retention periods in {@code secondsByKey}, if any, and returns all periods. */
+  public Map<String, Object> updateRetention(Map<String, Long> secondsByKey) {
+    String path = "/v1/cluster/retention";
+    return secondsByKey.isEmpty()
+        ? coordinators.getJson(path)
+        : coordinators.sendJson("PUT", path, Json.writeBytes(secondsByKey));
   }
 
   /** A short request first finds a coordinator that responds, which the slow one cannot tell. */

@@ -8,6 +8,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
@@ -22,7 +23,7 @@ public final class FileTrees {
 
   /** An operation on one file or directory. */
   @FunctionalInterface
-  interface PathAction {
+  public interface PathAction {
     void accept(Path path) throws IOException;
   }
 
@@ -49,6 +50,24 @@ public final class FileTrees {
       if (!isUnsupported || !Files.isDirectory(path)) {
         throw failure;
       }
+    }
+  }
+
+  /**
+   * Creates {@code file} with mode 600, atomically and durably, and returns its length. {@code
+   * writer} fills a temporary file.
+   */
+  public static long writePrivateFile(Path file, PathAction writer) throws IOException {
+    Path directory = file.toAbsolutePath().resolveSibling("");
+    Path temporary = Files.createTempFile(directory, ".kelvin-", "");
+    try {
+      writer.accept(temporary);
+      syncPath(temporary);
+      Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
+      syncPath(directory);
+      return Files.size(file);
+    } finally {
+      Files.deleteIfExists(temporary);
     }
   }
 

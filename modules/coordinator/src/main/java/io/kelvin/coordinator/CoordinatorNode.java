@@ -10,6 +10,8 @@ import io.kelvin.consensus.LogIdentity;
 import io.kelvin.consensus.RaftMember;
 import io.kelvin.consensus.RaftOptions;
 import io.kelvin.consensus.RatisLog;
+import io.kelvin.coordinator.backup.BackupOptions;
+import io.kelvin.coordinator.backup.CommandBuffer;
 import io.kelvin.coordinator.http.HttpApi;
 import io.kelvin.coordinator.leader.Coordinator;
 import io.kelvin.coordinator.term.LeaderOptions;
@@ -29,6 +31,7 @@ public final class CoordinatorNode implements AutoCloseable {
   public static final String RAFT_DIRECTORY_NAME = "raft";
 
   private static final int WORKER_THREAD_COUNT = 2;
+  private static final int COMMAND_BUFFER_HEAP_DIVISOR = 32;
 
   private final NodeRuntime runtime;
 
@@ -60,8 +63,10 @@ public final class CoordinatorNode implements AutoCloseable {
     catalog.setGenerationListener(identity::recordGeneration);
     Transport raftTransport =
         new IdentityTransport(runtime.getTransport(), identity, config.nodeId());
+    CommandBuffer commandBuffer =
+        new CommandBuffer(catalog, Runtime.getRuntime().maxMemory() / COMMAND_BUFFER_HEAP_DIVISOR);
     RatisLog<Command, CommandResult> log =
-        runtime.own(new RatisLog<>(createRaftOptions(config), catalog, loop, raftTransport));
+        runtime.own(new RatisLog<>(createRaftOptions(config), commandBuffer, loop, raftTransport));
     Coordinator coordinator =
         new Coordinator(
             new LeaderTerm.Environment(
@@ -70,7 +75,11 @@ public final class CoordinatorNode implements AutoCloseable {
                 catalog,
                 log,
                 new SplittableRandom(new SecureRandom().nextLong()),
-                createLeaderOptions(config.cluster())));
+                createLeaderOptions(config.cluster())),
+            new BackupOptions(
+                commandBuffer,
+                runtime.createThreadPool("backup", 1),
+                1_000 * config.cluster().get(Setting.CATALOG_BACKUP_INTERVAL_SECONDS)));
     HttpHandler handler =
         new HttpApi(
             config, coordinator, catalog, runtime.createThreadPool("api", WORKER_THREAD_COUNT));

@@ -1,5 +1,6 @@
 package io.kelvin.storage;
 
+import io.kelvin.cluster.BackupService;
 import io.kelvin.cluster.CatalogWitness;
 import io.kelvin.cluster.HeartbeatSender;
 import io.kelvin.cluster.NodeConfig;
@@ -31,6 +32,7 @@ public final class StorageNode {
             runtime.getTransport(),
             runtime.getLoop(),
             runtime.createThreadPool("position-disk", 1));
+    BackupService.start(runtime);
     HeartbeatSender heartbeats =
         new HeartbeatSender(
             runtime.getLeader(),

@@ -7,6 +7,7 @@ import io.kelvin.cli.launcher.ClusterStatus;
 import io.kelvin.cli.launcher.LocalCluster;
 import io.kelvin.client.KelvinClient;
 import io.kelvin.cluster.CoordinatorDiscovery;
+import io.kelvin.cluster.Setting;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
@@ -26,6 +27,10 @@ final class AdminCommands {
   static final Flag ROLE = new Flag("role", "ROLE", "query, ingest or admin (query)");
   static final Flag DELETE_TILES =
       new Flag("delete-tiles", "COUNT", "Confirm the number of tiles that the backup lacks");
+  static final Flag SNAPSHOT_SECONDS =
+      new Flag("snapshot-seconds", "N", "Set how long a superseded snapshot can be queried");
+  static final Flag RESULT_SECONDS =
+      new Flag("result-seconds", "N", "Set how long a result stays readable");
 
   private static final long POLL_MILLIS = 250;
   private static final long CATCH_UP_TIMEOUT_SECONDS = 300;
@@ -90,13 +95,33 @@ final class AdminCommands {
 
   static Map<String, Object> writeBackup(KelvinClient client, Arguments arguments)
       throws IOException {
+    Path file = getNewBackupFile(arguments);
+    return Json.createObject(
+        "file", file.toString(), "bytes", client.getAdmin().downloadBackup(file));
+  }
+
+  static Path getNewBackupFile(Arguments arguments) {
     Path file = Path.of(arguments.getOperand(0));
     if (Files.exists(file, LinkOption.NOFOLLOW_LINKS)
         || !Files.isDirectory(file.toAbsolutePath().resolveSibling(""))) {
       throw Arguments.createError("backup file " + file + " must be new, in an existing directory");
     }
-    return Json.createObject(
-        "file", file.toString(), "bytes", client.getAdmin().downloadBackup(file));
+    return file;
+  }
+
+  static Map<String, Object> updateRetention(KelvinClient client, Arguments arguments) {
+    Map<String, Long> secondsByKey = new LinkedHashMap<>();
+    Map.of(
+            SNAPSHOT_SECONDS, Setting.SNAPSHOT_RETENTION_SECONDS,
+            RESULT_SECONDS, Setting.RESULT_RETENTION_SECONDS)
+        .forEach(
+            (flag, setting) -> {
+              if (arguments.has(flag)) {
+                secondsByKey.put(
+                    setting.getKey(), arguments.getLong(flag, 0, 0, Integer.MAX_VALUE));
+              }
+            });
+    return client.getAdmin().updateRetention(secondsByKey);
   }
 
   static final class Drain implements Command {

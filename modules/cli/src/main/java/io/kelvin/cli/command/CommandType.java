@@ -30,7 +30,10 @@ public enum CommandType {
   CLUSTER_REMOVE_NODE("cluster remove-node", "NODE_ID", "Remove a drained node from the cluster"),
   CLUSTER_SET_COORDINATORS(
       "cluster set-coordinators", "ID=HOST:PORT...", "Change the coordinators"),
+  CLUSTER_RETENTION("cluster retention", "", "Show or set how long snapshots and results are kept"),
   CLUSTER_BACKUP("cluster backup", "FILE", "Write a backup of the catalog"),
+  CLUSTER_FETCH_BACKUP(
+      "cluster fetch-backup", "FILE", "Rebuild a lost catalog's backup from the storage nodes"),
   CLUSTER_RESTORE(
       "cluster restore", "FILE DATA_DIR...", "Fill coordinators' empty directories from a backup"),
   CLUSTER_ENABLE_COLLECTION(
@@ -105,6 +108,12 @@ public enum CommandType {
       case CLUSTER_REMOVE_NODE -> new AdminCommands.RemoveNode();
       case CLUSTER_SET_COORDINATORS -> RequestCommand.of(AdminCommands::setCoordinators);
       case CLUSTER_BACKUP -> RequestCommand.of(AdminCommands::writeBackup);
+      case CLUSTER_FETCH_BACKUP -> new FetchBackupCommand();
+      case CLUSTER_RETENTION ->
+          RequestCommand.of(
+              AdminCommands::updateRetention,
+              AdminCommands.SNAPSHOT_SECONDS,
+              AdminCommands.RESULT_SECONDS);
       case CLUSTER_RESTORE -> new RestoreCommand();
       case CLUSTER_ENABLE_COLLECTION ->
           RequestCommand.of(AdminCommands::enableCollection, AdminCommands.DELETE_TILES);

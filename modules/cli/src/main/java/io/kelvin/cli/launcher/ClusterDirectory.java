@@ -119,7 +119,7 @@ public final class ClusterDirectory {
     return path.resolve("nodes.conf");
   }
 
-  Path getDataDirectory(String nodeId) {
+  public Path getDataDirectory(String nodeId) {
     return path.resolve("data").resolve(nodeId);
   }
 

@@ -98,9 +98,7 @@ final class DatasetRoutes {
     return call.leader()
         .term()
         .submit(Command.newBuilder().setDeleteTile(command))
-        .thenCompose(
-            result ->
-                call.leader().rollbackCheck().recordPosition(List.of()).thenApply(_ -> result))
+        .thenCompose(result -> call.leader().recordVersion(List.of()).thenApply(_ -> result))
         .thenApply(
             result ->
                 HttpResponse.json(

@@ -56,7 +56,18 @@ final class LeaderRouter {
       Function<ApiCall, CompletableFuture<HttpResponse>> handler) {
     boolean canEndLeadership = pattern.equals(ClusterRoutes.COORDINATORS_PATH);
     addRoute(
-        method, pattern, role, call -> adminRequests.serveOnce(call, canEndLeadership, handler));
+        method,
+        pattern,
+        role,
+        call ->
+            adminRequests
+                .serveOnce(call, canEndLeadership, handler)
+                // The list of coordinators is in no backup. A revocation must survive a restore.
+                .thenCompose(
+                    response ->
+                        canEndLeadership
+                            ? CompletableFuture.completedFuture(response)
+                            : call.leader().backups().awaitBackup().thenApply(_ -> response)));
   }
 
   /** Adds a GET route for every user, whose response is the handler's value as JSON. */

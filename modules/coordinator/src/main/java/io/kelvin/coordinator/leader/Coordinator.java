@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.protobuf.MessageLite;
 import io.kelvin.consensus.RaftMember;
 import io.kelvin.consensus.ReplicatedLog;
+import io.kelvin.coordinator.backup.BackupOptions;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.coordinator.term.RunningClock;
 import io.kelvin.coordinator.term.TokenIds;
@@ -27,13 +28,21 @@ public final class Coordinator implements ReplicatedLog.Listener {
 
   private final LeaderTerm.Environment environment;
   private final RunningClock runningClock;
+  private final @Nullable BackupOptions backupOptions;
   private @Nullable LeaderServices services;
 
-  /** Registers the methods; the caller then starts the log with this listener. */
+  /** Creates a coordinator without backups, for simulated storage nodes. */
   public Coordinator(LeaderTerm.Environment environment) {
+    this(environment, null);
+  }
+
+  /** Registers the methods; the caller then starts the log with this listener. */
+  public Coordinator(LeaderTerm.Environment environment, @Nullable BackupOptions backupOptions) {
+    this.backupOptions = backupOptions;
     this.environment = environment;
     runningClock = new RunningClock(environment.loop(), environment.catalog());
     ConnectivityMonitor.registerMethod(environment);
+    RetentionMonitor.registerMethod(environment);
     environment
         .transport()
         .register(
@@ -119,8 +128,10 @@ public final class Coordinator implements ReplicatedLog.Listener {
   public void onLeadershipAcquired(long term) {
     LOG.info("this coordinator leads in term {}", term);
     services =
-        LeaderServices.start(new LeaderTerm(environment, term, runningClock.getOffsetMillis()));
+        LeaderServices.start(
+            new LeaderTerm(environment, term, runningClock.getOffsetMillis()), backupOptions);
     ConnectivityMonitor.startMonitor(environment, services);
+    RetentionMonitor.startMonitor(environment, services.term());
   }
 
   @Override

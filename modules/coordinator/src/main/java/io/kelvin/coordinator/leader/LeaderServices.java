@@ -1,6 +1,10 @@
 package io.kelvin.coordinator.leader;
 
 import io.kelvin.coordinator.admission.Admission;
+import io.kelvin.coordinator.backup.AbsentBackups;
+import io.kelvin.coordinator.backup.BackupOptions;
+import io.kelvin.coordinator.backup.CatalogBackups;
+import io.kelvin.coordinator.backup.ContinuousBackups;
 import io.kelvin.coordinator.membership.FailureDetector;
 import io.kelvin.coordinator.membership.LineageCheck;
 import io.kelvin.coordinator.membership.Membership;
@@ -26,12 +30,14 @@ import io.kelvin.protocol.proto.TileAcknowledgement;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The services of one leadership term. All their state is rebuilt from the catalog and nodes. */
 public record LeaderServices(
     LeaderTerm term,
     LineageCheck lineageCheck,
     RollbackCheck rollbackCheck,
+    CatalogBackups backups,
     Membership membership,
     Admission admission,
     Replication replication,
@@ -40,7 +46,7 @@ public record LeaderServices(
 
   private static final long CALIBRATION_INTERVAL_MILLIS = 250;
 
-  static LeaderServices start(LeaderTerm term) {
+  static LeaderServices start(LeaderTerm term, @Nullable BackupOptions backupOptions) {
     Membership membership = new Membership(term);
     Admission admission = new Admission(term.getLoop(), membership);
     membership.addListener(
@@ -58,10 +64,14 @@ public record LeaderServices(
         queries.getRecovery()::tryRecomputeSlice, queries.getRecovery()::isRecomputing);
     Calibrator calibrator = new Calibrator();
     term.schedulePeriodic(CALIBRATION_INTERVAL_MILLIS, calibrator::fitRates);
+    RollbackCheck rollbackCheck = new RollbackCheck(term, membership);
     return new LeaderServices(
         term,
         new LineageCheck(term),
-        new RollbackCheck(term, membership),
+        rollbackCheck,
+        backupOptions == null
+            ? new AbsentBackups(term.getCatalog())
+            : ContinuousBackups.start(term, membership, rollbackCheck, backupOptions),
         membership,
         admission,
         replication,
@@ -74,11 +84,23 @@ public record LeaderServices(
     return node.isDraining()
         && admission.getQueryCount(node.getId()) == 0
         && !queries.getTable().hasDriver(node.getId())
+        && !backups.dependsOn(node)
         && !replication.holdsBlobs(node);
+  }
+
+  /**
+   * Precedes the acknowledgement of a version. Storage nodes first get its commands, and then its
+   * position, so that a position without commands shows a restore that something is missing.
+   */
+  public CompletableFuture<Void> recordVersion(List<String> replicaNodeIds) {
+    return backups
+        .awaitBackup()
+        .thenCompose(position -> rollbackCheck.recordPosition(position, replicaNodeIds));
   }
 
   void stop() {
     term.end();
+    backups.stop();
     queries.close();
   }
 
@@ -116,9 +138,7 @@ public record LeaderServices(
 
   private CompletableFuture<TileAcknowledgement> recordAcknowledgement(
       TileAcknowledgement acknowledgement) {
-    return rollbackCheck
-        .recordPosition(acknowledgement.getReplicaNodeIdsList())
-        .thenApply(_ -> acknowledgement);
+    return recordVersion(acknowledgement.getReplicaNodeIdsList()).thenApply(_ -> acknowledgement);
   }
 
   CompletableFuture<Empty> finishQuery(FinishQueryRequest request) {
@@ -161,7 +181,7 @@ public record LeaderServices(
     return HeartbeatResponse.newBuilder()
         .addAllEndedQueryIds(endedQueryIds)
         .addAllStorageProbeAddresses(membership.listStorageProbeAddresses(node))
-        .setCatalogPosition(term.getCatalog().getPosition())
+        .setCatalogPosition(backups.getAcknowledgedPosition())
         .setIsLive(node.isLive() && node.getIncarnation() == request.getInfo().getIncarnation())
         .setIntervalMillis((int) membership.getDetector().getIntervalMillis())
         .build();

@@ -83,11 +83,11 @@ public final class RollbackCheck {
   }
 
   /**
-   * Has two live storage nodes record the catalog's position, and by preference those of {@code
+   * Has two live storage nodes record {@code position}, and by preference those of {@code
    * replicaNodeIds}. A node that fails delays the acknowledgement, and does not prevent it.
    */
-  public CompletableFuture<Void> recordPosition(List<String> replicaNodeIds) {
-    CatalogPosition position = term.getCatalog().getPosition();
+  public CompletableFuture<Void> recordPosition(
+      CatalogPosition position, List<String> replicaNodeIds) {
     return CompletableFuture.allOf(
             Stream.concat(
                     replicaNodeIds.stream().map(membership::findNode).filter(Objects::nonNull),

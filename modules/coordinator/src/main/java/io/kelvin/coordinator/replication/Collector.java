@@ -2,7 +2,6 @@ package io.kelvin.coordinator.replication;
 
 import io.kelvin.catalog.Catalog.Allocation;
 import io.kelvin.coordinator.membership.Node;
-import io.kelvin.coordinator.term.LeaderOptions;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.protocol.proto.AdvanceWatermark;
 import io.kelvin.protocol.proto.BlobKind;
@@ -10,6 +9,7 @@ import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.CommandResult;
 import io.kelvin.protocol.proto.Expire;
 import io.kelvin.protocol.proto.QueryRecord;
+import io.kelvin.protocol.proto.Retention;
 import io.kelvin.protocol.proto.TileRecord;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -57,10 +57,15 @@ final class Collector {
 
   void collectGarbage() {
     advanceWatermark();
-    if (expiry.isDone() && term.getCatalog().isCollectionEnabled()) {
+    if (expiry.isDone() && term.getCatalog().isCollectionEnabled() && hasRetention()) {
       expiry = expireRecords();
       term.logFailure(expiry, "expiry");
     }
+  }
+
+  private boolean hasRetention() {
+    Retention retention = term.getCatalog().getRetention();
+    return retention.hasSnapshots() && retention.hasResults();
   }
 
   private void advanceWatermark() {
@@ -80,13 +85,13 @@ final class Collector {
   }
 
   private CompletableFuture<Void> expireRecords() {
-    LeaderOptions options = term.getOptions();
+    Retention retention = term.getCatalog().getRetention();
     Expire.Builder command =
         Expire.newBuilder()
             .setExactPurgeCount(EXACT_PURGE_COUNT)
-            .setSnapshotRetentionMillis(options.snapshotRetentionMillis())
-            .setResultRetentionMillis(options.resultRetentionMillis())
-            .setRecordRetentionMillis(options.resultRetentionMillis() + RECORD_MARGIN_MILLIS);
+            .setSnapshotRetentionMillis(retention.getSnapshots().getMillis())
+            .setResultRetentionMillis(retention.getResults().getMillis())
+            .setRecordRetentionMillis(retention.getResults().getMillis() + RECORD_MARGIN_MILLIS);
     return term.submit(Command.newBuilder().setExpire(command))
         .thenCompose(
             result -> {

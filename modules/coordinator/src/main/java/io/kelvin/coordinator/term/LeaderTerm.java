@@ -6,6 +6,7 @@ import io.kelvin.consensus.ReplicatedLog;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.PeerProber;
+import io.kelvin.protocol.proto.BackupProgress;
 import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.CommandResult;
 import io.kelvin.protocol.proto.Fence;
@@ -48,6 +49,7 @@ public final class LeaderTerm {
   private int pendingRelayCount;
   private boolean hasEnded;
   private @Nullable String haltReason;
+  private @Nullable BackupProgress backupProgress;
 
   public LeaderTerm(Environment environment, long number, long runningTimeOffsetMillis) {
     this.environment = environment;
@@ -114,6 +116,11 @@ public final class LeaderTerm {
     nextBlobId = endBlobId;
   }
 
+  /** Makes every later command carry {@code progress} to the other members. */
+  public void setBackupProgress(BackupProgress progress) {
+    backupProgress = progress;
+  }
+
   /** Returns a fence above all earlier ones; the request that carries it must be sent at once. */
   public Fence createFence() {
     return Fence.newBuilder()
@@ -127,6 +134,9 @@ public final class LeaderTerm {
   public CompletableFuture<CommandResult> submit(Command.Builder command) {
     if (haltReason != null) {
       return CompletableFuture.failedFuture(new KelvinException(ErrorCode.UNAVAILABLE, haltReason));
+    }
+    if (backupProgress != null) {
+      command.setBackupProgress(backupProgress);
     }
     return hasEnded
         ? CompletableFuture.failedFuture(createNotLeaderError())

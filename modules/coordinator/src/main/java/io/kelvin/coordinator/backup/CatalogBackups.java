@@ -1,0 +1,35 @@
+package io.kelvin.coordinator.backup;
+
+import io.kelvin.coordinator.membership.Node;
+import io.kelvin.protocol.proto.CatalogPosition;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** What the leader's other services know of the catalog's backups. Confined to the event loop. */
+public interface CatalogBackups {
+  /**
+   * The state of the backups, in seconds of running time.
+   *
+   * @param ageSeconds of the latest snapshot; infinite if the leader knows of none
+   * @param lagSeconds the age of the oldest command that a restore would lack, or 0
+   * @param nodeIds the live holders of this term's latest snapshot
+   */
+  record Status(double ageSeconds, double lagSeconds, List<String> nodeIds) {}
+
+  /**
+   * Returns the catalog's present position, once a restore would have every applied command. If the
+   * storage nodes cannot take them, it returns after a timeout, and {@link Status} shows the lag.
+   */
+  CompletableFuture<CatalogPosition> awaitBackup();
+
+  /** Returns a position for the storage nodes to record, as evidence of what a restore needs. */
+  CatalogPosition getAcknowledgedPosition();
+
+  /** Returns whether {@code node} has a copy of the latest snapshot that is about to move. */
+  boolean dependsOn(Node node);
+
+  Status getStatus();
+
+  /** Called when the term has ended. */
+  void stop();
+}

@@ -1,0 +1,210 @@
+package io.kelvin.coordinator.restore;
+
+import io.kelvin.catalog.CatalogState;
+import io.kelvin.catalog.CommandFrames;
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.BackupFileName;
+import io.kelvin.protocol.proto.CatalogPosition;
+import io.kelvin.protocol.proto.Command;
+import io.kelvin.protocol.proto.CommandRecord;
+import io.kelvin.protocol.proto.Lineage;
+import io.kelvin.protocol.proto.NodeRole;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+
+/** Rebuilds the latest catalog that an intact snapshot and the commands after it give. */
+public final class CatalogRebuilder {
+  private record Plan(BackupFileName snapshot, List<CommandRecord> commands) {
+    long getEndVersion() {
+      return commands.isEmpty() ? snapshot.version() : commands.getLast().getVersion();
+    }
+
+    long getEndCount() {
+      return snapshot.commandCount() + commands.size();
+    }
+  }
+
+  private final List<BackupSource> sources;
+  private final long generationId;
+  private final CommandGraph graph = new CommandGraph();
+  private final List<String> damagedFiles = new ArrayList<>();
+
+  /** The nodes whose commands cannot all be read. */
+  private final Set<String> failedNodeIds = new TreeSet<>();
+
+  private CatalogRebuilder(List<BackupSource> sources, long generationId) {
+    this.sources = sources;
+    this.generationId = generationId;
+  }
+
+  /** Rebuilds the generation {@code generationId}, or else the latest one that has a snapshot. */
+  public static RebuiltCatalog rebuildCatalog(List<BackupSource> sources, OptionalLong generationId)
+      throws IOException {
+    return new CatalogRebuilder(sources, generationId.orElseGet(() -> selectGeneration(sources)))
+        .rebuild(generationId.isPresent());
+  }
+
+  private static long selectGeneration(List<BackupSource> sources) {
+    Set<Long> generationIds =
+        sources.stream()
+            .flatMap(source -> source.getFiles().stream())
+            .filter(BackupFileName::isSnapshot)
+            .map(BackupFileName::generationId)
+            .collect(Collectors.toCollection(TreeSet::new));
+    if (generationIds.isEmpty()) {
+      throw new KelvinException(
+          ErrorCode.DATA_UNAVAILABLE,
+          "none of the storage nodes %s has a backup of the catalog"
+              .formatted(sources.stream().map(BackupSource::nodeId).toList()));
+    }
+    Set<Long> latestIds = new TreeSet<>(generationIds);
+    for (BackupSource source : sources) {
+      Lineage lineage = source.listing().getLineage();
+      if (generationIds.contains(lineage.getGenerationId())) {
+        lineage.getEarlierGenerationIdsList().forEach(latestIds::remove);
+      }
+    }
+    if (latestIds.size() != 1) {
+      throw new KelvinException(
+          ErrorCode.CONFLICT,
+          ("the storage nodes have backups of the generations %s, of which none is known to be the"
+                  + " latest; select one with --generation")
+              .formatted(generationIds.stream().map(HexFormat.of()::toHexDigits).toList()));
+    }
+    return latestIds.iterator().next();
+  }
+
+  private RebuiltCatalog rebuild(boolean isGenerationExplicit) throws IOException {
+    sources.forEach(this::readCommands);
+    List<Plan> plans =
+        sources.stream()
+            .flatMap(source -> getFiles(source, true).stream())
+            .distinct()
+            .map(snapshot -> new Plan(snapshot, graph.findPath(snapshot)))
+            .sorted(
+                Comparator.comparingLong(Plan::getEndVersion)
+                    .thenComparingLong(Plan::getEndCount)
+                    .thenComparingLong(plan -> plan.snapshot().commandCount())
+                    .reversed())
+            .toList();
+    for (Plan plan : plans) {
+      for (BackupSource source : sources) {
+        Optional<CatalogState> catalog = readSnapshot(source, plan.snapshot());
+        if (catalog.isPresent()) {
+          replayCommands(catalog.get(), plan.commands());
+          return new RebuiltCatalog(
+              catalog.get(),
+              findLatestKnownVersion(plans.getFirst(), isGenerationExplicit),
+              findAbsentNodes(catalog.get()),
+              damagedFiles);
+        }
+      }
+    }
+    throw new KelvinException(
+        ErrorCode.DATA_UNAVAILABLE,
+        "no storage node has an intact snapshot of generation %016x; damaged: %s"
+            .formatted(generationId, damagedFiles));
+  }
+
+  private List<BackupFileName> getFiles(BackupSource source, boolean isSnapshot) {
+    return source.getFiles().stream()
+        .filter(file -> file.generationId() == generationId && file.isSnapshot() == isSnapshot)
+        .toList();
+  }
+
+  private void readCommands(BackupSource source) {
+    for (BackupFileName file : getFiles(source, false)) {
+      try (InputStream input = source.openFile(file)) {
+        if (CommandFrames.decodeRecords(input.readAllBytes(), graph::addRecord)) {
+          recordDamage(source, file, "a frame fails its checksum");
+        }
+      } catch (IOException failure) {
+        recordDamage(source, file, failure.toString());
+        failedNodeIds.add(source.nodeId());
+      }
+    }
+  }
+
+  private Optional<CatalogState> readSnapshot(BackupSource source, BackupFileName file) {
+    if (!source.getFiles().contains(file)) {
+      return Optional.empty();
+    }
+    CatalogState catalog = new CatalogState();
+    try (InputStream input = source.openFile(file)) {
+      catalog.readSnapshot(input).run();
+      if (catalog.getGenerationId() == generationId
+          && catalog.getCommandCount() == file.commandCount()
+          && catalog.getLatestBranchId() == file.id()) {
+        return Optional.of(catalog);
+      }
+      recordDamage(source, file, "it has the content of another snapshot");
+    } catch (IOException | KelvinException failure) {
+      recordDamage(source, file, String.valueOf(failure.getMessage()));
+    }
+    return Optional.empty();
+  }
+
+  private void recordDamage(BackupSource source, BackupFileName file, String reason) {
+    damagedFiles.add("%s/%s: %s".formatted(source.nodeId(), file, reason));
+  }
+
+  private static void replayCommands(CatalogState catalog, List<CommandRecord> records)
+      throws IOException {
+    for (CommandRecord record : records) {
+      try {
+        catalog.apply(Command.parseFrom(record.getCommand()));
+      } catch (KelvinException _) {
+        // The coordinators rejected it too, which the version confirms.
+      }
+      if (catalog.getVersion() != record.getVersion()) {
+        throw new KelvinException(
+            ErrorCode.CORRUPT_DATA,
+            "command %d gives version %d; expected %d. Use the release that wrote the backups"
+                .formatted(record.getCommandCount(), catalog.getVersion(), record.getVersion()));
+      }
+    }
+  }
+
+  /** A later generation that has no snapshot yet can have acknowledged versions too. */
+  private long findLatestKnownVersion(Plan bestPlan, boolean isGenerationExplicit) {
+    LongStream.Builder versions =
+        LongStream.builder().add(graph.getMaxVersion()).add(bestPlan.getEndVersion());
+    for (BackupSource source : sources) {
+      CatalogPosition position = source.listing().getPosition();
+      boolean isLater =
+          source.listing().getLineage().getEarlierGenerationIdsList().contains(generationId)
+              && source.listing().getLineage().getGenerationId() == position.getGenerationId();
+      if (position.getGenerationId() == generationId || (isLater && !isGenerationExplicit)) {
+        versions.add(position.getVersion());
+      }
+    }
+    return versions.build().max().orElseThrow();
+  }
+
+  /** A dropped node has received nothing since; a node with an empty disk has lost its files. */
+  private List<String> findAbsentNodes(CatalogState catalog) {
+    Set<String> presentIds =
+        sources.stream()
+            .filter(source -> source.listing().getLineage().getClusterId() != 0)
+            .map(BackupSource::nodeId)
+            .filter(nodeId -> !failedNodeIds.contains(nodeId))
+            .collect(Collectors.toSet());
+    return catalog.getNodes().stream()
+        .filter(node -> node.getInfo().getRole() == NodeRole.NODE_ROLE_STORAGE)
+        .filter(node -> !node.getIsDropped())
+        .map(node -> node.getInfo().getNodeId())
+        .filter(nodeId -> !presentIds.contains(nodeId))
+        .toList();
+  }
+}

@@ -1,0 +1,40 @@
+package io.kelvin.coordinator.restore;
+
+import io.kelvin.catalog.CatalogState;
+import io.kelvin.coordinator.term.LeaderOptions;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A catalog that was rebuilt from storage nodes, and the evidence of what it lacks.
+ *
+ * @param latestKnownVersion the highest version that a storage node has recorded
+ * @param absentNodeIds the storage nodes that the catalog counts on, and whose files were not read
+ * @param damagedFiles each as {@code NODE_ID/NAME: REASON}
+ */
+public record RebuiltCatalog(
+    CatalogState catalog,
+    long latestKnownVersion,
+    List<String> absentNodeIds,
+    List<String> damagedFiles) {
+
+  /** Returns why acknowledged changes are or may be missing, or nothing if none is. */
+  public Optional<String> findIncompleteness() {
+    String absence =
+        absentNodeIds.isEmpty() ? "" : "; the files of " + absentNodeIds + " were not read";
+    if (latestKnownVersion > catalog.getVersion()) {
+      return Optional.of(
+          "the backups end at version %d, and lack the changes after it up to version %d%s%s"
+              .formatted(
+                  catalog.getVersion(),
+                  latestKnownVersion,
+                  absence,
+                  damagedFiles.isEmpty() ? "" : "; damaged: " + damagedFiles));
+    }
+    return absentNodeIds.size() < LeaderOptions.MIN_REPLICA_COUNT
+        ? Optional.empty()
+        : Optional.of(
+            "the backups end at version %d, but later changes may exist%s"
+                .formatted(catalog.getVersion(), absence));
+  }
+}
