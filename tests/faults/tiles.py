@@ -33,7 +33,10 @@ def create_tiles(directory: Path) -> list[Tile]:
     tiles: dict[str, Tile] = {}
 
     class UploadRecorder(BaseHTTPRequestHandler):
-        """Mocks the two routes of an upload."""
+        """Mocks the routes of an upload."""
+
+        def do_GET(self) -> None:
+            self.send_json({"layouts": []})
 
         def do_POST(self) -> None:
             self.send_json({"base_version": 0, "urls": [f"{endpoint}/upload?ticket=none"]})
