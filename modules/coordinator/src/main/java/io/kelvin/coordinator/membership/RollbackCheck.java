@@ -128,9 +128,9 @@ public final class RollbackCheck {
   private String describeRollback(String nodeId, CatalogPosition position) {
     return ("the catalog has gone back in time: node %s has recorded the acknowledged version %d,"
             + " which the coordinators lack; their latest is %d. Nothing is answered or deleted."
-            + " Restart the coordinators on their latest data directories. If those are lost, run"
-            + " 'kelvin cluster backup', restore that file or a later backup, and ingest the later"
-            + " files again. If the node has the data directory of a copy of this cluster, stop it"
+            + " Restart the coordinators on their latest data directories. If those are lost, stop"
+            + " them, run 'kelvin cluster fetch-backup', and restore that file."
+            + " If the node has the data directory of a copy of this cluster, stop it"
             + " and restart the leader")
         .formatted(nodeId, position.getVersion(), term.getCatalog().getVersion());
   }
