@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
+import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -117,6 +118,19 @@ class UnfinishedFilesTest {
     assertEquals(expectedCount, readFile(path).shape().getReadingCount());
     Files.write(path, new byte[] {1}, StandardOpenOption.APPEND);
     assertRefused(() -> readFile(path), "unfinished", "further bytes");
+  }
+
+  @Test
+  void acceptsPaddingThatRepeatsThePreviousBlock() throws IOException {
+    // The fixture has equal records of 12 bytes, and the record count at offset 4.
+    Path path = copyFixture("unclosed_records.nc");
+    byte[] bytes = Arrays.copyOf(Files.readAllBytes(path), 2048);
+    ByteBuffer.wrap(bytes).putInt(4, 100);
+    assertRefused(() -> readFile(Files.write(path, bytes)), "unfinished");
+    bytes[1023] = 7;
+    assertRefused(() -> readFile(Files.write(path, bytes)), "unfinished");
+    bytes[2047] = 7;
+    assertEquals(100, readFile(Files.write(path, bytes)).shape().getReadingCount());
   }
 
   /** No reader can tell the files of a pair apart, so each is read as the finished one must be. */

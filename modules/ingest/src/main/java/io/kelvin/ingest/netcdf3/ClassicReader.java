@@ -28,6 +28,7 @@ public final class ClassicReader {
   private static final int VARIABLE_TAG = 11;
   private static final int ATTRIBUTE_TAG = 12;
   private static final int SCAN_BYTES = 64 << 10;
+  private static final int PADDING_BLOCK_BYTES = 1024;
 
   /**
    * A variable as the header has it.
@@ -122,7 +123,7 @@ public final class ClassicReader {
     long end =
         Math.addExact(
             recordsOffset.getAsLong(), pad(Math.multiplyExact(recordCount, recordStride)));
-    if (isExportTrailer(end)) {
+    if (isExportTrailer(end) || isBlockPadding(end, recordStride)) {
       return;
     }
     for (long offset = end; offset < file.getSize(); offset += SCAN_BYTES) {
@@ -133,6 +134,23 @@ public final class ClassicReader {
                 .formatted(recordCount, file.getSize() - end));
       }
     }
+  }
+
+  /**
+   * Files from ARM's archive are padded to whole blocks with a copy of the previous block's end.
+   * Uncounted records that are all equal can look the same, but they also repeat the last record.
+   */
+  private boolean isBlockPadding(long offset, long recordStride) {
+    long length = file.getSize() - offset;
+    if (length <= 0
+        || length >= PADDING_BLOCK_BYTES
+        || file.getSize() % PADDING_BLOCK_BYTES != 0
+        || offset < Math.max(PADDING_BLOCK_BYTES, recordStride)) {
+      return false;
+    }
+    ByteBuffer padding = file.readMetadata(offset, length);
+    return padding.equals(file.readMetadata(offset - PADDING_BLOCK_BYTES, length))
+        && !padding.equals(file.readMetadata(offset - recordStride, length));
   }
 
   private boolean isExportTrailer(long offset) {
