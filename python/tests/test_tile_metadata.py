@@ -7,7 +7,6 @@ import h5py  # type: ignore[import-untyped]
 import netCDF4
 import numpy as np
 import pytest
-import rasterio
 import xarray as xr
 
 import kelvin
@@ -387,75 +386,6 @@ def test_reordering_beside_unnamed_dimension_of_equal_length_is_a_conflict(
     else:
         client.ingest(dataset, reordered)
     assert query_sum(client, dataset, "bt_0").item() == 45 * 19
-
-
-def write_image(directory: Path, day: int, wavelengths: list[float]) -> Path:
-    transform = rasterio.Affine(1, 0, 1, 0, -1, 5)
-    options = {"width": 2, "height": 2, "dtype": "uint8", "crs": "EPSG:4326", "transform": transform}
-    with rasterio.open(directory / f"{day}.tif", "w", count=len(wavelengths), **options) as image:
-        image.update_tags(time_coverage_start=f"2026-01-0{day}T00:00:00Z")
-        for band, wavelength in enumerate(wavelengths, 1):
-            image.write(np.ones((2, 2), "uint8"), band)
-            image.update_tags(band, wavelength=wavelength, wavelength_units="nm")
-    return directory / f"{day}.tif"
-
-
-def test_bands_of_one_spectral_region_must_keep_their_order(client: kelvin.Client, tmp_path: Path) -> None:
-    calibrations: list[list[float]] = [[704.1, 740.5, 950, 951], [703.8, 739.1, 951, 950], [705, 740], [705]]
-    client.ingest("red_edge", [write_image(tmp_path, day, values) for day, values in enumerate(calibrations, 1)])
-    client.ingest("red_edge", write_image(tmp_path, 5, [705, 740, 950, 951, 720]))
-    with pytest.raises(kelvin.IngestError, match=r"wavelength vs band_2=longer.*--assume-same-groups"):
-        client.ingest("red_edge", write_image(tmp_path, 6, [740, 705]))
-
-
-def test_only_selected_bands_must_keep_their_order(client: kelvin.Client, tmp_path: Path) -> None:
-    variables = ["band_1", "band_3"]
-    client.ingest("selected_bands", write_image(tmp_path, 1, [833, 783, 865]), variables=variables)
-    client.ingest("selected_bands", write_image(tmp_path, 2, [833, 945, 865]), variables=variables)
-    with pytest.raises(kelvin.IngestError, match="wavelength vs band_3=longer"):
-        client.ingest("selected_bands", write_image(tmp_path, 3, [865, 783, 833]), variables=variables)
-
-
-def test_only_bands_of_other_wavelength_ranges_are_a_conflict(client: kelvin.Client, tmp_path: Path) -> None:
-    paths = [write_image(tmp_path, 1, [705]), write_image(tmp_path, 2, [740])]
-    with pytest.raises(kelvin.IngestError, match=r"wavelength range=.*--assume-same-groups") as error:
-        client.ingest("only_band", paths)
-    assert len(error.value.acknowledgements) == 1
-    assert len(client.ingest("only_band", paths, assume_same_groups=True)) == 2
-
-
-@pytest.mark.parametrize(
-    ("dimension", "name", "row_count", "expects_conflict"),
-    [
-        ("slot", "frequency", 60, False),
-        ("channel", "doppler_frequency", 60, False),
-        ("N_LEVELS", "depth", 1, False),
-        ("level", "altitude", 15, False),
-        ("level", "altitude", 16, True),
-        ("channel", "wavelength", 1, True),
-    ],
-)
-def test_direction_along_track_counts_only_for_channels_and_many_profiles(
-    client: kelvin.Client, tmp_path: Path, dimension: str, name: str, row_count: int, expects_conflict: bool
-) -> None:
-    def write_track(day: int, values: list[int]) -> Path:
-        rows, dimensions = np.arange(row_count), ("record", dimension)
-        coordinates = {
-            "lat": ("record", 0.01 * rows),
-            "lon": ("record", 0.01 * rows),
-            "time": ("record", rows, {"units": f"seconds since 2026-01-0{day}"}),
-            name: (dimensions, np.random.default_rng(day).random((row_count, 3)) + values),
-        }
-        track = xr.Dataset({"signal": (dimensions, np.ones((row_count, 3)))}, coordinates)
-        return write_file(track, tmp_path / f"{day}.nc")
-
-    client.ingest(tmp_path.name, write_track(1, [3, 20, 45]))
-    descending = write_track(2, [61, 33, 8])
-    if expects_conflict:
-        with pytest.raises(kelvin.IngestError, match="order=descending"):
-            client.ingest(tmp_path.name, descending)
-    else:
-        client.ingest(tmp_path.name, descending)
 
 
 def test_files_may_share_a_land_mask(client: kelvin.Client, tmp_path: Path) -> None:

@@ -1,10 +1,13 @@
 package io.kelvin.core;
 
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
@@ -36,8 +39,19 @@ public final class Sources {
     return escapeText(text).replace("{", "%7B").replace(";", "%3B").replace("=", "%3D");
   }
 
-  /** Returns the values by coordinate, escaped as in a label. */
-  private static Map<String, String> parseDetail(String source) {
+  /** Returns {@code source} with {@code detail}, which is escaped as by {@link #parseDetail}. */
+  public static String replaceDetail(String source, Map<String, String> detail) {
+    Map<String, String> unescaped = new TreeMap<>();
+    detail.forEach((key, value) -> unescaped.put(unescapeText(key), unescapeText(value)));
+    return removeDetail(source) + formatDetail(unescaped);
+  }
+
+  private static String unescapeText(String text) {
+    return URLDecoder.decode(text.replace("+", "%2B"), StandardCharsets.UTF_8);
+  }
+
+  /** Returns a new map of the values by coordinate, escaped as in a label. */
+  public static Map<String, String> parseDetail(String source) {
     Map<String, String> values = new LinkedHashMap<>();
     String detail = getDetail(source);
     if (!detail.isEmpty()) {

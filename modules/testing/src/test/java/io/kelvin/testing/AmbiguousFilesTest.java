@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.kelvin.core.KelvinException;
 import io.kelvin.core.Sources;
-import io.kelvin.fakes.KnownBugs;
 import io.kelvin.ingest.IngestOptions;
 import io.kelvin.ingest.TileReader;
 import io.kelvin.ingest.TileSource;
@@ -13,7 +12,7 @@ import java.nio.file.Path;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Files that ingest accepts although their content indicates another interpretation. */
+/** Files whose content has a second interpretation. */
 class AmbiguousFilesTest {
   private static final Path FIXTURES = Path.of("../ingest/src/test/resources/fixtures");
 
@@ -29,14 +28,12 @@ class AmbiguousFilesTest {
 
   @ParameterizedTest
   @CsvSource({
-    "K287, wavelength_0.833.tif, wavelength_0.865.tif, band_1",
-    "K256, heights_ascending.nc, heights_descending.nc, t_0"
+    "wavelength_0.833.tif, wavelength_0.865.tif, band_1",
+    "heights_ascending.nc, heights_descending.nc, t_0"
   })
-  void distinguishesSources(
-      String bugId, String firstFileName, String secondFileName, String variable) {
-    KnownBugs.expectFailure(
-        bugId,
-        !Sources.haveOtherLabels(
+  void distinguishesSources(String firstFileName, String secondFileName, String variable) {
+    assertTrue(
+        Sources.haveOtherLabels(
             readSource(firstFileName, variable), readSource(secondFileName, variable)),
         "%s and %s share %s".formatted(firstFileName, secondFileName, variable));
   }

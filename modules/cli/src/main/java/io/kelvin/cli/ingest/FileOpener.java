@@ -48,8 +48,11 @@ public record FileOpener(
           options -> options.withScales(Map.of()));
 
   public TileSource openFile(Path file) {
-    return TileReader.open(
-        file, new LayoutRequest(flags.withDefaults(layoutFile), getSavedLayouts(), commandWords));
+    return TileReader.open(file, createRequest());
+  }
+
+  LayoutRequest createRequest() {
+    return new LayoutRequest(flags.withDefaults(layoutFile), getSavedLayouts(), commandWords);
   }
 
   /** Saves the layout of {@code source}, which has been read, if the command asks for that. */

@@ -5,6 +5,8 @@ import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
 import io.kelvin.core.Sources;
+import io.kelvin.ingest.TileSource;
+import io.kelvin.ingest.layout.LayoutRequest;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -65,24 +67,32 @@ public final class GroupedNames {
   /**
    * Renames the variables of {@code content}.
    *
-   * @param unlabelledVariableFinder {@link io.kelvin.ingest.TileSource#findUnlabelledVariables}
+   * @param file the file that {@code content} was read from
+   * @param request formats the commands that settle a conflict of labels
    */
   TileContent assignNames(
-      TileContent content,
-      Function<Set<String>, List<String>> unlabelledVariableFinder,
-      Consumer<String> warnings) {
+      TileContent content, TileSource file, LayoutRequest request, Consumer<String> warnings) {
     if (storedSourcesSupplier == null) {
-      return content.removeSources();
+      return content.replaceSources(Map.of());
     }
-    Map<String, String> sources = content.metadata().sources();
-    Map<String, String> newNames = findNewNames(sources);
-    checkReordering(sources, newNames, unlabelledVariableFinder);
+    Map<String, List<String>> stored = getStoredSources(content.metadata().sources());
+    DatasetLabels labels = new DatasetLabels(stored, file.getLayout());
+    Map<String, String> sources = labels.restateSources(content.metadata().sources());
+    Map<String, String> newNames;
+    try {
+      newNames = findNewNames(sources, stored);
+    } catch (KelvinException conflict) {
+      String message =
+          request.createRefusal(conflict.getMessage(), labels.listCandidates(sources)).getMessage();
+      throw new KelvinException(conflict.getCode(), message, conflict);
+    }
+    checkReordering(sources, newNames, file::findUnlabelledVariables);
     newNames.forEach(
         (name, newName) ->
             warnings.accept(
                 "variable %s is named %s, to agree with the dataset's other tiles; give --assume-same-groups if it is their %s"
                     .formatted(sources.get(name), newName, name)));
-    return content.renameVariables(newNames);
+    return content.replaceSources(sources).renameVariables(newNames);
   }
 
   /**
@@ -121,7 +131,22 @@ public final class GroupedNames {
       return false;
     }
     storedSources = storedSourcesSupplier.get();
-    return !findNewNames(sources).isEmpty();
+    try {
+      return !findNewNames(sources).isEmpty();
+    } catch (KelvinException _) {
+      return true; // assignNames applies the aliases, or reports the conflict.
+    }
+  }
+
+  /** Reads the dataset's sources once, and only if {@code sources} can depend on them. */
+  private synchronized Map<String, List<String>> getStoredSources(Map<String, String> sources) {
+    if (storedSources == null
+        && storedSourcesSupplier != null
+        && sources.values().stream()
+            .anyMatch(source -> hasGroup(source) || Sources.hasDetail(source))) {
+      storedSources = storedSourcesSupplier.get();
+    }
+    return storedSources == null ? Map.of() : storedSources;
   }
 
   /**
@@ -129,13 +154,12 @@ public final class GroupedNames {
    *
    * @param sources by the name in the file
    */
-  synchronized Map<String, String> findNewNames(Map<String, String> sources) {
-    if (storedSources == null
-        && storedSourcesSupplier != null
-        && sources.values().stream().anyMatch(GroupedNames::hasGroup)) {
-      storedSources = storedSourcesSupplier.get();
-    }
-    Map<String, List<String>> stored = storedSources == null ? Map.of() : storedSources;
+  Map<String, String> findNewNames(Map<String, String> sources) {
+    return findNewNames(sources, getStoredSources(sources));
+  }
+
+  private static Map<String, String> findNewNames(
+      Map<String, String> sources, Map<String, List<String>> stored) {
     Map<String, String> namesBySource = new HashMap<>();
     stored.forEach(
         (name, known) ->
@@ -224,7 +248,7 @@ public final class GroupedNames {
   }
 
   /** Returns the indices that end {@code name}, at most one per dimension of {@code label}. */
-  private static String getIndexSuffix(String name, String label) {
+  static String getIndexSuffix(String name, String label) {
     Matcher matcher =
         Pattern.compile("(_\\d+){1," + label.split(",", -1).length + "}$").matcher(name);
     return matcher.find() ? matcher.group() : "";
@@ -253,7 +277,7 @@ public final class GroupedNames {
     for (String other : stored.getOrDefault(name, List.of())) {
       if ((Sources.haveOtherLabels(source, other) || Sources.haveCollidingNames(source, other))
           && !Sources.haveOtherGroups(source, other)) {
-        if (Sources.hasDetail(source) && Sources.hasDetail(other)) {
+        if (Sources.hasDetail(source) || Sources.hasDetail(other)) {
           // The message omits the details if the sources conflict without them.
           checkLabel(
               name,

@@ -61,7 +61,8 @@ public final class InputFiles {
         opener.saveLayoutIfRequested(source, terminal);
         return groupedNames.assignNames(
             new TileContent(data, source.readMetadata(data)),
-            source::findUnlabelledVariables,
+            source,
+            opener.createRequest().withFile(file.toString()),
             warnings);
       }
     }

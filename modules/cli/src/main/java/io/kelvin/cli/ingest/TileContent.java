@@ -39,11 +39,11 @@ public record TileContent(TileData data, TileMetadata metadata) {
             metadata.sample()));
   }
 
-  TileContent removeSources() {
+  TileContent replaceSources(Map<String, String> sources) {
     return new TileContent(
         data,
         new TileMetadata(
-            Map.of(),
+            sources,
             metadata.auxiliaryNames(),
             metadata.coordinateHashes(),
             metadata.relabelledNames(),

@@ -49,10 +49,10 @@ class GroupedNamesTest {
     assertTrue(names.refreshNames(file));
     assertEquals(Map.of("bt_0", "bt_1", "bt_1", "bt_0"), names.findNewNames(file));
     Map<String, List<String>> stored = Map.of("bt_0", List.of("bt[37]", "bt[37] {pol=V}"));
+    assertTrue(new GroupedNames(() -> stored).refreshNames(file));
     assertEquals(
         ErrorCode.CONFLICT,
-        assertThrows(KelvinException.class, () -> new GroupedNames(() -> stored).refreshNames(file))
-            .getCode());
+        assertThrows(KelvinException.class, () -> findNewNames(stored, file)).getCode());
   }
 
   @Test

@@ -4,6 +4,7 @@ import io.kelvin.core.KelvinException;
 import io.kelvin.core.Units;
 import io.kelvin.ingest.source.Container;
 import io.kelvin.ingest.source.Container.Unreadable;
+import io.kelvin.ingest.source.DetailKeys;
 import io.kelvin.ingest.source.Dimension;
 import io.kelvin.ingest.source.LabelNumbers;
 import io.kelvin.ingest.source.SourceVariable;
@@ -26,10 +27,13 @@ import java.util.stream.Stream;
 
 /** Labels the components of variables by the coordinate variables of their further dimensions. */
 final class ComponentLabels {
-  /**
-   * A calibrated wavelength varies slightly between files, so the fewest digits that suffice count.
-   */
-  private static final List<Integer> DIGIT_COUNTS = List.of(LabelNumbers.MIN_DIGIT_COUNT, 6);
+  /** A label has the fewest digits that suffice. Its detail has the exact value. */
+  private static final List<Integer> DIGIT_COUNTS =
+      List.of(LabelNumbers.MIN_DIGIT_COUNT, LabelNumbers.EXACT_DIGIT_COUNT);
+
+  /** One number, other than a pressure or a small integer, for which the label's digits suffice. */
+  private static final Pattern ROUNDED_LABEL =
+      Pattern.compile("(?!-?\\d{1,3}$)-?[\\d.]+( (m|s|Hz))?");
 
   /** A label states a coordinate in the one of these units that has its dimension. */
   private static final List<String> LABEL_UNITS = List.of("Pa", "m", "s", "Hz");
@@ -66,6 +70,10 @@ final class ComponentLabels {
 
   private final Map<String, List<String>> inheritedLabelsByPath = new HashMap<>();
 
+  private record LabelKey(List<Dimension> dimensions, String label) {}
+
+  private final Map<LabelKey, String> exactLabels = new HashMap<>();
+
   ComponentLabels(
       Container container, VariableCatalog catalog, Function<SourceVariable, double[]> decoder) {
     this.container = container;
@@ -99,6 +107,17 @@ final class ComponentLabels {
           detail.putAll(details.findDirections(binding, dimension));
         }
       }
+    }
+    if (detail.isEmpty()) {
+      findLabel(binding, component, isAuxiliary)
+          .filter(ROUNDED_LABEL.asMatchPredicate())
+          .ifPresent(
+              label -> {
+                String exact = exactLabels.get(new LabelKey(binding.getExtraDimensions(), label));
+                if (exact != null) {
+                  detail.put(DetailKeys.formatExactLabel(label), exact);
+                }
+              });
     }
     return detail;
   }
@@ -324,7 +343,15 @@ final class ComponentLabels {
     try {
       for (SourceVariable variable : catalog.getAll()) {
         if (variable.path().equals(path) && variable.dimensions().equals(List.of(dimension))) {
-          candidates.add(formatCoordinate(variable, decoder.apply(variable)));
+          double[] values = decoder.apply(variable);
+          List<String> labels = formatCoordinate(variable, values);
+          List<String> exact =
+              formatValues(values, LabelNumbers.EXACT_DIGIT_COUNT, parseUnits(variable));
+          for (int index = 0; index < values.length; index++) {
+            exactLabels.putIfAbsent(
+                new LabelKey(List.of(dimension), labels.get(index)), exact.get(index));
+          }
+          candidates.add(labels);
         }
       }
       for (Unreadable object : container.unreadable()) {
@@ -347,11 +374,15 @@ final class ComponentLabels {
 
   /** Formats {@code values} of {@code coordinate} with the fewest digits that distinguish them. */
   static List<String> formatCoordinate(SourceVariable coordinate, double[] values) {
-    Units units = Units.parse(coordinate.attributes().getText("units"));
+    Units units = parseUnits(coordinate);
     return VariableCatalog.prefer(
             DIGIT_COUNTS.stream().map(count -> formatValues(values, count, units)).toList(),
             ComponentLabels::areDistinct)
         .getFirst();
+  }
+
+  private static Units parseUnits(SourceVariable coordinate) {
+    return Units.parse(coordinate.attributes().getText("units"));
   }
 
   private static List<String> formatValues(double[] values, int digitCount, Units units) {

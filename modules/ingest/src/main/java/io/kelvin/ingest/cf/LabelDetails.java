@@ -3,6 +3,7 @@ package io.kelvin.ingest.cf;
 import io.kelvin.core.KelvinException;
 import io.kelvin.ingest.source.Container;
 import io.kelvin.ingest.source.Container.Unreadable;
+import io.kelvin.ingest.source.DetailKeys;
 import io.kelvin.ingest.source.Dimension;
 import io.kelvin.ingest.source.LabelNumbers;
 import io.kelvin.ingest.source.SourceVariable;
@@ -30,18 +31,6 @@ final class LabelDetails {
 
   private static final Pattern VERTICAL_NAME =
       Pattern.compile("(?i)[pz]|.*(pres|lev|depth|height|alt).*");
-
-  /** Along another dimension, such as obs, the casts of one product go both up and down. */
-  private static final Pattern LEVEL_DIMENSION_NAME = Pattern.compile("(?i).*(lev|layer).*");
-
-  /** Fewer casts or soundings can share their direction by chance. */
-  private static final int MIN_PROFILE_COUNT = 16;
-
-  /** Along another dimension, such as slot, a frequency is a measurement in any order. */
-  private static final Pattern CHANNEL_DIMENSION_NAME =
-      Pattern.compile("(?i).*(freq|wave|band|chan|spectr).*");
-
-  private static final Pattern SHIFT_NAME = Pattern.compile("(?i).*(doppler|shift|offset).*");
 
   /** The significant digits of a nominal level, such as 925, and of a frequency such as 183.31. */
   private static final int LEVEL_DIGIT_COUNT = 3;
@@ -138,9 +127,8 @@ final class LabelDetails {
   }
 
   /**
-   * Returns details with the direction of each vertical or spectral coordinate along {@code
-   * dimension}. Measured values differ between the files of a product, but their direction does
-   * not.
+   * Returns details with the direction of each linked coordinate along {@code dimension}, which is
+   * empty unless it is strictly monotonic. Measured values differ between the files of a product.
    */
   Map<String, String> findDirections(Binding binding, Dimension dimension) {
     return directionsByPath.computeIfAbsent(
@@ -151,34 +139,17 @@ final class LabelDetails {
     Map<String, String> directions = new TreeMap<>();
     for (SourceVariable coordinate : catalog.getAll()) {
       if (Collections.frequency(coordinate.dimensions(), dimension) == 1
-          && hasStableDirection(binding, coordinate, dimension)
           && isNumericCoordinateOf(binding, coordinate)) {
-        String key = coordinate.getName() + " order";
+        String key = DetailKeys.formatDirection(coordinate.getName());
         String direction =
             directionByCoordinatePath.computeIfAbsent(
                 coordinate.path() + dimension, _ -> readDirection(coordinate, dimension));
-        if (!direction.isEmpty()
-            && (!directions.containsKey(key) || isInScope(binding.variable(), coordinate.path()))) {
+        if (!directions.containsKey(key) || isInScope(binding.variable(), coordinate.path())) {
           directions.put(key, direction);
         }
       }
     }
     return directions;
-  }
-
-  /** Returns whether the files of one product can be expected to share the direction. */
-  private static boolean hasStableDirection(
-      Binding binding, SourceVariable coordinate, Dimension dimension) {
-    if (SHIFT_NAME.matcher(coordinate.getName()).matches()) {
-      return false;
-    } else if (binding.space().geolocation().getRank() > 1) {
-      return isSpectral(coordinate) || isVertical(coordinate);
-    }
-    return (isSpectral(coordinate) && CHANNEL_DIMENSION_NAME.matcher(dimension.name()).matches())
-        || (isVertical(coordinate)
-            && LEVEL_DIMENSION_NAME.matcher(dimension.name()).matches()
-            && CoordinateTable.countElements(coordinate.dimensions())
-                >= MIN_PROFILE_COUNT * dimension.length());
   }
 
   private String readDirection(SourceVariable coordinate, Dimension dimension) {
@@ -197,14 +168,6 @@ final class LabelDetails {
     return ComponentLabels.hasBandName(coordinate.path())
         || SPECTRAL_NAME.matcher(coordinate.getName()).matches()
         || SPECTRAL_NAME.matcher(coordinate.attributes().getText("standard_name")).matches();
-  }
-
-  /** An elevation angle matches {@link #VERTICAL_NAME} too. */
-  private static boolean isVertical(SourceVariable coordinate) {
-    return hasVerticalAttribute(coordinate)
-        || (VERTICAL_NAME.matcher(coordinate.getName()).matches()
-            && !VariableCatalog.getLowerCaseName(coordinate).contains("elev")
-            && !coordinate.attributes().getText("units").matches("(?i)(deg|rad).*"));
   }
 
   private static boolean hasVerticalAttribute(SourceVariable coordinate) {

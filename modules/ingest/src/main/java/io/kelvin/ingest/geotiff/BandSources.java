@@ -3,6 +3,7 @@ package io.kelvin.ingest.geotiff;
 import io.kelvin.core.Sources;
 import io.kelvin.core.Units;
 import io.kelvin.ingest.source.Attributes;
+import io.kelvin.ingest.source.DetailKeys;
 import io.kelvin.ingest.source.GdalSeries;
 import io.kelvin.ingest.source.LabelNumbers;
 import java.math.BigDecimal;
@@ -23,19 +24,22 @@ final class BandSources {
   private static final Pattern VERTICAL_NAME =
       Pattern.compile("(?i)z|[pz]?lev(el)?|height|depth|alt(itude)?");
 
+  private static final String CENTRAL_ITEM = "CENTRAL_WAVELENGTH_UM";
+
+  /** Neither GDAL's default name nor the item of a mosaic of several variables is a name. */
+  private static final Pattern UNNAMED_VARIABLE = Pattern.compile("|\\*|Band\\d+");
+
   private static final Units PASCAL = Units.parse("Pa");
 
   private final GdalMetadata metadata;
   private final int bandCount;
-  private final SpectralRegions regions;
 
   /** By band; a label is empty if no item distinguishes its band. */
   private final List<String> labels = new ArrayList<>();
 
-  BandSources(GdalMetadata metadata, int bandCount, List<Integer> selectedBands) {
+  BandSources(GdalMetadata metadata, int bandCount) {
     this.metadata = metadata;
     this.bandCount = bandCount;
-    regions = new SpectralRegions(metadata, bandCount, selectedBands);
     List<List<String>> coordinates = new ArrayList<>();
     addCoordinate(coordinates, listValues("NETCDF_VARNAME"), 2);
     GRIB_ITEMS.forEach(item -> addCoordinate(coordinates, listValues(item), 1));
@@ -90,22 +94,40 @@ final class BandSources {
     String label = labels.get(band);
     String source = label.isEmpty() ? name : Sources.addLabel("band", label);
     Map<String, String> details = new TreeMap<>();
-    regions.findRegion(band).ifPresent(region -> details.put("wavelength", region));
-    regions.findRange(band).ifPresent(range -> details.put("wavelength range", range));
-    // A band with a label keeps its name at any index.
-    if (label.isEmpty()) {
-      details.putAll(regions.compareWavelengths(band));
+    findWavelength(band).ifPresent(wavelength -> details.put(DetailKeys.WAVELENGTH, wavelength));
+    String variable = metadata.getItem(band, "NETCDF_VARNAME");
+    if (!UNNAMED_VARIABLE.matcher(variable).matches() && !label.startsWith(variable)) {
+      details.put(DetailKeys.VARIABLE, variable);
     }
     String units = metadata.getFileAttributes().getText("units");
     if (!units.isEmpty() && metadata.getUnits(band).isEmpty()) {
       String quantity = formatQuantity(BigDecimal.ONE, Units.parse(units));
       if (label.isEmpty()) {
-        source = Sources.addLabel(name, "units " + quantity);
+        source = Sources.addLabel(name, DetailKeys.UNITS + " " + quantity);
       } else {
-        details.put("units", quantity);
+        details.put(DetailKeys.UNITS, quantity);
       }
     }
     return Optional.of(source + Sources.formatDetail(details)).filter(text -> !text.equals(name));
+  }
+
+  /** ENVI's item has more digits than the one that GDAL derives from it. */
+  private Optional<String> findWavelength(int band) {
+    return findWavelength(band, "wavelength", metadata.getItem(band, "wavelength_units"))
+        .or(() -> findWavelength(band, "WAVELENGTH", metadata.getItem(band, "WAVELENGTH_UNIT")))
+        .filter(text -> text.endsWith(" m") || metadata.getItem(band, CENTRAL_ITEM).isEmpty())
+        .or(() -> findWavelength(band, CENTRAL_ITEM, "um"));
+  }
+
+  private Optional<String> findWavelength(int band, String item, String units) {
+    String symbol =
+        units
+            .replaceFirst("(?i)^(um|micro(n|meter|metre)s?)$", "um")
+            .replaceFirst("(?i)^(nm|nano(meter|metre)s?)$", "nm");
+    return GdalMetadata.findNumber(metadata.getItem(band, item))
+        .filter(value -> value > 0 && Float.isFinite(value.floatValue()))
+        .map(value -> LabelNumbers.roundValue(value, LabelNumbers.EXACT_DIGIT_COUNT))
+        .map(value -> formatQuantity(value, Units.parse(symbol)));
   }
 
   private List<String> listValues(String item) {

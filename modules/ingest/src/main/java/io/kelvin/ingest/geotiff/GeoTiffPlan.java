@@ -322,7 +322,7 @@ public final class GeoTiffPlan implements TilePlan {
     Map<String, Long> hashes = PlatformAttributes.hashAttributes(metadata.getFileAttributes());
     List<Integer> selectedBands = bands.stream().map(Band::index).toList();
     hashes.putAll(metadata.hashBandCoordinates(selectedBands));
-    BandSources bandSources = new BandSources(metadata, raster.bandCount, selectedBands);
+    BandSources bandSources = new BandSources(metadata, raster.bandCount);
     Map<String, String> sources = new HashMap<>();
     for (Band band : bands) {
       bandSources

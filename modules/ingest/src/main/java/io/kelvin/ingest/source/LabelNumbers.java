@@ -5,8 +5,11 @@ import java.math.MathContext;
 
 /** The numbers in the labels of sources. The catalog stores their text, so it must not change. */
 public final class LabelNumbers {
-  /** A fractional coordinate may vary between files beyond this many significant digits. */
+  /** A label has this many significant digits if they distinguish a file's components. */
   public static final int MIN_DIGIT_COUNT = 4;
+
+  /** The significant digits that survive in a float32, to which exact values are compared. */
+  public static final int EXACT_DIGIT_COUNT = 6;
 
   private LabelNumbers() {}
 
