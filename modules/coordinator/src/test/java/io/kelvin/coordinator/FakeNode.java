@@ -135,7 +135,8 @@ final class FakeNode {
     return BlobCopy.newBuilder().setNodeId(id).setIncarnation(info.getIncarnation()).build();
   }
 
-  void start() {
+  /** Returns the new process's transport. */
+  Transport start() {
     kill();
     info = info.toBuilder().setIncarnation(cluster.random.nextLong()).build();
     fence = Fence.getDefaultInstance();
@@ -174,6 +175,7 @@ final class FakeNode {
         DriverMethods.PREVIEW_RESULT,
         _ -> PreviewResultResponse.newBuilder().setWidth(1).build());
     sendHeartbeat(info);
+    return transport;
   }
 
   void kill() {

@@ -7,6 +7,7 @@ import com.google.protobuf.MessageLite;
 import io.kelvin.catalog.CatalogState;
 import io.kelvin.consensus.RaftMember;
 import io.kelvin.consensus.ReplicatedLog;
+import io.kelvin.coordinator.backup.BackupOptions;
 import io.kelvin.coordinator.leader.Coordinator;
 import io.kelvin.coordinator.leader.LeaderServices;
 import io.kelvin.coordinator.membership.Node;
@@ -108,25 +109,32 @@ final class TestCluster {
             UPLOAD_TIMEOUT_MILLIS,
             repairGraceMillis,
             HEAP_BYTES);
-    for (RaftMember member : members) {
-      CatalogState state = new CatalogState();
-      ReplicatedLog<Command, CommandResult> log = raft.createLog(member, state, loop);
-      Coordinator coordinator =
-          new Coordinator(
-              new LeaderTerm.Environment(
-                  loop,
-                  network.connect(member.address(), loop),
-                  state,
-                  log,
-                  random.split(),
-                  options));
-      log.start(coordinator);
-      coordinators.add(coordinator);
+    for (int index = 0; index < members.size(); index++) {
+      startCoordinator(index, new CatalogState(), options, null);
     }
     electLeader(0);
     IntStream.range(0, storageCount).forEach(index -> addStorageNode("host-" + index));
     IntStream.range(0, computeCount).forEach(index -> addComputeNode());
     loop.runFor(1_000);
+  }
+
+  /** Starts or restarts a coordinator that does not lead; {@code backupOptions} can be null. */
+  void startCoordinator(
+      int index, CatalogState state, LeaderOptions options, BackupOptions backupOptions) {
+    RaftMember member = new RaftMember("c" + index, "c" + index + ":1");
+    ReplicatedLog<Command, CommandResult> log =
+        raft.createLog(member, backupOptions == null ? state : backupOptions.buffer(), loop);
+    network.disconnect(member.address());
+    Coordinator coordinator =
+        new Coordinator(
+            new LeaderTerm.Environment(
+                loop, network.connect(member.address(), loop), state, log, random.split(), options),
+            backupOptions);
+    log.start(coordinator);
+    if (index < coordinators.size()) {
+      coordinators.remove(index);
+    }
+    coordinators.add(index, coordinator);
   }
 
   FakeNode addStorageNode(String host) {

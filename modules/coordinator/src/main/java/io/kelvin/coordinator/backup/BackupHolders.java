@@ -44,9 +44,14 @@ final class BackupHolders {
     return List.copyOf(holders);
   }
 
-  /** Returns whether no storage node is a holder, or is about to become one. */
-  boolean isUnavailable() {
-    return requiredCount == 0 && holders.isEmpty();
+  /** Returns the holders that have not failed a snapshot lately. */
+  List<BackupHolder> getSnapshotTargets() {
+    return holders.stream().filter(holder -> isCandidate(holder.getNode())).toList();
+  }
+
+  /** Returns whether some storage node takes snapshots, or is about to. */
+  boolean acceptsSnapshots() {
+    return requiredCount > 0;
   }
 
   /** Returns whether a node that has yet to reach this leader could add a holder. */
@@ -62,19 +67,26 @@ final class BackupHolders {
   boolean isDurable(List<BackupHolder> savedHolders) {
     List<Node> nodes = getNodes(savedHolders);
     return nodes.size() >= Math.max(1, requiredCount)
-        && holders.stream().noneMatch(holder -> policy.addsFailureDomain(holder.getNode(), nodes));
+        && getSnapshotTargets().stream()
+            .noneMatch(holder -> policy.addsFailureDomain(holder.getNode(), nodes));
   }
 
   void updateHolders() {
     List<Node> candidates = new ArrayList<>(membership.getNodes(this::isCandidate));
-    holders.removeIf(holder -> holder.hasRestarted() || !candidates.contains(holder.getNode()));
+    holders.removeIf(holder -> holder.hasRestarted() || !isUsable(holder.getNode()));
+    if (!getNodes(holders).containsAll(candidates)) {
+      holders.stream()
+          .filter(holder -> !candidates.contains(holder.getNode()))
+          .findFirst()
+          .ifPresent(holders::remove);
+    }
     if (candidates.size() > HOLDER_COUNT) {
       holders.stream()
           .filter(holder -> holder.isWriteOlderThan(SLOW_WRITE_MILLIS))
           .findFirst()
           .ifPresent(
               holder -> {
-                recordFailure(holder, "a write has taken over " + SLOW_WRITE_MILLIS + " ms");
+                recordCommandFailure(holder, "a write has taken over " + SLOW_WRITE_MILLIS + " ms");
                 candidates.remove(holder.getNode());
               });
     }
@@ -102,9 +114,15 @@ final class BackupHolders {
   }
 
   /** Removes {@code holder}, whose node then is no candidate for a time that doubles. */
-  void recordFailure(BackupHolder holder, String reason) {
+  void recordCommandFailure(BackupHolder holder, String reason) {
+    recordSnapshotFailure(holder, reason);
+    holders.remove(holder);
+  }
+
+  /** Until another node can replace {@code holder}, it gets commands: they may still fit. */
+  void recordSnapshotFailure(BackupHolder holder, String reason) {
     Node node = holder.getNode();
-    if (holders.remove(holder) && !term.hasEnded() && !holder.hasRestarted()) {
+    if (holders.contains(holder) && !term.hasEnded() && !holder.hasRestarted()) {
       LOG.warn("node {} cannot take the catalog's backup: {}", node.getId(), reason);
       int count = countFailures(node);
       long delayMillis = FIRST_RETRY_MILLIS << Math.min(count, MAX_RETRY_DOUBLING_COUNT);

@@ -111,7 +111,7 @@ public final class ContinuousBackups implements CatalogBackups {
   @Override
   public boolean dependsOn(Node node) {
     SnapshotBackups.Backup latest = snapshots.getLatest();
-    return !holders.isUnavailable()
+    return holders.acceptsSnapshots()
         && (latest == null || BackupHolders.getNodes(latest.holders()).contains(node))
         && node.isStorage()
         && node.isLive();
@@ -187,7 +187,8 @@ public final class ContinuousBackups implements CatalogBackups {
                   if (failure == null) {
                     advanceBackup();
                   } else {
-                    holders.recordFailure(holder, KelvinException.from(failure).getMessage());
+                    holders.recordCommandFailure(
+                        holder, KelvinException.from(failure).getMessage());
                     updateHolders();
                   }
                 });
@@ -220,11 +221,18 @@ public final class ContinuousBackups implements CatalogBackups {
     }
   }
 
+  /** Commands alone help only a holder whose first one follows the restorable state. */
+  private boolean canAdvance() {
+    return holders.acceptsSnapshots()
+        || holders.getHolders().stream()
+            .anyMatch(holder -> holder.getStartCount() <= restorableCount);
+  }
+
   private void releaseWaiters() {
     while (!waiters.isEmpty()) {
       Waiter waiter = waiters.element();
       boolean isSaved = waiter.commandCount() <= restorableCount;
-      if (!isSaved && !holders.isUnavailable() && term.getMillis() < waiter.deadlineMillis()) {
+      if (!isSaved && canAdvance() && term.getMillis() < waiter.deadlineMillis()) {
         return;
       }
       if (!isSaved && !isLagging && !waiter.position().equals(getAcknowledgedPosition())) {

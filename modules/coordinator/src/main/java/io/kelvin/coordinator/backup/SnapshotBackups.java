@@ -7,7 +7,6 @@ import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.BackupFileName;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -56,7 +55,7 @@ final class SnapshotBackups {
 
   /** {@code restorableCount} is the command count that a restore would reach. */
   void startSnapshotIfDue(long restorableCount) {
-    List<BackupHolder> targets = holders.getHolders();
+    List<BackupHolder> targets = holders.getSnapshotTargets();
     if (isRunning
         || term.getMillis() < nextStartMillis
         || holders.isIncomplete()
@@ -89,7 +88,7 @@ final class SnapshotBackups {
                                     new Backup(name, runningTimeMillis, length, savedHolders)))
                         .exceptionally(
                             failure -> {
-                              holders.recordFailure(
+                              holders.recordSnapshotFailure(
                                   holder, KelvinException.from(failure).getMessage());
                               return null;
                             }))
@@ -99,7 +98,8 @@ final class SnapshotBackups {
 
   private boolean needsSnapshot(BackupHolder holder, long restorableCount) {
     return latest == null
-        || !Set.copyOf(latest.holders()).equals(Set.copyOf(holders.getHolders()))
+        || !latest.holders().contains(holder)
+        || !holders.getHolders().containsAll(latest.holders())
         || holder.getStartCount() > restorableCount
         || term.getRunningTimeMillis() - latest.runningTimeMillis() >= options.intervalMillis()
         || holder.getSavedBytes()

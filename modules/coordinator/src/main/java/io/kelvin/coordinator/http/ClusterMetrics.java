@@ -1,5 +1,6 @@
 package io.kelvin.coordinator.http;
 
+import io.kelvin.coordinator.backup.CatalogBackups;
 import io.kelvin.coordinator.leader.Coordinator;
 import io.kelvin.coordinator.leader.LeaderServices;
 import io.kelvin.coordinator.membership.Node;
@@ -38,6 +39,7 @@ final class ClusterMetrics {
         (double) environment.catalog().getVersion());
     if (coordinator.isLeader()) {
       addTileMetrics(coordinator.getServices());
+      addBackupMetrics(coordinator.getServices().backups().getStatus());
       addQueryMetrics(coordinator.getServices());
       addNodeMetrics(coordinator.getServices());
     }
@@ -65,6 +67,21 @@ final class ClusterMetrics {
         "collection_enabled",
         "0 from a restore until enable-collection",
         leader.term().getCatalog().isCollectionEnabled() ? 1 : 0);
+  }
+
+  private void addBackupMetrics(CatalogBackups.Status backups) {
+    addGauge(
+        "catalog_backup_age_seconds",
+        "The age of the catalog's latest snapshot on storage nodes",
+        backups.ageSeconds());
+    addGauge(
+        "catalog_backup_lag_seconds",
+        "The age of the oldest command that a restore would lack",
+        backups.lagSeconds());
+    addGauge(
+        "catalog_backup_copies",
+        "Live storage nodes with the latest snapshot",
+        backups.nodeIds().size());
   }
 
   private void addQueryMetrics(LeaderServices leader) {

@@ -6,6 +6,7 @@ import io.kelvin.catalog.Catalog;
 import io.kelvin.cluster.ClusterConfig;
 import io.kelvin.consensus.RaftMember;
 import io.kelvin.consensus.ReplicatedLog;
+import io.kelvin.coordinator.backup.CatalogBackups;
 import io.kelvin.coordinator.leader.LeaderServices;
 import io.kelvin.coordinator.membership.Node;
 import io.kelvin.coordinator.replication.ReplicaSets;
@@ -82,6 +83,7 @@ final class ClusterRoutes {
     }
     leader.membership().getNodes().forEach(node -> nodes.add(describeNode(leader, node)));
     Catalog catalog = leader.term().getCatalog();
+    CatalogBackups.Status backups = leader.backups().getStatus();
     ReplicaSets replicaSets = leader.replication().getReplicaSets();
     return Json.createObject(
         "leader", selfId,
@@ -92,6 +94,10 @@ final class ClusterRoutes {
         "unavailable_tile_count", replicaSets.countUnavailableTiles(),
         "under_replicated_result_count", leader.replication().countUnderReplicatedResults(),
         "is_collection_enabled", catalog.isCollectionEnabled(),
+        "catalog_backup_age_seconds",
+            Double.isFinite(backups.ageSeconds()) ? backups.ageSeconds() : null,
+        "catalog_backup_lag_seconds", backups.lagSeconds(),
+        "catalog_backup_node_ids", backups.nodeIds(),
         "nodes", nodes);
   }
 

@@ -64,6 +64,7 @@ public final class HttpApi implements HttpHandler {
             environment.log(),
             new CoordinatorProbe(environment, config.nodeId(), config.createCertificateCheck()))
         .addTo(leaderRouter);
+    RetentionRoutes.addTo(leaderRouter);
     UserRoutes.addTo(localRouter, leaderRouter, forwarder, config.cluster().secret());
     new BackupRoute(catalog, environment.loop(), worker, config.dataDirectory())
         .addTo(localRouter, leaderRouter, forwarder);

@@ -192,7 +192,9 @@ public final class CatalogRebuilder {
     return versions.build().max().orElseThrow();
   }
 
-  /** A dropped node has received nothing since; a node with an empty disk has lost its files. */
+  /**
+   * A dropped node can have returned after the backup; one with an empty disk has lost its files.
+   */
   private List<String> findAbsentNodes(CatalogState catalog) {
     Set<String> presentIds =
         sources.stream()
@@ -202,7 +204,6 @@ public final class CatalogRebuilder {
             .collect(Collectors.toSet());
     return catalog.getNodes().stream()
         .filter(node -> node.getInfo().getRole() == NodeRole.NODE_ROLE_STORAGE)
-        .filter(node -> !node.getIsDropped())
         .map(node -> node.getInfo().getNodeId())
         .filter(nodeId -> !presentIds.contains(nodeId))
         .toList();

@@ -9,7 +9,7 @@ import java.util.Optional;
  * A catalog that was rebuilt from storage nodes, and the evidence of what it lacks.
  *
  * @param latestKnownVersion the highest version that a storage node has recorded
- * @param absentNodeIds the storage nodes that the catalog counts on, and whose files were not read
+ * @param absentNodeIds the catalog's storage nodes whose files were not read
  * @param damagedFiles each as {@code NODE_ID/NAME: REASON}
  */
 public record RebuiltCatalog(

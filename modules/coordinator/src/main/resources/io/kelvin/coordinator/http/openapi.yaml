@@ -308,6 +308,26 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/cluster/retention:
+    get:
+      summary: Get how long snapshots and results are kept
+      x-role: query
+      responses:
+        "200":
+          description: The periods
+          content: {application/json: {schema: {$ref: "#/components/schemas/Retention"}}}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      summary: Set one or both retention periods
+      x-role: admin
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Retention"}}}
+      responses:
+        "200":
+          description: The periods afterwards
+          content: {application/json: {schema: {$ref: "#/components/schemas/Retention"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/cluster/backup:
     get:
       summary: Get the catalog as one file
@@ -563,6 +583,10 @@ components:
         stored_bytes: {type: integer}
         replicas: {$ref: "#/components/schemas/Strings"}
         unavailable_replicas: {$ref: "#/components/schemas/Strings"}
+    Retention:
+      properties:
+        snapshot_retention_seconds: {type: integer, minimum: 0}
+        result_retention_seconds: {type: integer, minimum: 1}
     Cluster:
       required: [leader, endpoints, version, replica_count, under_replicated_tile_count, unavailable_tile_count, nodes]
       properties:
@@ -574,6 +598,9 @@ components:
         unavailable_tile_count: {type: integer}
         under_replicated_result_count: {type: integer}
         is_collection_enabled: {type: boolean}
+        catalog_backup_age_seconds: {type: number, description: "Absent if the leader knows of no backup"}
+        catalog_backup_lag_seconds: {type: number}
+        catalog_backup_node_ids: {$ref: "#/components/schemas/Strings"}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
     Node:
       required: [id, role, state, address]

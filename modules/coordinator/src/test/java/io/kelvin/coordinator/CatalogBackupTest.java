@@ -1,0 +1,308 @@
+package io.kelvin.coordinator;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.kelvin.catalog.CatalogState;
+import io.kelvin.cluster.BackupFiles;
+import io.kelvin.cluster.BackupService;
+import io.kelvin.coordinator.backup.BackupOptions;
+import io.kelvin.coordinator.backup.CatalogBackups;
+import io.kelvin.coordinator.backup.CommandBuffer;
+import io.kelvin.coordinator.restore.BackupSource;
+import io.kelvin.coordinator.restore.CatalogRebuilder;
+import io.kelvin.coordinator.restore.RebuiltCatalog;
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
+import io.kelvin.fakes.FakeNetwork;
+import io.kelvin.protocol.BackupFileName;
+import io.kelvin.protocol.BackupMethods;
+import io.kelvin.protocol.proto.Command;
+import io.kelvin.protocol.proto.LayoutRecord;
+import io.kelvin.protocol.proto.TileAcknowledgement;
+import io.kelvin.protocol.proto.WriteBackupRequest;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The automatic backups, on the real files of fake storage nodes. */
+class CatalogBackupTest {
+  private static final long INTERVAL_MILLIS = 60_000;
+  private static final long BUFFER_BYTES = 4 << 20;
+
+  @TempDir Path directory;
+  private TestCluster cluster;
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void everyAcknowledgementSurvivesTheLossOfTheCoordinatorsAndAnyStorageNode(long seed)
+      throws IOException {
+    startCluster(5, seed, BUFFER_BYTES);
+    cluster.network.requestDelayMillis = call -> isWrite(call) ? cluster.random.nextLong(200) : 1;
+    for (int step = 0; step < 25; step++) {
+      switch (cluster.random.nextInt(5)) {
+        case 0 -> {
+          // The deposed leader has committed this tile, and has not backed it up.
+          cluster.uploadNewTile();
+          cluster.loop.runFor(12);
+          cluster.electLeader(step % 3);
+          cluster.loop.runFor(1_000);
+        }
+        case 1 -> {
+          startNode(cluster.storageNodes.get(cluster.random.nextInt(5)));
+          cluster.loop.runFor(1_000);
+        }
+        case 2 -> cluster.loop.runFor(INTERVAL_MILLIS / 2);
+        default -> {}
+      }
+      long version = cluster.ingestTiles(1).getFirst().getVersion();
+      for (FakeNode lost : cluster.storageNodes) {
+        RebuiltCatalog rebuilt = rebuildWithout(List.of(lost));
+        assertEquals(version, rebuilt.catalog().getVersion(), "step " + step);
+        assertTrue(rebuilt.findIncompleteness().isEmpty());
+      }
+    }
+    cluster.loop.runUntil(() -> getStatus().lagSeconds() == 0, 10_000);
+    assertArrayEquals(encode(cluster.catalog), encode(rebuildWithout(List.of()).catalog()));
+  }
+
+  @Test
+  void newLeaderContinuesTheCommandsWhileItsSnapshotIsInFlight() throws IOException {
+    startCluster(3, 1, BUFFER_BYTES);
+    cluster.ingestTiles(2);
+    cluster.network.requestDelayMillis = call -> isSnapshotWrite(call) ? 20_000 : 1;
+    cluster.electLeader(1);
+    cluster.loop.runFor(1_000);
+    long startMillis = cluster.loop.getMillis();
+    cluster.ingestTiles(2);
+    assertTrue(cluster.loop.getMillis() - startMillis < 500);
+    assertEquals(List.of(), getStatus().nodeIds());
+    assertTrue(getStatus().ageSeconds() < 10);
+    assertEquals(4, rebuildWithout(List.of()).catalog().getVersion());
+  }
+
+  @Test
+  void twoSnapshotsAreKeptAndAFailedOneDeletesNothing() throws IOException {
+    startCluster(3, 1, BUFFER_BYTES);
+    for (int round = 0; round < 5; round++) {
+      cluster.ingestTiles(1);
+      cluster.loop.runFor(INTERVAL_MILLIS);
+    }
+    FakeNode node = cluster.storageNodes.getFirst();
+    List<Path> snapshots = listFiles(node, true);
+    assertEquals(2, snapshots.size());
+    assertEquals(2, listFiles(node, false).size());
+    assertTrue(getStatus().ageSeconds() <= INTERVAL_MILLIS / 1000.0);
+
+    cluster.network.isRejected = CatalogBackupTest::isSnapshotWrite;
+    cluster.loop.runFor(5 * INTERVAL_MILLIS);
+    assertEquals(snapshots, listFiles(node, true));
+    assertTrue(getStatus().ageSeconds() >= 5 * INTERVAL_MILLIS / 1000.0);
+    cluster.ingestTiles(1);
+    assertEquals(6, rebuildWithout(List.of()).catalog().getVersion());
+  }
+
+  @Test
+  void damageInEveryCopyLosesNothingWhileEachFrameIsIntactSomewhere() throws IOException {
+    startCluster(2, 1, BUFFER_BYTES);
+    cluster.loop.runFor(INTERVAL_MILLIS);
+    cluster.ingestTiles(20);
+    for (int index = 0; index < 2; index++) {
+      FakeNode node = cluster.storageNodes.get(index);
+      flipByte(listFiles(node, true).getLast(), 0.5);
+      flipByte(listFiles(node, false).getLast(), index * 0.7);
+    }
+    RebuiltCatalog rebuilt = rebuildWithout(List.of());
+    assertArrayEquals(encode(cluster.catalog), encode(rebuilt.catalog()));
+    assertEquals(4, rebuilt.damagedFiles().size(), rebuilt.damagedFiles()::toString);
+    assertTrue(rebuilt.findIncompleteness().isEmpty());
+
+    RebuiltCatalog partial = rebuildWithout(List.of(cluster.storageNodes.getFirst()));
+    assertTrue(partial.catalog().getVersion() < 20);
+    assertTrue(partial.findIncompleteness().orElseThrow().contains("up to version 20"));
+
+    for (FakeNode node : cluster.storageNodes) {
+      flipByte(listFiles(node, true).getFirst(), 0.5);
+    }
+    KelvinException error = assertThrows(KelvinException.class, () -> rebuildWithout(List.of()));
+    assertTrue(error.getMessage().contains("no storage node has an intact snapshot"));
+  }
+
+  @Test
+  void acknowledgementWithoutABackupIsLateAndTheRestoreReportsIt() throws IOException {
+    startCluster(3, 1, BUFFER_BYTES);
+    cluster.ingestTiles(1);
+    cluster.network.requestDelayMillis = call -> isWrite(call) ? 20_000 : 1;
+    CompletableFuture<TileAcknowledgement> upload = cluster.uploadNewTile();
+    cluster.loop.runFor(1_500);
+    assertFalse(upload.isDone());
+    cluster.loop.runFor(5_000);
+    assertTrue(getStatus().lagSeconds() > 5);
+    String reason = rebuildWithout(List.of()).findIncompleteness().orElseThrow();
+    assertTrue(reason.contains("end at version 1, and lack the changes after it up to version 2"));
+  }
+
+  @Test
+  void twoAbsentNodesMakeARestoreUncertain() throws IOException {
+    startCluster(4, 1, BUFFER_BYTES);
+    cluster.ingestTiles(1);
+    RebuiltCatalog rebuilt = rebuildWithout(cluster.storageNodes.subList(0, 2));
+    assertTrue(rebuilt.findIncompleteness().orElseThrow().contains("[storage-0, storage-1]"));
+  }
+
+  @Test
+  void backupsMoveToAnotherHostAndOffDrainingAndDeadNodes() throws IOException {
+    startCluster(0, 1, BUFFER_BYTES);
+    IntStream.range(0, 5).forEach(_ -> startNode(cluster.addStorageNode("host-a")));
+    cluster.loop.runFor(3_000);
+    FakeNode remote = cluster.addStorageNode("host-b");
+    startNode(remote);
+    cluster.loop.runFor(3_000);
+    assertTrue(getStatus().nodeIds().contains(remote.id));
+
+    cluster.network.requestDelayMillis =
+        call -> isWrite(call) && call.to().startsWith(remote.id) ? 500 : 1;
+    cluster.ingestTiles(1);
+    assertEquals(1, rebuildWithout(cluster.storageNodes.subList(0, 5)).catalog().getVersion());
+
+    FakeNode drained = cluster.getNode(getStatus().nodeIds().get(0));
+    FakeNode dead = cluster.getNode(getStatus().nodeIds().get(1));
+    cluster.await(cluster.getLeader().membership().setDraining(cluster.getMember(drained), true));
+    assertTrue(cluster.getLeader().backups().dependsOn(cluster.getMember(drained)));
+    dead.kill();
+    cluster.loop.runFor(10_000);
+    assertTrue(cluster.getLeader().isDrained(cluster.getMember(drained)));
+    assertEquals(3, getStatus().nodeIds().size());
+    assertEquals(1, rebuildWithout(List.of(drained, dead, remote)).catalog().getVersion());
+  }
+
+  @Test
+  void snapshotReplacesTheCommandsThatOverflowTheBuffer() throws IOException {
+    startCluster(2, 1, 10_000);
+    for (int index = 0; index < 120; index++) {
+      LayoutRecord.Builder layout =
+          LayoutRecord.newBuilder()
+              .setDataset("dataset-" + index)
+              .setName("layout")
+              .setJson("x".repeat(8_000));
+      cluster.getLeader().term().submit(Command.newBuilder().setPutLayout(layout));
+    }
+    cluster.ingestTiles(1);
+    assertEquals(1, rebuildWithout(List.of()).catalog().getVersion());
+    Path snapshot = listFiles(cluster.storageNodes.getFirst(), true).getLast();
+    assertTrue(Files.size(snapshot) > BackupMethods.PART_BYTES);
+  }
+
+  @Test
+  void rolledBackCoordinatorsKeepTheBackupsThatRecoverThem() throws IOException {
+    startCluster(3, 1, BUFFER_BYTES);
+    byte[] copy = encode(cluster.catalog);
+    cluster.ingestTiles(3);
+    cluster.raft.deposeLeader();
+    cluster.loop.runFor(1_000);
+    cluster.catalog.readSnapshot(new ByteArrayInputStream(copy)).run();
+    restartCoordinators(BUFFER_BYTES);
+    cluster.loop.runFor(5 * INTERVAL_MILLIS);
+    cluster.awaitFailure(
+        ErrorCode.CORRUPT_DATA,
+        cluster.getLeader().rollbackCheck().awaitClearance(ErrorCode.CORRUPT_DATA));
+    assertEquals(3, rebuildWithout(List.of()).catalog().getVersion());
+  }
+
+  @Test
+  void fileNameIsNoPath() {
+    WriteBackupRequest request = WriteBackupRequest.newBuilder().setName("../identity").build();
+    BackupFiles files = new BackupFiles(directory, 0);
+    assertEquals(
+        ErrorCode.INVALID_INPUT,
+        assertThrows(KelvinException.class, () -> files.writePart(request)).getCode());
+  }
+
+  private void startCluster(int storageCount, long seed, long bufferBytes) {
+    cluster = new TestCluster(storageCount, 1, 2, seed);
+    cluster.storageNodes.forEach(this::startNode);
+    cluster.loop.runFor(1_000);
+    restartCoordinators(bufferBytes);
+    cluster.loop.runFor(3_000);
+  }
+
+  private void restartCoordinators(long bufferBytes) {
+    cluster.raft.deposeLeader();
+    cluster.loop.runFor(100);
+    for (int index = 0; index < 3; index++) {
+      CatalogState state = new CatalogState();
+      cluster.startCoordinator(
+          index,
+          state,
+          cluster.coordinators.get(index).getEnvironment().options(),
+          new BackupOptions(new CommandBuffer(state, bufferBytes), cluster.loop, INTERVAL_MILLIS));
+    }
+    cluster.electLeader(0);
+  }
+
+  private void startNode(FakeNode node) {
+    BackupService.start(new BackupFiles(directory.resolve(node.id), 0), node.start(), cluster.loop);
+  }
+
+  private CatalogBackups.Status getStatus() {
+    return cluster.getLeader().backups().getStatus();
+  }
+
+  private RebuiltCatalog rebuildWithout(List<FakeNode> lostNodes) throws IOException {
+    List<BackupSource> sources = new ArrayList<>();
+    for (FakeNode node : cluster.storageNodes) {
+      if (!lostNodes.contains(node)) {
+        BackupSource files = BackupSource.openDirectory(node.id, directory.resolve(node.id));
+        var listing =
+            files.listing().toBuilder().setLineage(node.lineage).setPosition(node.position);
+        sources.add(new BackupSource(node.id, listing.build(), files.reader()));
+      }
+    }
+    return CatalogRebuilder.rebuildCatalog(sources, OptionalLong.empty());
+  }
+
+  /** Returns the files in the order of their command counts. */
+  private List<Path> listFiles(FakeNode node, boolean isSnapshot) throws IOException {
+    Path dataDirectory = directory.resolve(node.id);
+    return new BackupFiles(dataDirectory, 0)
+        .listFiles().getNamesList().stream()
+            .map(BackupFileName::parse)
+            .filter(file -> file.isSnapshot() == isSnapshot)
+            .sorted(Comparator.comparingLong(BackupFileName::commandCount))
+            .map(file -> dataDirectory.resolve("catalog-backups").resolve(file.toString()))
+            .toList();
+  }
+
+  private static void flipByte(Path file, double fraction) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[(int) (bytes.length * fraction)] ^= 1;
+    Files.write(file, bytes);
+  }
+
+  private static byte[] encode(CatalogState catalog) throws IOException {
+    return catalog.captureSnapshot().openStream().readAllBytes();
+  }
+
+  private static boolean isWrite(FakeNetwork.Call call) {
+    return call.request() instanceof WriteBackupRequest;
+  }
+
+  private static boolean isSnapshotWrite(FakeNetwork.Call call) {
+    return call.request() instanceof WriteBackupRequest request
+        && BackupFileName.parse(request.getName()).isSnapshot();
+  }
+}
