@@ -16,5 +16,10 @@
       <artifactId>kelvin-cluster</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>io.kelvin</groupId>
+      <artifactId>kelvin-format</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

@@ -22,6 +22,7 @@ import io.kelvin.protocol.proto.HeartbeatRequest;
 import io.kelvin.protocol.proto.Lineage;
 import io.kelvin.protocol.proto.ListBlobsRequest;
 import io.kelvin.protocol.proto.ListBlobsResponse;
+import io.kelvin.protocol.proto.ListDamagedBlobsResponse;
 import io.kelvin.protocol.proto.NodeInfo;
 import io.kelvin.protocol.proto.NodeRole;
 import io.kelvin.protocol.proto.PreviewResultResponse;
@@ -148,6 +149,10 @@ final class FakeNode {
         cluster.loop,
         request -> chunkResponsesByPlanHash.getOrDefault(request.getPlanHash(), chunkResponse));
     serve(transport, BlobMethods.LIST_BLOBS, this::listBlobs);
+    serve(
+        transport,
+        BlobMethods.LIST_DAMAGED_BLOBS,
+        _ -> ListDamagedBlobsResponse.getDefaultInstance());
     serve(transport, BlobMethods.DELETE_BLOBS, this::deleteBlobs);
     serve(transport, BlobMethods.COPY_BLOB, this::copyBlob);
     serve(transport, BlobMethods.STAT_BLOB, this::statBlob);

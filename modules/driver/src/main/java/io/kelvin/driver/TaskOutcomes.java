@@ -46,7 +46,7 @@ record TaskOutcomes(
     } else if (report.getUnreadableBlobIdsCount() == 0) {
       retryContributions(attempt, report);
     } else {
-      retryReading(attempt, runner, report.getUnreadableBlobIdsList());
+      retryReading(attempt, runner, report);
     }
   }
 
@@ -68,13 +68,15 @@ record TaskOutcomes(
   }
 
   /** The tiles may have moved, or the runner alone may be unable to reach them. */
-  private void retryReading(Attempt.OfTask attempt, Participant runner, List<Long> blobIds) {
+  private void retryReading(Attempt.OfTask attempt, Participant runner, AttemptReport report) {
+    List<Long> blobIds = report.getUnreadableBlobIdsList();
     int task = attempt.task();
     runner.unreadableTasks.add(task);
     dispatcher.holdTask(task);
     locations.relocateTiles(
         blobIds,
         () -> {
+          locations.checkLostBlocks(report.getDamagedBlobIdsList(), attempt.startMillis());
           // A read from outdated replicas does not count, or it could end the query.
           if (locations.isAnyUnchangedSince(blobIds, attempt.startMillis())) {
             recordReadFailure(attempt, runner, blobIds);

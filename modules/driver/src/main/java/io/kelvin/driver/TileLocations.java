@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Where a query's tiles are, as repair and rebalancing move them. */
 final class TileLocations {
@@ -67,7 +69,7 @@ final class TileLocations {
   private List<Member> listReadableReplicas(Task.Tile tile) {
     TileLocation relocated = relocatedTiles.get(tile.blobId());
     if (relocated != null) {
-      return findMembers(relocated.getReplicaNodeNumbersList());
+      return findMembers(listNodeNumbers(relocated));
     }
     List<Member> liveReplicas = new ArrayList<>(tile.replicas().length);
     for (int nodeNumber : tile.replicas()) {
@@ -109,7 +111,7 @@ final class TileLocations {
                   TileLocation tile = relocatedTiles.get(blobId);
                   return tile != null
                       && !findListedReplicas(tasks.getTask(task), blobId)
-                          .containsAll(tile.getReplicaNodeNumbersList());
+                          .containsAll(listNodeNumbers(tile));
                 });
   }
 
@@ -121,6 +123,44 @@ final class TileLocations {
         .allMatch(
             tile ->
                 findMembers(tile.getReplicaNodeNumbersList()).stream().anyMatch(Member::getIsLive));
+  }
+
+  /**
+   * Throws DATA_UNAVAILABLE if an attempt that started at {@code startMillis} has failed to read a
+   * tile from the files that have all its remaining blocks.
+   */
+  void checkLostBlocks(List<Long> damagedBlobIds, long startMillis) {
+    List<TileLocation> tiles =
+        damagedBlobIds.stream()
+            .filter(blobId -> changeMillisByBlob.getOrDefault(blobId, Long.MAX_VALUE) < startMillis)
+            .map(relocatedTiles::get)
+            .filter(TileLocation::getIsLossConfirmed)
+            .toList();
+    if (!tiles.isEmpty()) {
+      throw new KelvinException(
+          ErrorCode.DATA_UNAVAILABLE,
+          "the query needs a block that is damaged on every replica, in at least %d tile(s): %s"
+              .formatted(
+                  tiles.size(),
+                  tiles.stream()
+                      .limit(MAX_NAMED_TILE_COUNT)
+                      .map(tile -> tile.getTileId() + describeLoss(tile))
+                      .collect(Collectors.joining(", "))));
+    }
+  }
+
+  private static String describeLoss(@Nullable TileLocation tile) {
+    return tile == null || tile.getLostBytes() == 0
+        ? ""
+        : " (%d bytes are lost; ingest the file of %s again, with the same options)"
+            .formatted(tile.getLostBytes(), tile.getTileId());
+  }
+
+  private static List<Integer> listNodeNumbers(TileLocation tile) {
+    return Stream.concat(
+            tile.getDamagedNodeNumbersList().stream(), tile.getReplicaNodeNumbersList().stream())
+        .distinct()
+        .toList();
   }
 
   private void recordLocation(TileLocation tile) {
@@ -145,10 +185,11 @@ final class TileLocations {
     TileLocation tile = relocatedTiles.get(blobId);
     List<Integer> replicas =
         tile != null ? tile.getReplicaNodeNumbersList() : findListedReplicas(task, blobId);
-    return "%s (replicas %s)"
+    return "%s (replicas %s)%s"
         .formatted(
             tile == null ? "blob " + Long.toHexString(blobId) : tile.getTileId(),
-            findMembers(replicas).stream().map(member -> member.getInfo().getNodeId()).toList());
+            findMembers(replicas).stream().map(member -> member.getInfo().getNodeId()).toList(),
+            describeLoss(tile));
   }
 
   private static List<Integer> findListedReplicas(Task task, long blobId) {

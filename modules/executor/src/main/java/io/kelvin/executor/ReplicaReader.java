@@ -42,9 +42,17 @@ final class ReplicaReader {
     private static final long serialVersionUID = 1;
     final long[] blobIds;
 
-    UnreadableTilesException(long[] blobIds) {
+    /** Those that failed at a node that responded. */
+    final long[] damagedBlobIds;
+
+    UnreadableTilesException(List<TileInput> tiles) {
       super(null, null, false, false);
-      this.blobIds = blobIds;
+      blobIds = tiles.stream().mapToLong(tile -> tile.blobId).toArray();
+      damagedBlobIds =
+          tiles.stream()
+              .filter(tile -> tile.hasDamagedReplica)
+              .mapToLong(tile -> tile.blobId)
+              .toArray();
     }
   }
 
@@ -128,12 +136,13 @@ final class ReplicaReader {
         }
         if (request != null
             && request.replica != range.overdueReplica
+            && !range.isCorruptAt(request.replica)
             && request.ranges.getLast().tile == range.tile
             && request.hasRoom(range)) {
           request.addRange(range);
           continue;
         }
-        hasUnreadableTile |= range.tile.usableReplicas.isEmpty();
+        hasUnreadableTile |= range.getUsableReplicas().isEmpty();
         Replica replica = hasUnreadableTile ? null : chooseReplica(range, requests);
         if (replica == null) {
           unsentRanges.add(range);
@@ -159,10 +168,10 @@ final class ReplicaReader {
         completion.completeExceptionally(
             new UnreadableTilesException(
                 unsentRanges.stream()
-                    .filter(range -> range.tile.usableReplicas.isEmpty())
-                    .mapToLong(range -> range.tile.blobId)
+                    .filter(range -> range.getUsableReplicas().isEmpty())
+                    .map(range -> range.tile)
                     .distinct()
-                    .toArray()));
+                    .toList()));
       }
     }
   }
@@ -208,7 +217,7 @@ final class ReplicaReader {
       ReadBlobsRequest.Builder message =
           ReadBlobsRequest.newBuilder().setKind(BlobKind.BLOB_KIND_TILE);
       for (TileRange range : ranges) {
-        hasAlternative &= isResend || range.tile.usableReplicas.size() > 1;
+        hasAlternative &= isResend || range.getUsableReplicas().size() > 1;
         message.addIds(range.tile.blobId).addOffsets(range.offset).addLengths(range.length);
       }
       reads.pendingRequestCount++;
@@ -231,7 +240,7 @@ final class ReplicaReader {
     }
 
     private boolean isLastReplica(TileRange range) {
-      return range.tile.usableReplicas.equals(List.of(replica));
+      return range.getUsableReplicas().equals(List.of(replica));
     }
 
     /** Runs on the thread that received the bytes, whose cache still holds them. */
@@ -242,6 +251,7 @@ final class ReplicaReader {
         TileRange range = ranges.get(index);
         if ((!missingIndices.isEmpty() && missingIndices.contains(index))
             || offset + range.length > buffer.limit()) {
+          outcomes.add(() -> range.tile.hasDamagedReplica = true);
           outcomes.add(() -> retryRange(range));
         } else {
           Runnable store = range.verifyBytes(buffer.slice(offset, range.length));
@@ -334,6 +344,10 @@ final class ReplicaReader {
 
     private void retryRange(TileRange range) {
       range.tile.usableReplicas.remove(replica);
+      requeueRange(range);
+    }
+
+    private void requeueRange(TileRange range) {
       if (range.overdueReplica == replica) {
         range.overdueReplica = null; // The hedge is the retry.
       } else {
@@ -343,7 +357,7 @@ final class ReplicaReader {
 
     /** Discards bytes that failed their checksum, and has the replica check its copy. */
     private void rejectRange(TileRange range) {
-      if (range.tile.usableReplicas.contains(replica)) {
+      if (range.tile.reportedReplicas.add(replica)) {
         BlobId blob =
             BlobId.newBuilder().setKind(BlobKind.BLOB_KIND_TILE).setId(range.tile.blobId).build();
         VerifyBlobRequest request = VerifyBlobRequest.newBuilder().setBlob(blob).build();
@@ -351,7 +365,9 @@ final class ReplicaReader {
             .transport()
             .call(replica.address, BlobMethods.VERIFY_BLOB, request, VERIFY_TIMEOUT_MILLIS);
       }
-      retryRange(range);
+      range.tile.hasDamagedReplica = true;
+      range.addCorruptReplica(replica);
+      requeueRange(range);
     }
   }
 
@@ -383,7 +399,7 @@ final class ReplicaReader {
    * one, or null if the range must wait. A suspected replica is used only if all are.
    */
   private @Nullable Replica chooseReplica(TileRange range, Map<Replica, Request> openRequests) {
-    List<Replica> candidates = range.tile.usableReplicas;
+    List<Replica> candidates = range.getUsableReplicas();
     boolean skipsSuspected = false;
     for (Replica replica : candidates) {
       skipsSuspected |= !peers.isSuspected(replica.address);

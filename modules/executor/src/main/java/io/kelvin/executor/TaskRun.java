@@ -123,6 +123,7 @@ final class TaskRun {
   void fail(Throwable failure) {
     if (failure.getCause() instanceof ReplicaReader.UnreadableTilesException unreadable) {
       Arrays.stream(unreadable.blobIds).forEach(report::addUnreadableBlobIds);
+      Arrays.stream(unreadable.damagedBlobIds).forEach(report::addDamagedBlobIds);
       completion.complete(null);
     } else if (failure.getCause() instanceof MultipartScan.MemoryUnavailableException unavailable) {
       waitForMemory(unavailable.missingBytes);

@@ -4,8 +4,10 @@ import io.kelvin.format.TileIndex;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A tile as one {@link ScanJob} sees it: its replicas, its index and the selected columns. */
@@ -19,8 +21,14 @@ final class TileInput {
   final long blobId;
   final int indexLength;
 
-  /** The replicas that have not failed to give this job intact bytes. */
+  /** The replicas that have not failed to give this job bytes. */
   final List<Replica> usableReplicas;
+
+  /** Whether a replica has responded without intact bytes. */
+  boolean hasDamagedReplica;
+
+  /** The replicas that this job has asked to verify the tile. */
+  final Set<Replica> reportedReplicas = new HashSet<>();
 
   private final BitSet selectedEntries = new BitSet();
   private final List<TileRange.Columns> ranges = new ArrayList<>(4);
@@ -67,7 +75,7 @@ final class TileInput {
       } while (next >= 0
           && entries.getEntryStart(next) - entries.getEntryStart(end) <= MAX_GAP_BYTES
           && entries.getEntryStart(next + 1) - entries.getEntryStart(first) <= MAX_RANGE_BYTES);
-      ranges.add(new TileRange.Columns(this, first, end));
+      ranges.add(new TileRange.Columns(this, first, end, selectedEntries.get(first, end)));
     }
     return ranges;
   }

@@ -6,6 +6,9 @@ import io.kelvin.format.TileIndex;
 import io.kelvin.protocol.BlobHeader;
 import io.kelvin.protocol.BlobMessages;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A byte range of a tile, which a replica serves and the reader then verifies. */
@@ -20,10 +23,28 @@ abstract sealed class TileRange {
   /** The replica whose request is overdue and pending, while the range is hedged at another. */
   @Nullable Replica overdueReplica;
 
+  /** The replicas whose bytes failed their checksum. They can have the tile's other ranges. */
+  private List<Replica> corruptReplicas = List.of();
+
   private TileRange(TileInput tile, int offset, int length) {
     this.tile = tile;
     this.offset = offset;
     this.length = length;
+  }
+
+  List<Replica> getUsableReplicas() {
+    return corruptReplicas.isEmpty()
+        ? tile.usableReplicas
+        : tile.usableReplicas.stream().filter(replica -> !isCorruptAt(replica)).toList();
+  }
+
+  boolean isCorruptAt(Replica replica) {
+    return corruptReplicas.contains(replica);
+  }
+
+  void addCorruptReplica(Replica replica) {
+    corruptReplicas = new ArrayList<>(corruptReplicas);
+    corruptReplicas.add(replica);
   }
 
   /**
@@ -60,18 +81,28 @@ abstract sealed class TileRange {
     final int endEntry;
     @Nullable ByteBuffer contents;
 
-    Columns(TileInput tile, int firstEntry, int endEntry) {
+    /** From {@link #firstEntry}. The others only fill gaps, so their damage does not matter. */
+    private final BitSet selectedEntries;
+
+    Columns(TileInput tile, int firstEntry, int endEntry, BitSet selectedEntries) {
       int start = tile.getIndex().getEntryStart(firstEntry);
       super(tile, start, tile.getIndex().getEntryStart(endEntry) - start);
       this.firstEntry = firstEntry;
       this.endEntry = endEntry;
+      this.selectedEntries = selectedEntries;
     }
 
     @Override
     @Nullable Runnable verifyBytes(ByteBuffer bytes) {
       return tile.getIndex().matchesChecksums(firstEntry, endEntry, bytes)
+              || selectedEntries.stream().allMatch(index -> isIntact(firstEntry + index, bytes))
           ? () -> contents = bytes
           : null;
+    }
+
+    private boolean isIntact(int entry, ByteBuffer bytes) {
+      int start = tile.getIndex().getEntryStart(entry) - offset;
+      return tile.getIndex().matchesChecksums(entry, entry + 1, bytes.slice(start, length - start));
     }
   }
 }

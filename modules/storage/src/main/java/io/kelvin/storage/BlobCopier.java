@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,8 +40,24 @@ final class BlobCopier {
    *
    * @param tileLength the catalog's length, if the blob is a tile
    */
-  synchronized CompletableFuture<?> copy(
-      BlobKey key, OptionalLong tileLength, List<String> sourceAddresses) {
+  CompletableFuture<?> copy(BlobKey key, OptionalLong tileLength, List<String> sourceAddresses) {
+    return enqueueTransfer(
+        key,
+        condition ->
+            switch (condition) {
+              case INTACT -> replaceIfDifferent(key, tileLength, sourceAddresses);
+              case MISSING, CORRUPT -> fetchFromAny(key, tileLength, sourceAddresses, "");
+              case UNREADABLE ->
+                  fetchFromAny(key, tileLength, sourceAddresses, "")
+                      .thenCompose(_ -> checkReplacement(key));
+            });
+  }
+
+  /**
+   * Runs {@code transfer} after the blob's earlier ones, with the condition of its file by then.
+   */
+  synchronized <T> CompletableFuture<T> enqueueTransfer(
+      BlobKey key, Function<BlobStore.Condition, CompletableFuture<T>> transfer) {
     if (copies.size() >= MAX_PENDING_COPIES) {
       throw new KelvinException(ErrorCode.UNAVAILABLE, "too many copies are pending");
     }
@@ -49,19 +66,11 @@ final class BlobCopier {
     CompletableFuture<?> previous = copies.get(key);
     CompletableFuture<?> start =
         previous == null ? CompletableFuture.completedFuture(null) : previous.handle((_, _) -> key);
-    CompletableFuture<?> copy =
+    CompletableFuture<T> copy =
         start
             .thenCompose(_ -> budget.acquire(PIECE_LENGTH))
             .thenCompose(_ -> verifier.verifyAgain(key))
-            .thenCompose(
-                condition ->
-                    switch (condition) {
-                      case INTACT -> replaceIfDifferent(key, tileLength, sourceAddresses);
-                      case MISSING, CORRUPT -> fetchFromAny(key, tileLength, sourceAddresses, "");
-                      case UNREADABLE ->
-                          fetchFromAny(key, tileLength, sourceAddresses, "")
-                              .thenCompose(_ -> checkReplacement(key));
-                    })
+            .thenCompose(transfer)
             .whenComplete((_, _) -> budget.release(PIECE_LENGTH));
     copies.put(key, copy);
     return copy.whenComplete((_, _) -> forget(key, copy));
@@ -93,7 +102,7 @@ final class BlobCopier {
   }
 
   /** Supersedes every verdict on the unreadable file that a new copy has replaced. */
-  private CompletableFuture<Void> checkReplacement(BlobKey key) {
+  CompletableFuture<Void> checkReplacement(BlobKey key) {
     return verifier
         .verifyAgain(key)
         .thenAccept(

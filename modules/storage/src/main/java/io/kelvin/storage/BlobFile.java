@@ -5,6 +5,7 @@ import io.kelvin.transport.FilePayload;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.util.BitSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,10 @@ import org.slf4j.LoggerFactory;
 /** An open file with a {@link BlobHeader}, which closes when its last reference is released. */
 final class BlobFile {
   static final int HEADER_LENGTH = BlobHeader.LENGTH;
+
+  /** The unit in which the page cache reports I/O errors. */
+  static final int PAGE_LENGTH = 4096;
+
   private static final long SIZE_CHECK_INTERVAL_NANOS = 2_000_000_000;
 
   private final FileChannel channel;
@@ -78,6 +83,38 @@ final class BlobFile {
       onProgress.run();
     }
     return (int) checksum.getValue();
+  }
+
+  /** Reads a range up to the end of the file. After an I/O error it reads page by page. */
+  BlobStore.FileBytes readAroundErrors(long contentOffset, int length) throws IOException {
+    long offset = HEADER_LENGTH + contentOffset;
+    ByteBuffer bytes = ByteBuffer.allocate(Math.clamp(channel.size() - offset, 0, length));
+    BitSet unreadableIndices = new BitSet();
+    if (!tryRead(offset, bytes.slice())) {
+      for (int start = 0, end; start < bytes.limit(); start = end) {
+        end = Math.min(bytes.limit(), start + PAGE_LENGTH - (int) ((offset + start) % PAGE_LENGTH));
+        if (!tryRead(offset + start, bytes.slice(start, end - start))) {
+          unreadableIndices.set(start, end);
+        }
+      }
+    }
+    return new BlobStore.FileBytes(bytes, unreadableIndices);
+  }
+
+  private boolean tryRead(long offset, ByteBuffer destination) {
+    try {
+      new FilePayload.Range(channel, offset, destination.remaining()).readInto(destination);
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  /** Fills the rest of a content of {@code length} bytes with zeros. */
+  void extendContent(long length) throws IOException {
+    if (channel.size() < HEADER_LENGTH + length) {
+      write(length - 1, ByteBuffer.allocate(1));
+    }
   }
 
   void sync() throws IOException {

@@ -88,6 +88,19 @@ public final class BlobService {
           inventory.delete(request);
           return empty;
         });
+    SalvageService salvages = new SalvageService(context, verifier, copier);
+    registerBlocking(
+        BlobMethods.LIST_DAMAGED_BLOBS,
+        _ -> BlobKind.BLOB_KIND_TILE,
+        _ -> salvages.listDamagedBlobs());
+    registerBlocking(
+        BlobMethods.READ_BLOB_FILE, _ -> BlobKind.BLOB_KIND_TILE, salvages::readBlobFile);
+    register(
+        BlobMethods.SALVAGE_BLOB,
+        request ->
+            CompletableFuture.runAsync(
+                    () -> inventory.raiseFence(request.getFence()), context.tileExecutor())
+                .thenCompose(_ -> salvages.salvageBlob(request)));
   }
 
   /** Serves the files of the node's data directory until the runtime closes. */
@@ -195,8 +208,8 @@ public final class BlobService {
   }
 
   /**
-   * Leaves out the tiles that are known to be unreadable. An error during {@code sendfile} closes
-   * the connection, which would fail the other tiles' ranges too.
+   * Leaves out the unreadable tiles that have no partial file. An error during {@code sendfile}
+   * closes the connection, which would fail the other tiles' ranges too.
    */
   private Payload readRanges(List<BlobStore.Range> ranges, ReadBlobsResponse.Builder response) {
     UnreadableTiles unreadableTiles = verifier.getUnreadableTiles();
@@ -207,7 +220,9 @@ public final class BlobService {
     List<Integer> readIndices = new ArrayList<>();
     for (int index = 0; index < ranges.size(); index++) {
       BlobKey key = ranges.get(index).key();
-      if (key.isTile() && unreadableTiles.contains(key.id())) {
+      if (key.isTile()
+          && unreadableTiles.contains(key.id())
+          && !context.store().hasPartialFile(key)) {
         missingIndices.set(index);
       } else {
         readIndices.add(index);

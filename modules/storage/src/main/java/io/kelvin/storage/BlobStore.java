@@ -1,8 +1,10 @@
 package io.kelvin.storage;
 
+import io.kelvin.protocol.proto.BlobFileKind;
 import io.kelvin.protocol.proto.BlobKind;
 import io.kelvin.transport.Payload;
 import java.nio.ByteBuffer;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +17,9 @@ public interface BlobStore {
   record Info(long length, int checksum) {}
 
   record Range(BlobKey key, long offset, int length) {}
+
+  /** A range of a file, up to the file's end, and the indices in it that had an I/O error. */
+  record FileBytes(ByteBuffer bytes, BitSet unreadableIndices) {}
 
   /** Some of the blobs of one kind; {@code nextPosition} is 0 after the last page. */
   record Page(List<BlobKey> keys, int nextPosition) {}
@@ -42,6 +47,12 @@ public interface BlobStore {
      */
     void publish(BlobKey key, int checksum, boolean isDurable);
 
+    /**
+     * Makes the draft the partial file of a tile that has lost blocks, atomically and durably. It
+     * replaces only an earlier partial file, and does nothing if the store has an intact copy.
+     */
+    void publishPartial(BlobKey key, ByteBuffer header);
+
     /** Releases the space unless the draft was published. */
     @Override
     void close();
@@ -67,9 +78,18 @@ public interface BlobStore {
 
   /**
    * Returns the concatenated ranges, unverified. Those that it cannot serve are left out, and their
-   * indices are passed to {@code onMissing} in ascending order.
+   * indices are passed to {@code onMissing} in ascending order. A tile without a stored file is
+   * read from the quarantine.
    */
   Payload read(List<Range> ranges, IntConsumer onMissing);
+
+  /** Reads a file of a tile whatever its damage, or returns null if there is none of that kind. */
+  @Nullable FileBytes readFile(BlobFileKind fileKind, Range range);
+
+  /** Like {@link #getStoredLength}, for the tile's partial file, or else its quarantined one. */
+  long getQuarantinedLength(BlobKey key);
+
+  boolean hasPartialFile(BlobKey key);
 
   /** Reads the whole blob and compares its checksum. */
   Condition verify(BlobKey key);
@@ -81,6 +101,7 @@ public interface BlobStore {
    */
   Condition quarantineIfDamaged(BlobKey key);
 
+  /** Returns the tiles that have a quarantined or a partial file. */
   List<BlobKey> listQuarantinedTiles();
 
   /** Deletes every part that exists, also from the quarantine. */

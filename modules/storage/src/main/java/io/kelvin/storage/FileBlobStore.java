@@ -3,6 +3,8 @@ package io.kelvin.storage;
 import io.kelvin.cluster.DataDirectory;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.BlobHeader;
+import io.kelvin.protocol.proto.BlobFileKind;
 import io.kelvin.protocol.proto.BlobKind;
 import io.kelvin.transport.FilePayload;
 import io.kelvin.transport.Payload;
@@ -17,6 +19,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
@@ -142,7 +145,7 @@ public final class FileBlobStore implements BlobStore, AutoCloseable {
 
   @Override
   public @Nullable Info getInfo(BlobKey key) {
-    OpenFileCache.Entry entry = open(key, false);
+    OpenFileCache.Entry entry = open(getShard(key).getPath(key), key, false);
     if (entry == null) {
       return null;
     }
@@ -152,10 +155,38 @@ public final class FileBlobStore implements BlobStore, AutoCloseable {
 
   @Override
   public long getStoredLength(BlobKey key) {
-    try {
-      return Math.max(0, Files.size(getShard(key).getPath(key)) - BlobFile.HEADER_LENGTH);
+    return getContentLength(getShard(key).getPath(key));
+  }
+
+  @Override
+  public long getQuarantinedLength(BlobKey key) {
+    return getContentLength(quarantine.getServedPath(key.id()));
+  }
+
+  @Override
+  public boolean hasPartialFile(BlobKey key) {
+    return Files.exists(quarantine.getPartialPath(key.id()));
+  }
+
+  @Override
+  public @Nullable FileBytes readFile(BlobFileKind fileKind, Range range) {
+    BlobKey key = range.key();
+    Path path =
+        switch (fileKind) {
+          case BLOB_FILE_KIND_QUARANTINED -> quarantine.getPath(key.id());
+          case BLOB_FILE_KIND_PARTIAL -> quarantine.getPartialPath(key.id());
+          default -> getShard(key).getPath(key);
+        };
+    try (FileChannel channel = FileChannel.open(path)) {
+      // Read-ahead would retry a bad sector for each page before it.
+      Prefetcher.disableReadAhead(channel);
+      return new BlobFile(channel).readAroundErrors(range.offset(), range.length());
+    } catch (NoSuchFileException _) {
+      return null;
     } catch (IOException _) {
-      return UNKNOWN_LENGTH;
+      BitSet unreadableIndices = new BitSet();
+      unreadableIndices.set(0, range.length());
+      return new FileBytes(ByteBuffer.allocate(range.length()), unreadableIndices);
     }
   }
 
@@ -199,6 +230,8 @@ public final class FileBlobStore implements BlobStore, AutoCloseable {
     Condition condition = verifyFile(getShard(key).getPath(key), key);
     if (condition != Condition.INTACT) {
       cache.remove(key);
+    } else if (key.isTile() && hasPartialFile(key)) {
+      deleteSupersededPartialFile(key);
     }
     return condition;
   }
@@ -230,7 +263,7 @@ public final class FileBlobStore implements BlobStore, AutoCloseable {
     try {
       getShards(kind).get(Shard.getIndex(id)).delete(id).forEach(cache::remove);
       if (kind == BlobKind.BLOB_KIND_TILE) {
-        quarantine.deleteTile(id);
+        deleteQuarantinedFiles(new BlobKey(kind, id, 0));
       }
     } catch (IOException failure) {
       throw convert("delete blob " + Long.toHexString(id), failure);
@@ -418,11 +451,45 @@ public final class FileBlobStore implements BlobStore, AutoCloseable {
   /** The leader has the file deleted later if this fails. */
   private void deleteSupersededFile(BlobKey key) {
     try {
-      if (quarantine.deleteTile(key.id())) {
+      if (deleteQuarantinedFiles(key)) {
         LOG.info("deleted the quarantined file of {}, which an intact copy has replaced", key);
       }
     } catch (IOException failure) {
       LOG.warn("cannot delete the quarantined file of {}: {}", key, failure.toString());
+    }
+  }
+
+  /** Reads would prefer the partial file, which has outlasted an I/O error or a crash. */
+  private void deleteSupersededPartialFile(BlobKey key) {
+    try {
+      getShard(key).sync();
+      Files.deleteIfExists(quarantine.getPartialPath(key.id()));
+      closeCachedFile(key);
+    } catch (IOException failure) {
+      LOG.warn("cannot delete the partial file of {}: {}", key, failure.toString());
+    }
+  }
+
+  private boolean deleteQuarantinedFiles(BlobKey key) throws IOException {
+    boolean hasDeleted = quarantine.deleteTile(key.id());
+    if (hasDeleted) {
+      closeCachedFile(key);
+    }
+    return hasDeleted;
+  }
+
+  /** The monitor waits for a read that has opened the file, and has yet to cache it. */
+  private void closeCachedFile(BlobKey key) {
+    synchronized (getShard(key)) {
+      cache.remove(key);
+    }
+  }
+
+  private static long getContentLength(Path path) {
+    try {
+      return Math.max(0, Files.size(path) - BlobFile.HEADER_LENGTH);
+    } catch (IOException _) {
+      return UNKNOWN_LENGTH;
     }
   }
 
@@ -436,7 +503,7 @@ public final class FileBlobStore implements BlobStore, AutoCloseable {
     }
     // The monitor keeps a concurrent deletion from leaving its file in the cache.
     synchronized (getShard(key)) {
-      entry = open(key, key.isTile());
+      entry = openServedFile(key);
       if (entry == null) {
         cache.remove(key);
       } else {
@@ -446,11 +513,22 @@ public final class FileBlobStore implements BlobStore, AutoCloseable {
     return entry;
   }
 
+  /** A stored file beside a partial one has I/O errors, which the partial one lacks. */
+  private OpenFileCache.@Nullable Entry openServedFile(BlobKey key) {
+    OpenFileCache.Entry entry =
+        key.isTile() && hasPartialFile(key)
+            ? null
+            : open(getShard(key).getPath(key), key, key.isTile());
+    return entry == null && key.isTile()
+        ? open(quarantine.getServedPath(key.id()), key, true)
+        : entry;
+  }
+
   /** Returns null if the file is absent, unreadable or invalid; the caller releases the file. */
-  private OpenFileCache.@Nullable Entry open(BlobKey key, boolean isRandomAccess) {
+  private OpenFileCache.@Nullable Entry open(Path path, BlobKey key, boolean isRandomAccess) {
     BlobFile file;
     try {
-      FileChannel channel = FileChannel.open(getShard(key).getPath(key));
+      FileChannel channel = FileChannel.open(path);
       if (isRandomAccess) {
         Prefetcher.disableReadAhead(channel);
       }
@@ -558,6 +636,29 @@ public final class FileBlobStore implements BlobStore, AutoCloseable {
         }
       } catch (IOException failure) {
         throw convert("store " + key, failure);
+      }
+    }
+
+    @Override
+    public void publishPartial(BlobKey key, ByteBuffer header) {
+      // Unlike a replica, it frees no damaged file, whose space its draft can have counted.
+      if (getRemainingBytes() < 0 && !hasPartialFile(key)) {
+        throw new KelvinException(
+            ErrorCode.DISK_FULL,
+            "the disk of %s has no room for a partial file of %s".formatted(directory, key));
+      }
+      try {
+        file.write(BlobHeader.OFFSET, header);
+        file.extendContent(length);
+        file.sync();
+        synchronized (getShard(key).getReplacementLock()) {
+          if (verify(key) != Condition.INTACT) {
+            quarantine.addPartialTile(key.id(), path);
+            closeCachedFile(key);
+          }
+        }
+      } catch (IOException failure) {
+        throw convert("store the partial file of " + key, failure);
       }
     }
 

@@ -25,7 +25,7 @@ final class Inventory {
       Comparator.comparingLong(Fence::getNextBlobId)
           .thenComparingLong(Fence::getLeaderEpoch)
           .thenComparingLong(Fence::getSequence);
-  private static final int MAX_QUARANTINED_ID_COUNT = 65_536;
+  static final int MAX_QUARANTINED_ID_COUNT = 65_536;
   private static final int IDS_PER_LOG_LINE = 64;
 
   private final BlobStore store;

@@ -3,31 +3,42 @@ package io.kelvin.testing;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.BlobHeader;
+import io.kelvin.protocol.proto.BlobFileKind;
 import io.kelvin.protocol.proto.BlobKind;
 import io.kelvin.storage.BlobKey;
 import io.kelvin.storage.BlobStore;
 import io.kelvin.transport.Payload;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
-import java.util.HashSet;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.IntConsumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** A blob store for single-threaded simulations, with the faults of a disk. */
 public final class MemoryBlobStore implements BlobStore {
   /** {@code info} is what the node cached when it opened the file, which no fault changes. */
-  private record Blob(BlobHeader header, byte[] bytes, Info info, boolean isDurable) {}
+  private record Blob(byte[] file, Info info, boolean isDurable) {
+    int getContentLength() {
+      return Math.max(0, file.length - BlobHeader.LENGTH);
+    }
+  }
 
   private final Map<BlobKey, Blob> blobs = new LinkedHashMap<>();
-  private final Set<BlobKey> quarantinedKeys = new LinkedHashSet<>();
-  private final Set<BlobKey> unreadableKeys = new HashSet<>();
+  private final Map<BlobKey, Blob> quarantinedBlobs = new LinkedHashMap<>();
+  private final Map<BlobKey, Blob> partialBlobs = new LinkedHashMap<>();
+
+  /** The offsets in stored files whose reads fail. */
+  private final Map<BlobKey, BitSet> unreadableOffsets = new HashMap<>();
+
   private final long capacityBytes;
   private boolean isFull;
   private boolean hasFailed;
@@ -43,7 +54,8 @@ public final class MemoryBlobStore implements BlobStore {
     MemoryBlobStore copy = new MemoryBlobStore(capacityBytes);
     copy.blobs.putAll(blobs);
     copy.blobs.values().removeIf(blob -> !blob.isDurable());
-    copy.quarantinedKeys.addAll(quarantinedKeys);
+    copy.quarantinedBlobs.putAll(quarantinedBlobs);
+    copy.partialBlobs.putAll(partialBlobs);
     return copy;
   }
 
@@ -64,37 +76,49 @@ public final class MemoryBlobStore implements BlobStore {
 
   /** Makes reads of an existing blob end in an I/O error, until it is replaced or deleted. */
   public void addReadError(BlobKey key) {
-    unreadableKeys.add(key);
+    addReadError(key, 0, getBlob(key).file().length);
+  }
+
+  /** Limits the error to the file offsets from {@code start} to before {@code end}. */
+  public void addReadError(BlobKey key, int start, int end) {
+    unreadableOffsets.computeIfAbsent(key, _ -> new BitSet()).set(start, end);
   }
 
   public void removeReadError(BlobKey key) {
-    unreadableKeys.remove(key);
+    unreadableOffsets.remove(key);
   }
 
   /** Corrupts an existing blob; {@code bitIndex} wraps around its length. */
   public void flipBit(BlobKey key, int bitIndex) {
-    Blob blob = Objects.requireNonNull(blobs.get(key), key.toString());
-    if (blob.bytes().length == 0) {
-      return;
+    int length = getBlob(key).getContentLength();
+    if (length > 0) {
+      changeFile(
+          key,
+          file -> {
+            file[BlobHeader.LENGTH + Math.floorMod(bitIndex >> 3, length)] ^=
+                (byte) (1 << (bitIndex & 7));
+            return file;
+          });
     }
-    byte[] bytes = blob.bytes().clone();
-    bytes[Math.floorMod(bitIndex >> 3, bytes.length)] ^= (byte) (1 << (bitIndex & 7));
-    blobs.put(key, new Blob(blob.header(), bytes, blob.info(), blob.isDurable()));
   }
 
   /** Leaves an existing blob with no content. */
   public void truncateBlob(BlobKey key) {
-    blobs.computeIfPresent(
-        key, (_, old) -> new Blob(old.header(), new byte[0], old.info(), old.isDurable()));
+    changeFile(key, file -> Arrays.copyOf(file, BlobHeader.LENGTH));
   }
 
   /**
    * Overwrites the file of {@code target} with that of {@code source}, as a misdirected write does.
    */
   public void overwriteBlob(BlobKey target, BlobKey source) {
-    Blob blob = Objects.requireNonNull(blobs.get(source), source.toString());
+    byte[] file = getBlob(source).file();
+    changeFile(target, _ -> file);
+  }
+
+  /** Replaces a blob's stored file, header included, if it exists. {@code change} gets a copy. */
+  public void changeFile(BlobKey key, UnaryOperator<byte[]> change) {
     blobs.computeIfPresent(
-        target, (_, old) -> new Blob(blob.header(), blob.bytes(), old.info(), old.isDurable()));
+        key, (_, old) -> new Blob(change.apply(old.file().clone()), old.info(), old.isDurable()));
   }
 
   @Override
@@ -104,7 +128,8 @@ public final class MemoryBlobStore implements BlobStore {
       throw new KelvinException(
           ErrorCode.DISK_FULL, "the disk has no room for " + length + " bytes");
     }
-    ByteBuffer contents = ByteBuffer.allocate(Math.toIntExact(length));
+    byte[] file = new byte[Math.toIntExact(BlobHeader.LENGTH + length)];
+    ByteBuffer contents = ByteBuffer.wrap(file, BlobHeader.LENGTH, (int) length).slice();
     return new Draft() {
       @Override
       public void write(long offset, ByteBuffer bytes) {
@@ -119,10 +144,20 @@ public final class MemoryBlobStore implements BlobStore {
       @Override
       public void publish(BlobKey key, int checksum, boolean isDurable) {
         probeWritesAndListings();
-        unreadableKeys.remove(key);
-        quarantinedKeys.remove(key);
-        BlobHeader header = new BlobHeader(key.toMessage(), length, checksum);
-        blobs.put(key, new Blob(header, contents.array(), new Info(length, checksum), isDurable));
+        unreadableOffsets.remove(key);
+        quarantinedBlobs.remove(key);
+        partialBlobs.remove(key);
+        new BlobHeader(key.toMessage(), length, checksum).encode().get(file, 0, BlobHeader.LENGTH);
+        blobs.put(key, new Blob(file, new Info(length, checksum), isDurable));
+      }
+
+      @Override
+      public void publishPartial(BlobKey key, ByteBuffer header) {
+        probeWritesAndListings();
+        header.get(0, file, 0, BlobHeader.LENGTH);
+        if (verify(key) != Condition.INTACT) {
+          partialBlobs.put(key, new Blob(file, new Info(length, 0), true));
+        }
       }
 
       @Override
@@ -165,7 +200,18 @@ public final class MemoryBlobStore implements BlobStore {
   @Override
   public long getStoredLength(BlobKey key) {
     Blob blob = blobs.get(key);
-    return blob == null ? UNKNOWN_LENGTH : blob.bytes().length;
+    return blob == null ? UNKNOWN_LENGTH : blob.getContentLength();
+  }
+
+  @Override
+  public long getQuarantinedLength(BlobKey key) {
+    Blob blob = partialBlobs.getOrDefault(key, quarantinedBlobs.get(key));
+    return blob == null ? UNKNOWN_LENGTH : blob.getContentLength();
+  }
+
+  @Override
+  public boolean hasPartialFile(BlobKey key) {
+    return partialBlobs.containsKey(key);
   }
 
   @Override
@@ -173,19 +219,45 @@ public final class MemoryBlobStore implements BlobStore {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     for (int index = 0; index < ranges.size(); index++) {
       Range range = ranges.get(index);
-      Blob blob = blobs.get(range.key());
-      if (blob == null
-          || isUnreadable(range.key())
-          || range.offset() > blob.bytes().length - range.length()) {
+      FileBytes file = readFile(getServedFileKind(range.key()), range);
+      if (file == null
+          || !file.unreadableIndices().isEmpty()
+          || file.bytes().remaining() < range.length()) {
         onMissing.accept(index);
       } else {
-        int headerLength = range.offset() == BlobHeader.OFFSET ? BlobHeader.LENGTH : 0;
-        output.write(blob.header().encode().array(), 0, headerLength);
-        output.write(
-            blob.bytes(), (int) range.offset() + headerLength, range.length() - headerLength);
+        output.write(file.bytes().array(), file.bytes().arrayOffset(), range.length());
       }
     }
     return Payload.wrap(ByteBuffer.wrap(output.toByteArray()));
+  }
+
+  @Override
+  public @Nullable FileBytes readFile(BlobFileKind fileKind, Range range) {
+    Blob blob =
+        switch (fileKind) {
+          case BLOB_FILE_KIND_QUARANTINED -> quarantinedBlobs.get(range.key());
+          case BLOB_FILE_KIND_PARTIAL -> partialBlobs.get(range.key());
+          default -> blobs.get(range.key());
+        };
+    if (blob == null) {
+      return null;
+    }
+    int start = (int) Math.min(blob.file().length, BlobHeader.LENGTH + range.offset());
+    int length = Math.min(range.length(), blob.file().length - start);
+    BitSet unreadableIndices = new BitSet();
+    if (hasFailed) {
+      unreadableIndices.set(0, length);
+    } else if (fileKind == BlobFileKind.BLOB_FILE_KIND_STORED && isUnreadable(range.key())) {
+      unreadableIndices =
+          Objects.requireNonNull(unreadableOffsets.get(range.key())).get(start, start + length);
+    }
+    ByteBuffer bytes = ByteBuffer.wrap(blob.file(), start, length).slice();
+    if (!unreadableIndices.isEmpty()) {
+      bytes = ByteBuffer.allocate(length).put(bytes).flip();
+      byte[] copy = bytes.array();
+      unreadableIndices.stream().forEach(index -> copy[index] = 0);
+    }
+    return new FileBytes(bytes, unreadableIndices);
   }
 
   @Override
@@ -197,12 +269,18 @@ public final class MemoryBlobStore implements BlobStore {
     if (blob == null) {
       return Condition.MISSING;
     }
+    if (blob.file().length < BlobHeader.LENGTH) {
+      return Condition.CORRUPT;
+    }
     CRC32C checksum = new CRC32C();
-    checksum.update(blob.bytes());
-    return (int) checksum.getValue() == blob.header().contentChecksum()
-            && BlobKey.of(blob.header().blob()).equals(key)
-        ? Condition.INTACT
-        : Condition.CORRUPT;
+    checksum.update(blob.file(), BlobHeader.LENGTH, blob.getContentLength());
+    BlobHeader expected =
+        new BlobHeader(key.toMessage(), blob.getContentLength(), (int) checksum.getValue());
+    if (!expected.encode().equals(ByteBuffer.wrap(blob.file(), 0, BlobHeader.LENGTH))) {
+      return Condition.CORRUPT;
+    }
+    partialBlobs.remove(key);
+    return Condition.INTACT;
   }
 
   @Override
@@ -217,20 +295,24 @@ public final class MemoryBlobStore implements BlobStore {
 
   /** Takes a blob out of the store, whatever its condition. */
   public void quarantine(BlobKey key) {
-    if (blobs.remove(key) != null && key.isTile()) {
-      quarantinedKeys.add(key);
+    Blob blob = blobs.remove(key);
+    if (blob != null && key.isTile()) {
+      quarantinedBlobs.put(key, blob);
     }
   }
 
   @Override
   public List<BlobKey> listQuarantinedTiles() {
-    return List.copyOf(quarantinedKeys);
+    return Stream.concat(quarantinedBlobs.keySet().stream(), partialBlobs.keySet().stream())
+        .distinct()
+        .toList();
   }
 
   @Override
   public void delete(BlobKind kind, long id) {
     probeWritesAndListings();
-    quarantinedKeys.remove(new BlobKey(kind, id, 0));
+    quarantinedBlobs.remove(new BlobKey(kind, id, 0));
+    partialBlobs.remove(new BlobKey(kind, id, 0));
     blobs.keySet().removeIf(key -> key.kind() == kind && key.id() == id);
   }
 
@@ -252,7 +334,7 @@ public final class MemoryBlobStore implements BlobStore {
 
   @Override
   public long getStoredBytes() {
-    return blobs.values().stream().mapToLong(blob -> blob.bytes().length).sum();
+    return blobs.values().stream().mapToLong(Blob::getContentLength).sum();
   }
 
   @Override
@@ -281,6 +363,19 @@ public final class MemoryBlobStore implements BlobStore {
   }
 
   private boolean isUnreadable(BlobKey key) {
-    return hasFailed || (unreadableKeys.contains(key) && blobs.containsKey(key));
+    return hasFailed || (unreadableOffsets.containsKey(key) && blobs.containsKey(key));
+  }
+
+  private BlobFileKind getServedFileKind(BlobKey key) {
+    if (hasPartialFile(key)) {
+      return BlobFileKind.BLOB_FILE_KIND_PARTIAL;
+    }
+    return blobs.containsKey(key)
+        ? BlobFileKind.BLOB_FILE_KIND_STORED
+        : BlobFileKind.BLOB_FILE_KIND_QUARANTINED;
+  }
+
+  private Blob getBlob(BlobKey key) {
+    return Objects.requireNonNull(blobs.get(key), key.toString());
   }
 }

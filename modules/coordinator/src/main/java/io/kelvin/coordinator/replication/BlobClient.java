@@ -16,7 +16,10 @@ import io.kelvin.protocol.proto.DeleteBlobsRequest;
 import io.kelvin.protocol.proto.Empty;
 import io.kelvin.protocol.proto.ListBlobsRequest;
 import io.kelvin.protocol.proto.ListBlobsResponse;
+import io.kelvin.protocol.proto.ListDamagedBlobsResponse;
 import io.kelvin.protocol.proto.NodeInfo;
+import io.kelvin.protocol.proto.SalvageBlobRequest;
+import io.kelvin.protocol.proto.SalvageBlobResponse;
 import io.kelvin.protocol.proto.StatBlobResponse;
 import io.kelvin.protocol.proto.TileRecord;
 import io.kelvin.transport.EventLoop;
@@ -81,6 +84,32 @@ final class BlobClient {
         BlobMethods.COPY_BLOB,
         request.build(),
         TIMEOUT_MILLIS + length / MIN_COPY_BYTES_PER_MILLI);
+  }
+
+  /** Has {@code target}, the first of {@code sources}, assemble the tile from their files. */
+  CompletableFuture<SalvageBlobResponse> salvageTile(
+      TileRecord tile, List<Node> sources, Node target) {
+    SalvageBlobRequest request =
+        SalvageBlobRequest.newBuilder()
+            .setBlob(BlobMessages.createTileId(tile.getBlobId()))
+            .addAllSourceAddresses(sources.stream().map(Node::getAddress).toList())
+            .setFence(term.createFence())
+            .setLength(tile.getLength())
+            .setIndexLength(tile.getIndexLength())
+            .build();
+    return term.call(
+        target.getAddress(),
+        BlobMethods.SALVAGE_BLOB,
+        request,
+        TIMEOUT_MILLIS + tile.getLength() / MIN_COPY_BYTES_PER_MILLI);
+  }
+
+  CompletableFuture<ListDamagedBlobsResponse> listDamagedBlobs(Node node) {
+    return term.call(
+        node.getAddress(),
+        BlobMethods.LIST_DAMAGED_BLOBS,
+        Empty.getDefaultInstance(),
+        RESEND_INTERVAL_MILLIS);
   }
 
   /** Returns those of {@code nodes} that read their copy of {@code tile} and find it intact. */

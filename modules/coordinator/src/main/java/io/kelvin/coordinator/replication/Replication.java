@@ -35,6 +35,7 @@ public final class Replication {
   private final TileIngest ingest;
   private final TileCopier copier;
   private final Repair repair;
+  private final BlockRepair blockRepair;
   private final Inventory inventory;
   private final Trimmer trimmer;
   private final Rebalancer rebalancer;
@@ -53,6 +54,8 @@ public final class Replication {
     copier = new TileCopier(term, membership, replicaSets, blobs);
     inventory = new Inventory(term, membership, replicaSets, blobs, this::checkRepair);
     repair = new Repair(term, membership, placement, replicaSets, copier, inventory);
+    blockRepair =
+        new BlockRepair(term, membership, placement, replicaSets, copier, inventory, blobs);
     trimmer = new Trimmer(term, membership, replicaSets, copier, inventory, blobs);
     ReplicaConfirmer confirmer =
         new ReplicaConfirmer(replicaSets, placement, blobs, copier, trimmer);
@@ -85,6 +88,10 @@ public final class Replication {
     return ingest;
   }
 
+  public BlockRepair getBlockRepair() {
+    return blockRepair;
+  }
+
   public ReplicaSets getReplicaSets() {
     return replicaSets;
   }
@@ -114,6 +121,7 @@ public final class Replication {
                 LOG.warn("node {} lost {} tiles", request.getNodeId(), removedIds.size());
                 // A delayed report can name a copy that has been repaired since.
                 inventory.requestReconciliation(request.getNodeId());
+                blockRepair.recordLostTiles(request.getNodeId());
                 repair.checkReplicas();
               }
               return Empty.getDefaultInstance();
@@ -131,6 +139,7 @@ public final class Replication {
                   location
                       .setTileId(tile.getTileId())
                       .addAllReplicaNodeNumbers(tile.getReplicaNodeNumbersList()));
+      blockRepair.describeDamage(location);
       response.addTiles(location);
     }
     return response.build();
@@ -139,6 +148,7 @@ public final class Replication {
   /** Returns whether the catalog counts on the node for any tile or result. */
   public boolean holdsBlobs(Node node) {
     return term.getCatalog().getReplicaCount(node.getNumber()) > 0
+        || blockRepair.holdsBlocks(node)
         || resultRepair.holdsResults(node);
   }
 
@@ -175,7 +185,7 @@ public final class Replication {
     return resultRepair.hasUnplaceableSlice(node)
         ? Optional.of(
             "no other live storage node can take its results; release some, or add a node or disk space")
-        : resultRepair.findDrainFailure(node);
+        : resultRepair.findDrainFailure(node).or(() -> blockRepair.findDrainObstacle(node));
   }
 
   /** Fails if too few nodes would remain after draining {@code node}. */
@@ -216,6 +226,9 @@ public final class Replication {
     if (dependentCount > 0 && !force) {
       membership.checkStatesKnown(true);
       return rejectRemoval(node, dependentCount);
+    }
+    if (!force) {
+      blockRepair.checkRemovable(node);
     }
     BlobCopy copy = node.toCopy();
     return replicaSets
@@ -278,6 +291,7 @@ public final class Replication {
   }
 
   private void checkReplicas() {
+    blockRepair.checkTiles();
     repair.checkReplicas();
     boolean isTrimming = trimmer.checkReplicas();
     if (repair.hasWork()) {

@@ -19,6 +19,7 @@ record DirectedScenario(
 
   static List<DirectedScenario> listScenarios() {
     return Stream.of(
+            BlockScenarios.ALL,
             ComputeScenarios.ALL,
             MemoryScenarios.ALL,
             ResultScenarios.ALL,

@@ -97,6 +97,7 @@ class DiskFailureTest {
 
   @Test
   void unansweredListingDoesNotDelayRecoveredTiles() {
+    rejectSalvages();
     new Faults(cluster).replaceDisk(cluster.storageNodes.getLast(), false).run();
     List<BlobKey> keys = node.listBlobs(BlobKind.BLOB_KIND_TILE);
     keys.forEach(node.disk::addReadError);
@@ -123,6 +124,7 @@ class DiskFailureTest {
   @ParameterizedTest
   @ValueSource(longs = {100, 12_000})
   void lostListingRequestDoesNotDelayARecoveredLastCopy(long lossMillis) {
+    rejectSalvages();
     SimulatedDataNode wipedNode = cluster.storageNodes.getLast();
     BlobKey key =
         cluster.getRetainedTiles().stream()
@@ -183,6 +185,11 @@ class DiskFailureTest {
       cluster.clock.runFor(32_000);
     }
     assertTrue(node.listBlobs(BlobKind.BLOB_KIND_TILE).stream().allMatch(node::hasBlob));
+  }
+
+  /** A salvage would find a recovered file without the listing under test. */
+  private void rejectSalvages() {
+    cluster.conditions.rejectedMethodIds.add(BlobMethods.SALVAGE_BLOB.id());
   }
 
   private LeaderServices getLeader() {

@@ -25,6 +25,8 @@ import io.kelvin.protocol.proto.ReportLostTilesRequest;
 import io.kelvin.protocol.proto.ReportProgressRequest;
 import io.kelvin.protocol.proto.ReserveMemoryRequest;
 import io.kelvin.protocol.proto.ReserveMemoryResponse;
+import io.kelvin.protocol.proto.SalvageBlobRequest;
+import io.kelvin.protocol.proto.SalvageBlobResponse;
 import io.kelvin.protocol.proto.StartDriverRequest;
 import io.kelvin.protocol.proto.SyncRequest;
 import io.kelvin.protocol.proto.SyncResponse;
@@ -85,6 +87,11 @@ final class PathObserver implements FakeNetwork.Observer {
           addIf(verify.getBlob().getKind() == BlobKind.BLOB_KIND_TILE, RecoveryPath.READ_CORRUPT);
       case LocateTilesRequest _ -> add(RecoveryPath.TILES_RELOCATED);
       case ReportLostTilesRequest _ -> add(RecoveryPath.TILE_REPORTED_LOST);
+      case SalvageBlobRequest _ ->
+          add(
+              ((SalvageBlobResponse) response).getLostBytes() == 0
+                  ? RecoveryPath.TILE_SALVAGED
+                  : RecoveryPath.PARTIAL_TILE_STORED);
       case CopyBlobRequest copy when copy.getBlob().getKind() == BlobKind.BLOB_KIND_TILE ->
           add(RecoveryPath.TILE_REPAIRED);
       case CopyBlobRequest _ ->
@@ -105,6 +112,7 @@ final class PathObserver implements FakeNetwork.Observer {
       case ReportProgressRequest report ->
           addIf(isFenced && isSuperseded(report), RecoveryPath.DRIVER_FENCED);
       case CommitUploadRequest _ -> addIf(isFenced, RecoveryPath.COMMIT_FENCED);
+      case SalvageBlobRequest _ -> add(RecoveryPath.SALVAGE_FAILED);
       case ContributeRequest _ -> add(RecoveryPath.CONTRIBUTION_FAILED);
       case FetchPartialRequest _ -> add(RecoveryPath.MERGE_FAILED);
       case ReadBlobsRequest read ->
@@ -160,6 +168,9 @@ final class PathObserver implements FakeNetwork.Observer {
     addIf(query.getErrorCode().equals("data_unavailable"), RecoveryPath.FAILED_DATA_UNAVAILABLE);
     addIf(
         query.getErrorCode().equals("insufficient_nodes"), RecoveryPath.FAILED_INSUFFICIENT_NODES);
+    addIf(
+        query.getErrorMessage().contains("damaged on every replica"),
+        RecoveryPath.FAILED_FOR_LOST_BLOCK);
     addIf(query.getErrorCode().equals("disk_full"), RecoveryPath.FAILED_DISK_FULL);
     addIf(
         command.getSetDraining().getIsDraining() && !cluster.catalog.getActiveQueries().isEmpty(),

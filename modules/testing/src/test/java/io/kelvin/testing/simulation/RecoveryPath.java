@@ -65,6 +65,10 @@ enum RecoveryPath {
   TILES_RELOCATED,
   TILE_REPORTED_LOST,
   TILE_REPAIRED,
+  TILE_SALVAGED,
+  SALVAGE_FAILED,
+  PARTIAL_TILE_STORED,
+  FAILED_FOR_LOST_BLOCK,
   TILE_PURGED,
   DISK_RECONCILED("lacks", "of its"),
   COMMIT_FENCED,
@@ -83,7 +87,13 @@ enum RecoveryPath {
 
   /** Random seeds reach these rarely or never, so only their directed scenarios must. */
   static final Set<RecoveryPath> DIRECTED_ONLY =
-      Set.of(SCAN_SHARED_WITH_FAILED_ACCUMULATOR, EVICTED_FOR_SPILL_READ);
+      Set.of(
+          SCAN_SHARED_WITH_FAILED_ACCUMULATOR,
+          EVICTED_FOR_SPILL_READ,
+          TILE_SALVAGED,
+          SALVAGE_FAILED,
+          PARTIAL_TILE_STORED,
+          FAILED_FOR_LOST_BLOCK);
 
   private final String logEvent;
   private final String logReason;

@@ -109,7 +109,7 @@ final class WriteLoad {
   }
 
   /** Uploads a tile's live content again. P2 requires two intact copies during the request. */
-  private void repeatUpload(String tileId) {
+  void repeatUpload(String tileId) {
     TileRecord live = cluster.catalog.findLiveTile(TestQuery.DATASET, tileId).orElseThrow();
     Change change = changes.get(live.getVersion());
     BlobKey key = SimulatedCluster.getKey(live);

@@ -1,0 +1,34 @@
+package io.kelvin.storage;
+
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.proto.BlobKind;
+import java.nio.ByteBuffer;
+
+/**
+ * How a kind of blob divides into blocks, the byte ranges that have a CRC32C of their own. A blob
+ * is an index, which lists the other blocks, followed by those without gaps.
+ */
+interface BlobFormat {
+  /** The blocks after the index, in file order. */
+  interface BlockMap {
+    int getBlockCount();
+
+    long getEndOffset(int block);
+
+    int getChecksum(int block);
+  }
+
+  static BlobFormat forKind(BlobKind kind) {
+    if (kind != BlobKind.BLOB_KIND_TILE) {
+      throw new KelvinException(ErrorCode.INVALID_INPUT, "a " + kind + " has no block map");
+    }
+    return new TileBlobFormat();
+  }
+
+  /** Returns the CRC32C of any intact index. */
+  int getIndexChecksum();
+
+  /** Returns a view of {@code index}, or throws CORRUPT_DATA. */
+  BlockMap parseIndex(ByteBuffer index);
+}

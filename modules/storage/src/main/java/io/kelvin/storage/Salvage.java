@@ -1,0 +1,279 @@
+package io.kelvin.storage;
+
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.BlobHeader;
+import io.kelvin.protocol.proto.BlobFileKind;
+import io.kelvin.protocol.proto.SalvageBlobRequest;
+import io.kelvin.protocol.proto.SalvageBlobResponse;
+import io.kelvin.storage.BlobFormat.BlockMap;
+import io.kelvin.storage.BlockRecovery.Outcome;
+import io.kelvin.transport.Failures;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt to assemble a blob from the blocks of its damaged files. It changes no source, and
+ * publishes a new file atomically: a replica, or a partial file if a block is lost. Its steps run
+ * in sequence on the tile executor. See journal/repair-by-block.md.
+ */
+final class Salvage {
+  /** The order of preference among the files of one node. */
+  private static final List<BlobFileKind> FILE_KINDS =
+      List.of(
+          BlobFileKind.BLOB_FILE_KIND_PARTIAL,
+          BlobFileKind.BLOB_FILE_KIND_QUARANTINED,
+          BlobFileKind.BLOB_FILE_KIND_STORED);
+
+  private final BlobContext context;
+  private final SalvageBlobRequest request;
+  private final BlobKey key;
+  private final BlobFormat format;
+  private final List<SalvageSource> sources = new ArrayList<>();
+  private boolean hasUnreachableSource;
+  private long lostBytes;
+
+  /** Whether the assembled blob differs from the first source. */
+  private boolean hasChanges;
+
+  Salvage(BlobContext context, SalvageBlobRequest request) {
+    this.context = context;
+    this.request = request;
+    key = BlobKey.of(request.getBlob());
+    format = BlobFormat.forKind(key.kind());
+  }
+
+  CompletableFuture<SalvageBlobResponse> run() {
+    return findSources()
+        .thenCompose(_ -> recoverIndex())
+        .thenApply(
+            _ ->
+                SalvageBlobResponse.newBuilder()
+                    .setCopy(context.self())
+                    .setLostBytes(lostBytes)
+                    .setHasUnreachableSource(hasUnreachableSource)
+                    .build());
+  }
+
+  private CompletableFuture<?> findSources() {
+    List<CompletableFuture<SalvageSource>> probes = new ArrayList<>();
+    for (String address : request.getSourceAddressesList()) {
+      for (BlobFileKind fileKind : FILE_KINDS) {
+        SalvageSource source = new SalvageSource(context, key, address, fileKind);
+        probes.add(source.loadHeader().thenApply(_ -> source));
+      }
+    }
+    return CompletableFuture.allOf(probes.toArray(CompletableFuture<?>[]::new))
+        .handleAsync((_, _) -> addSources(probes), context.tileExecutor());
+  }
+
+  private List<SalvageSource> addSources(List<CompletableFuture<SalvageSource>> probes) {
+    for (int index = 0; index < probes.size(); index++) {
+      CompletableFuture<SalvageSource> probe = probes.get(index);
+      if (!probe.isCompletedExceptionally()) {
+        sources.add(probe.resultNow());
+        continue;
+      }
+      KelvinException error = KelvinException.from(probe.exceptionNow());
+      if (error.getCode() != ErrorCode.NOT_FOUND) {
+        // The result would replace a file of this node without having its blocks.
+        if (index < FILE_KINDS.size()) {
+          throw error;
+        }
+        hasUnreachableSource = true;
+      }
+    }
+    if (sources.isEmpty()) {
+      throw new KelvinException(ErrorCode.DATA_UNAVAILABLE, "no source has a file of " + key);
+    }
+    return sources;
+  }
+
+  private CompletableFuture<?> recoverIndex() {
+    BlockRecovery index =
+        new BlockRecovery(
+            sources, 0, request.getIndexLength(), format.getIndexChecksum(), this::isOwnIndex);
+    return index
+        .recoverBlock()
+        .thenCompose(
+            outcome -> {
+              hasChanges = outcome == Outcome.RECOVERED;
+              return isLost(outcome) ? preserveFile() : assembleBlob(index.getBytes());
+            });
+  }
+
+  /** A misdirected write can leave the intact index of another blob, even of the same lengths. */
+  private boolean isOwnIndex(ByteBuffer index) {
+    BlobHeader derived = deriveHeader(index);
+    if (derived == null || derived.contentLength() != request.getLength()) {
+      return false;
+    }
+    List<BlobHeader> intactHeaders =
+        sources.stream()
+            .map(source -> BlobHeader.parse(key.toMessage(), source.getHeader()))
+            .filter(Objects::nonNull)
+            .toList();
+    return intactHeaders.isEmpty()
+        ? sources.stream().noneMatch(source -> derived.isContentOfOtherBlob(source.getHeader()))
+        : intactHeaders.contains(derived);
+  }
+
+  /** Returns the header of the blob that {@code index} describes, or null if that is malformed. */
+  private @Nullable BlobHeader deriveHeader(ByteBuffer index) {
+    BlockMap blocks;
+    try {
+      blocks = format.parseIndex(index);
+    } catch (KelvinException _) {
+      return null;
+    }
+    long offset = index.remaining();
+    int checksum = format.getIndexChecksum();
+    for (int block = 0; block < blocks.getBlockCount(); block++) {
+      long end = blocks.getEndOffset(block);
+      if (end < offset) {
+        return null;
+      }
+      checksum = Checksums.combineChecksums(checksum, blocks.getChecksum(block), end - offset);
+      offset = end;
+    }
+    return new BlobHeader(key.toMessage(), offset, checksum);
+  }
+
+  /** Rewrites this node's partial file only if a pass without writes shows that it would change. */
+  private CompletableFuture<Void> assembleBlob(ByteBuffer index) {
+    BlobHeader header = Objects.requireNonNull(deriveHeader(index));
+    if (!hasOwnPartialFile()) {
+      return writeBlob(header, index);
+    }
+    hasChanges |=
+        !header.encode().equals(sources.getFirst().getHeader())
+            || context.store().getQuarantinedLength(key) != request.getLength();
+    return recoverBlocks(index, null)
+        .thenCompose(
+            _ ->
+                hasChanges || lostBytes == 0
+                    ? writeBlob(header, index)
+                    : CompletableFuture.completedFuture(null));
+  }
+
+  private CompletableFuture<Void> writeBlob(BlobHeader header, ByteBuffer index) {
+    return withDraft(
+        draft -> {
+          writeBytes(draft, 0, index);
+          return recoverBlocks(index, draft)
+              .thenRun(
+                  () -> {
+                    if (lostBytes == 0) {
+                      draft.publish(key, header.contentChecksum(), true);
+                    } else {
+                      draft.publishPartial(key, header.encode());
+                    }
+                  });
+        });
+  }
+
+  private CompletableFuture<?> recoverBlocks(ByteBuffer index, BlobStore.@Nullable Draft draft) {
+    BlockMap blocks = format.parseIndex(index);
+    lostBytes = 0;
+    return AsyncLoop.runUntilTrue(
+        blocks.getBlockCount(),
+        block -> {
+          long offset = block == 0 ? index.remaining() : blocks.getEndOffset(block - 1);
+          int length = Math.toIntExact(blocks.getEndOffset(block) - offset);
+          BlockRecovery recovery =
+              new BlockRecovery(sources, offset, length, blocks.getChecksum(block), _ -> true);
+          return recovery
+              .recoverBlock()
+              .thenApply(
+                  outcome -> {
+                    recordOutcome(outcome, length);
+                    if (draft != null) {
+                      writeBytes(draft, offset, recovery.getBytes());
+                    }
+                    return false;
+                  });
+        });
+  }
+
+  private void recordOutcome(Outcome outcome, int length) {
+    if (outcome == Outcome.LOST_AND_INCOMPLETE
+        && hasOwnPartialFile()
+        && sources.getFirst().hasReadError()) {
+      throw new KelvinException(
+          ErrorCode.UNAVAILABLE,
+          "the partial file of " + key + " has an I/O error in a block that no other file has");
+    }
+    hasChanges |= outcome == Outcome.RECOVERED || outcome == Outcome.LOST_AND_INCOMPLETE;
+    lostBytes += isLost(outcome) ? length : 0;
+  }
+
+  /**
+   * Without the index no block can be verified, but a file that returns later can have it. The copy
+   * is of one source, because one's header before another's index could pass for an intact blob.
+   */
+  private CompletableFuture<Void> preserveFile() {
+    lostBytes = request.getLength();
+    if (hasOwnPartialFile()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return AsyncLoop.runUntilTrue(sources.size(), index -> tryCopyFile(sources.get(index)))
+        .thenAccept(
+            isCopied -> {
+              if (!isCopied) {
+                throw new KelvinException(
+                    ErrorCode.DATA_UNAVAILABLE, "no file of " + key + " is readable");
+              }
+            });
+  }
+
+  /**
+   * Returns false if the source is empty or starts with a long run of errors, as on a dead disk.
+   */
+  private CompletableFuture<Boolean> tryCopyFile(SalvageSource source) {
+    int length = Math.toIntExact(request.getLength());
+    List<Integer> runIndices = new ArrayList<>();
+    return source
+        .readRange(
+            0, Math.min(length, SalvageSource.BUFFER_LENGTH), (index, _) -> runIndices.add(index))
+        .thenCompose(
+            _ ->
+                runIndices.isEmpty()
+                    ? CompletableFuture.completedFuture(false)
+                    : withDraft(draft -> copyFile(source, length, draft)).thenApply(_ -> true));
+  }
+
+  private CompletableFuture<Void> copyFile(
+      SalvageSource source, int length, BlobStore.Draft draft) {
+    return source
+        .readRange(0, length, draft::write)
+        .thenRun(() -> draft.publishPartial(key, source.getHeader()));
+  }
+
+  private CompletableFuture<Void> withDraft(
+      Function<BlobStore.Draft, CompletableFuture<Void>> writer) {
+    BlobStore.Draft draft = context.store().createTileDraft(key, request.getLength());
+    return Failures.capture(() -> writer.apply(draft))
+        .whenCompleteAsync((_, _) -> draft.close(), context.tileExecutor());
+  }
+
+  private boolean hasOwnPartialFile() {
+    return sources.getFirst().isPartialFileOf(request.getSourceAddresses(0));
+  }
+
+  private static boolean isLost(Outcome outcome) {
+    return outcome == Outcome.LOST || outcome == Outcome.LOST_AND_INCOMPLETE;
+  }
+
+  /** Writes in pieces, because the JDK copies each heap buffer to a direct one that it keeps. */
+  private static void writeBytes(BlobStore.Draft draft, long offset, ByteBuffer bytes) {
+    for (int index = 0; index < bytes.limit(); index += SalvageSource.BUFFER_LENGTH) {
+      int length = Math.min(SalvageSource.BUFFER_LENGTH, bytes.limit() - index);
+      draft.write(offset + index, bytes.slice(index, length));
+    }
+  }
+}

@@ -1,0 +1,33 @@
+package io.kelvin.storage;
+
+import io.kelvin.format.TileChecksums;
+import java.nio.ByteBuffer;
+
+/** The blocks of a tile are its index and its column chunks. */
+final class TileBlobFormat implements BlobFormat {
+  @Override
+  public int getIndexChecksum() {
+    return Checksums.RESIDUE;
+  }
+
+  @Override
+  public BlockMap parseIndex(ByteBuffer index) {
+    TileChecksums entries = new TileChecksums(index);
+    return new BlockMap() {
+      @Override
+      public int getBlockCount() {
+        return entries.getEntryCount();
+      }
+
+      @Override
+      public long getEndOffset(int block) {
+        return entries.getEndOffset(block);
+      }
+
+      @Override
+      public int getChecksum(int block) {
+        return entries.getChecksum(block);
+      }
+    };
+  }
+}
