@@ -17,8 +17,10 @@ public enum Setting {
   UPLOAD_TIMEOUT_SECONDS(30 * 60, 1, Integer.MAX_VALUE),
   /** The most queries that are queued or running. */
   MAX_QUEUE_LENGTH(1000, 1, 1_000_000),
-  /** The rate at which a storage node rereads its tiles; 0 turns the scrub off. */
+  /** The least rate at which an idle storage node rereads its tiles; 0 turns the scrub off. */
   SCRUB_BYTES_PER_SECOND(8 << 20, 0, Long.MAX_VALUE),
+  /** The time within which a storage node rereads all its tiles, whatever its load. */
+  SCRUB_PERIOD_SECONDS(14 * 24 * 60 * 60, 1, Integer.MAX_VALUE),
   /** Disk space that blobs never take. */
   MIN_FREE_DISK_BYTES(256 << 20, 0, Long.MAX_VALUE),
   /** The most that one node stores in blobs; by default only the disk limits it. */

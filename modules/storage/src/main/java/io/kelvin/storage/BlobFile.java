@@ -5,7 +5,10 @@ import io.kelvin.transport.FilePayload;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
+import io.kelvin.transport.Prefetcher;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +20,11 @@ final class BlobFile {
 
   /** The unit in which the page cache reports I/O errors. */
   static final int PAGE_LENGTH = 4096;
+
+  private static final int READ_AHEAD_LENGTH = 8 << 20;
+
+  /** Linux truncates a longer request for read-ahead to the device's largest request. */
+  private static final int READ_AHEAD_PIECE_LENGTH = 1 << 20;
 
   private static final long SIZE_CHECK_INTERVAL_NANOS = 2_000_000_000;
 
@@ -78,11 +86,23 @@ final class BlobFile {
   int computeChecksum(long length, ByteBuffer buffer, Runnable onProgress) throws IOException {
     CRC32C checksum = new CRC32C();
     for (long offset = 0; offset < length; offset += buffer.capacity()) {
+      if (length > buffer.capacity() && offset % (READ_AHEAD_LENGTH / 2) == 0) {
+        prefetchContent(offset, Math.min(length, offset + READ_AHEAD_LENGTH));
+      }
       getRange(offset, (int) Math.min(buffer.capacity(), length - offset)).readInto(buffer.clear());
       checksum.update(buffer.flip());
       onProgress.run();
     }
     return (int) checksum.getValue();
+  }
+
+  /** One small read at a time would get a tiny share of a disk that has a queue of queries. */
+  private void prefetchContent(long start, long end) {
+    List<FilePayload.Range> ranges = new ArrayList<>();
+    for (long offset = start; offset < end; offset += READ_AHEAD_PIECE_LENGTH) {
+      ranges.add(getRange(offset, (int) Math.min(READ_AHEAD_PIECE_LENGTH, end - offset)));
+    }
+    new Prefetcher().prefetchRanges(ranges, System.nanoTime());
   }
 
   /** Reads a range up to the end of the file. After an I/O error it reads page by page. */

@@ -37,6 +37,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.zip.CRC32C;
 
 /** Serves {@link BlobMethods} from a blob store, on storage nodes and compute nodes alike. */
@@ -56,6 +57,7 @@ public final class BlobService {
   private final BlobCopier copier;
   private final Inventory inventory;
   private final AtomicLong servedBytes = new AtomicLong();
+  private volatile LongSupplier unverifiedAgeMillis = () -> 0;
   private volatile boolean hasDiskFault;
   private volatile boolean isDiskSlow;
 
@@ -143,9 +145,14 @@ public final class BlobService {
     return context;
   }
 
-  /** Starts rereading every tile in the background, at an average of {@code bytesPerSecond}. */
-  public void startScrub(long bytesPerSecond) {
-    new Scrubber(context, verifier, bytesPerSecond, servedBytes::get).start();
+  /**
+   * Starts rereading every tile in the background, once in {@code periodMillis} under any load, and
+   * at {@code bytesPerSecond} or more on an idle disk. A rate of 0 turns that off.
+   */
+  public void startScrub(long bytesPerSecond, long periodMillis) {
+    Scrubber scrubber = new Scrubber(context, verifier, bytesPerSecond, periodMillis, servedBytes::get);
+    scrubber.start();
+    unverifiedAgeMillis = scrubber::getUnverifiedAgeMillis;
   }
 
   /**
@@ -176,6 +183,7 @@ public final class BlobService {
         .setInfo(info)
         .setHasDiskFault(hasDiskFault)
         .setIsDiskSlow(isDiskSlow)
+        .setUnverifiedAgeMillis(unverifiedAgeMillis.getAsLong())
         .setFreeDiskBytes(hasDiskFault ? 0 : context.store().getFreeBytes())
         .setTileReserveBytes(context.store().getTileReserveBytes())
         .setEvictableDiskBytes(context.store().getEvictableBytes())

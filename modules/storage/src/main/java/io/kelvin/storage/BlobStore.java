@@ -133,9 +133,12 @@ public interface BlobStore {
    */
   void probeWritesAndListings();
 
-  /** Returns the id last passed to {@link #saveScrubCursor}, also by an earlier process, or 0. */
-  long loadScrubCursor();
+  /**
+   * Returns the progress that was saved last, also by an earlier process. An unknown time, and one
+   * in the future, is {@code nowSeconds}.
+   */
+  ScrubProgress loadScrubProgress(long nowSeconds);
 
-  /** Records the id of the tile that the scrub verified last. It is not fsynced. */
-  void saveScrubCursor(long id);
+  /** Records the progress without an fsync, and ignores errors. */
+  void saveScrubProgress(ScrubProgress progress);
 }

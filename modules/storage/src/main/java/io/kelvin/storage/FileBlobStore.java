@@ -344,13 +344,13 @@ public final class FileBlobStore implements BlobStore, AutoCloseable {
   }
 
   @Override
-  public long loadScrubCursor() {
-    return maintenanceFiles.loadScrubCursor();
+  public ScrubProgress loadScrubProgress(long nowSeconds) {
+    return maintenanceFiles.loadScrubProgress(nowSeconds);
   }
 
   @Override
-  public void saveScrubCursor(long id) {
-    maintenanceFiles.saveScrubCursor(id);
+  public void saveScrubProgress(ScrubProgress progress) {
+    maintenanceFiles.saveScrubProgress(progress);
   }
 
   @Override

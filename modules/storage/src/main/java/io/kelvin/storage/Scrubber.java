@@ -1,19 +1,17 @@
 package io.kelvin.storage;
 
 import io.kelvin.core.KelvinException;
-import io.kelvin.protocol.proto.BlobKind;
-import java.util.ArrayDeque;
-import java.util.Comparator;
-import java.util.Queue;
+import io.kelvin.storage.BlobStore.Condition;
+import io.kelvin.transport.EventLoop;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Verifies every tile in turn, without end, pausing after each to keep to an average rate. It slows
- * down while it would take a large share of the disk from queries. A restart resumes the pass.
+ * Verifies every tile in turn, without end. The next tile starts at the earlier of two times: after
+ * a pause that keeps to a set rate and yields to queries, or at the deadline that completes a pass
+ * within the period, whatever the load. See journal/scrub-period.md.
  */
 final class Scrubber {
   private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
@@ -22,103 +20,160 @@ final class Scrubber {
   /** A small file costs a seek, whatever its length. */
   private static final long MIN_CHARGED_BYTES = 128 * 1024;
 
-  /** While reads outpace the scrub, it verifies one byte for this many that they send. */
+  /** While reads outpace the scrub, it verifies at least one byte for this many that they send. */
   static final int SERVED_BYTES_PER_SCRUBBED_BYTE = 32;
 
-  /** The order of a pass, with which the order of the store's pages agrees. */
-  private static final Comparator<Long> ID_ORDER =
-      Comparator.comparingInt(Shard::getIndex).thenComparing(Comparator.naturalOrder());
+  /** The share of the period that a pass takes. The rest is slack for restarts and growth. */
+  private static final double PASS_SHARE = 0.75;
 
-  /** The time until the next step, and the bytes that the last one read. */
-  private record Pause(long millis, long chargedBytes) {}
+  /** While the oldest data has used this share of the period, the scrub is twice as fast. */
+  private static final double CATCH_UP_SHARE = 0.875;
+
+  /** How many tiles are read at once when each waits for long in the disk's queue. */
+  private static final int MAX_RUNNING_COUNT = 4;
+
+  /** The most lateness that is made up for by starting the next tiles sooner. */
+  private static final long MAX_LAG_MILLIS = 60_000;
 
   private final BlobContext context;
+  private final EventLoop loop;
   private final BlobVerifier verifier;
   private final long bytesPerSecond;
+  private final long periodMillis;
   private final LongSupplier servedBytes;
-  private final Queue<BlobKey> page = new ArrayDeque<>();
-  private int position;
+  private volatile long oldestVerifiedSeconds;
 
-  /**
-   * The pass skips the tiles up to this id. It is null until loaded, and 0 after the first pass.
-   */
-  private @Nullable Long resumeId;
+  // Confined to the event loop.
+  private CompletableFuture<?> lastCommit = CompletableFuture.completedFuture(null);
+  private CompletableFuture<?> freeSlot = CompletableFuture.completedFuture(null);
+  private int runningCount;
+  private double deadlineMillis = Double.POSITIVE_INFINITY;
 
+  /** With a {@code bytesPerSecond} of 0 it verifies nothing, and only reports the growing age. */
   Scrubber(
-      BlobContext context, BlobVerifier verifier, long bytesPerSecond, LongSupplier servedBytes) {
-    this.servedBytes = servedBytes;
+      BlobContext context,
+      BlobVerifier verifier,
+      long bytesPerSecond,
+      long periodMillis,
+      LongSupplier servedBytes) {
     this.context = context;
     this.verifier = verifier;
     this.bytesPerSecond = bytesPerSecond;
+    this.periodMillis = periodMillis;
+    this.servedBytes = servedBytes;
+    loop = context.loop();
   }
 
+  /** Blocking. */
   void start() {
-    context.loop().schedule(PASS_DELAY_MILLIS, this::runStep);
+    ScrubProgress progress = context.store().loadScrubProgress(loop.getEpochMillis() / 1000);
+    saveProgress(progress);
+    if (bytesPerSecond > 0) {
+      ScrubPass pass = new ScrubPass(context.store(), loop, progress);
+      loop.schedule(PASS_DELAY_MILLIS, () -> runNextStep(pass));
+    }
   }
 
-  private void runStep() {
-    CompletableFuture.supplyAsync(this::verifyNext, context.tileExecutor())
-        .thenCompose(pause -> pause)
-        .exceptionally(
-            failure -> {
-              LOG.warn("the scrub failed: {}", KelvinException.from(failure).getMessage());
-              return new Pause(PASS_DELAY_MILLIS, 0);
-            })
-        .thenAccept(pause -> scheduleStep(pause, servedBytes.getAsLong()));
+  /** Returns an upper bound on the time since any tile was last written or verified. */
+  long getUnverifiedAgeMillis() {
+    return Math.max(0, loop.getEpochMillis() - 1000 * oldestVerifiedSeconds);
   }
 
-  private void scheduleStep(Pause pause, long servedBytesAtStep) {
+  private void runNextStep(ScrubPass pass) {
+    CompletableFuture.supplyAsync(pass::takeStep, context.tileExecutor())
+        .whenCompleteAsync(
+            (step, failure) -> {
+              if (failure == null) {
+                runStep(step).thenCompose(_ -> freeSlot).thenRun(() -> runNextStep(pass));
+              } else {
+                retryLater(failure, () -> runNextStep(pass));
+              }
+            },
+            loop);
+  }
+
+  /** Returns a future that completes when the next step is due. */
+  private CompletableFuture<?> runStep(ScrubPass.Step step) {
+    CompletableFuture<Boolean> due = new CompletableFuture<>();
+    CompletableFuture<Condition> verification = new CompletableFuture<>();
+    lastCommit =
+        CompletableFuture.allOf(lastCommit, verification)
+            .thenRunAsync(() -> saveProgress(step.progress()), context.tileExecutor());
+    BlobKey key = step.key();
+    if (key == null) {
+      verification.complete(Condition.MISSING);
+      loop.schedule(Math.min(PASS_DELAY_MILLIS, periodMillis / 16), () -> due.complete(true));
+      return due;
+    }
+    if (++runningCount == MAX_RUNNING_COUNT) {
+      freeSlot = new CompletableFuture<>();
+    }
+    lastCommit.whenCompleteAsync(
+        (_, _) -> {
+          runningCount--;
+          freeSlot.complete(null);
+        },
+        loop);
+    EventLoop.Timer timer = loop.schedule(advanceDeadline(step.length()), () -> due.complete(true));
+    verifyTile(key, verification);
+    verification.thenAccept(
+        condition -> {
+          // Unreadable tiles come in runs, whose repair must not wait for the rate limit.
+          long length = condition == Condition.UNREADABLE ? 0 : step.length();
+          schedulePause(Math.max(MIN_CHARGED_BYTES, length), servedBytes.getAsLong(), due);
+        });
+    return due.thenRun(timer::cancel);
+  }
+
+  /** Gives a tile its share of the pass, and returns the time until the next one must start. */
+  private long advanceDeadline(long length) {
+    long nowMillis = loop.getMillis();
+    boolean isBehind = getUnverifiedAgeMillis() > CATCH_UP_SHARE * periodMillis;
+    double passMillis = PASS_SHARE * periodMillis / (isBehind ? 2 : 1);
+    double share = length / (double) Math.max(length + 1, context.store().getStoredBytes());
+    deadlineMillis =
+        Math.clamp(deadlineMillis, nowMillis - MAX_LAG_MILLIS, nowMillis) + share * passMillis;
+    return Math.max(0, (long) deadlineMillis - nowMillis);
+  }
+
+  private void verifyTile(BlobKey key, CompletableFuture<Condition> verification) {
+    verifier
+        .verify(key)
+        .whenCompleteAsync(
+            (condition, failure) -> {
+              if (failure == null) {
+                verification.complete(condition);
+              } else {
+                retryLater(failure, () -> verifyTile(key, verification));
+              }
+            },
+            loop);
+  }
+
+  /** Pauses at the set rate, and repeats that while reads would lose a large share of the disk. */
+  private void schedulePause(long chargedBytes, long servedBytesAtStep, CompletableFuture<?> due) {
     long servedBytesAtPause = servedBytes.getAsLong();
     Runnable endPause =
         () -> {
           long byteCount = servedBytes.getAsLong();
-          if (byteCount - servedBytesAtPause > pause.chargedBytes()
-              && byteCount - servedBytesAtStep
-                  < SERVED_BYTES_PER_SCRUBBED_BYTE * pause.chargedBytes()) {
-            scheduleStep(pause, servedBytesAtStep);
+          if (!due.isDone()
+              && byteCount - servedBytesAtPause > chargedBytes
+              && byteCount - servedBytesAtStep < SERVED_BYTES_PER_SCRUBBED_BYTE * chargedBytes) {
+            schedulePause(chargedBytes, servedBytesAtStep, due);
           } else {
-            runStep();
+            due.complete(null);
           }
         };
-    context.loop().schedule(pause.millis(), endPause);
+    loop.schedule(chargedBytes * 1000 / bytesPerSecond, endPause);
   }
 
-  private CompletableFuture<Pause> verifyNext() {
-    if (page.isEmpty()) {
-      readPage();
-    }
-    BlobKey key = page.poll();
-    boolean isPassEnd = page.isEmpty() && position == 0;
-    long pauseMillis = isPassEnd ? PASS_DELAY_MILLIS : 0;
-    if (key == null) {
-      if (isPassEnd) {
-        context.store().saveScrubCursor(0);
-      }
-      return CompletableFuture.completedFuture(new Pause(pauseMillis, 0));
-    }
-    BlobStore.Info info = context.store().getInfo(key);
-    return verifier
-        .verify(key)
-        .thenApplyAsync(
-            condition -> {
-              context.store().saveScrubCursor(isPassEnd ? 0 : key.id());
-              // Unreadable tiles come in runs, whose repair must not wait for the rate limit.
-              long length =
-                  info == null || condition == BlobStore.Condition.UNREADABLE ? 0 : info.length();
-              long chargedBytes = Math.max(MIN_CHARGED_BYTES, length);
-              return new Pause(pauseMillis + chargedBytes * 1000 / bytesPerSecond, chargedBytes);
-            },
-            context.tileExecutor());
+  private void saveProgress(ScrubProgress progress) {
+    context.store().saveScrubProgress(progress);
+    oldestVerifiedSeconds = progress.getOldestSeconds();
   }
 
-  private void readPage() {
-    long lastId = resumeId == null ? context.store().loadScrubCursor() : resumeId;
-    BlobStore.Page next = context.store().list(BlobKind.BLOB_KIND_TILE, position);
-    next.keys().stream()
-        .filter(key -> ID_ORDER.compare(key.id(), lastId) > 0)
-        .sorted(Comparator.comparing(BlobKey::id, ID_ORDER))
-        .forEach(page::add);
-    position = next.nextPosition();
-    resumeId = position == 0 ? 0 : lastId;
+  private void retryLater(Throwable failure, Runnable retry) {
+    LOG.warn("the scrub failed: {}", KelvinException.from(failure).getMessage());
+    loop.schedule(PASS_DELAY_MILLIS, retry);
   }
 }

@@ -22,10 +22,9 @@ public final class StorageNode {
   public static NodeRuntime start(NodeConfig config) {
     NodeRuntime runtime = new NodeRuntime(config);
     BlobService blobs = BlobService.start(runtime);
-    long scrubBytesPerSecond = config.cluster().get(Setting.SCRUB_BYTES_PER_SECOND);
-    if (scrubBytesPerSecond > 0) {
-      blobs.startScrub(scrubBytesPerSecond);
-    }
+    blobs.startScrub(
+        config.cluster().get(Setting.SCRUB_BYTES_PER_SECOND),
+        1000 * config.cluster().get(Setting.SCRUB_PERIOD_SECONDS));
     CatalogWitness witness =
         new CatalogWitness(
             config.dataDirectory(),

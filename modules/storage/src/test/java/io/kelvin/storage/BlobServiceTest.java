@@ -237,7 +237,7 @@ class BlobServiceTest {
     write(first, TILE, BYTES).join();
     flipBit(first);
     BlobContext context = accelerate(first);
-    new Scrubber(context, new BlobVerifier(context), 1 << 20, () -> 0).start();
+    new Scrubber(context, new BlobVerifier(context), 1 << 20, 1L << 40, () -> 0).start();
     assertEquals(TILE.id(), first.lostTileIds.take());
     assertNull(first.store.getInfo(TILE));
   }
@@ -253,7 +253,7 @@ class BlobServiceTest {
           firstStep.complete(null);
           return servedBytes.addAndGet(Math.max(BYTES.length, 1 << 17) + 1);
         };
-    new Scrubber(context, new BlobVerifier(context), 1 << 20, serveBytes).start();
+    new Scrubber(context, new BlobVerifier(context), 1 << 20, 1L << 40, serveBytes).start();
     firstStep.join();
     flipBit(first);
     assertEquals(TILE.id(), first.lostTileIds.take());

@@ -7,6 +7,7 @@ import io.kelvin.protocol.proto.BlobFileKind;
 import io.kelvin.protocol.proto.BlobKind;
 import io.kelvin.storage.BlobKey;
 import io.kelvin.storage.BlobStore;
+import io.kelvin.storage.ScrubProgress;
 import io.kelvin.transport.Payload;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
@@ -43,7 +44,7 @@ public final class MemoryBlobStore implements BlobStore {
   private boolean isFull;
   private boolean hasFailed;
   private boolean isReadOnly;
-  private long scrubCursor;
+  private @Nullable ScrubProgress scrubProgress;
 
   public MemoryBlobStore(long capacityBytes) {
     this.capacityBytes = capacityBytes;
@@ -353,13 +354,13 @@ public final class MemoryBlobStore implements BlobStore {
   }
 
   @Override
-  public long loadScrubCursor() {
-    return scrubCursor;
+  public ScrubProgress loadScrubProgress(long nowSeconds) {
+    return scrubProgress == null ? ScrubProgress.createInitial(0, nowSeconds) : scrubProgress;
   }
 
   @Override
-  public void saveScrubCursor(long id) {
-    scrubCursor = id;
+  public void saveScrubProgress(ScrubProgress progress) {
+    scrubProgress = progress;
   }
 
   private boolean isUnreadable(BlobKey key) {

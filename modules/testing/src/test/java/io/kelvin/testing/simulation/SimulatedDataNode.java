@@ -4,6 +4,7 @@ import io.kelvin.cluster.CatalogWitness;
 import io.kelvin.cluster.HeartbeatSender;
 import io.kelvin.cluster.LeaderClient;
 import io.kelvin.cluster.NodeLineage;
+import io.kelvin.cluster.Setting;
 import io.kelvin.protocol.Leader;
 import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.BlobKind;
@@ -88,7 +89,7 @@ sealed class SimulatedDataNode extends SimulatedNode permits SimulatedComputeNod
   }
 
   void startRole() {
-    blobs.startScrub(SCRUB_BYTES_PER_SECOND);
+    blobs.startScrub(SCRUB_BYTES_PER_SECOND, 1000 * Setting.SCRUB_PERIOD_SECONDS.getDefaultValue());
     CatalogWitness witness = new CatalogWitness(null, transport, process, process);
     HeartbeatSender heartbeats =
         new HeartbeatSender(
