@@ -144,22 +144,6 @@ def pause_both_replicas(testbed: Testbed) -> None:
 
 
 @register_scenario
-def corrupt_both_replicas(testbed: Testbed) -> None:
-    """The query fails, and ingesting the same file again restores the tile under its version."""
-    tile_bytes = testbed.target.tiles[0].encoded_bytes
-    with testbed.record_fault("no_intact_replica", is_tolerated=False):
-        for node in get_replica_nodes(testbed):
-            with find_replica_file(node, tile_bytes).open("r+b") as file:
-                file.seek(-len(tile_bytes) // 2, 2)
-                file.write(bytes(len(tile_bytes) // 4))
-        assert_error(
-            testbed.session.run_query_command("coarse", "auto"), ["data_unavailable", "corrupt_data"], "base-0"
-        )
-        assert wait_until(lambda: not get_replica_nodes(testbed), RECOVERY_TIMEOUT_SECONDS)
-        assert len(testbed.session.run_ingest_command("base-0", 0, replace=False)["replicas"]) == 2
-
-
-@register_scenario
 def corrupt_one_disk(testbed: Testbed) -> None:
     """The scrub repairs tiles that no query reads."""
     node, random = testbed.cluster.nodes["storage-1"], Random(1)

@@ -2,13 +2,13 @@ package io.kelvin.storage;
 
 import io.kelvin.protocol.BlobHeader;
 import io.kelvin.transport.FilePayload;
+import io.kelvin.transport.Prefetcher;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import io.kelvin.transport.Prefetcher;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;

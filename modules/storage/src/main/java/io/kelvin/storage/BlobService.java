@@ -150,7 +150,8 @@ public final class BlobService {
    * at {@code bytesPerSecond} or more on an idle disk. A rate of 0 turns that off.
    */
   public void startScrub(long bytesPerSecond, long periodMillis) {
-    Scrubber scrubber = new Scrubber(context, verifier, bytesPerSecond, periodMillis, servedBytes::get);
+    Scrubber scrubber =
+        new Scrubber(context, verifier, bytesPerSecond, periodMillis, servedBytes::get);
     scrubber.start();
     unverifiedAgeMillis = scrubber::getUnverifiedAgeMillis;
   }

@@ -25,7 +25,10 @@ record MaintenanceFiles(Path directory) {
   private static final String SCRUB_PREFIX = "kelvin-scrub 1 ";
   private static final int TIME_DIGIT_COUNT = 11;
   private static final Pattern SCRUB_LINES =
-      Pattern.compile(SCRUB_PREFIX + "([0-9a-f]{16})\n((?:[0-9]{%d}\n){%d})?".formatted(TIME_DIGIT_COUNT, 1 + Shard.COUNT));
+      Pattern.compile(
+          SCRUB_PREFIX
+              + "([0-9a-f]{16})\n((?:[0-9]{%d}\n){%d})?"
+                  .formatted(TIME_DIGIT_COUNT, 1 + Shard.COUNT));
 
   /** Writes through to the device, because the page cache would answer a read alone. */
   void probeWrites() throws IOException {

@@ -24,7 +24,8 @@ class MaintenanceFilesTest {
   void scrubResumesFromTheCursorOfAnEarlierRelease() throws IOException {
     Files.writeString(directory.resolve("kelvin-scrub"), "kelvin-scrub 1 0000000000001234\n");
     assertEquals(
-        ScrubProgress.createInitial(0x1234, 7), new MaintenanceFiles(directory).loadScrubProgress(7));
+        ScrubProgress.createInitial(0x1234, 7),
+        new MaintenanceFiles(directory).loadScrubProgress(7));
   }
 
   @Test

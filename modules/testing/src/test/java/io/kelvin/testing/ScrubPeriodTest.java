@@ -21,7 +21,9 @@ import java.util.zip.CRC32C;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** The scrub of one storage node, in virtual time. At its set rate, a pass would take 15 periods. */
+/**
+ * The scrub of one storage node, in virtual time. At its set rate, a pass would take 15 periods.
+ */
 class ScrubPeriodTest {
   private static final long PERIOD_MILLIS = 3_600_000;
   private static final long SLOW_BYTES_PER_SECOND = 1_000;

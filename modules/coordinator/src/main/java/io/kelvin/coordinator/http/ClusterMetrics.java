@@ -60,6 +60,10 @@ final class ClusterMetrics {
         "Tiles without a live replica",
         (double) replicaSets.countUnavailableTiles());
     addGauge(
+        "damaged_tiles",
+        "Tiles with a block that is damaged on every replica",
+        leader.replication().getBlockRepair().listDamagedTiles().size());
+    addGauge(
         "under_replicated_results",
         "Results with a slice that lacks a copy",
         (double) leader.replication().countUnderReplicatedResults());
@@ -151,6 +155,11 @@ final class ClusterMetrics {
         "Replicas on the node",
         leader.membership().getNodes(Node::isStorage),
         node -> (double) leader.term().getCatalog().getReplicaCount(node.getNumber()));
+    addNodeGauges(
+        "unverified_age_seconds",
+        "Time since the oldest unverified tile was last written or verified",
+        liveNodes.stream().filter(Node::isStorage).toList(),
+        node -> node.getHeartbeat().getUnverifiedAgeMillis() / 1e3);
     List<Node> computeNodes = leader.membership().getNodes(node -> !node.isStorage());
     addNodeGauges(
         "memory_budget_bytes",

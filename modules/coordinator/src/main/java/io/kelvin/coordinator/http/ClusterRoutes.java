@@ -9,6 +9,7 @@ import io.kelvin.consensus.ReplicatedLog;
 import io.kelvin.coordinator.backup.CatalogBackups;
 import io.kelvin.coordinator.leader.LeaderServices;
 import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.replication.BlockRepair;
 import io.kelvin.coordinator.replication.ReplicaSets;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
@@ -22,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** The state of the cluster, and the operator's changes to it. */
 final class ClusterRoutes {
+  private static final int MAX_DAMAGED_TILE_COUNT = 100;
   static final String COORDINATORS_PATH = "/v1/cluster/coordinators";
 
   private final String selfId;
@@ -85,6 +87,8 @@ final class ClusterRoutes {
     Catalog catalog = leader.term().getCatalog();
     CatalogBackups.Status backups = leader.backups().getStatus();
     ReplicaSets replicaSets = leader.replication().getReplicaSets();
+    List<BlockRepair.DamagedTile> damagedTiles =
+        leader.replication().getBlockRepair().listDamagedTiles();
     return Json.createObject(
         "leader", selfId,
         "endpoints", coordinators.stream().map(ClusterConfig.Coordinator::httpUrl).toList(),
@@ -92,6 +96,12 @@ final class ClusterRoutes {
         "replica_count", leader.term().getOptions().replicaCount(),
         "under_replicated_tile_count", replicaSets.countUnderReplicatedTiles(),
         "unavailable_tile_count", replicaSets.countUnavailableTiles(),
+        "damaged_tile_count", damagedTiles.size(),
+        "damaged_tiles",
+            damagedTiles.stream()
+                .limit(MAX_DAMAGED_TILE_COUNT)
+                .map(ClusterRoutes::describeDamagedTile)
+                .toList(),
         "under_replicated_result_count", leader.replication().countUnderReplicatedResults(),
         "is_collection_enabled", catalog.isCollectionEnabled(),
         "catalog_backup_age_seconds",
@@ -99,6 +109,14 @@ final class ClusterRoutes {
         "catalog_backup_lag_seconds", backups.lagSeconds(),
         "catalog_backup_node_ids", backups.nodeIds(),
         "nodes", nodes);
+  }
+
+  private static Map<String, Object> describeDamagedTile(BlockRepair.DamagedTile damaged) {
+    return Json.createObject(
+        "dataset", damaged.tile().getDataset(),
+        "tile_id", damaged.tile().getTileId(),
+        "lost_bytes", damaged.lostBytes(),
+        "nodes", damaged.holders().stream().map(Node::getId).toList());
   }
 
   private static Map<String, Object> describeNode(LeaderServices leader, Node node) {

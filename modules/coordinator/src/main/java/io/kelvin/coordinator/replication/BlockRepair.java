@@ -344,7 +344,7 @@ public final class BlockRepair {
       }
       isInconclusive |= response.getHasUnreachableSource();
       partialHolders.add(target);
-      files.addFile(target, tile);
+      files.addFile(target, tile.getBlobId(), tile.getLength());
       inputs.holders().add(target);
       return salvageOnNextTarget();
     }

@@ -9,6 +9,7 @@ import io.kelvin.protocol.proto.TileRecord;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -22,16 +23,17 @@ final class DamagedFiles {
   private static final long LISTING_INTERVAL_MILLIS = 5_000;
   private static final long UNKNOWN_LENGTH = -1;
 
-  /** {@code lengths} has the content length of the file that the node serves, by blob id. */
-  private record Listing(
-      BlobCopy copy, int lossCount, long requestMillis, Map<Long, Long> lengths) {}
+  private record Listing(BlobCopy copy, int lossCount, long requestMillis, Set<Long> blobIds) {}
 
   private final LeaderTerm term;
   private final Membership membership;
   private final Inventory inventory;
   private final BlobClient blobs;
-  private final Map<Node, Listing> listings = new LinkedHashMap<>();
+  private final Map<Node, Listing> listings = new HashMap<>();
   private final Set<Node> pendingNodes = new HashSet<>();
+
+  /** By blob id and node, the content length of the file that the node serves. */
+  private final Map<Long, Map<Node, Long>> fileLengths = new HashMap<>();
 
   /** By node id, how often the node has reported lost replicas, which outdates its listing. */
   private final Map<String, Integer> lossCounts = new HashMap<>();
@@ -50,10 +52,12 @@ final class DamagedFiles {
   /** Renews the due listings of the live storage nodes, or of the draining ones among them. */
   void updateListings(boolean includesAllNodes) {
     List<Node> nodes = membership.getNodes(Node::isStorage);
-    listings.keySet().retainAll(new HashSet<>(nodes));
+    Set<Node> removedNodes = new HashSet<>(listings.keySet());
+    nodes.forEach(removedNodes::remove);
+    removedNodes.forEach(this::removeListing);
     for (Node node : nodes) {
       if (node.isLive() && !includesAllNodes && !node.isDraining()) {
-        listings.remove(node);
+        removeListing(node);
       } else if (node.isLive() && isListingDue(node) && pendingNodes.add(node)) {
         requestListing(node);
       }
@@ -70,7 +74,7 @@ final class DamagedFiles {
   /** Returns the blob ids in the node's latest listing, even if it is dead. */
   Set<Long> getBlobIds(Node node) {
     Listing listing = listings.get(node);
-    return listing == null ? Set.of() : listing.lengths().keySet();
+    return listing == null ? Set.of() : listing.blobIds();
   }
 
   /** Like {@link #getBlobIds}, with what an inventory has found since the listing. */
@@ -81,29 +85,28 @@ final class DamagedFiles {
 
   /** Returns the live nodes that have a damaged file of the tile. */
   List<Node> getHolders(long blobId) {
-    return listings.keySet().stream()
-        .filter(node -> node.isLive() && getBlobIds(node).contains(blobId))
-        .toList();
+    return getFileLengths(blobId).keySet().stream().filter(Node::isLive).toList();
   }
 
   /** Returns the holders whose file has the tile's length, without which no read succeeds. */
   List<Node> getReadableHolders(TileRecord tile) {
-    return listings.entrySet().stream()
-        .filter(entry -> entry.getKey().isLive())
-        .filter(
-            entry ->
-                entry.getValue().lengths().getOrDefault(tile.getBlobId(), UNKNOWN_LENGTH)
-                    == tile.getLength())
+    return getFileLengths(tile.getBlobId()).entrySet().stream()
+        .filter(file -> file.getKey().isLive() && file.getValue() == tile.getLength())
         .map(Map.Entry::getKey)
         .toList();
   }
 
-  /** Records a file that is newer than the node's listing. */
-  void addFile(Node node, TileRecord tile) {
+  /** Adds a file to the node's listing, if it has one. */
+  void addFile(Node node, long blobId, long length) {
     Listing listing = listings.get(node);
     if (listing != null) {
-      listing.lengths().put(tile.getBlobId(), tile.getLength());
+      listing.blobIds().add(blobId);
+      fileLengths.computeIfAbsent(blobId, _ -> new LinkedHashMap<>(4)).put(node, length);
     }
+  }
+
+  private Map<Node, Long> getFileLengths(long blobId) {
+    return fileLengths.getOrDefault(blobId, Map.of());
   }
 
   private int getLossCount(Node node) {
@@ -119,7 +122,7 @@ final class DamagedFiles {
 
   private void requestListing(Node node) {
     Listing listing =
-        new Listing(node.toCopy(), getLossCount(node), term.getMillis(), new LinkedHashMap<>());
+        new Listing(node.toCopy(), getLossCount(node), term.getMillis(), new LinkedHashSet<>());
     blobs
         .listDamagedBlobs(node)
         .thenAccept(response -> recordListing(node, listing, response))
@@ -127,13 +130,26 @@ final class DamagedFiles {
   }
 
   private void recordListing(Node node, Listing listing, ListDamagedBlobsResponse response) {
-    for (int index = 0; index < response.getIdsCount(); index++) {
-      listing.lengths().put(response.getIds(index), response.getLengths(index));
-    }
+    removeListing(node);
+    listings.put(node, listing);
     // Only the leader knows that a file which nothing has read has a wrong length.
     inventory.getDamagedIds(node).stream()
         .sorted()
-        .forEach(blobId -> listing.lengths().putIfAbsent(blobId, UNKNOWN_LENGTH));
-    listings.put(node, listing);
+        .forEach(blobId -> addFile(node, blobId, UNKNOWN_LENGTH));
+    for (int index = 0; index < response.getIdsCount(); index++) {
+      addFile(node, response.getIds(index), response.getLengths(index));
+    }
+  }
+
+  private void removeListing(Node node) {
+    for (long blobId : getBlobIds(node)) {
+      fileLengths.computeIfPresent(
+          blobId,
+          (_, lengths) -> {
+            lengths.remove(node);
+            return lengths.isEmpty() ? null : lengths;
+          });
+    }
+    listings.remove(node);
   }
 }

@@ -596,6 +596,16 @@ components:
         replica_count: {type: integer}
         under_replicated_tile_count: {type: integer}
         unavailable_tile_count: {type: integer}
+        damaged_tile_count: {type: integer}
+        damaged_tiles:
+          type: array
+          items:
+            required: [dataset, tile_id, lost_bytes, nodes]
+            properties:
+              dataset: {type: string}
+              tile_id: {type: string}
+              lost_bytes: {type: integer}
+              nodes: {$ref: "#/components/schemas/Strings"}
         under_replicated_result_count: {type: integer}
         is_collection_enabled: {type: boolean}
         catalog_backup_age_seconds: {type: number, description: "Absent if the leader knows of no backup"}

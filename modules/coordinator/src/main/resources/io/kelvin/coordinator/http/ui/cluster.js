@@ -27,6 +27,7 @@ function showSummary(cluster, queries) {
     Stored: formatBytes(sumNodes("stored_bytes")),
     "Under-replicated tiles": createDefectCount(cluster.under_replicated_tile_count),
     "Unavailable tiles": createDefectCount(cluster.unavailable_tile_count),
+    "Damaged tiles": createDefectCount(cluster.damaged_tile_count),
   });
 }
 

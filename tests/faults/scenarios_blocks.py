@@ -1,0 +1,136 @@
+"""Damage to every replica of a tile: in different parts, which is repaired, and in the same block, which is not."""
+
+import contextlib
+import os
+import struct
+from collections import Counter
+from pathlib import Path
+from random import Random
+
+from clusters.isolated import RECOVERY_TIMEOUT_SECONDS
+from clusters.waiting import wait_until
+
+from faults import load
+from faults.scenarios import assert_error, find_replica_file, get_replica_nodes, register_scenario
+from faults.testbed import Testbed
+
+_HEADER_LENGTH = 36
+_SECTOR_LENGTH = 512
+
+_LOST_BLOCK_TIMEOUT_SECONDS = 20
+"""Less than the 30 s for which a query waits for an unavailable tile."""
+
+
+def _list_blocks(content: bytes) -> list[range]:
+    """Return the file offsets of the index and of each column chunk."""
+    column_count, index_length, chunk_count = struct.unpack_from("<HII", content, _HEADER_LENGTH + 6)
+    entries_offset = _HEADER_LENGTH + 20 + 20 * chunk_count
+    entries = content[entries_offset : entries_offset + 26 * chunk_count * column_count]
+    ends = [index_length, *(end for (end,) in struct.iter_unpack("<I22x", entries))]
+    return [range(_HEADER_LENGTH + start, _HEADER_LENGTH + end) for start, end in zip([0, *ends], ends, strict=False)]
+
+
+def _list_files(testbed: Testbed, directory_name: str) -> list[Path]:
+    return [path for node in testbed.cluster.get_nodes("storage") for path in node.list_files(directory_name)]
+
+
+def _read_files(paths: list[Path]) -> dict[Path, bytes]:
+    """Return the contents of those of paths that still exist."""
+    contents = {}
+    for path in paths:
+        with contextlib.suppress(FileNotFoundError):
+            contents[path] = path.read_bytes()
+    return contents
+
+
+def _has_two_original_copies(testbed: Testbed, originals: dict[str, bytes]) -> bool:
+    """Return whether each of originals, by file name, has two identical files and no other."""
+    contents = _read_files([path for path in _list_files(testbed, "tiles") if path.name in originals])
+    copy_counts = Counter(path.name for path in contents)
+    return copy_counts == dict.fromkeys(originals, 2) and all(originals[p.name] == c for p, c in contents.items())
+
+
+def _damage_replicas(paths: list[Path], content: bytes, variant: int, random: Random) -> None:
+    """Damage the two files of a tile so that each byte stays intact in one of them."""
+    blocks = _list_blocks(content)
+    longest_block = max(blocks[1:], key=len)
+
+    def flip_bit(offset: int) -> tuple[int, bytes]:
+        return offset, bytes([content[offset] ^ 1 << random.randrange(8)])
+
+    sector = _SECTOR_LENGTH * (longest_block.start // _SECTOR_LENGTH + 1)
+    # Each is an offset with the bytes to write there, or with none to truncate the file.
+    variants = [
+        [flip_bit(random.choice(block)) for block in random.sample(blocks, 2)],
+        [flip_bit(offset) for offset in random.sample(longest_block, 2)],
+        [flip_bit(offset) for offset in random.sample(blocks[0], 2)],
+        [(sector, bytes(_SECTOR_LENGTH)), (sector + _SECTOR_LENGTH, random.randbytes(_SECTOR_LENGTH))],
+        [(0, bytes(4096)), (random.randrange(4096, len(content)), b"")],
+        [flip_bit(offset) for offset in random.sample(range(_HEADER_LENGTH), 2)],
+    ]
+    for path, (offset, data) in zip(paths, variants[variant % len(variants)], strict=True):
+        with path.open("r+b") as file:
+            if data:
+                os.pwrite(file.fileno(), data, offset)
+            else:
+                file.truncate(offset)
+
+
+@register_scenario
+def corrupt_different_blocks(testbed: Testbed) -> None:
+    """Both replicas of every base tile are damaged under load. No query fails, and every file is restored."""
+    random = Random(1)
+    originals = {path.name: content for path, content in _read_files(_list_files(testbed, "tiles")).items()}
+    assert _has_two_original_copies(testbed, originals)
+    with testbed.record_fault("disjoint_corruption", is_tolerated=True), load.run_load(testbed.target, seed=1):
+        assert "digests" in testbed.session.run_query()
+        for variant, (name, content) in enumerate(sorted(originals.items())):
+            paths = [path for path in _list_files(testbed, "tiles") if path.name == name]
+            _damage_replicas(paths, content, variant, random)
+        assert "digests" in testbed.session.run_query()
+        assert wait_until(lambda: _has_two_original_copies(testbed, originals), RECOVERY_TIMEOUT_SECONDS)
+    assert wait_until(lambda: not _list_files(testbed, "corrupt"), RECOVERY_TIMEOUT_SECONDS)
+
+
+@register_scenario
+def corrupt_both_replicas(testbed: Testbed) -> None:
+    """The same blocks of both replicas are zeroed.
+
+    The query fails, the other blocks stay on two nodes, and ingesting the same file again restores the tile under its
+    version.
+    """
+    session, cluster, tile_bytes = testbed.session, testbed.cluster, testbed.target.tiles[0].encoded_bytes
+    paths = [find_replica_file(node, tile_bytes) for node in get_replica_nodes(testbed)]
+    original = paths[0].read_bytes()
+
+    def has_two_partial_files() -> bool:
+        tiles = cluster.get_status()["damaged_tiles"]
+        nodes = [cluster.nodes[node_id] for tile in tiles for node_id in tile["nodes"]]
+        partial_paths = [node.data_directory / "corrupt" / f"{paths[0].name}-partial" for node in nodes]
+        return list(_read_files(partial_paths).values()) == [damaged] * 2
+
+    with testbed.record_fault("no_intact_replica", is_tolerated=False):
+        for path in paths:
+            with path.open("r+b") as file:
+                file.seek(-len(tile_bytes) // 2, 2)
+                file.write(bytes(len(tile_bytes) // 4))
+                file.seek(0)
+                damaged = file.read()
+        outcome = session.run_query_command("coarse", "auto")
+        assert_error(outcome, ["data_unavailable"], "ingest the file of base-0 again")
+        assert wait_until(lambda: not get_replica_nodes(testbed), RECOVERY_TIMEOUT_SECONDS)
+        assert wait_until(has_two_partial_files, RECOVERY_TIMEOUT_SECONDS)
+
+        outcome = session.run_query()
+        assert_error(outcome, ["data_unavailable"], "damaged on every replica")
+        assert outcome["end"] - outcome["start"] < _LOST_BLOCK_TIMEOUT_SECONDS, outcome
+        lost_blocks = [block for block in _list_blocks(original) if any(original[i] != damaged[i] for i in block)]
+        status = cluster.get_status()
+        assert status["damaged_tile_count"] == status["unavailable_tile_count"] == 1
+        assert [(tile["tile_id"], tile["lost_bytes"]) for tile in status["damaged_tiles"]] == [
+            ("base-0", sum(map(len, lost_blocks)))
+        ]
+        assert len(session.run_ingest_command("base-0", 0, replace=False)["replicas"]) == 2
+    assert wait_until(lambda: _has_two_original_copies(testbed, {paths[0].name: original}), RECOVERY_TIMEOUT_SECONDS)
+    assert cluster.get_status()["damaged_tile_count"] == 0
+    assert wait_until(lambda: not _list_files(testbed, "corrupt"), RECOVERY_TIMEOUT_SECONDS)
