@@ -49,7 +49,7 @@ Real processes, `tbf` at 1 Mbit/s in both directions, and queries of about 3 MB:
 ## Open
 
 - Work that a node has before its fault is detected stays there. Such queries took up to 93 s instead of about 1, and an upload's timeout is 20 s.
-  `tests/known_bugs/scripts/k15_slow_link_delays_first_query.py` shows a delay of over 5 s in some runs, and is marked as expected to fail.
+  `tests/known_bugs/test_slow_link.py` shows a delay of over 5 s, and is marked as expected to fail.
   So is `UndetectedFaultTest`, in which uploads wait for a hung disk for 20 s of virtual time.
 - By the code, a second replica goes to a hung disk on another host rather than to the first one's host, until the node is `disk_fault` after 60 s.
 

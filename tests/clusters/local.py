@@ -2,14 +2,17 @@
 
 import contextlib
 import json
+import os
 import shutil
+import signal
 import subprocess
-from collections.abc import Iterator
+from collections.abc import Collection, Iterable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
 import kelvin
 from clusters.base import Cluster
+from clusters.waiting import wait_for
 from kelvin.transport import JsonObject
 
 
@@ -28,6 +31,19 @@ class LocalCluster(Cluster):
 
     def list_process_ids(self) -> dict[str, int | None]:
         return {node["id"]: node["pid"] for node in self.run_command("cluster", "status")[-1]["nodes"]}
+
+    def list_node_ids(self, role: str) -> list[str]:
+        return [node["id"] for node in self._read_layout()["nodes"] if node["role"] == role]
+
+    def start_nodes(self, node_ids: Iterable[str]) -> None:
+        for node_id in node_ids:
+            self.run_command("cluster", "start-node", node_id)
+
+    def kill_processes(self, process_ids: Collection[int], number: signal.Signals = signal.SIGKILL) -> None:
+        """Send the signal to the processes of nodes, and wait until they have ended."""
+        for process_id in process_ids:
+            os.kill(process_id, number)
+        wait_for(lambda: set(process_ids).isdisjoint(self.list_process_ids().values()), f"{process_ids} have ended")
 
     @contextlib.contextmanager
     def run_nodes(self, *start_options: str) -> Iterator[kelvin.Client]:

@@ -113,6 +113,14 @@ class Network:
         commands += [_format_addition("large_packets", block) for block in blocks]
         run_tool("nft", "-f", "-", standard_input="\n".join(commands))
 
+    def limit_bandwidth(self, node_id: str, rate: str) -> None:
+        """Limit both directions of a node's link to rate, in the units of tc."""
+        qdisc = ["root", "tbf", "rate", rate, "burst", "16kb", "latency", "100ms"]
+        for prefix, device in (([], node_id), (self.get_command_prefix(node_id), "uplink")):
+            # The filter drops every packet that exceeds its burst.
+            run_tool(*prefix, "ip", "link", "set", device, "mtu", "1500")
+            run_tool(*prefix, "tc", "qdisc", "add", "dev", device, *qdisc)
+
     def _apply_blocks(self) -> None:
         commands = ["flush set ip faults packets", "flush set ip faults connections"]
         for block in self._block_counts:

@@ -4,6 +4,8 @@ import time
 from collections.abc import Callable
 
 from kelvin.errors import KelvinError
+from kelvin.query import RemoteQuery
+from kelvin.transport import JsonObject
 
 TIMEOUT_SECONDS = 120
 
@@ -24,3 +26,10 @@ def wait_until(condition: Callable[[], object], timeout_seconds: float) -> bool:
 
 def wait_for(condition: Callable[[], object], description: str) -> None:
     assert wait_until(condition, TIMEOUT_SECONDS), f"timed out waiting until {description}"
+
+
+def wait_for_query(query: RemoteQuery, timeout_seconds: float = TIMEOUT_SECONDS) -> JsonObject:
+    """Return the status of query once it has ended."""
+    has_ended = wait_until(lambda: query.get_status()["state"] not in ("queued", "running"), timeout_seconds)
+    assert has_ended, f"the query has not ended in {timeout_seconds} s: {query.get_status()}"
+    return query.get_status()

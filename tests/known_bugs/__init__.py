@@ -1,1 +1,1 @@
-"""A test of each open bug, which is expected to fail. The README lists the bugs."""
+"""Tests of open bugs, which are expected to fail. Only pytest.fail marks the bug; a failed control is an error."""

@@ -1,8 +1,7 @@
 """Runs the scripts that show open bugs on a real cluster. Remove a script from its list when its bug is fixed.
 
 A script exits with 1 while its bug is present, 0 once it is fixed, and 2 if its set-up fails.
-Those of SHARED_SCRIPTS are in ../shared/bugs, which is not in this repository.
-The others are in scripts/, and start their cluster with history/local_cluster.py of that directory.
+It starts its cluster with ../shared/bugs/history/local_cluster.py.
 """
 
 import os
@@ -21,9 +20,6 @@ SHARED_DIRECTORY = REPOSITORY.parent / "shared/bugs"
 SCRIPT_DIRECTORY = Path(__file__).resolve().parent / "scripts"
 TIMEOUT_SECONDS = 240
 CLEANUP_TIMEOUT_SECONDS = 60
-
-SHARED_SCRIPTS: dict[str, str] = {}
-"""By bug, the pattern of a script's path and its further arguments. The longest scripts are first."""
 
 
 class BugPresentError(AssertionError):
@@ -60,14 +56,7 @@ def run_script(script: Path, arguments: list[str], directory: Path) -> None:
     if status == 1:
         raise BugPresentError(text)
     if status != 0:
-        pytest.skip(f"{script.name} did not get to its check: {text}")
-
-
-@pytest.mark.parametrize("bug_id", SHARED_SCRIPTS)
-def test_shared_script(bug_id: str, tmp_path: Path) -> None:
-    pattern, *arguments = SHARED_SCRIPTS[bug_id].split()
-    [script] = SHARED_DIRECTORY.glob(pattern)
-    run_script(script, arguments, tmp_path)
+        raise RuntimeError(f"{script.name} did not get to its check: {text}")
 
 
 @pytest.mark.parametrize("script", sorted(SCRIPT_DIRECTORY.glob("k[0-9]*.py")), ids=lambda script: script.stem)

@@ -20,7 +20,7 @@ _MAX_LOG_LINES = 60
 class Scheduler:
     """A job that needs more than the machine has runs alone."""
 
-    def __init__(self, cores: Sequence[int], memory_gib: float, min_timeout_seconds: float = 300) -> None:
+    def __init__(self, cores: Sequence[int], memory_gib: float, min_timeout_seconds: float = 600) -> None:
         self.results: dict[str, list[Result]] = {}
         """By job name."""
         self.durations: dict[str, int] = {}
