@@ -13,14 +13,14 @@ from clusters.waiting import wait_for_query, wait_until
 
 MAX_DELAY_SECONDS = 5
 SETTINGS = {"node.memory": "128MiB", "node.warmup_seconds": 0, "min_free_disk_bytes": "1MiB"}
-# Each node owns a third of the slices of uniform readings, so it must receive megabytes under any assignment.
 QUERY = create_query(width=3600) | {"strategy": "partitioned", "cache": False}
-MIN_RECEIVED_BYTES = 2_000_000
-"""The slow link needs 16 s for these, so the outcome does not depend on the speed of the machine."""
+COMPUTE_COUNT = 3
+MIN_BYTES_PER_NODE = 4_000_000
+"""A node reads the input of its slices, or receives their accumulators. The slow link needs 32 s for these bytes."""
 
 
 def is_delayed_by_slow_link(directory: Path) -> bool:
-    cluster = IsolatedCluster(directory, 2, 3, SETTINGS)
+    cluster = IsolatedCluster(directory, 2, COMPUTE_COUNT, SETTINGS)
     cluster.max_core_count = 1
     cluster.start_stopped_nodes()
     cluster.run_command("generate", "swath", "--tiles", "96", "--size", "512", "--layout", "uniform")
@@ -28,13 +28,13 @@ def is_delayed_by_slow_link(directory: Path) -> bool:
     for _ in range(3):  # The first runs compile the kernels.
         status = wait_for_query(client.submit(QUERY))
         assert status["state"] == "succeeded", status
-    node = min(status["stats"]["nodes"], key=lambda node: node["received_bytes"])
-    assert node["received_bytes"] >= MIN_RECEIVED_BYTES, status
-    cluster.network.limit_bandwidth(node["id"], "1mbit")
+    stats = status["stats"]
+    assert len(stats["nodes"]) == COMPUTE_COUNT, stats
+    assert min(stats["bytes_read"], stats["result_bytes"]) >= COMPUTE_COUNT * MIN_BYTES_PER_NODE, stats
+    cluster.network.limit_bandwidth(stats["nodes"][0]["id"], "1mbit")
     query = client.submit(QUERY)
-    timeout_seconds = status["stats"]["actual_seconds"] + MAX_DELAY_SECONDS
+    timeout_seconds = stats["actual_seconds"] + MAX_DELAY_SECONDS
     wait_until(lambda: query.get_status()["state"] == "succeeded", timeout_seconds)
-    print(timeout_seconds, status["stats"]["nodes"], file=sys.stderr)
     status = query.get_status()
     assert status["state"] in ("running", "succeeded"), status
     return bool(status["state"] == "running")
