@@ -3,7 +3,7 @@ package io.kelvin.core;
 import static io.kelvin.core.QueryFields.createError;
 
 import java.math.BigDecimal;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +25,7 @@ public final class BitOperations {
   private record Bits(double maxMagnitude, boolean isConstant, @Nullable String roundedSource) {}
 
   private final DatasetStats stats;
-  private final Map<Expression, Bits> results = new IdentityHashMap<>();
+  private final Map<Expression, Bits> results = new HashMap<>();
 
   private BitOperations(DatasetStats stats) {
     this.stats = stats;
