@@ -28,6 +28,7 @@ public final class CatalogSnapshot implements ReplicatedState.Snapshot {
   }
 
   /** Returns the bytes of {@link #writeTo}, of which it holds one frame at a time. */
+  @SuppressWarnings("JdkObsolete") // SequenceInputStream takes no Iterator.
   public InputStream openStream() {
     Iterator<Supplier<byte[]>> remaining = frames.iterator();
     Enumeration<InputStream> parts =
