@@ -21,6 +21,7 @@ import java.util.regex.Pattern;
  * The configuration of one node: the cluster's, and the {@code node.*} keys.
  *
  * @param host the name or address that other nodes and clients use
+ * @param rack the label of the host's rack, or an empty string
  * @param port the transport's port; 0 selects a free one, as it does for {@code httpPort}
  * @param memoryBudgetBytes a compute node's budget for accumulators and buffers
  * @param loopCoreNumber which of the process's cores, from 1, runs its event loops; 0 for any
@@ -35,6 +36,7 @@ public record NodeConfig(
     NodeRole role,
     Path dataDirectory,
     String host,
+    String rack,
     String bindHost,
     int port,
     int httpPort,
@@ -121,6 +123,11 @@ public record NodeConfig(
       httpPort = self.httpPort();
     }
     String host = values.getString("node.host", address.host());
+    String rack = values.getString("node.rack", "");
+    if (!rack.isEmpty() && !NODE_ID.matcher(rack).matches()) {
+      throw ConfigValues.createError(
+          "node.rack must match " + NODE_ID + ", got " + Json.describe(rack));
+    }
     long memoryBytes =
         values.getNumber("node.memory", DEFAULT_MEMORY_BYTES, MIN_MEMORY_BYTES, Long.MAX_VALUE);
     long warmupSeconds = memoryBytes < MIN_WARMUP_MEMORY_BYTES ? 0 : DEFAULT_WARMUP_SECONDS;
@@ -131,6 +138,7 @@ public record NodeConfig(
             role,
             values.getPath("node.data_directory"),
             host,
+            rack,
             values.getString("node.bind_host", host),
             (int) values.getNumber("node.port", address.port(), 0, MAX_PORT),
             (int) values.getNumber("node.http_port", httpPort, 0, MAX_PORT),

@@ -123,6 +123,7 @@ public final class NodeRuntime implements AutoCloseable {
         .setAddress(transport.getAddress())
         .setHttpUrl(httpUrl)
         .setHost(config.host())
+        .setRack(config.rack())
         .setIncarnation(incarnation)
         .setMemoryBudgetBytes(isCompute ? config.memoryBudgetBytes() : 0)
         .setCoreCount(config.coreCount())

@@ -11,6 +11,7 @@ import io.kelvin.protocol.LeaderMethods;
 import io.kelvin.protocol.PackedBox;
 import io.kelvin.protocol.PeerProber;
 import io.kelvin.protocol.SampleMessages;
+import io.kelvin.protocol.Separation;
 import io.kelvin.protocol.StatsMessages;
 import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.BlobId;
@@ -37,6 +38,10 @@ import java.util.stream.Collectors;
 final class TileReplication {
   private static final int MIN_COPY_COUNT = 2;
   private static final int MAX_ATTEMPT_COUNT = 5;
+
+  /** Later attempts accept copies that share a host or rack, which the leader then moves. */
+  private static final int MAX_SEPARATION_ATTEMPT_COUNT = 2;
+
   private static final long LEADER_TIMEOUT_MILLIS = 10_000;
   private static final long EXCLUDING_PLACEMENT_TIMEOUT_MILLIS = 1500;
   private static final long PIECE_TIMEOUT_MILLIS = 20_000;
@@ -126,7 +131,8 @@ final class TileReplication {
 
   private CompletableFuture<TileAcknowledgement> commitOrRetry(
       PlaceTileResponse placement, List<BlobCopy> copies, int attempt) {
-    if (copies.size() < MIN_COPY_COUNT) {
+    if (copies.size() < MIN_COPY_COUNT
+        || (attempt <= MAX_SEPARATION_ATTEMPT_COUNT && hasLostSeparation(placement, copies))) {
       return retry(attempt);
     }
     CommitUploadRequest request = createCommit(placement, copies);
@@ -181,6 +187,15 @@ final class TileReplication {
                         .call(LeaderMethods.COMMIT_UPLOAD, request, leaderTimeoutMillis)
                     : commitWithComputedHashes(
                         request.toBuilder().addAllComputedHashes(hashes).build()));
+  }
+
+  /** Returns whether failed writes have left the copies on one host or rack, unlike the targets. */
+  private static boolean hasLostSeparation(PlaceTileResponse placement, List<BlobCopy> copies) {
+    List<String> writtenIds = copies.stream().map(BlobCopy::getNodeId).toList();
+    List<NodeInfo> targets = placement.getTargetsList();
+    List<NodeInfo> written =
+        targets.stream().filter(target -> writtenIds.contains(target.getNodeId())).toList();
+    return Separation.getWidest(written) != Separation.getWidest(targets);
   }
 
   private CompletableFuture<TileAcknowledgement> retry(int attempt) {

@@ -32,6 +32,7 @@ import java.net.http.HttpResponse;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -57,6 +58,7 @@ class TileUploadTest {
   private final List<NodeInfo> candidates = new CopyOnWriteArrayList<>();
   private final List<CommitUploadRequest> commits = new CopyOnWriteArrayList<>();
   private volatile ErrorCode placementError;
+  private volatile int replicaCount = 2;
   private volatile int fencedCommitCount;
   private volatile int conflictingCommitNumber;
   private long lastBlobId;
@@ -96,6 +98,31 @@ class TileUploadTest {
     candidates.add(
         NodeInfo.newBuilder().setNodeId("stalled").setAddress(stalled.getAddress()).build());
     List<NodeRuntime> nodes = List.of(addNode(Long.MAX_VALUE), addNode(Long.MAX_VALUE));
+    upload(TILE, 200);
+    assertCommittedOn(nodes);
+  }
+
+  @Test
+  void replacesTheFailedTargetOfTheOnlyOtherRack() throws Exception {
+    replicaCount = 3;
+    List<NodeRuntime> nodes = new ArrayList<>();
+    nodes.add(addNodeToRack("a", Long.MAX_VALUE));
+    nodes.add(addNodeToRack("a", Long.MAX_VALUE));
+    addNodeToRack("b", 1000);
+    nodes.add(addNodeToRack("b", Long.MAX_VALUE));
+    upload(TILE, 200);
+    assertEquals(1, commits.size());
+    assertCommittedOn(nodes);
+  }
+
+  @Test
+  void commitsInOneRackIfEveryWriteToTheOtherFails() throws Exception {
+    replicaCount = 3;
+    List<NodeRuntime> nodes =
+        List.of(addNodeToRack("a", Long.MAX_VALUE), addNodeToRack("a", Long.MAX_VALUE));
+    for (int index = 0; index < 6; index++) {
+      addNodeToRack("b", 1000);
+    }
     upload(TILE, 200);
     assertCommittedOn(nodes);
   }
@@ -261,11 +288,19 @@ class TileUploadTest {
     }
   }
 
+  /** Adds a storage node on a host of its own. */
+  private NodeRuntime addNodeToRack(String rack, long maxStoredBytes) {
+    NodeRuntime node = addNode(maxStoredBytes);
+    NodeInfo info = candidates.removeLast();
+    candidates.add(info.toBuilder().setHost(info.getNodeId()).setRack(rack).build());
+    return node;
+  }
+
   private CompletableFuture<PlaceTileResponse> placeTile(PlaceTileRequest request) {
     List<NodeInfo> targets =
         candidates.stream()
             .filter(node -> !request.getExcludedNodeIdsList().contains(node.getNodeId()))
-            .limit(2)
+            .limit(replicaCount)
             .toList();
     if (targets.size() < 2) {
       throw new KelvinException(

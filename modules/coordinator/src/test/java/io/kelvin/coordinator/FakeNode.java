@@ -74,7 +74,11 @@ final class FakeNode {
 
   Lineage lineage = Lineage.getDefaultInstance();
   CatalogPosition position = CatalogPosition.getDefaultInstance();
+
+  /** The most free bytes that the node reports, however few of {@link #capacityBytes} are used. */
   long freeDiskBytes = 1L << 40;
+
+  long capacityBytes = 1L << 40;
   CompletableFuture<ReadChunkResponse> chunkResponse = new CompletableFuture<>();
 
   /** Takes precedence over {@link #chunkResponse}. */
@@ -126,6 +130,12 @@ final class FakeNode {
   /** Takes effect at the next {@link #start}. */
   void setMemoryBudgetBytes(long budgetBytes) {
     info = info.toBuilder().setMemoryBudgetBytes(budgetBytes).build();
+  }
+
+  /** Restarts the node with the label {@code rack}. */
+  void startInRack(String rack) {
+    info = info.toBuilder().setRack(rack).build();
+    start();
   }
 
   boolean isRunning() {
@@ -200,12 +210,14 @@ final class FakeNode {
     if (!isRunning || !process.equals(info)) {
       return;
     }
+    long storedBytes = tiles.size() * TILE_HEADER.getLength();
     HeartbeatRequest.Builder request =
         HeartbeatRequest.newBuilder()
             .setInfo(info)
             .setLineage(lineage)
             .setCatalogPosition(position)
-            .setFreeDiskBytes(freeDiskBytes)
+            .setStoredBytes(storedBytes)
+            .setFreeDiskBytes(Math.clamp(capacityBytes - storedBytes, 0, freeDiskBytes))
             .setEvictableDiskBytes(evictableDiskBytes)
             .setHasDiskFault(hasDiskFault)
             .setHasCertificateFault(hasCertificateFault)

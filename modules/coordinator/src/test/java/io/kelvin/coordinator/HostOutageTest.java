@@ -3,7 +3,6 @@ package io.kelvin.coordinator;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.kelvin.coordinator.membership.Node;
-import io.kelvin.fakes.KnownBugs;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -32,9 +31,7 @@ class HostOutageTest {
   @Test
   void tilesIngestedInTheOutageMoveToDistinctHosts() {
     runOutage(20);
-    long tileCount = countTilesOnOneHost();
-    KnownBugs.expectFailure(
-        "K481", tileCount > 0, tileCount + " tiles have all replicas on one host");
+    assertEquals(0, countTilesOnOneHost());
   }
 
   @Test

@@ -367,7 +367,7 @@ class LineageTest {
     assertEquals(underReplicatedCount, cluster.countUnderReplicatedTiles());
     assertEquals(
         unavailableCount,
-        cluster.getLeader().replication().getReplicaSets().countUnavailableTiles());
+        cluster.getLeader().replication().getReplicaSets().takeCensus().getUnavailableCount());
   }
 
   private void checkVersion(long version) {

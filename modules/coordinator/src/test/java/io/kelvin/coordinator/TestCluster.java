@@ -167,7 +167,7 @@ final class TestCluster {
   }
 
   long countUnderReplicatedTiles() {
-    return getLeader().replication().getReplicaSets().countUnderReplicatedTiles();
+    return getLeader().replication().getReplicaSets().takeCensus().getUnderReplicatedCount();
   }
 
   <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callLeader(

@@ -2,6 +2,7 @@ package io.kelvin.driver;
 
 import io.kelvin.protocol.BlobMessages;
 import io.kelvin.protocol.BlobMethods;
+import io.kelvin.protocol.Separation;
 import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.CopyBlobRequest;
 import io.kelvin.protocol.proto.Member;
@@ -129,10 +130,7 @@ final class ResultCopies {
     if (copyingSlices.size() >= MAX_PARALLEL_COPIES || copyingSlices.contains(slice)) {
       return;
     }
-    Member target =
-        listTargets(Set.copyOf(liveCopies.stream().map(BlobCopy::getNodeId).toList()))
-            .findFirst()
-            .orElse(null);
+    Member target = findCopyTarget(liveCopies);
     if (target == null) {
       handleFailure(slice, "no node can take a copy");
       return;
@@ -154,6 +152,23 @@ final class ResultCopies {
           copyingSlices.remove(slice);
           handleFailure(slice, failure.getMessage());
         });
+  }
+
+  /** Prefers a storage node, and then another rack and another host than those of the copies. */
+  private @Nullable Member findCopyTarget(List<BlobCopy> liveCopies) {
+    List<String> holderIds = liveCopies.stream().map(BlobCopy::getNodeId).toList();
+    List<NodeInfo> holders =
+        holderIds.stream()
+            .map(members::findById)
+            .filter(Objects::nonNull)
+            .map(Member::getInfo)
+            .toList();
+    return listTargets(Set.copyOf(holderIds))
+        .max(
+            Comparator.comparing(
+                    (Member member) -> member.getInfo().getRole() == NodeRole.NODE_ROLE_STORAGE)
+                .thenComparing(member -> Separation.getWidest(member.getInfo(), holders)))
+        .orElse(null);
   }
 
   private void handleFailure(SliceState slice, @Nullable String reason) {

@@ -40,6 +40,7 @@ class ArchitectureTest {
           "coordinator.admission",
           "coordinator.leader",
           "coordinator.membership",
+          "coordinator.placement",
           "coordinator.query",
           "coordinator.replication",
           "coordinator.term");

@@ -133,7 +133,12 @@ public final class LargeCatalogBenchmark {
         "%d tiles lost, %d copies, %d under-replicated%n",
         lostCount,
         copyCount,
-        coordinator.getServices().replication().getReplicaSets().countUnderReplicatedTiles());
+        coordinator
+            .getServices()
+            .replication()
+            .getReplicaSets()
+            .takeCensus()
+            .getUnderReplicatedCount());
   }
 
   private void measurePhase(String name, BooleanSupplier isDone) {

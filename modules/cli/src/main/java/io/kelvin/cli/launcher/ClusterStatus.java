@@ -44,6 +44,7 @@ public final class ClusterStatus {
     status.put("endpoints", layout.getEndpoints());
     status.putIfAbsent("leader", null);
     status.putIfAbsent("under_replicated_tile_count", null);
+    status.putIfAbsent("misplaced_tile_count", null);
     status.put("nodes", nodes);
     return status;
   }

@@ -4,10 +4,11 @@ import io.kelvin.coordinator.backup.CatalogBackups;
 import io.kelvin.coordinator.leader.Coordinator;
 import io.kelvin.coordinator.leader.LeaderServices;
 import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.placement.ReplicaHealth;
 import io.kelvin.coordinator.query.QueryStatus;
 import io.kelvin.coordinator.query.QueryTable;
 import io.kelvin.coordinator.query.QueryTotals;
-import io.kelvin.coordinator.replication.ReplicaSets;
+import io.kelvin.coordinator.replication.ReplicaCensus;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
@@ -50,15 +51,21 @@ final class ClusterMetrics {
   }
 
   private void addTileMetrics(LeaderServices leader) {
-    ReplicaSets replicaSets = leader.replication().getReplicaSets();
+    ReplicaCensus census = leader.replication().getReplicaSets().takeCensus();
     addGauge(
         "under_replicated_tiles",
         "Tiles with fewer live replicas than replica_count",
-        (double) replicaSets.countUnderReplicatedTiles());
+        (double) census.getUnderReplicatedCount());
     addGauge(
-        "unavailable_tiles",
-        "Tiles without a live replica",
-        (double) replicaSets.countUnavailableTiles());
+        "unavailable_tiles", "Tiles without a live replica", (double) census.getUnavailableCount());
+    addGauge(
+        "misplaced_tiles",
+        "Tiles whose replicas share a host or rack although another exists",
+        (double) census.getMisplacedCount());
+    addGauge(
+        "over_replicated_tiles",
+        "Tiles with a surplus replica that has yet to be deleted",
+        (double) census.getTileCount(ReplicaHealth.OVER_REPLICATED));
     addGauge(
         "damaged_tiles",
         "Tiles with a block that is damaged on every replica",

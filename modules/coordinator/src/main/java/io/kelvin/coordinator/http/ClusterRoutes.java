@@ -10,7 +10,7 @@ import io.kelvin.coordinator.backup.CatalogBackups;
 import io.kelvin.coordinator.leader.LeaderServices;
 import io.kelvin.coordinator.membership.Node;
 import io.kelvin.coordinator.replication.BlockRepair;
-import io.kelvin.coordinator.replication.ReplicaSets;
+import io.kelvin.coordinator.replication.ReplicaCensus;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
@@ -86,16 +86,17 @@ final class ClusterRoutes {
     leader.membership().getNodes().forEach(node -> nodes.add(describeNode(leader, node)));
     Catalog catalog = leader.term().getCatalog();
     CatalogBackups.Status backups = leader.backups().getStatus();
-    ReplicaSets replicaSets = leader.replication().getReplicaSets();
     List<BlockRepair.DamagedTile> damagedTiles =
         leader.replication().getBlockRepair().listDamagedTiles();
+    ReplicaCensus census = leader.replication().getReplicaSets().takeCensus();
     return Json.createObject(
         "leader", selfId,
         "endpoints", coordinators.stream().map(ClusterConfig.Coordinator::httpUrl).toList(),
         "version", catalog.getVersion(),
         "replica_count", leader.term().getOptions().replicaCount(),
-        "under_replicated_tile_count", replicaSets.countUnderReplicatedTiles(),
-        "unavailable_tile_count", replicaSets.countUnavailableTiles(),
+        "under_replicated_tile_count", census.getUnderReplicatedCount(),
+        "unavailable_tile_count", census.getUnavailableCount(),
+        "misplaced_tile_count", census.getMisplacedCount(),
         "damaged_tile_count", damagedTiles.size(),
         "damaged_tiles",
             damagedTiles.stream()
@@ -137,13 +138,14 @@ final class ClusterRoutes {
             "address",
             node.getAddress(),
             "host",
-            node.getInfo().getHost(),
+            node.getHost(),
             "core_count",
             node.getInfo().getCoreCount(),
             "stored_bytes",
             node.getHeartbeat().getStoredBytes(),
             "free_disk_bytes",
             node.getHeartbeat().getFreeDiskBytes());
+    json.put("rack", node.getRack().isEmpty() ? null : node.getRack());
     json.put("drain_obstacle", leader.replication().findDrainObstacle(node).orElse(null));
     if (node.isStorage()) {
       json.put("tile_count", leader.term().getCatalog().getReplicaCount(node.getNumber()));

@@ -1,6 +1,7 @@
 package io.kelvin.coordinator.placement;
 
 import io.kelvin.coordinator.membership.Node;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
@@ -104,6 +105,13 @@ final class FailureDomains {
 
   int getSpread(Collection<Node> nodes) {
     return getSpread(nodes.stream().mapToInt(Node::getNumber).toArray());
+  }
+
+  /** Returns the spread of {@code nodes} together with {@code added}. */
+  int getSpread(List<Node> nodes, Node added) {
+    int[] nodeNumbers = new int[nodes.size() + 1];
+    Arrays.setAll(nodeNumbers, i -> (i < nodes.size() ? nodes.get(i) : added).getNumber());
+    return getSpread(nodeNumbers);
   }
 
   /** Returns the spread of replicas that are not misplaced. */

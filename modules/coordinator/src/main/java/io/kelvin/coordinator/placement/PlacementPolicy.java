@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,9 +98,17 @@ public final class PlacementPolicy {
 
   /** Returns whether {@code node} adds a required host or rack to {@code replicas}. */
   public boolean addsFailureDomain(Node node, List<Node> replicas) {
+    return getDomains().getSpread(replicas, node) > getDomains().getSpread(replicas);
+  }
+
+  /** Returns the {@code candidates} that can replace {@code replaced} without a loss of domains. */
+  public List<Node> selectSubstitutes(List<Node> candidates, List<Node> replicas, Node replaced) {
     FailureDomains current = getDomains();
-    return current.getSpread(Stream.concat(replicas.stream(), Stream.of(node)).toList())
-        > current.getSpread(replicas);
+    int spread = current.getSpread(replicas);
+    List<Node> remaining = replicas.stream().filter(node -> !node.equals(replaced)).toList();
+    return candidates.stream()
+        .filter(node -> !replicas.contains(node) && current.getSpread(remaining, node) >= spread)
+        .toList();
   }
 
   /**

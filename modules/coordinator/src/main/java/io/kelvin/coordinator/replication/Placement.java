@@ -2,10 +2,9 @@ package io.kelvin.coordinator.replication;
 
 import io.kelvin.coordinator.membership.Membership;
 import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.placement.PlacementPolicy;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.protocol.proto.BlobCopy;
-import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -14,22 +13,11 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Chooses the storage nodes of new replicas. Nodes are drawn at random without replacement, round
- * after round, so that any run of consecutive tiles is spread evenly and no period of the input
- * maps to one node. See journal/placement.md.
- */
+/** Lists the storage nodes that can take a blob, among which {@link PlacementPolicy} chooses. */
 public final class Placement {
-
-  private static final int LATE_PENALTY = 16;
-  private static final int CERTIFICATE_FAULT_PENALTY = 8;
-  private static final int SAME_HOST_PENALTY = 4;
-  private static final int SLOW_DISK_PENALTY = 2;
-  private static final int USED_PENALTY = 1;
-
   private final LeaderTerm term;
   private final Membership membership;
-  private final BitSet usedInRound = new BitSet();
+  private final PlacementPolicy policy;
 
   /** By node incarnation, the time of the first failed write since the last successful one. */
   private final Map<BlobCopy, Long> firstWriteFailureMillis = new HashMap<>();
@@ -37,6 +25,11 @@ public final class Placement {
   public Placement(LeaderTerm term, Membership membership) {
     this.term = term;
     this.membership = membership;
+    policy = new PlacementPolicy(term, membership);
+  }
+
+  public PlacementPolicy getPolicy() {
+    return policy;
   }
 
   /** Returns the storage nodes that take new blobs, whether or not they have space. */
@@ -78,15 +71,14 @@ public final class Placement {
   }
 
   /**
-   * Returns the fallback candidate with the most tiles that passes {@code filter}, so that nodes
-   * that have been reported as drained stay so where possible.
+   * Returns a fallback candidate that passes {@code filter}, for a replica beside {@code replicas}.
+   * Of the policy's best it is the one with the most tiles, so that nodes that have been reported
+   * as drained stay so where possible.
    */
-  Optional<Node> findFallbackTarget(long length, Predicate<Node> filter) {
-    return getFallbackCandidates(length).stream()
-        .filter(filter)
-        .min(
-            Comparator.comparing(membership::isLate)
-                .thenComparingLong(node -> -term.getCatalog().getReplicaCount(node.getNumber())));
+  Optional<Node> findFallbackTarget(long length, List<Node> replicas, Predicate<Node> filter) {
+    List<Node> candidates = getFallbackCandidates(length).stream().filter(filter).toList();
+    return policy.selectBestTargets(candidates, replicas).stream()
+        .max(Comparator.comparingLong(node -> term.getCatalog().getReplicaCount(node.getNumber())));
   }
 
   /**
@@ -111,71 +103,13 @@ public final class Placement {
     return node.getHeartbeat().getFreeDiskBytes() > length;
   }
 
-  /** Returns up to {@code count} distinct candidates, on distinct hosts where possible. */
-  List<Node> chooseTargets(List<Node> candidates, int count) {
-    List<Node> targets = new ArrayList<>();
-    while (targets.size() < count) {
-      Node target = chooseTarget(candidates, targets, node -> true);
-      if (target == null) {
-        break;
-      }
-      targets.add(target);
-    }
-    return targets;
+  /** See {@link PlacementPolicy#chooseTargets}. */
+  public List<Node> chooseTargets(List<Node> candidates, int count) {
+    return policy.chooseTargets(candidates, count);
   }
 
-  /**
-   * Returns a candidate for one more replica beside {@code replicas}, or null. A node on a new host
-   * that is not {@code isIdle} is waited for, instead of taking an idle one on a used host.
-   */
+  /** See {@link PlacementPolicy#chooseTarget}. */
   @Nullable Node chooseTarget(List<Node> candidates, List<Node> replicas, Predicate<Node> isIdle) {
-    Node best = null;
-    int bestPenalty = Integer.MAX_VALUE;
-    int leastHardPenalty = Integer.MAX_VALUE;
-    int tieCount = 0;
-    boolean hasUnusedNode = false;
-    for (Node node : candidates) {
-      boolean isLate = membership.isLate(node);
-      boolean isUsed = usedInRound.get(node.getNumber());
-      boolean isDiskSlow = node.getHeartbeat().getIsDiskSlow();
-      hasUnusedNode |= !isUsed && !isLate && !isDiskSlow && !node.hasCertificateFault();
-      if (replicas.contains(node)) {
-        continue;
-      }
-      int hardPenalty =
-          (isLate ? LATE_PENALTY : 0)
-              + (node.hasCertificateFault() ? CERTIFICATE_FAULT_PENALTY : 0)
-              + (sharesHost(node, replicas) ? SAME_HOST_PENALTY : 0)
-              + (isDiskSlow ? SLOW_DISK_PENALTY : 0);
-      leastHardPenalty = Math.min(leastHardPenalty, hardPenalty);
-      int penalty = hardPenalty + (isUsed ? USED_PENALTY : 0);
-      if (penalty > bestPenalty || !isIdle.test(node)) {
-        continue;
-      }
-      tieCount = penalty < bestPenalty ? 1 : tieCount + 1;
-      bestPenalty = penalty;
-      if (term.getRandom().nextInt(tieCount) == 0) {
-        best = node;
-      }
-    }
-    if (best == null || bestPenalty > leastHardPenalty + USED_PENALTY) {
-      return null;
-    }
-    if (!hasUnusedNode) {
-      usedInRound.clear();
-    }
-    usedInRound.set(best.getNumber());
-    return best;
-  }
-
-  /** Returns whether another of {@code nodes} is on the host of {@code node}. */
-  static boolean sharesHost(Node node, List<Node> nodes) {
-    for (Node other : nodes) {
-      if (other.getNumber() != node.getNumber()
-          && other.getInfo().getHost().equals(node.getInfo().getHost())) {
-        return true;
-      }
-    }
-    return false;
+    return policy.chooseTarget(candidates, replicas, isIdle);
   }
 }

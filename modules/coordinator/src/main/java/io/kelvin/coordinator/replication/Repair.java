@@ -1,59 +1,49 @@
 package io.kelvin.coordinator.replication;
 
-import static io.kelvin.coordinator.replication.ReplicaSets.countReplicas;
 import static io.kelvin.coordinator.term.LeaderOptions.MIN_REPLICA_COUNT;
 
-import io.kelvin.catalog.Catalog;
 import io.kelvin.coordinator.membership.Membership;
 import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.placement.NodeSet;
+import io.kelvin.coordinator.placement.ReplicaHealth;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.protocol.proto.TileRecord;
-import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Restores missing replicas, and copies those of draining nodes and of nodes with a certificate
- * fault, between all storage nodes at once. It keeps no list of damaged tiles: each pass finds them
- * in the catalog.
+ * Handles {@link ReplicaHealth#UNDER_REPLICATED}: restores missing replicas once their nodes' grace
+ * has ended, and copies those of draining nodes and of nodes with a certificate fault. It keeps no
+ * list of tiles: each pass finds them in the catalog.
  */
-final class Repair {
+final class Repair implements CopyPass.Handler {
   private static final Logger LOG = LoggerFactory.getLogger(Repair.class);
-
-  /** Transfers per node and direction while queries run, and otherwise. */
-  static final int BUSY_TRANSFER_COUNT = 2;
-
-  static final int IDLE_TRANSFER_COUNT = 8;
-
-  /** The tiles that are examined for one whose nodes are free, per storage node. */
-  private static final int WINDOW_PER_NODE = 16;
-
   private static final long WARNING_INTERVAL_MILLIS = 60_000;
+
+  /** Repair counts as progressing for this long after its start, and after each copy. */
+  private static final long PROGRESS_MILLIS = 10_000;
 
   private final LeaderTerm term;
   private final Membership membership;
   private final Placement placement;
   private final ReplicaSets replicaSets;
-  private final TileCopier copier;
   private final Inventory inventory;
-  private final List<TileRecord> window = new ArrayList<>();
-  private Catalog.@Nullable TileCursor cursor;
+  private final CopyPass pass;
   private Predicate<int[]> certificateFaultFilter = _ -> false;
   private long passMembersVersion;
-  private boolean isStepScheduled;
   private boolean hasWork;
+  private long workStartMillis;
 
-  /** The number of urgent tiles at the start of the latest pass, or 0 if it has all tiles. */
-  private long urgentPassTileCount;
+  /** Whether the latest pass has only the urgent tiles, which have one copy left. */
+  private boolean isUrgentPass;
 
-  /** The numbers of the tiles that the latest pass has examined, and that fit on no node. */
-  private long examinedCount;
+  /** The number of urgent tiles at the start of the latest pass, or the least one since. */
+  private long urgentCount;
 
-  private long unplaceableCount;
   private boolean isEveryTileUnplaceable;
   private long nextWarningMillis = Long.MIN_VALUE;
 
@@ -68,8 +58,8 @@ final class Repair {
     this.membership = membership;
     this.placement = placement;
     this.replicaSets = replicaSets;
-    this.copier = copier;
     this.inventory = inventory;
+    pass = new CopyPass(term, placement, replicaSets, copier, this);
   }
 
   /** Returns whether the last check found a tile that can be repaired. */
@@ -77,68 +67,105 @@ final class Repair {
     return hasWork;
   }
 
-  /** Starts a pass if any tile needs one, unless a pass for the same node states is running. */
-  void checkReplicas() {
-    if (cursor == null || passMembersVersion != membership.getVersion()) {
-      if (passMembersVersion != membership.getVersion()) {
-        urgentPassTileCount = 0;
-        isEveryTileUnplaceable = false;
-      }
-      passMembersVersion = membership.getVersion();
-      examinedCount = 0;
-      unplaceableCount = 0;
-      window.clear();
-      cursor = startPass();
-      isEveryTileUnplaceable &= cursor != null;
-      hasWork = cursor != null && !isEveryTileUnplaceable;
+  /** Returns whether there is work, other than copies that have all failed for a while. */
+  boolean isProgressing() {
+    return hasWork
+        && term.getMillis() - Math.max(workStartMillis, pass.getLastCopyMillis()) < PROGRESS_MILLIS;
+  }
+
+  /** As {@link #checkReplicas()}, but reads nothing if {@code census} shows no such tile. */
+  void checkReplicas(ReplicaCensus census) {
+    if (census.getTileCount(ReplicaHealth.UNDER_REPLICATED) > 0) {
+      checkReplicas();
+    } else {
+      stopPass();
     }
-    scheduleStep();
   }
 
   /**
-   * Tiles with one copy left go before those that only lack their full count, for as long as their
-   * number falls: one that cannot be copied must not hold back the others.
+   * Starts a pass if any tile needs one. A running pass is replaced if a node's state has changed,
+   * or if further tiles have become urgent during a pass over all, as during a long drain.
    */
-  private Catalog.@Nullable TileCursor startPass() {
-    BitSet live = replicaSets.getNodeNumbers(Node::isLive);
-    BitSet present = replicaSets.getNodeNumbers(this::isPresent);
-    BitSet staying = replicaSets.getNodeNumbers(this::isStaying);
-    BitSet draining = replicaSets.getNodeNumbers(Node::isDraining);
-    BitSet stayingForDrain = replicaSets.getNodeNumbers(this::isStayingForDrain);
-    BitSet fallbacks = replicaSets.getNodeNumbers(placement.getFallbackCandidates(0)::contains);
-    int fallbackCount = fallbacks.cardinality();
-    BitSet targets = new BitSet();
-    placement.getEvictionCandidates(0).forEach(node -> targets.set(node.getNumber()));
-    placement.getSchedulableNodes().stream()
-        .filter(node -> !inventory.getDamagedIds(node).isEmpty())
-        .forEach(node -> targets.set(node.getNumber()));
-    int targetCount = targets.cardinality();
-    int replicaCount = term.getOptions().replicaCount();
-    Predicate<int[]> lacksSecondReplica =
-        replicas -> countReplicas(replicas, present) < MIN_REPLICA_COUNT;
-    Predicate<int[]> hasTarget =
-        replicas ->
-            countReplicas(replicas, targets) < targetCount
-                || (lacksSecondReplica.test(replicas)
-                    && countReplicas(replicas, fallbacks) < fallbackCount);
-    Predicate<int[]> lacksReplica =
-        replicas ->
-            countReplicas(
-                        replicas, countReplicas(replicas, draining) > 0 ? stayingForDrain : staying)
-                    < replicaCount
-                && countReplicas(replicas, live) > 0
-                && hasTarget.test(replicas);
-    certificateFaultFilter = createCertificateFaultFilter();
-    Predicate<int[]> isRepairable = lacksReplica.or(certificateFaultFilter);
-    Predicate<int[]> isUrgent = isRepairable.and(lacksSecondReplica);
-    if (term.getCatalog().countTiles(isRepairable) == 0) {
-      urgentPassTileCount = 0;
-      return null;
+  void checkReplicas() {
+    boolean hasNodeChanged = passMembersVersion != membership.getVersion();
+    passMembersVersion = membership.getVersion();
+    if (hasNodeChanged) {
+      isUrgentPass = false;
+      isEveryTileUnplaceable = false;
     }
-    long urgentCount = term.getCatalog().countTiles(isUrgent);
-    boolean isStuck = urgentPassTileCount > 0 && urgentCount >= urgentPassTileCount;
-    urgentPassTileCount = isStuck ? 0 : urgentCount;
-    return term.getCatalog().scanTiles(urgentPassTileCount > 0 ? isUrgent : isRepairable);
+    if (hasNodeChanged || !pass.isRunning() || (!isUrgentPass && hasNewUrgentTiles())) {
+      startPass();
+    } else {
+      pass.scheduleStep();
+    }
+  }
+
+  private boolean hasNewUrgentTiles() {
+    long previousCount = urgentCount;
+    urgentCount =
+        term.getCatalog().countTiles(createLastCopyFilter().and(createRepairableFilter()));
+    return urgentCount > previousCount;
+  }
+
+  /**
+   * Urgent tiles go before those that only lack their full count, for as long as their number
+   * falls: one that cannot be copied must not hold back the others.
+   */
+  private void startPass() {
+    Predicate<int[]> isRepairable = createRepairableFilter();
+    if (term.getCatalog().countTiles(isRepairable) == 0) {
+      stopPass();
+      return;
+    }
+    Predicate<int[]> isUrgent = createLastCopyFilter().and(isRepairable);
+    long previousCount = urgentCount;
+    urgentCount = term.getCatalog().countTiles(isUrgent);
+    boolean isStuck = isUrgentPass && urgentCount >= previousCount;
+    isUrgentPass = urgentCount > 0 && !isStuck;
+    workStartMillis = hasWork ? workStartMillis : term.getMillis();
+    hasWork = !isEveryTileUnplaceable;
+    pass.start(isUrgentPass ? isUrgent : isRepairable);
+  }
+
+  private void stopPass() {
+    pass.stop();
+    hasWork = false;
+    isUrgentPass = false;
+    isEveryTileUnplaceable = false;
+  }
+
+  private Predicate<int[]> createLastCopyFilter() {
+    NodeSet present = replicaSets.selectNodes(this::isPresent);
+    return replicas -> present.countReplicas(replicas) < MIN_REPLICA_COUNT;
+  }
+
+  /** Selects the under-replicated tiles whose copy is due, and for which a node may have room. */
+  private Predicate<int[]> createRepairableFilter() {
+    NodeSet staying = replicaSets.selectNodes(this::isStaying);
+    NodeSet draining = replicaSets.selectNodes(Node::isDraining);
+    NodeSet stayingForDrain = replicaSets.selectNodes(this::isStayingForDrain);
+    NodeSet fallbacks = new NodeSet(placement.getFallbackCandidates(0));
+    NodeSet targets =
+        new NodeSet(
+            Stream.concat(
+                    placement.getEvictionCandidates(0).stream(),
+                    placement.getSchedulableNodes().stream()
+                        .filter(node -> !inventory.getDamagedIds(node).isEmpty()))
+                .toList());
+    int replicaCount = term.getOptions().replicaCount();
+    Predicate<int[]> isDue =
+        replicas ->
+            (draining.countReplicas(replicas) > 0 ? stayingForDrain : staying)
+                    .countReplicas(replicas)
+                < replicaCount;
+    Predicate<int[]> hasTarget =
+        createLastCopyFilter().and(fallbacks::hasOtherNode).or(targets::hasOtherNode);
+    certificateFaultFilter = createCertificateFaultFilter();
+    return placement
+        .getPolicy()
+        .createClassifier()
+        .createFilter(ReplicaHealth.UNDER_REPLICATED)
+        .and(isDue.and(hasTarget).or(certificateFaultFilter));
   }
 
   /**
@@ -148,21 +175,19 @@ final class Repair {
    * selects only the tiles of draining nodes.
    */
   private Predicate<int[]> createCertificateFaultFilter() {
-    BitSet faulty = replicaSets.getNodeNumbers(Node::isLiveWithCertificateFault);
-    BitSet draining = replicaSets.getNodeNumbers(Node::isDraining);
-    BitSet sources = replicaSets.getNodeNumbers(Node::isLive);
-    BitSet staying = replicaSets.getNodeNumbers(this::isStaying);
-    BitSet targets = new BitSet();
-    placement.getCandidates(0).forEach(node -> targets.set(node.getNumber()));
-    List.of(sources, staying, targets).forEach(nodeNumbers -> nodeNumbers.andNot(faulty));
-    boolean isMinority = faulty.cardinality() < sources.cardinality();
-    int targetCount = targets.cardinality();
+    Predicate<Node> hasNoFault = Predicate.not(Node::isLiveWithCertificateFault);
+    NodeSet faulty = replicaSets.selectNodes(Node::isLiveWithCertificateFault);
+    NodeSet draining = replicaSets.selectNodes(Node::isDraining);
+    NodeSet sources = replicaSets.selectNodes(hasNoFault.and(Node::isLive));
+    NodeSet staying = replicaSets.selectNodes(hasNoFault.and(this::isStaying));
+    NodeSet targets = new NodeSet(placement.getCandidates(0).stream().filter(hasNoFault).toList());
+    boolean isMinority = faulty.size() < sources.size();
     return replicas ->
-        countReplicas(replicas, faulty) > 0
-            && (isMinority || countReplicas(replicas, draining) > 0)
-            && countReplicas(replicas, staying) < term.getOptions().replicaCount()
-            && countReplicas(replicas, sources) > 0
-            && countReplicas(replicas, targets) < targetCount;
+        faulty.countReplicas(replicas) > 0
+            && (isMinority || draining.countReplicas(replicas) > 0)
+            && staying.countReplicas(replicas) < term.getOptions().replicaCount()
+            && sources.countReplicas(replicas) > 0
+            && targets.hasOtherNode(replicas);
   }
 
   private boolean isPresent(Node node) {
@@ -178,39 +203,9 @@ final class Repair {
     return isStaying(node) && (node.isLive() || membership.isBrieflyUnavailable(node));
   }
 
-  private void scheduleStep() {
-    if (!isStepScheduled && cursor != null) {
-      isStepScheduled = true;
-      term.logFailure(term.yieldLoop().thenRun(this::runStep), "a repair step");
-    }
-  }
-
-  private void runStep() {
-    isStepScheduled = false;
-    Catalog.TileCursor pass = cursor;
-    if (pass == null) {
-      return;
-    }
-    List<Node> candidates = placement.getCandidates(0);
-    int windowSize = WINDOW_PER_NODE * Math.max(1, candidates.size());
-    if (window.size() < windowSize && !pass.isDone()) {
-      List<TileRecord> tiles = pass.readNext(windowSize - window.size());
-      examinedCount += tiles.size();
-      window.addAll(tiles);
-    }
-    int transferCount =
-        term.getCatalog().getActiveQueries().isEmpty() ? IDLE_TRANSFER_COUNT : BUSY_TRANSFER_COUNT;
-    window.removeIf(tile -> tryRepair(tile, candidates, transferCount));
-    if (window.isEmpty() && pass.isDone()) {
-      endPass();
-    } else if (window.size() < windowSize && !pass.isDone()) {
-      scheduleStep();
-    }
-  }
-
-  private void endPass() {
-    cursor = null;
-    if (urgentPassTileCount == 0) {
+  @Override
+  public void onPassEnd(long examinedCount, long unplaceableCount) {
+    if (!isUrgentPass) {
       isEveryTileUnplaceable = unplaceableCount > 0 && unplaceableCount == examinedCount;
     }
     if (unplaceableCount > 0 && term.getMillis() >= nextWarningMillis) {
@@ -219,62 +214,54 @@ final class Repair {
     }
   }
 
-  /** Returns false if the tile has to wait for a node's transfers to end. */
-  private boolean tryRepair(TileRecord listed, List<Node> candidates, int transferCount) {
-    if (copier.findSource(listed, transferCount) == null) {
-      return replicaSets.getReplicas(listed, Node::isLive).isEmpty();
-    }
-    TileRecord tile = term.getCatalog().findTile(listed.getBlobId()).orElse(null);
-    if (tile == null || copier.isLocked(tile.getBlobId())) {
-      return true;
-    }
+  @Override
+  public Optional<CopyPass.CopyRequest> createRequest(TileRecord tile, List<Node> candidates) {
+    int replicaCount = term.getOptions().replicaCount();
     boolean isOnDrainingNode = !replicaSets.getReplicas(tile, Node::isDraining).isEmpty();
     List<Node> staying =
         replicaSets.getReplicas(tile, isOnDrainingNode ? this::isStayingForDrain : this::isStaying);
-    Node source = copier.findSource(tile, transferCount);
     boolean replacesFaultyReplica =
-        staying.size() >= term.getOptions().replicaCount()
-            && certificateFaultFilter.test(
-                tile.getReplicaNodeNumbersList().stream().mapToInt(Integer::intValue).toArray());
+        staying.size() >= replicaCount
+            && certificateFaultFilter.test(ReplicaSets.getNodeNumbers(tile));
     if (replacesFaultyReplica) {
       staying.removeIf(Node::isLiveWithCertificateFault);
     }
-    if (source == null || staying.size() >= term.getOptions().replicaCount()) {
-      return true;
+    if (staying.size() >= replicaCount) {
+      return Optional.empty();
     }
-    List<Node> withSpace =
+    List<Node> targets =
         candidates.stream()
             .filter(node -> Placement.hasSpace(node, tile.getLength()) && !staying.contains(node))
             .filter(node -> !replacesFaultyReplica || !node.hasCertificateFault())
             .toList();
+    return Optional.of(
+        new CopyPass.CopyRequest(
+            staying, targets.isEmpty() ? listLastResortTargets(tile, staying) : targets));
+  }
+
+  /** Returns the targets of a tile for which no node that takes new blobs has space. */
+  private List<Node> listLastResortTargets(TileRecord tile, List<Node> staying) {
     List<Node> present = replicaSets.getReplicas(tile, this::isPresent);
-    if (withSpace.isEmpty() && present.size() < term.getOptions().replicaCount()) {
+    List<Node> targets = List.of();
+    if (present.size() < term.getOptions().replicaCount()) {
       // A lost replica, unlike a drain, is worth the copies of results, which can be recomputed.
-      withSpace =
+      targets =
           placement.getEvictionCandidates(tile.getLength()).stream()
               .filter(node -> !staying.contains(node))
               .toList();
     }
-    if (withSpace.isEmpty()) {
+    if (targets.isEmpty()) {
       // A copy that replaces a damaged file needs no more space than that file has.
-      withSpace =
+      targets =
           placement.getSchedulableNodes().stream()
               .filter(node -> inventory.getDamagedIds(node).contains(tile.getBlobId()))
               .filter(node -> !staying.contains(node))
               .toList();
     }
-    if (withSpace.isEmpty() && present.size() < MIN_REPLICA_COUNT) {
-      withSpace =
-          placement.findFallbackTarget(tile.getLength(), node -> !present.contains(node)).stream()
-              .toList();
+    if (targets.isEmpty() && present.size() < MIN_REPLICA_COUNT) {
+      targets =
+          placement.findFallbackTarget(tile.getLength(), present, _ -> true).stream().toList();
     }
-    Node target =
-        placement.chooseTarget(
-            withSpace, staying, node -> copier.getReceiveCount(node) < transferCount);
-    if (target != null) {
-      copier.copyTile(tile, source, target, this::scheduleStep);
-    }
-    unplaceableCount += withSpace.isEmpty() ? 1 : 0;
-    return target != null || withSpace.isEmpty();
+    return targets;
   }
 }

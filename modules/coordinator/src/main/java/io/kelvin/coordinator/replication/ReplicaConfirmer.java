@@ -93,6 +93,6 @@ final class ReplicaConfirmer {
             unrecorded.isEmpty() ? candidates : unrecorded, List.of(source), _ -> true);
     return target != null || source.isDraining()
         ? target
-        : placement.findFallbackTarget(tile.getLength(), _ -> true).orElse(null);
+        : placement.findFallbackTarget(tile.getLength(), List.of(source), _ -> true).orElse(null);
   }
 }

@@ -3,6 +3,9 @@ package io.kelvin.coordinator.replication;
 import io.kelvin.catalog.Catalog;
 import io.kelvin.coordinator.membership.Membership;
 import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.placement.NodeSet;
+import io.kelvin.coordinator.placement.PlacementPolicy;
+import io.kelvin.coordinator.placement.ReplicaHealth;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.protocol.proto.AddReplicas;
 import io.kelvin.protocol.proto.BlobCopy;
@@ -12,7 +15,6 @@ import io.kelvin.protocol.proto.RemoveReplicas;
 import io.kelvin.protocol.proto.TileRecord;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -25,31 +27,22 @@ public final class ReplicaSets {
 
   private final LeaderTerm term;
   private final Membership membership;
+  private final PlacementPolicy policy;
 
-  ReplicaSets(LeaderTerm term, Membership membership) {
+  ReplicaSets(LeaderTerm term, Membership membership, PlacementPolicy policy) {
+    this.policy = policy;
     this.term = term;
     this.membership = membership;
   }
 
-  /**
-   * Counts the retained tiles that have fewer replicas than the replica count on live nodes without
-   * a disk or certificate fault, except those of {@link Catalog#countLostEndedTiles}, which have no
-   * remedy.
-   */
-  public long countUnderReplicatedTiles() {
-    return countTilesWithFewerReplicas(term.getOptions().replicaCount(), Node::isLiveWithoutFault)
-        - term.getCatalog().countLostEndedTiles();
-  }
-
-  /** Counts the under-replicated tiles that have no live replica without a certificate fault. */
-  public long countUnavailableTiles() {
-    return countTilesWithFewerReplicas(1, node -> node.isLive() && !node.hasCertificateFault())
-        - term.getCatalog().countLostEndedTiles();
+  /** Classifies every retained tile, in time linear in the distinct replica sets. */
+  public ReplicaCensus takeCensus() {
+    return new ReplicaCensus(term.getCatalog(), policy.createClassifier());
   }
 
   /** Returns whether any retained tile, even a deleted or replaced one, has no live replica. */
   boolean hasUnreadableTiles() {
-    return countTilesWithFewerReplicas(1, Node::isLive) > 0;
+    return takeCensus().getTileCount(ReplicaHealth.UNRECOVERABLE) > 0;
   }
 
   /** Returns the tile's replicas that pass {@code filter}, as a mutable list. */
@@ -64,27 +57,17 @@ public final class ReplicaSets {
     return replicas;
   }
 
-  /** Returns the numbers of the storage nodes that pass {@code filter} now. */
-  BitSet getNodeNumbers(Predicate<Node> filter) {
-    BitSet numbers = new BitSet();
-    for (Node node : membership.getNodes()) {
-      if (node.isStorage() && filter.test(node)) {
-        numbers.set(node.getNumber());
-      }
-    }
-    return numbers;
+  /** Returns the storage nodes that pass {@code filter} now. */
+  NodeSet selectNodes(Predicate<Node> filter) {
+    return new NodeSet(membership.getNodes(node -> node.isStorage() && filter.test(node)));
+  }
+
+  static int[] getNodeNumbers(TileRecord tile) {
+    return tile.getReplicaNodeNumbersList().stream().mapToInt(Integer::intValue).toArray();
   }
 
   static boolean isRecorded(TileRecord tile, Node node) {
     return tile.getReplicaNodeNumbersList().contains(node.getNumber());
-  }
-
-  static int countReplicas(int[] replicas, BitSet nodeNumbers) {
-    int count = 0;
-    for (int nodeNumber : replicas) {
-      count += nodeNumbers.get(nodeNumber) ? 1 : 0;
-    }
-    return count;
   }
 
   /** Passes the blob ids of a node's recorded replicas to {@code batchHandler}, batch by batch. */
@@ -148,10 +131,5 @@ public final class ReplicaSets {
                 scanNextBatch(cursor, batchHandler, completion);
               }
             });
-  }
-
-  private long countTilesWithFewerReplicas(int count, Predicate<Node> filter) {
-    BitSet live = getNodeNumbers(filter);
-    return term.getCatalog().countTiles(replicas -> countReplicas(replicas, live) < count);
   }
 }

@@ -4,6 +4,9 @@ import static io.kelvin.coordinator.term.LeaderOptions.MIN_REPLICA_COUNT;
 
 import io.kelvin.coordinator.membership.Membership;
 import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.placement.NodeSet;
+import io.kelvin.coordinator.placement.ReplicaClassifier;
+import io.kelvin.coordinator.placement.ReplicaHealth;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
@@ -15,7 +18,6 @@ import io.kelvin.protocol.proto.ReportLostTilesRequest;
 import io.kelvin.protocol.proto.SliceResult;
 import io.kelvin.protocol.proto.TileLocation;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
@@ -29,8 +31,12 @@ public final class Replication {
   private static final Logger LOG = LoggerFactory.getLogger(Replication.class);
   private static final long CHECK_INTERVAL_MILLIS = 500;
 
+  /** Lengthens the interval for many replica sets, so that checks take a bounded share of time. */
+  private static final long CHECKED_SETS_PER_MILLI = 200;
+
   private final LeaderTerm term;
   private final Membership membership;
+  private final Placement placement;
   private final ReplicaSets replicaSets;
   private final TileIngest ingest;
   private final TileCopier copier;
@@ -38,31 +44,36 @@ public final class Replication {
   private final BlockRepair blockRepair;
   private final Inventory inventory;
   private final Trimmer trimmer;
+  private final Relocator relocator;
   private final Rebalancer rebalancer;
   private final ResultRepair resultRepair;
   private final ResultEviction resultEviction;
   private final ResultCollector resultCollector;
   private final CollectionSwitch collectionSwitch;
+  private long checkedMembersVersion;
+  private long nextCheckMillis = Long.MIN_VALUE;
 
   public Replication(LeaderTerm term, Membership membership) {
     this.term = term;
     this.membership = membership;
     BlobClient blobs = new BlobClient(term);
     BlobIdAllocator blobIds = new BlobIdAllocator(term);
-    Placement placement = new Placement(term, membership);
-    replicaSets = new ReplicaSets(term, membership);
+    placement = new Placement(term, membership);
+    replicaSets = new ReplicaSets(term, membership, placement.getPolicy());
     copier = new TileCopier(term, membership, replicaSets, blobs);
     inventory = new Inventory(term, membership, replicaSets, blobs, this::checkRepair);
     repair = new Repair(term, membership, placement, replicaSets, copier, inventory);
     blockRepair =
         new BlockRepair(term, membership, placement, replicaSets, copier, inventory, blobs);
-    trimmer = new Trimmer(term, membership, replicaSets, copier, inventory, blobs);
+    trimmer =
+        new Trimmer(term, membership, placement.getPolicy(), replicaSets, copier, inventory, blobs);
     ReplicaConfirmer confirmer =
         new ReplicaConfirmer(replicaSets, placement, blobs, copier, trimmer);
     resultEviction = new ResultEviction(term, membership, replicaSets, blobs);
     ingest =
         new TileIngest(
             term, membership, placement, replicaSets, blobIds, copier, confirmer, resultEviction);
+    relocator = new Relocator(term, membership, placement, replicaSets, copier);
     rebalancer = new Rebalancer(term, membership, placement, replicaSets, copier);
     resultRepair = new ResultRepair(term, membership, placement, blobs, resultEviction);
     resultCollector = new ResultCollector(term, membership, blobs);
@@ -90,6 +101,10 @@ public final class Replication {
 
   public BlockRepair getBlockRepair() {
     return blockRepair;
+  }
+
+  public Placement getPlacement() {
+    return placement;
   }
 
   public ReplicaSets getReplicaSets() {
@@ -170,16 +185,22 @@ public final class Replication {
     }
     long waitingCount =
         countTilesWithFewerReplicas(
-            node,
-            term.getOptions().replicaCount(),
-            other -> other.isSchedulable() && !other.hasCertificateFault());
+            node, term.getOptions().replicaCount(), ReplicaClassifier::isStaying);
     if (waitingCount > 0 && !repair.hasWork()) {
       return Optional.of(
           "no other live storage node can take %d of its tiles; add a node or disk space, or wait for a node to return; %s"
               .formatted(waitingCount, membership.describeUnavailableNodes(true)));
     }
+    Predicate<int[]> isMisplaced =
+        placement.getPolicy().createClassifier().createFilter(ReplicaHealth.MISPLACED);
+    long misplacedCount = term.getCatalog().countTiles(createNodeFilter(node).and(isMisplaced));
+    if (misplacedCount > 0 && !relocator.canRelocate(createNodeFilter(node))) {
+      return Optional.of(
+          "without it, %d of its tiles would be on too few hosts or racks; add a node or disk space to its host or rack, or drain the other nodes there; %s"
+              .formatted(misplacedCount, membership.describeUnavailableNodes(true)));
+    }
     Optional<String> copyFailure = copier.findDrainFailure(node);
-    if (waitingCount > 0 && copyFailure.isPresent()) {
+    if (waitingCount + misplacedCount > 0 && copyFailure.isPresent()) {
       return copyFailure;
     }
     return resultRepair.hasUnplaceableSlice(node)
@@ -280,24 +301,34 @@ public final class Replication {
   }
 
   private Predicate<int[]> createReplicaFilter(Node node, int count, Predicate<Node> filter) {
-    BitSet counted = replicaSets.getNodeNumbers(filter);
-    return replicas ->
-        Arrays.binarySearch(replicas, node.getNumber()) >= 0
-            && ReplicaSets.countReplicas(replicas, counted) < count;
+    NodeSet counted = replicaSets.selectNodes(filter);
+    return createNodeFilter(node).and(replicas -> counted.countReplicas(replicas) < count);
+  }
+
+  private static Predicate<int[]> createNodeFilter(Node node) {
+    return replicas -> Arrays.binarySearch(replicas, node.getNumber()) >= 0;
   }
 
   private void checkRepair() {
     repair.checkReplicas();
   }
 
+  /** Classifies the tiles, and runs the handler of each class, in order of urgency. */
   private void checkReplicas() {
     blockRepair.checkTiles();
-    repair.checkReplicas();
-    boolean isTrimming = trimmer.checkReplicas();
-    if (repair.hasWork()) {
+    if (term.getMillis() < nextCheckMillis && checkedMembersVersion == membership.getVersion()) {
+      return;
+    }
+    ReplicaCensus census = replicaSets.takeCensus();
+    checkedMembersVersion = membership.getVersion();
+    nextCheckMillis = term.getMillis() + census.getSetCount() / CHECKED_SETS_PER_MILLI;
+    repair.checkReplicas(census);
+    boolean isTrimming = trimmer.checkReplicas(census);
+    relocator.checkReplicas(census, repair.isProgressing());
+    if (repair.hasWork() || relocator.hasWork()) {
       rebalancer.stopPass();
     } else if (!isTrimming && !hasReturningNodes()) {
-      rebalancer.checkBalance();
+      rebalancer.checkBalance(census.getClassifier());
     }
   }
 

@@ -416,7 +416,7 @@ public final class TileIngest {
     candidates.removeAll(failedNodes);
     // A drained node can be erased at any time, so one replica must be on a node that stays.
     if (candidates.size() == 1 && !placement.recordFailedWrites(failedNodes)) {
-      placement.findFallbackTarget(length, isAllowed).ifPresent(candidates::add);
+      placement.findFallbackTarget(length, candidates, isAllowed).ifPresent(candidates::add);
     }
     if (candidates.size() < MIN_REPLICA_COUNT) {
       throw createCapacityError(length, candidates.size(), excludedNodeIds);

@@ -1,17 +1,16 @@
 package io.kelvin.coordinator.replication;
 
-import static io.kelvin.coordinator.replication.ReplicaSets.countReplicas;
-
 import io.kelvin.coordinator.membership.Membership;
 import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.placement.PlacementPolicy;
+import io.kelvin.coordinator.placement.ReplicaClassifier;
+import io.kelvin.coordinator.placement.ReplicaHealth;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.protocol.proto.BlobKind;
 import io.kelvin.protocol.proto.NodeInfo;
 import io.kelvin.protocol.proto.TileRecord;
 import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.Collections;
-import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,18 +20,17 @@ import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 
 /**
- * Removes surplus replicas: from the catalog first, and from the disk after that commit. A replica
- * is surplus only if the full count remains on nodes that are live, have no disk or certificate
- * fault, are not draining, and have just verified their copies. A corrupt or unreadable file is
- * deleted by the same rule.
+ * Handles {@link ReplicaHealth#OVER_REPLICATED}: removes surplus replicas, from the catalog first,
+ * and from the disk after that commit. A replica is surplus only if the full count remains, on as
+ * many hosts and racks, on nodes that are live, have no disk or certificate fault, are not
+ * draining, and have just verified their copies. A corrupt or unreadable file is deleted once the
+ * full count has been verified.
  */
 final class Trimmer {
   private final LeaderTerm term;
-  private final Predicate<Node> isHealthy;
-
-  /** A draining node is emptied in any state, so that its death does not stop its drain. */
+  private final PlacementPolicy policy;
+  private final Predicate<Node> isVerifiable;
   private final Predicate<Node> isTrimmable;
-
   private final ReplicaSets replicaSets;
   private final TileCopier copier;
   private final Inventory inventory;
@@ -43,13 +41,15 @@ final class Trimmer {
   Trimmer(
       LeaderTerm term,
       Membership membership,
+      PlacementPolicy policy,
       ReplicaSets replicaSets,
       TileCopier copier,
       Inventory inventory,
       BlobClient blobs) {
     this.term = term;
-    this.isHealthy = node -> node.isLiveWithoutFault() && !membership.isLate(node);
-    this.isTrimmable = isHealthy.or(Node::isDraining);
+    this.policy = policy;
+    isVerifiable = node -> ReplicaClassifier.isVerifiable(membership, node);
+    isTrimmable = node -> ReplicaClassifier.isTrimmable(membership, node);
     this.replicaSets = replicaSets;
     this.copier = copier;
     this.inventory = inventory;
@@ -57,24 +57,16 @@ final class Trimmer {
   }
 
   /** Starts a pass if any tile has a surplus replica. Returns whether a pass is running. */
-  boolean checkReplicas() {
-    if (pass.isDone()) {
-      int replicaCount = term.getOptions().replicaCount();
-      BitSet trimmable = replicaSets.getNodeNumbers(isTrimmable);
-      BitSet staying = replicaSets.getNodeNumbers(isHealthy.and(Node::isSchedulable));
-      Predicate<int[]> hasSurplus =
-          replicas ->
-              countReplicas(replicas, trimmable) > replicaCount
-                  && countReplicas(replicas, staying) >= replicaCount;
-      if (term.getCatalog().countTiles(hasSurplus) > 0) {
-        pass =
-            replicaSets.scanTiles(
-                term.getCatalog().scanTiles(hasSurplus),
-                tiles ->
-                    runInBatches(
-                        tiles.stream().map(TileRecord::getBlobId).toList(), this::trimTiles));
-        term.logFailure(pass, "trimming surplus replicas");
-      }
+  boolean checkReplicas(ReplicaCensus census) {
+    if (pass.isDone() && census.getTileCount(ReplicaHealth.OVER_REPLICATED) > 0) {
+      pass =
+          replicaSets.scanTiles(
+              term.getCatalog()
+                  .scanTiles(census.getClassifier().createFilter(ReplicaHealth.OVER_REPLICATED)),
+              tiles ->
+                  runInBatches(
+                      tiles.stream().map(TileRecord::getBlobId).toList(), this::trimTiles));
+      term.logFailure(pass, "trimming surplus replicas");
     }
     if (damagedFilePass.isDone()) {
       damagedFilePass = CompletableFuture.completedFuture(null);
@@ -99,7 +91,8 @@ final class Trimmer {
           replicas.stream()
               .filter(node -> !ReplicaSets.isRecorded(tile, node))
               .findFirst()
-              .orElseGet(() -> chooseSurplusReplica(replicas, Map.of())));
+              .or(() -> policy.findSurplusReplica(replicas, _ -> true, _ -> 0))
+              .orElseGet(replicas::getLast));
     }
     return replicas;
   }
@@ -108,8 +101,7 @@ final class Trimmer {
   private CompletableFuture<?> runInBatches(
       List<Long> blobIds, Function<List<TileRecord>, CompletableFuture<?>> batchHandler) {
     int batchSize =
-        Repair.BUSY_TRANSFER_COUNT
-            * Math.max(1, replicaSets.getNodeNumbers(isHealthy).cardinality());
+        CopyPass.BUSY_TRANSFER_COUNT * Math.max(1, replicaSets.selectNodes(isVerifiable).size());
     CompletableFuture<?> completion = CompletableFuture.completedFuture(null);
     for (List<Long> batch : blobIds.stream().gather(Gatherers.windowFixed(batchSize)).toList()) {
       completion =
@@ -127,12 +119,18 @@ final class Trimmer {
 
   private CompletableFuture<?> trimTiles(List<TileRecord> tiles) {
     Map<Node, List<TileRecord>> tilesByNode = new LinkedHashMap<>();
+    Map<Node, Long> removedBytesByNode = new HashMap<>();
     for (TileRecord tile : tiles) {
-      List<Node> replicas = replicaSets.getReplicas(tile, isTrimmable);
-      if (replicas.size() > term.getOptions().replicaCount()) {
-        Node surplus = chooseSurplusReplica(replicas, tilesByNode);
-        tilesByNode.computeIfAbsent(surplus, _ -> new ArrayList<>()).add(tile);
-      }
+      policy
+          .findSurplusReplica(
+              replicaSets.getReplicas(tile, isTrimmable),
+              isVerifiable,
+              node -> removedBytesByNode.getOrDefault(node, 0L))
+          .ifPresent(
+              surplus -> {
+                tilesByNode.computeIfAbsent(surplus, _ -> new ArrayList<>()).add(tile);
+                removedBytesByNode.merge(surplus, tile.getLength(), Long::sum);
+              });
     }
     return CompletableFuture.allOf(
         tilesByNode.entrySet().stream()
@@ -177,36 +175,19 @@ final class Trimmer {
 
   /** Returns whether the copy on {@code node} can be removed now, given {@code intactNodes}. */
   private boolean isRedundant(Node node, long blobId, List<Node> intactNodes) {
-    long remainingCount =
-        term.getCatalog().findTile(blobId).stream()
-            .flatMap(tile -> getRemainingReplicas(tile, node).stream())
-            .filter(intactNodes::contains)
-            .count();
-    return remainingCount >= term.getOptions().replicaCount()
-        && !copier.isLocked(blobId)
-        && !inventory.isReconciling(node);
+    TileRecord tile = term.getCatalog().findTile(blobId).orElse(TileRecord.getDefaultInstance());
+    List<Node> remaining =
+        getRemainingReplicas(tile, node).stream().filter(intactNodes::contains).toList();
+    // A damaged file is no replica, so it adds no failure domain.
+    boolean isSurplus =
+        ReplicaSets.isRecorded(tile, node)
+            ? policy.isSurplus(node, remaining)
+            : remaining.size() >= term.getOptions().replicaCount();
+    return isSurplus && !copier.isLocked(blobId) && !inventory.isReconciling(node);
   }
 
   private List<Node> getRemainingReplicas(TileRecord tile, Node removed) {
-    return replicaSets.getReplicas(
-        tile, isHealthy.and(node -> node.isSchedulable() && !node.equals(removed)));
-  }
-
-  /**
-   * Prefers a draining node, then one with a certificate fault, then one that shares its host, then
-   * the one with the most tiles.
-   */
-  private Node chooseSurplusReplica(
-      List<Node> replicas, Map<Node, List<TileRecord>> pendingRemovals) {
-    return Collections.max(
-        replicas,
-        Comparator.comparing(Node::isDraining)
-            .thenComparing(Node::hasCertificateFault)
-            .thenComparing(node -> Placement.sharesHost(node, replicas))
-            .thenComparingLong(
-                node ->
-                    term.getCatalog().getReplicaCount(node.getNumber())
-                        - pendingRemovals.getOrDefault(node, List.of()).size()));
+    return replicaSets.getReplicas(tile, isVerifiable.and(node -> !node.equals(removed)));
   }
 
   /** Returns whether the catalog neither counts the node's copy nor can be about to. */

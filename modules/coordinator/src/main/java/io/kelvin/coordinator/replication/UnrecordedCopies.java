@@ -30,7 +30,7 @@ final class UnrecordedCopies {
       Node node, List<Long> blobIds, Function<Verdicts, CompletableFuture<?>> verdictHandler) {
     CompletableFuture<?> completion = CompletableFuture.completedFuture(null);
     for (List<Long> batch :
-        blobIds.stream().gather(Gatherers.windowFixed(Repair.IDLE_TRANSFER_COUNT)).toList()) {
+        blobIds.stream().gather(Gatherers.windowFixed(CopyPass.IDLE_TRANSFER_COUNT)).toList()) {
       completion =
           completion
               .thenCompose(_ -> verifyBatch(node, batch))

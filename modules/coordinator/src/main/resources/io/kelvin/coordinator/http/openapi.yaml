@@ -606,6 +606,7 @@ components:
               tile_id: {type: string}
               lost_bytes: {type: integer}
               nodes: {$ref: "#/components/schemas/Strings"}
+        misplaced_tile_count: {type: integer}
         under_replicated_result_count: {type: integer}
         is_collection_enabled: {type: boolean}
         catalog_backup_age_seconds: {type: number, description: "Absent if the leader knows of no backup"}
@@ -619,6 +620,8 @@ components:
         role: {enum: [coordinator, storage, compute]}
         state: {enum: [starting, live, draining, disk_fault, certificate_fault, dead]}
         address: {type: string}
+        host: {type: string}
+        rack: {type: [string, "null"]}
         is_drained: {type: boolean}
         stored_bytes: {type: integer}
         free_disk_bytes: {type: integer}

@@ -51,7 +51,8 @@ class DiskFailureTest {
   void failedDiskIsRepairedAndRejoinsWhenItRecovers() {
     node.disk.setFailed(true);
     cluster.clock.runUntil(
-        () -> getLeader().replication().getReplicaSets().countUnderReplicatedTiles() > 0, 15_000);
+        () -> getLeader().replication().getReplicaSets().takeCensus().getUnderReplicatedCount() > 0,
+        15_000);
     cluster.clock.runUntil(this::haveOtherNodesTwoCopies, 60_000);
     assertFalse(isNodeLive());
     node.disk.setFailed(false);
@@ -197,7 +198,7 @@ class DiskFailureTest {
   }
 
   private long countUnavailableTiles() {
-    return getLeader().replication().getReplicaSets().countUnavailableTiles();
+    return getLeader().replication().getReplicaSets().takeCensus().getUnavailableCount();
   }
 
   private boolean isNodeLive() {

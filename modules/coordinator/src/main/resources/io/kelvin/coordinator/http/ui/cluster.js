@@ -26,6 +26,7 @@ function showSummary(cluster, queries) {
     "Reserved memory": formatBytes(sumNodes("reserved_bytes")),
     Stored: formatBytes(sumNodes("stored_bytes")),
     "Under-replicated tiles": createDefectCount(cluster.under_replicated_tile_count),
+    "Misplaced tiles": createDefectCount(cluster.misplaced_tile_count),
     "Unavailable tiles": createDefectCount(cluster.unavailable_tile_count),
     "Damaged tiles": createDefectCount(cluster.damaged_tile_count),
   });
