@@ -22,3 +22,7 @@ An independent tester (a model): On 4232225, GDAL read the right values from a h
 Another independent tester (a model): On 8d12971 GDAL read the right cell counts and sums through a follower after all slice packs were damaged or deleted, a compute node was killed or paused (a wait of 32 s), or the leader was killed. It got an explicit error for a released result, and with no compute node.
 
 An independent tester (a model): On 25a9bd1, the fix held for 15 GDAL reads, also with a revoked token, a released result, a killed node and a lost majority; each was right or an error.
+
+## Resolution
+
+GDAL is refused at `zarr.json`, and reads a GeoTIFF instead, which fails when its server does: [GDAL over HTTP](../gdal-over-http.md).

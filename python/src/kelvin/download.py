@@ -67,7 +67,7 @@ class SliceDownloader(Generic[Sink]):
                 continue
             if status["plan_hash"] != plan_hash:
                 plan_hash, objects = self._transport.request_parsed(
-                    _parse_metadata, "GET", f"{self._query_path}/metadata?grid_mapping=true"
+                    _parse_metadata, "GET", f"{self._query_path}/metadata"
                 )
                 sink, transfers = self._create_sink(objects), {}
                 if status["plan_hash"] != plan_hash:

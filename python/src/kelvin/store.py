@@ -33,6 +33,11 @@ class ResultStore(Store):
         self._transport = transport
         self._query_path = query_path
         self._metadata_objects = dict(metadata_objects)
+        self._result_token: str = transport.request_json("GET", f"{query_path}/result-token")["token"]
+
+    def __getstate__(self) -> dict[str, object]:
+        """Replace the user's token with one that reads only this result."""
+        return self.__dict__ | {"_transport": self._transport.copy_with_token(self._result_token)}
 
     def __eq__(self, other: object) -> bool:
         return isinstance(other, ResultStore) and self._query_path == other._query_path

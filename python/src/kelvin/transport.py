@@ -95,6 +95,9 @@ class Transport:
     def __reduce__(self) -> tuple[Any, ...]:
         return Transport, (self.endpoints, self.token, self.ca_file, self.allow_plaintext, self.retry_timeout_seconds)
 
+    def copy_with_token(self, token: str) -> "Transport":
+        return Transport(self.endpoints, token, self.ca_file, self.allow_plaintext, self.retry_timeout_seconds)
+
     def is_known_stopped(self) -> bool:
         """A client that has reached the cluster may have work there, so it waits for a restart."""
         return not self._has_had_reply and self._stopped_file is not None and self._stopped_file.exists()

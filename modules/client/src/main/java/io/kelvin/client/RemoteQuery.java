@@ -97,7 +97,7 @@ public final class RemoteQuery {
   byte[] fetchMetadata(String planHash) {
     return coordinators.send(
         "GET",
-        path + "/metadata?grid_mapping=true",
+        path + "/metadata",
         null,
         0,
         coordinators.createRetry(),

@@ -8,6 +8,7 @@ import io.kelvin.transport.Failures;
 import io.kelvin.transport.http.HttpHandler;
 import io.kelvin.transport.http.HttpRequest;
 import io.kelvin.transport.http.HttpResponse;
+import io.kelvin.transport.http.RangeResponses;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
@@ -32,9 +33,18 @@ public final class ChunkResponses {
    * Accept-Encoding headers.
    */
   private static boolean isFromGdal(HttpRequest request) {
-    return String.valueOf(request.getHeader("User-Agent")).startsWith("GDAL/")
+    return hasGdalUserAgent(request)
         || ("*/*".equals(request.getHeader("Accept"))
             && "gzip".equals(request.getHeader("Accept-Encoding")));
+  }
+
+  public static boolean hasGdalUserAgent(HttpRequest request) {
+    return String.valueOf(request.getHeader("User-Agent")).startsWith("GDAL/");
+  }
+
+  /** Returns whether {@code response} states that its chunk has only empty cells. */
+  public static boolean isEmptyChunk(HttpResponse response) {
+    return response.status() == 404 && response.headers().containsKey(KEY_HEADER);
   }
 
   /** Returns whether the client has stated that it handles the failure of a redirect's location. */
@@ -90,7 +100,7 @@ public final class ChunkResponses {
         .exceptionally(HttpResponse::error)
         .thenApply(
             response ->
-                response.status() < 400 || response.headers().containsKey(KEY_HEADER)
+                response.status() < 400 || isEmptyChunk(response)
                     ? response
                     : response.withStatus(200));
   }
@@ -106,11 +116,11 @@ public final class ChunkResponses {
         .withHeader(KEY_HEADER, encodeKey(key));
   }
 
-  /** Adds the key and the checksum to a response whose body is the whole chunk. */
+  /** Adds the key, the checksum and the ETag to a response whose body is the whole chunk. */
   public static HttpResponse addChunkHeaders(HttpResponse response, String key) {
     CRC32C checksum = new CRC32C();
     checksum.update(response.body().getBuffer().duplicate());
-    return response
+    return RangeResponses.addEtag(response)
         .withHeader(KEY_HEADER, encodeKey(key))
         .withHeader("Kelvin-Chunk-Crc32c", HexFormat.of().toHexDigits((int) checksum.getValue()));
   }

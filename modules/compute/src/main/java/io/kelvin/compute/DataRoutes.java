@@ -12,6 +12,7 @@ import io.kelvin.result.ZeroChunk;
 import io.kelvin.transport.http.HttpRequest;
 import io.kelvin.transport.http.HttpResponse;
 import io.kelvin.transport.http.HttpRouter;
+import io.kelvin.transport.http.RangeResponses;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -64,14 +65,15 @@ record DataRoutes(
     Ticket ticket = urls.readDownloadTicket(request);
     return checker
         .checkDownload(ticket)
-        .thenCompose(_ -> downloadResult(request, DataUrls.parseDownload(request, ticket)));
+        .thenCompose(_ -> downloadResult(request, DataUrls.parseDownload(request, ticket)))
+        .thenCompose(response -> RangeResponses.serveObject(request, response));
   }
 
   private CompletableFuture<HttpResponse> downloadResult(
       HttpRequest request, DataUrls.Download download) {
     String zarrKey = request.getParameter("key");
     if (zarrKey == null) {
-      return downloader.downloadPack(download);
+      return downloader.downloadPack(download).thenApply(RangeResponses::addEtag);
     }
     Optional<ZeroChunk> zeroChunk = ChunkResponses.readZeroChunk(request);
     return downloader

@@ -391,14 +391,9 @@ class HttpApiTest {
     getJson(409, "GET", store + "zarr.json", "");
     cluster.await(query.finish(1, query.writeSlice(0, compute, storage), query.writeSlice(1)));
     assertEquals("group", getJson(200, "GET", store + "zarr.json", "").get("node_type"));
-    for (String parameters : List.of("", "?grid_mapping=true")) {
-      HttpResponse metadata = send("GET", getPath(query) + "/metadata" + parameters, "");
-      assertEquals(200, metadata.status());
-      // Clients of release 0.1.0 send no parameter, and cannot read a scalar array.
-      assertEquals(
-          !parameters.isEmpty(),
-          new String(metadata.getBodyBytes(), StandardCharsets.ISO_8859_1).contains("\"crs\""));
-    }
+    HttpResponse metadata = send("GET", getPath(query) + "/metadata", "");
+    assertTrue(
+        new String(metadata.getBodyBytes(), StandardCharsets.ISO_8859_1).contains("\"crs\""));
     String location = send("GET", store + "sst_max/c.0.0", "").headers().get("Location");
     assertTrue(
         location.startsWith("http://" + compute.id) && location.endsWith("&key=sst_max%2Fc.0.0"));

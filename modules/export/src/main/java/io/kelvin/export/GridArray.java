@@ -128,7 +128,7 @@ final class GridArray {
     }
   }
 
-  private double[] readWindow(Window window) {
+  double[] readWindow(Window window) {
     List<Range> ranges = new ArrayList<>(List.of(window.rows(), window.columns()));
     if (!steps.equals(ABSENT)) {
       ranges.addFirst(window.steps());

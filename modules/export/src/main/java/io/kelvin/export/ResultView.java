@@ -13,7 +13,10 @@ import org.jspecify.annotations.Nullable;
 record ResultView(ZarrReader reader, Grid grid, List<GridArray> arrays) {
 
   static ResultView open(Path zarr, @Nullable String arrayName) {
-    ZarrReader reader = ZarrReader.open(zarr);
+    return create(ZarrReader.open(zarr), arrayName);
+  }
+
+  static ResultView create(ZarrReader reader, @Nullable String arrayName) {
     Exporter.checkArrayName(arrayName, reader.getArrayNames());
     Grid grid = QueryParser.parseGrid(Json.getString(reader.getAttributes(), "query"));
     List<String> names = arrayName == null ? reader.getArrayNames() : List.of(arrayName);

@@ -1,6 +1,6 @@
 package io.kelvin.export;
 
-import java.io.IOException;
+import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
@@ -19,7 +19,11 @@ final class TiffDirectory {
   private static final short DOUBLE = 12;
   private static final short LONG8 = 16;
 
-  private record Field(short type, int count, ByteBuffer bytes) {}
+  private record Field(short type, long count, ByteBuffer bytes) {}
+
+  /** The first {@link #HEADER_BYTES} of the file, and its end. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Encoding(byte[] header, byte[] trailer) {}
 
   private final Map<Integer, Field> fields = new TreeMap<>();
   private final boolean isBigTiff;
@@ -62,8 +66,16 @@ final class TiffDirectory {
     fields.put(tag, new Field(isBigTiff ? LONG8 : LONG, values.length, bytes.rewind()));
   }
 
-  /** Appends the fields and the directory, and then fills in the header. */
-  void writeTo(FileOutput output) throws IOException {
+  /** Like {@link #addOffsets}, for more than one value that the file has at {@code tableOffset}. */
+  void addOffsetTable(int tag, long count, long tableOffset) {
+    ByteBuffer bytes = allocateBuffer(offsetBytes);
+    putOffset(bytes, tableOffset);
+    fields.put(tag, new Field(isBigTiff ? LONG8 : LONG, count, bytes.rewind()));
+  }
+
+  /** Encodes the fields and the directory as the end of a file, from {@code trailerOffset} on. */
+  Encoding encodeAt(long trailerOffset) {
+    ByteArrayOutputStream trailer = new ByteArrayOutputStream();
     int countBytes = isBigTiff ? Long.BYTES : Short.BYTES;
     ByteBuffer directory =
         allocateBuffer(countBytes + fields.size() * (4 + 2 * offsetBytes) + offsetBytes);
@@ -75,7 +87,7 @@ final class TiffDirectory {
       if (field.bytes().remaining() <= offsetBytes) {
         directory.put(allocateBuffer(offsetBytes).put(field.bytes()).rewind());
       } else {
-        putOffset(directory, appendAligned(field.bytes(), output));
+        putOffset(directory, appendAligned(field.bytes(), trailer, trailerOffset));
       }
     }
     ByteBuffer header = allocateBuffer(HEADER_BYTES).put((byte) 'I').put((byte) 'I');
@@ -83,13 +95,16 @@ final class TiffDirectory {
     if (isBigTiff) {
       header.putInt(offsetBytes);
     }
-    putOffset(header, appendAligned(directory.rewind(), output));
-    output.writeBytes(0, header.rewind());
+    putOffset(header, appendAligned(directory, trailer, trailerOffset));
+    return new Encoding(header.array(), trailer.toByteArray());
   }
 
-  private static long appendAligned(ByteBuffer bytes, FileOutput output) throws IOException {
-    output.appendBytes(ByteBuffer.allocate((int) (output.getLength() % 2)));
-    return output.appendBytes(bytes);
+  private static long appendAligned(
+      ByteBuffer bytes, ByteArrayOutputStream trailer, long trailerOffset) {
+    trailer.writeBytes(new byte[(int) ((trailerOffset + trailer.size()) % 2)]);
+    long offset = trailerOffset + trailer.size();
+    trailer.writeBytes(bytes.array());
+    return offset;
   }
 
   private void putOffset(ByteBuffer buffer, long value) {

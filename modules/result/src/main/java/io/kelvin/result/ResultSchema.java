@@ -57,11 +57,6 @@ public final class ResultSchema {
 
   /** Builds every object but the result arrays' chunks, by key. The group's metadata is last. */
   public Map<String, byte[]> getMetadata() {
-    return getMetadata(/* hasGridMapping= */ true);
-  }
-
-  /** Like {@link #getMetadata()}. Clients of release 0.1.0 cannot read the scalar grid mapping. */
-  public Map<String, byte[]> getMetadata(boolean hasGridMapping) {
     Map<String, byte[]> objects = new LinkedHashMap<>();
     Map<String, Object> arrayMetadata = new LinkedHashMap<>();
     for (Coordinate coordinate : createCoordinates()) {
@@ -69,12 +64,10 @@ public final class ResultSchema {
       objects.put(coordinate.name() + CHUNK_PREFIX + 0, coordinate.encodeChunk());
     }
     Map<String, Object> groupAttributes = createGroupAttributes();
-    if (hasGridMapping) {
-      arrayMetadata.put(gridMappingName, GridMapping.describeArray().toJson());
-      groupAttributes.put(COORDINATES_ATTRIBUTE, gridMappingName);
-    }
+    arrayMetadata.put(gridMappingName, GridMapping.describeArray().toJson());
+    groupAttributes.put(COORDINATES_ATTRIBUTE, gridMappingName);
     for (ResultArray array : arrays) {
-      arrayMetadata.put(array.name(), describeArray(array, hasGridMapping).toJson());
+      arrayMetadata.put(array.name(), describeArray(array).toJson());
     }
     arrayMetadata.forEach(
         (name, metadata) -> objects.put(name + "/" + METADATA_KEY, Json.writeBytes(metadata)));
@@ -116,7 +109,7 @@ public final class ResultSchema {
     return coordinates;
   }
 
-  private ArrayMetadata describeArray(ResultArray array, boolean hasGridMapping) {
+  private ArrayMetadata describeArray(ResultArray array) {
     Grid grid = layout.grid();
     List<Dimension> dimensions = new ArrayList<>();
     if (grid.hasTimeStep()) {
@@ -129,11 +122,9 @@ public final class ResultSchema {
       dimensions.add(new Dimension(name, array.binCount(), array.binCount()));
     }
     Map<String, Object> attributes = new LinkedHashMap<>(array.attributes());
-    if (hasGridMapping) {
-      attributes.put(GridMapping.ATTRIBUTE_NAME, gridMappingName);
-      if (GridMapping.needsTransform(grid)) {
-        attributes.putAll(GridMapping.describeTransform(grid));
-      }
+    attributes.put(GridMapping.ATTRIBUTE_NAME, gridMappingName);
+    if (GridMapping.needsTransform(grid)) {
+      attributes.putAll(GridMapping.describeTransform(grid));
     }
     return new ArrayMetadata(
         dimensions,
@@ -159,7 +150,7 @@ public final class ResultSchema {
     return arrays.stream()
         .filter(array -> array.fillValue() == 0 && key.startsWith(array.name() + CHUNK_PREFIX))
         .findFirst()
-        .map(array -> ZeroChunk.forArray(describeArray(array, /* hasGridMapping= */ false)));
+        .map(array -> ZeroChunk.forArray(describeArray(array)));
   }
 
   /** Returns the block of a key that {@link #getChunkKey} can return, and else nothing. */

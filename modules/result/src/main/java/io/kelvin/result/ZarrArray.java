@@ -7,9 +7,6 @@ import io.kelvin.core.KelvinException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
-import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -18,15 +15,15 @@ import org.jspecify.annotations.Nullable;
 /** One array of a stored result. Thread-safe. */
 public final class ZarrArray {
   private final String name;
-  private final Path directory;
+  private final ZarrStore store;
   private final ArrayMetadata metadata;
   private final DataType dataType;
   private final int[] chunkShape;
   private final boolean isCompressed;
 
-  ZarrArray(String name, Path directory, ArrayMetadata metadata) {
+  ZarrArray(String name, ZarrStore store, ArrayMetadata metadata) {
     this.name = name;
-    this.directory = directory;
+    this.store = store;
     this.metadata = metadata;
     dataType =
         metadata.dataType().equals(Coordinate.INT64)
@@ -135,28 +132,26 @@ public final class ZarrArray {
 
   /** Returns the chunk's elements, or null if it is absent. */
   private @Nullable ByteBuffer readChunk(int[] chunk) {
-    StringBuilder fileName = new StringBuilder("c");
+    StringBuilder key = new StringBuilder(name).append("/c");
     for (int index : chunk) {
-      fileName.append('.').append(index);
+      key.append('.').append(index);
     }
-    Path file = directory.resolve(fileName.toString());
     try {
-      int byteCount =
-          Arrays.stream(chunkShape).reduce(dataType.getByteCount(), Math::multiplyExact);
-      byte[] bytes = Files.readAllBytes(file);
-      if (isCompressed) {
-        bytes = BloscFrame.decodeFrame(bytes, byteCount);
-      } else if (bytes.length != byteCount) {
-        throw new IllegalArgumentException("it has " + bytes.length + " bytes, not " + byteCount);
-      }
-      return ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
-    } catch (NoSuchFileException absent) {
-      return null;
+      byte[] bytes = store.readObject(key.toString(), this::decodeChunk);
+      return bytes == null ? null : ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
     } catch (IOException | IllegalArgumentException | ArithmeticException failure) {
       throw new KelvinException(
           ErrorCode.INVALID_INPUT,
-          "cannot read chunk " + file + ": " + failure.getMessage(),
+          "cannot read chunk " + store + "/" + key + ": " + failure.getMessage(),
           failure);
     }
+  }
+
+  private byte[] decodeChunk(byte[] bytes) {
+    int byteCount = Arrays.stream(chunkShape).reduce(dataType.getByteCount(), Math::multiplyExact);
+    if (!isCompressed && bytes.length != byteCount) {
+      throw new IllegalArgumentException("it has " + bytes.length + " bytes, not " + byteCount);
+    }
+    return isCompressed ? BloscFrame.decodeFrame(bytes, byteCount) : bytes;
   }
 }

@@ -4,20 +4,21 @@ import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
 import java.io.IOException;
-import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 
-/** Reads a result that Kelvin wrote to a directory; it is not a reader of Zarr in general. */
+/** Reads a result that Kelvin wrote; it is not a reader of Zarr in general. */
 public final class ZarrReader {
-  private final Path directory;
+  private final ZarrStore store;
   private final Map<String, Object> attributes;
   private final Map<String, ZarrArray> arrays = new LinkedHashMap<>();
 
-  private ZarrReader(Path directory, Map<String, Object> group) {
-    this.directory = directory;
+  private ZarrReader(ZarrStore store, Map<String, Object> group) {
+    this.store = store;
     attributes = Json.getObject(group, "attributes");
     Json.getObject(Json.getObject(group, "consolidated_metadata"), "metadata")
         .forEach(
@@ -26,19 +27,27 @@ public final class ZarrReader {
                 throw new IllegalArgumentException("invalid array name " + Json.describe(name));
               }
               ArrayMetadata metadata = ArrayMetadata.fromJson(Json.asObject(json, name));
-              arrays.put(name, new ZarrArray(name, directory.resolve(name), metadata));
+              arrays.put(name, new ZarrArray(name, store, metadata));
             });
   }
 
   /** Reads the metadata, or throws {@link ErrorCode#INVALID_INPUT}. */
   public static ZarrReader open(Path directory) {
-    Path file = directory.resolve(ResultSchema.METADATA_KEY);
+    return open(new ZarrStore.Directory(directory));
+  }
+
+  public static ZarrReader open(ZarrStore store) {
+    String file = store + "/" + ResultSchema.METADATA_KEY;
     try {
-      return new ZarrReader(directory, Json.parseObject(Files.readAllBytes(file)));
+      byte[] group = store.readObject(ResultSchema.METADATA_KEY, UnaryOperator.identity());
+      if (group == null) {
+        throw new NoSuchFileException(file);
+      }
+      return new ZarrReader(store, Json.parseObject(group));
     } catch (IOException | IllegalArgumentException | KelvinException failure) {
       String reason = failure instanceof IOException ? "cannot read " + file : failure.getMessage();
       throw new KelvinException(
-          ErrorCode.INVALID_INPUT, directory + " is not a Kelvin result: " + reason, failure);
+          ErrorCode.INVALID_INPUT, store + " is not a Kelvin result: " + reason, failure);
     }
   }
 
@@ -62,7 +71,7 @@ public final class ZarrReader {
       throw new KelvinException(
           ErrorCode.INVALID_INPUT,
           "%s has no array %s; its arrays are %s"
-              .formatted(directory, Json.describe(name), String.join(", ", getArrayNames())));
+              .formatted(store, Json.describe(name), String.join(", ", getArrayNames())));
     }
     return array;
   }

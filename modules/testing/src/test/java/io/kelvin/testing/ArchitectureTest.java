@@ -94,7 +94,7 @@ class ArchitectureTest {
             getPackages("storage", "driver", "executor", "coordinator", "compute", "server"))
         .should()
         .dependOnClassesThat()
-        .resideInAnyPackage(getPackages("ingest", "export", "client", "fakes"))
+        .resideInAnyPackage(getPackages("ingest", "client", "fakes"))
         .check(CLASSES);
   }
 

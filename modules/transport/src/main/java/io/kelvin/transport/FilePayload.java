@@ -6,6 +6,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -88,6 +89,27 @@ public final class FilePayload implements Payload {
       contents = target;
     }
     return contents.getBuffer();
+  }
+
+  @Override
+  public Payload slice(int offset, int length) {
+    List<Range> parts = new ArrayList<>();
+    long rangeOffset = 0;
+    for (Range range : ranges) {
+      int start = Math.clamp(offset - rangeOffset, 0, range.length());
+      int end = Math.clamp((long) offset + length - rangeOffset, 0, range.length());
+      if (start < end) {
+        parts.add(new Range(range.file(), range.offset() + start, end - start));
+      }
+      rangeOffset += range.length();
+    }
+    if (parts.isEmpty()) {
+      close();
+      return Payload.EMPTY;
+    }
+    FilePayload slice = new FilePayload(parts, allocator, this::close);
+    slice.setSendFailureListener(this::reportSendFailure);
+    return slice;
   }
 
   @Override

@@ -29,6 +29,27 @@ public interface Payload extends AutoCloseable {
   /** Returns a new view of all the bytes, from position 0, which is valid until {@link #close}. */
   ByteBuffer getBuffer();
 
+  /** Returns a range of the bytes, which replaces this payload: closing it closes this one. */
+  default Payload slice(int offset, int length) {
+    Payload whole = this;
+    return new Payload() {
+      @Override
+      public int getLength() {
+        return length;
+      }
+
+      @Override
+      public ByteBuffer getBuffer() {
+        return whole.getBuffer().slice(offset, length);
+      }
+
+      @Override
+      public void close() {
+        whole.close();
+      }
+    };
+  }
+
   /** Releases the bytes. The owner calls this exactly once. */
   @Override
   void close();

@@ -1,7 +1,6 @@
 package io.kelvin.coordinator.http;
 
 import io.kelvin.coordinator.leader.LeaderServices;
-import io.kelvin.coordinator.term.TokenIds;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Grid;
 import io.kelvin.core.KelvinException;
@@ -60,8 +59,6 @@ record ApiCall(HttpRequest request, UserRecord user, LeaderServices leader) {
   }
 
   long getTokenId() {
-    return user.getName().equals(Authenticator.ADMIN_NAME)
-        ? TokenIds.ADMIN_TOKEN_ID
-        : TokenIds.getTokenId(user);
+    return Authenticator.getTokenId(user);
   }
 }

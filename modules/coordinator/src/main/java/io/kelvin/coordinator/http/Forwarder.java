@@ -96,15 +96,22 @@ final class Forwarder {
    * read only after the token has been accepted.
    */
   CompletableFuture<HttpResponse> sendToLeader(HttpRequest request, Map<String, String> headers) {
-    String tokenHash = Authenticator.formatHash(Authenticator.getToken(request));
+    String token = Authenticator.getToken(request);
+    String tokenHash = Authenticator.formatHash(token);
     ForwardHttpRequest.Builder message =
         ForwardHttpRequest.newBuilder()
             .setEncryptsResponse(encryptsResponses)
             .putHeaders(Authenticator.TOKEN_HASH_HEADER, tokenHash);
+    Optional<ResultToken> resultToken = authenticator.verifyResultToken(token);
+    resultToken.ifPresent(
+        claims -> {
+          claims.checkScope(request);
+          message.putHeaders(Authenticator.RESULT_CLAIMS_HEADER, claims.formatClaims());
+        });
     return CompletableFuture.completedFuture(tokenHash)
         .thenComposeAsync(
             hash ->
-                authenticator.isKnownHash(hash)
+                resultToken.isPresent() || authenticator.isKnownHash(hash)
                     ? sendAuthenticatedRequest(request, message.putAllHeaders(headers))
                     : checkToken(request, message.build())
                         .thenComposeAsync(

@@ -13,6 +13,7 @@ import io.kelvin.transport.http.HttpHandler;
 import io.kelvin.transport.http.HttpRequest;
 import io.kelvin.transport.http.HttpResponse;
 import io.kelvin.transport.http.HttpRouter;
+import io.kelvin.transport.http.RangeResponses;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -39,7 +40,8 @@ public final class HttpApi implements HttpHandler {
       NodeConfig config, Coordinator coordinator, CatalogState catalog, Executor worker) {
     LeaderTerm.Environment environment = coordinator.getEnvironment();
     NodeUrls urls = new NodeUrls(new DataUrls(config.cluster().secret()));
-    Authenticator authenticator = new Authenticator(config.cluster().readAdminToken(), catalog);
+    Authenticator authenticator =
+        new Authenticator(config.cluster().readAdminToken(), config.cluster().secret(), catalog);
     leaderRouter = new LeaderRouter(coordinator, authenticator);
     long heapBytes = environment.options().heapBytes();
     ResponseBudget responses =
@@ -55,7 +57,8 @@ public final class HttpApi implements HttpHandler {
 
     new QueryRoutes(worker).addTo(leaderRouter);
     SliceMapRoute.addTo(leaderRouter, worker);
-    new ResultRoutes(urls, worker).addTo(leaderRouter);
+    new ResultRoutes(urls, worker).addTo(leaderRouter, authenticator);
+    new GeoTiffRoute(forwarder, responses, heapBytes).addTo(localRouter);
     DatasetRoutes.addTo(leaderRouter, urls);
     LayoutRoutes.addTo(leaderRouter);
     new ClusterRoutes(
@@ -83,12 +86,14 @@ public final class HttpApi implements HttpHandler {
           request ->
               forwarder
                   .sendToLeader(request, ChunkResponses.getForwardedHeaders(request))
-                  .thenCompose(responses::chargeResponse));
+                  .thenCompose(responses::chargeResponse)
+                  .thenCompose(response -> RangeResponses.serveObject(request, response)));
     }
   }
 
   @Override
   public CompletableFuture<HttpResponse> handle(HttpRequest request) {
+    GeoTiffRoute.refuseZarrForGdal(request);
     return ResultRoutes.isChunkPath(request.getPathSegments())
         ? ChunkResponses.handleChunkRequest(request, localRouter)
         : localRouter.handle(request);

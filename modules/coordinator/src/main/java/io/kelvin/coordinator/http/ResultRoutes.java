@@ -26,6 +26,7 @@ import io.kelvin.result.SlicePackWriter;
 import io.kelvin.result.ZeroChunk;
 import io.kelvin.transport.ByteBudget;
 import io.kelvin.transport.http.HttpResponse;
+import io.kelvin.transport.http.RangeResponses;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -76,15 +77,23 @@ final class ResultRoutes {
 
   /** Returns whether the path is that of a chunk of a result array or of a coordinate. */
   static boolean isChunkPath(List<String> segments) {
-    int keyIndex = segments.indexOf("result.zarr") + 1;
-    return keyIndex > 2
-        && segments.subList(0, 2).equals(List.of("v1", "queries"))
-        && CHUNK_KEY
-            .matcher(String.join("/", segments.subList(keyIndex, segments.size())))
-            .matches();
+    return CHUNK_KEY.matcher(findStoreKey(segments)).matches();
   }
 
-  void addTo(LeaderRouter router) {
+  /** Returns the key of a path in a result's Zarr store, and an empty string for any other. */
+  static String findStoreKey(List<String> segments) {
+    int keyIndex = segments.indexOf("result.zarr") + 1;
+    return keyIndex > 2 && segments.subList(0, 2).equals(List.of("v1", "queries"))
+        ? String.join("/", segments.subList(keyIndex, segments.size()))
+        : "";
+  }
+
+  void addTo(LeaderRouter router, Authenticator authenticator) {
+    router.addRoute(
+        "GET",
+        "/v1/queries/{id}/result-token",
+        USER_ROLE_QUERY,
+        call -> CompletableFuture.completedFuture(issueResultToken(call, authenticator)));
     router.addRoute("GET", "/v1/queries/{id}/slices", USER_ROLE_QUERY, this::listSlices);
     router.addRoute(
         "GET",
@@ -102,6 +111,12 @@ final class ResultRoutes {
         USER_ROLE_QUERY,
         call ->
             serveWithinBudget(call, this::getZarrObject).thenCompose(PendingResponse::response));
+  }
+
+  private static HttpResponse issueResultToken(ApiCall call, Authenticator authenticator) {
+    long queryId = getStatus(call).record().getSpec().getQueryId();
+    String token = authenticator.signResultToken(new ResultToken(queryId, call.getTokenId()));
+    return HttpResponse.json(200, Map.of("token", token)).withHeader("Cache-Control", "no-store");
   }
 
   /** Each running request can hold a schema that has left the cache, so they wait for a budget. */
@@ -183,13 +198,13 @@ final class ResultRoutes {
       }
       throw createStateError(status, "has no plan");
     }
-    boolean hasGridMapping = call.request().getBooleanParameter("grid_mapping", false);
     return getSchema(status.record().getSpec(), shape)
         .thenApplyAsync(
             schema -> {
               SlicePackWriter pack = new SlicePackWriter();
-              schema.getMetadata(hasGridMapping).forEach(pack::add);
-              return HttpResponse.bytes(200, HttpResponse.BINARY_TYPE, pack.toByteArray())
+              schema.getMetadata().forEach(pack::add);
+              return RangeResponses.addEtag(
+                      HttpResponse.bytes(200, HttpResponse.BINARY_TYPE, pack.toByteArray()))
                   .withHeader("Kelvin-Plan-Hash", formatPlanHash(shape));
             },
             worker);
@@ -270,7 +285,8 @@ final class ResultRoutes {
       throw new KelvinException(ErrorCode.NOT_FOUND, "the result has no key " + Json.describe(key));
     }
     boolean isJson = key.endsWith(ResultSchema.METADATA_KEY);
-    return HttpResponse.bytes(200, isJson ? "application/json" : HttpResponse.BINARY_TYPE, bytes);
+    return RangeResponses.addEtag(
+        HttpResponse.bytes(200, isJson ? "application/json" : HttpResponse.BINARY_TYPE, bytes));
   }
 
   /**

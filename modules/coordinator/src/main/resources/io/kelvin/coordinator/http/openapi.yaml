@@ -64,11 +64,35 @@ paths:
         - $ref: "#/components/parameters/QueryId"
         - {name: key, in: path, required: true, description: May contain slashes, schema: {type: string}}
         - {name: Kelvin-Allow-Redirect, in: header, description: Whether a chunk may get 302, schema: {type: boolean, default: false}}
+        - {name: Range, in: header, description: One range of bytes, schema: {type: string}}
       responses:
         "200": {$ref: "#/components/responses/Bytes"}
+        "206": {$ref: "#/components/responses/Bytes"}
         "302":
           description: A chunk, which a compute node serves
           headers: {Location: {schema: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/queries/{id}/arrays/{file}:
+    get:
+      summary: Get one array of the result as a GeoTIFF
+      x-role: query
+      parameters:
+        - $ref: "#/components/parameters/QueryId"
+        - {name: file, in: path, required: true, description: The array's name and .tif, schema: {type: string}}
+        - {name: Range, in: header, description: One range of bytes, schema: {type: string}}
+      responses:
+        "200": {description: The file, content: {image/tiff: {}}}
+        "206": {description: The range, content: {image/tiff: {}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/queries/{id}/result-token:
+    get:
+      summary: Get a bearer token that reads only this query's status and result
+      x-role: query
+      parameters: [$ref: "#/components/parameters/QueryId"]
+      responses:
+        "200":
+          description: The token, which is revoked with the requester's
+          content: {application/json: {schema: {required: [token], properties: {token: {type: string}}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/queries/{id}/metadata:
     get:
@@ -77,7 +101,6 @@ paths:
       x-role: query
       parameters:
         - $ref: "#/components/parameters/QueryId"
-        - {name: grid_mapping, in: query, description: Whether to include the scalar array crs, schema: {type: boolean, default: false}}
       responses:
         "200": {$ref: "#/components/responses/Bytes"}
         default: {$ref: "#/components/responses/Error"}

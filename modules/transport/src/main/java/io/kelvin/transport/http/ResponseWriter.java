@@ -45,7 +45,7 @@ final class ResponseWriter {
     response
         .headers()
         .forEach((name, value) -> head.append(name).append(": ").append(value).append("\r\n"));
-    if (response.status() != 204) {
+    if (response.status() != 204 && response.status() != 304) {
       head.append("Content-Length: ").append(response.contentLength()).append("\r\n");
     }
     head.append("X-Content-Type-Options: nosniff\r\n");
