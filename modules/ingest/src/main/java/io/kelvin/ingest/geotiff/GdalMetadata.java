@@ -178,6 +178,12 @@ final class GdalMetadata {
     if (hasOwnScaling(band)) {
       attributes.put("scale_factor", Double.toString(getScale(band)));
       attributes.put("add_offset", Double.toString(getOffset(band)));
+      // GDAL converts HDF4's offset to its own equation only if it reads the HDF4 file itself.
+      String offsetItem =
+          getBandItem(band, "item add_offset", getFileAttributes().getText("add_offset"));
+      if (findNumber(offsetItem).orElse(0.0) == getOffset(band)) {
+        copyItems(band, HDF4_ITEMS, attributes);
+      }
     } else if (copiedScaling != null) {
       copyItems(band, HDF4_ITEMS, attributes);
       attributes.putAll(copiedScaling);

@@ -54,7 +54,7 @@ class GdalConversionsTest {
     return items
         .replaceAll("([^;=]+)=([^;]*);?", "<Metadata><MDI key='$1'>$2</MDI></Metadata>")
         .replaceAll(
-            "<Metadata><MDI key='UNITTYPE'>(\\w+)</MDI></Metadata>", "<UnitType>$1</UnitType>");
+            "<Metadata><MDI key='(UNITTYPE|SCALE|OFFSET)'>([^<]+)</MDI></Metadata>", "<$1>$2</$1>");
   }
 
   private static TileData readFile(Path path, String... flags) {
@@ -113,6 +113,17 @@ class GdalConversionsTest {
     assertEquals(unpacked, readValue(path, APPLY), 1e-12);
     assertEquals(stored, readValue(path, Layout.EMPTY.withCopiedScaling("ignore")));
     assertEquals(stored / 2, decode(readFile(path, "--scale", "band_1=0.5"), "band_1")[1]);
+  }
+
+  @Test
+  void ownScalingOfHdf4ProductFollowsItsEquation() throws IOException {
+    String items = "calibrated_nt=22;add_offset=-15000;SCALE=0.01;";
+    for (String offset : List.of("OFFSET=-15000", "OFFSET=150")) {
+      assertEquals(
+          150.07, readValue(createImage("plain", START, items + offset), Layout.EMPTY), 1e-9);
+    }
+    Path ndvi = createImage("plain", START, "calibrated_nt=5;SCALE=10000");
+    assertRefused(() -> readFile(ndvi), "divisor", "--scale band_1=1.0E-4");
   }
 
   @Test
