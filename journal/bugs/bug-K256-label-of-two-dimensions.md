@@ -25,3 +25,7 @@ An independent tester (a model): On bf38bb59, swapped polarizations were renamed
 An independent tester (a model): On 8b9869ab, the second fix caused K461.
 
 An independent tester (a model): On 8b9869ab, measured heights on plain, numbered and pressure levels were accepted. The second fix caused K461.
+
+## Resolution
+
+Closed: a strictly monotonic coordinate gives [its direction, whatever its name and length](../component-labels.md). Other measured levels in the same direction match by index; that is a limit. Tests: `test_direction_counts_whatever_the_name_and_length`, `AmbiguousFilesTest.distinguishesSources`.

@@ -28,3 +28,7 @@
 An independent tester (a model): On e23543c9, the script passed, as did about 50 conversions by GDAL and CDO, except that of K355.
 
 An independent tester (a model): On d1b6e85c, 24 unscaled conversions of real files kept their acknowledgements, and two small interpolated mosaics stayed packed. `readsUnpackedBandWithScalingItems` now guards less against false refusals of whole numbers.
+
+## Resolution
+
+Closed by [a refusal whatever the values](../converted-files.md). A mosaic that GDAL writes as NetCDF has no trace of the scale; that is a limit. Tests: `GdalConversionsTest.copiedScalingNeedsLayoutWhateverTheValues`, `AmbiguousFilesTest.refusesFileWithoutFlag`.

@@ -33,3 +33,7 @@ An independent tester (a model): On 8b9869ab, the third fix caused K460. The fou
 An independent tester (a model): On 8b9869ab, series of 13 and 224 bands with drifting wavelengths were accepted. The fix caused K460.
 
 An independent tester (a model): On c5b43c87, 705 and 740 nm conflicted, while Sentinel-2 A and B, and Landsat 7 and 8, were accepted. Tiles of 835affc9 state no range, so the first later file may decide it.
+
+## Resolution
+
+Closed: wavelengths and the name of a converted variable are [matched exactly](../component-labels.md), or through a saved alias. Tests: `test_other_wavelength_is_a_conflict`, `AmbiguousFilesTest.distinguishesSources`.

@@ -15,3 +15,7 @@
 ## Retest
 
 An independent tester (a model): On 8b9869ab, five misdated variants were refused, and a file of one step got its time.
+
+## Resolution
+
+Closed: a start beside a different end is [refused until a layout adopts it](../converted-files.md). A step of a series without an end attribute has no trace; that is a limit. Tests: `GdalConversionsTest.startBesideDifferentEndNeedsLayout`, `AmbiguousFilesTest.refusesFileWithoutFlag`.

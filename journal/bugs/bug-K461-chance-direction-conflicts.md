@@ -12,3 +12,7 @@
 ## Retest
 
 An independent tester (a model): On c5b43c87, the script passed. The test of a single profile is now an expected failure of K256, which is weaker.
+
+## Resolution
+
+The fix was [removed](../component-labels.md), since these files have the structure of those of K256. They are a conflict until the printed command has saved an alias. Datasets that already hold both directions accept them as before.
