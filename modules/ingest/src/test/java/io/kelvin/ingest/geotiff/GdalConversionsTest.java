@@ -163,13 +163,16 @@ class GdalConversionsTest {
     }
   }
 
-  @Test
-  void readsStartThatItsEndOrProductNameConfirms() throws IOException {
-    assertEquals(
-        "2020-03-01T00:00:00Z",
-        readTime(createImage("plain", START + "time_coverage_end=2020-03-01 00:00")));
-    Path path = createImage("plain", "RANGEBEGINNINGDATE=2020-03-01;RANGEENDINGDATE=2020-03-08");
-    String name = "MOD09A1.A2020061.h18v04.061.tif";
+  @ParameterizedTest
+  @CsvSource({
+    "image.tif, " + START + "time_coverage_end=2020-03-01 00:00",
+    "MOD09A1.A2020061.h18v04.061.tif, RANGEBEGINNINGDATE=2020-03-01;RANGEENDINGDATE=2020-03-08",
+    "OR_ABI-L2-CMIPM1-M6C05_G16_s20200610000000_e20200610000057_CMI.tif, "
+        + START
+        + "time_coverage_end=2020-03-01T00:00:05.7Z"
+  })
+  void readsStartThatItsEndOrProductNameConfirms(String name, String items) throws IOException {
+    Path path = createImage("plain", items);
     Files.move(path.resolveSibling("image.tif.aux.xml"), path.resolveSibling(name + ".aux.xml"));
     assertEquals("2020-03-01T00:00:00Z", readTime(Files.move(path, path.resolveSibling(name))));
   }
