@@ -1,5 +1,6 @@
 """A client of Kelvin: exact range-plus-aggregation queries over satellite tiles."""
 
+from kelvin.acknowledgement import Acknowledgement
 from kelvin.client import Client, connect
 from kelvin.errors import (
     AuthenticationError,
@@ -14,7 +15,6 @@ from kelvin.errors import (
     RefusedError,
     UnavailableError,
 )
-from kelvin.ingest import Acknowledgement
 from kelvin.query import RemoteQuery
 
 __all__ = [

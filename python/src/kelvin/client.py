@@ -14,9 +14,10 @@ from urllib.parse import quote
 import numpy as np
 import xarray as xr
 
+from kelvin.acknowledgement import Acknowledgement
 from kelvin.directory_copies import check_endpoints
 from kelvin.errors import KelvinError, create_error
-from kelvin.ingest import Acknowledgement, run_ingest
+from kelvin.ingest import run_ingest
 from kelvin.query import RELEASE_TIMEOUT_SECONDS, RemoteQuery
 from kelvin.transport import JsonObject, Retry, Transport
 

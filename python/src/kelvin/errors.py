@@ -1,10 +1,9 @@
 """The exceptions of the client, one class per group of the server's error codes."""
 
 from collections.abc import Mapping, Sequence
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
-if TYPE_CHECKING:
-    from kelvin.ingest import Acknowledgement
+from kelvin.acknowledgement import Acknowledgement
 
 
 class KelvinError(Exception):
@@ -58,7 +57,7 @@ class IngestError(KelvinError):
     """
 
     def __init__(
-        self, failures: Sequence[tuple[str, KelvinError]], acknowledgements: Sequence["Acknowledgement"]
+        self, failures: Sequence[tuple[str, KelvinError]], acknowledgements: Sequence[Acknowledgement]
     ) -> None:
         tile_id, error = failures[0]
         super().__init__(f"{len(failures)} file(s) failed; the first is {tile_id}: {error}", error.code)

@@ -9,31 +9,18 @@ import tempfile
 import warnings
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
-from dataclasses import dataclass, field, fields
+from dataclasses import fields
 from pathlib import Path
 from typing import IO
 
 from tqdm.auto import tqdm
 
+from kelvin.acknowledgement import Acknowledgement
 from kelvin.errors import IngestError, KelvinError, create_error, parse_error
 from kelvin.transport import Transport
 
 _FAILURE_STATUSES = (1, 2, 3)
 """The exit statuses of a command that has reported every file."""
-
-
-@dataclass(frozen=True)
-class Acknowledgement:
-    """A tile that is durable and committed."""
-
-    tile_id: str
-    version: int
-    reading_count: int
-    replicas: list[str]
-    invalid_coordinate_count: int
-    removed_by_range_counts: dict[str, int]
-    superseded_tile_ids: list[str] = field(default_factory=list, compare=False)
-    """The duplicates that this upload ended; a repeated upload ends none."""
 
 
 def find_command() -> str:

@@ -1,0 +1,94 @@
+# Journal
+
+One file per design decision, with every option, its numbers and the wrong guesses. [bugs/](bugs) has one file per bug, and
+[unreleased/](unreleased/README.md) the decisions of an engine that is not merged.
+
+## Queries and values
+
+- [Queries that mean what they mean in NumPy](query-semantics.md)
+- [Expression evaluation](expression-evaluation.md)
+- [Cell mapping and splitting by block](cell-mapping.md)
+- [Polygon masks](polygon-masks.md)
+- [Exact sums and variances](exact-sums.md)
+- [Exact percentiles in bounded memory](percentiles.md)
+
+## Scans and accumulators
+
+- [Accumulator kernels](accumulator-kernels.md)
+- [The memory of accumulators and results](accumulator-memory.md)
+- [Float32 batches, and what limits the scan](float32-batches.md)
+- [Fewer passes over a page](scan-passes.md)
+- [Getting the scan compiled](scan-compilation.md)
+- [Warming up a compute node](jit-warm-up.md)
+- [Shared scans](shared-scans.md)
+
+## Planning and scheduling
+
+- [Which strategy should win where: predictions made before the executor](strategy-predictions.md)
+- [The strategy study, against the predictions](strategy-study.md)
+- [The cost model: physical terms, rates fitted on the cluster](cost-model.md)
+- [A limit on a node's share of the readings](load-limit.md)
+- [Planning a large query in windows](plan-windows.md)
+- [The size of a task](task-size.md)
+- [Dispatching tasks in batches](task-batches.md)
+- [Scheduling on a compute node](scheduling.md)
+- [Admission](admission.md)
+- [The latency of a small query](small-query-latency.md)
+
+## Failures
+
+- [Exactly once: coverage per slice, and eviction of whole nodes](exactly-once.md)
+- [Liveness](liveness.md)
+- [The time to recover from a silent compute node](recovery-time.md)
+- [Recovering results](result-recovery.md)
+- [A seeded simulation of the whole cluster](simulation.md)
+- [Promise audit](promise-audit.md)
+
+## Ingest
+
+- [Choosing coordinates, time and variables without flags](file-detection.md)
+- [Parsing NetCDF, HDF5 and TIFF directly](file-readers.md)
+- [Packing outside CF, masks and sidecars](packing-conventions.md)
+- [Which map projections to trust](map-projections.md)
+- [The speed of ingest](ingest-speed.md)
+
+## Storage
+
+- [Tile compression](tile-compression.md)
+- [Speed of the tile codec](tile-decoder-speed.md)
+- [Coarse coordinates: half the bytes for grids in decimal degrees](coarse-coordinates.md)
+- [Storing blobs, and relaying them](blob-store.md)
+- [Keeping storage nodes busy](storage-bandwidth.md)
+- [Placement, repair and rebalancing](placement.md)
+- [Repair by block](repair-by-block.md)
+- [Scrub by period](scrub-period.md)
+- [Inventory and collection](collection.md)
+
+## The catalog
+
+- [The catalog's layout in memory](catalog-layout.md)
+- [Raft's transport, commit latency and timeouts](raft-latency.md)
+- [Linearizable reads](raft-reads.md)
+- [Restarting a Raft member whose disk may be empty or old](raft-restart.md)
+- [Rules of Raft that Ratis 3.3.1 can break](raft-safety.md)
+- [The identity of a catalog](lineage.md)
+- [Automatic backups of the catalog](catalog-backups.md)
+- [Retention periods in the catalog](retention.md)
+
+## Results and clients
+
+- [The codec of result chunks](result-codec.md)
+- [Converting results](export-speed.md)
+- [GDAL over HTTP, ranges, and the token of a lazy result](gdal-over-http.md)
+- [Start-up of the command line](command-line-start-up.md)
+
+## Operations and scale
+
+- [Moving tile bytes between nodes](transport.md)
+- [Clear text and the admin token between hosts](clear-text.md)
+- [Sizing the nodes' JVMs](jvm-sizing.md)
+- [Watching a cluster without slowing it](monitoring.md)
+- [What running the operator's procedures showed](operator-procedures.md)
+- [Bottlenecks beyond 30 nodes](scaling.md)
+- [What the correctness fixes cost](fix-costs.md)
+- [The first complete version against release 0.2.0](first-version.md)
