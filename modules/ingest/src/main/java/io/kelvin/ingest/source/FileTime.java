@@ -64,10 +64,7 @@ public record FileTime(Instant instant, String origin, boolean isStartAttribute)
   private static final Pattern DATE_PARTS =
       Pattern.compile("(?<date>[-+/:\\d]+).*", Pattern.DOTALL);
 
-  /**
-   * The acquisition time in the file names of Landsat, Sentinel-2, HLS, IMERG, MODIS, VIIRS and
-   * ABI.
-   */
+  /** The acquisition time in the file names of Landsat, Sentinel-2, HLS, IMERG, MODIS and VIIRS. */
   private static final List<Pattern> PRODUCT_NAMES =
       List.of(
           Pattern.compile("L[COTEM]0\\d_L\\w{3}_\\d{6}_(\\d{8})_.*"),
@@ -75,9 +72,8 @@ public record FileTime(Instant instant, String origin, boolean isStartAttribute)
           Pattern.compile("(?:S2[A-D]_MSIL\\w\\w|T\\d\\d[A-Z]{3})_(\\d{8}T\\d{6})_.*"),
           Pattern.compile("S2[A-D]_T?\\d\\d?[A-Z]{3}_(\\d{8}(?:T\\d{6})?)_.*"),
           Pattern.compile("HLS\\.[LS]30\\.T\\w{5}\\.(\\d{7}T\\d{6})\\..*"),
-          Pattern.compile("3B-.*\\.3IMERG\\.(\\d{8})-S(\\d{6})-E.*"),
-          Pattern.compile("(?:M[OYC]D|V[NJ][P12])\\w+\\.A(\\d{7})\\.h\\d\\dv\\d\\d\\..*"),
-          Pattern.compile("OR_ABI-L[12]b?-[\\w-]+_G\\d\\d_s(\\d{7})(\\d{6})\\d_e.*"));
+          Pattern.compile("3B-.*\\.3IMERG\\.(\\d{8}-S\\d{6})-E.*"),
+          Pattern.compile("(?:M[OYC]D|V[NJ][P12])\\w+\\.A(\\d{7})\\.h\\d\\dv\\d\\d\\..*"));
 
   /** An entry of the attribute FileHeader, which holds the metadata of a GPM product. */
   private static final Pattern HEADER_ENTRY = Pattern.compile("\\b(\\w+)=([^;=]*);");
@@ -211,14 +207,9 @@ public record FileTime(Instant instant, String origin, boolean isStartAttribute)
     return PRODUCT_NAMES.stream()
         .map(pattern -> pattern.matcher(fileName))
         .filter(Matcher::matches)
-        .flatMap(match -> Instants.parse(joinGroups(match)).stream())
+        .flatMap(match -> Instants.parse(match.group(1).replace("-S", "T")).stream())
         .map(instant -> new FileTime(instant, "the file name"))
         .findFirst();
-  }
-
-  /** A second group is the time of day. */
-  private static String joinGroups(Matcher match) {
-    return match.groupCount() == 1 ? match.group(1) : match.group(1) + "T" + match.group(2);
   }
 
   public PackedColumn toColumn() {
