@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import struct
 from collections import Counter
 from pathlib import Path
@@ -130,6 +131,14 @@ def corrupt_both_replicas(testbed: Testbed) -> None:
         assert [(tile["tile_id"], tile["lost_bytes"]) for tile in status["damaged_tiles"]] == [
             ("base-0", sum(map(len, lost_blocks)))
         ]
+        metrics = "".join(
+            cluster.send_request("GET", f"{endpoint}/metrics", cluster.token).data.decode()
+            for endpoint in cluster.get_endpoints()
+        )
+        assert "kelvin_damaged_tiles 1.0" in metrics
+        ages = re.findall(r"^kelvin_node_unverified_age_seconds\S+ (\S+)$", metrics, re.MULTILINE)
+        assert len(ages) == len(cluster.get_nodes("storage"))
+        assert all(0 < float(age) < 600 for age in ages), ages
         assert len(session.run_ingest_command("base-0", 0, replace=False)["replicas"]) == 2
     assert wait_until(lambda: _has_two_original_copies(testbed, {paths[0].name: original}), RECOVERY_TIMEOUT_SECONDS)
     assert cluster.get_status()["damaged_tile_count"] == 0
