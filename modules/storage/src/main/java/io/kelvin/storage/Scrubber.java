@@ -127,13 +127,13 @@ final class Scrubber {
 
   /** Gives a tile its share of the pass, and returns the time until the next one must start. */
   private long advanceDeadline(long length) {
-    long nowMillis = loop.getMillis();
+    double nowMillis = (double) loop.getMillis();
     boolean isBehind = getUnverifiedAgeMillis() > CATCH_UP_SHARE * periodMillis;
     double passMillis = PASS_SHARE * periodMillis / (isBehind ? 2 : 1);
     double share = length / (double) Math.max(length + 1, context.store().getStoredBytes());
     deadlineMillis =
         Math.clamp(deadlineMillis, nowMillis - MAX_LAG_MILLIS, nowMillis) + share * passMillis;
-    return Math.max(0, (long) deadlineMillis - nowMillis);
+    return Math.max(0, (long) (deadlineMillis - nowMillis));
   }
 
   private void verifyTile(BlobKey key, CompletableFuture<Condition> verification) {

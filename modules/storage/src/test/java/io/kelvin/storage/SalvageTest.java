@@ -57,7 +57,7 @@ class SalvageTest {
   private static final int BLOCK_LENGTH = INDEX.getLength(5, COLUMN);
   private static final int PAGE_START = Math.ceilDiv(BLOCK_START, 4096) * 4096;
 
-  private record Damage(String name, UnaryOperator<byte[]> first, UnaryOperator<byte[]> second) {
+  record Damage(String name, UnaryOperator<byte[]> first, UnaryOperator<byte[]> second) {
     @Override
     public String toString() {
       return name;
