@@ -104,11 +104,10 @@ def test_reordered_grid_of_other_readings_is_accepted(
     assert len(client.ingest(tmp_path.name, paths)) == 2
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="K409: no sample covers an arbitrary order")
 def test_sorted_float32_copy_of_points_is_a_conflict(client: kelvin.Client, tmp_path: Path) -> None:
     lat, lon = np.random.default_rng(0).uniform(-80, -70, (2, 500))
     points = xr.Dataset({"rain": ("n", np.ones(500))}, {"lat": ("n", lat), "lon": ("n", lon), "time": TIME})
     original, copy = write_copies(points, lambda dataset: dataset.sortby("lat"), tmp_path)
     client.ingest(tmp_path.name, original)
-    with pytest.raises(kelvin.IngestError):
+    with pytest.raises(kelvin.IngestError, match="nearly the same positions"):
         client.ingest(tmp_path.name, copy)

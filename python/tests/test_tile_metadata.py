@@ -440,12 +440,11 @@ def test_dataset_is_relabelled_in_place(client: kelvin.Client, tmp_path: Path) -
     assert (result.item(), result.attrs["units"]) == (360, "degC")
 
 
-@pytest.mark.xfail(
-    raises=pytest.fail.Exception, reason="K23: a revised instant cannot be told from the next image", strict=True
-)
 def test_revised_time_of_a_single_image_is_a_conflict(client: kelvin.Client, tmp_path: Path) -> None:
-    image = create_grid(sst=1)
+    """Without a granule key, the revised file has the bytes of the next image."""
+    image = create_grid(sst=1).assign_attrs(orbit_number=7293)
     client.ingest("instants", write_file(image, tmp_path / "a.nc"))
-    revised = write_file(image.assign_coords(time=image.time + np.timedelta64(1, "s")), tmp_path / "b.nc")
-    with pytest.raises(kelvin.IngestError):
-        client.ingest("instants", revised)
+    revised = image.assign_coords(time=image.time + np.timedelta64(1, "s"))
+    with pytest.raises(kelvin.IngestError, match="same orbit or scene"):
+        client.ingest("instants", write_file(revised, tmp_path / "b.nc"))
+    client.ingest("instants", write_file(revised.drop_attrs(), tmp_path / "next.nc"))

@@ -1,6 +1,7 @@
 """The rules for duplicates and units also hold against tiles that a release committed without a position hash."""
 
 import dataclasses
+from collections.abc import Sequence
 from pathlib import Path
 
 import numpy as np
@@ -15,13 +16,13 @@ from upgrade.release_data import ReleaseData
 TESTED_COMMITS = ("d6359ce", "20aa34f")
 
 
-def write_granule(path: Path, middle_lon: float = 2.0, units: str = "K") -> Path:
+def write_granule(path: Path, lons: Sequence[float] = (1.0, 2.0, 3.0), units: str = "K") -> Path:
     """All granules have the same extent and reading count."""
     xr.Dataset(
         {"sst": ("reading", [290.0, 291.0, 292.0], {"units": units})},
         coords={
             "lat": ("reading", [1.0, 2.0, 3.0], {"units": "degrees_north"}),
-            "lon": ("reading", [1.0, middle_lon, 3.0], {"units": "degrees_east"}),
+            "lon": ("reading", list(lons), {"units": "degrees_east"}),
             "time": ((), 0.0, {"units": "days since 2026-01-01", "standard_name": "time"}),
         },
     ).to_netcdf(path)
@@ -33,6 +34,25 @@ def write_level(path: Path, height: float) -> Path:
     return path
 
 
+def write_half(path: Path, index: int) -> Path:
+    granule = xr.load_dataset(write_granule(path))
+    granule.where(granule.reading % 2 == index).to_netcdf(path)
+    return path
+
+
+def assert_mixed_units_are_invalid(client: kelvin.Client, mislabelled_path: Path) -> None:
+    query = {"dataset": "mixed", "bbox": [0, 0, 4, 4], "grid": {"width": 1, "height": 1}}
+    assert client.query(query | {"aggregates": {"n": {"op": "count"}}})["n"].item() == 6
+    query["aggregates"] = {"mean": {"op": "mean", "value": "sst"}}
+    with pytest.raises(kelvin.KelvinError, match=r"different units.*--units") as error:
+        client.query(query)
+    assert error.value.code == "invalid_query"
+    [reply] = client.ingest("mixed", mislabelled_path, units={"sst": "K"}, replace=True)
+    assert client.query(query)["mean"].item() == 291
+    with pytest.raises(kelvin.KelvinError, match="different units"):
+        client.query(query | {"snapshot_version": reply.version - 1})
+
+
 def test_legacy_tile_is_compared_by_reading_it(
     cluster: LocalCluster, release_data: ReleaseData, tmp_path: Path
 ) -> None:
@@ -42,10 +62,14 @@ def test_legacy_tile_is_compared_by_reading_it(
         release_cluster.run_command("ingest", "levels", write_level(tmp_path / "low.nc", 10))
         spellings = [write_granule(tmp_path / f"{units}.nc", units=units) for units in ("K", "kelvin")]
         release_cluster.run_command("ingest", "spellings", *spellings)
+        mixed = [write_granule(tmp_path / "K.nc"), write_granule(tmp_path / "degC.nc", [3.0, 2.5, 1.0], "degC")]
+        release_cluster.run_command("ingest", "mixed", *mixed)
+        halves = [write_half(tmp_path / f"half_{index}.nc", index) for index in range(2)]
+        release_cluster.run_command("ingest", "halves", halves[0])
     with cluster.run_nodes() as client:
-        client.ingest("legacy", write_granule(tmp_path / "neighbour.nc", 2.5, "kelvin"))
+        client.ingest("legacy", write_granule(tmp_path / "neighbour.nc", [3.0, 2.5, 1.0], "kelvin"))
         with pytest.raises(kelvin.IngestError, match=r'units "degC".*units "K"'):
-            client.ingest("legacy", write_granule(tmp_path / "celsius.nc", 2.75, "degC"))
+            client.ingest("legacy", write_granule(tmp_path / "celsius.nc", [2.75, 1.0, 3.0], "degC"))
         with pytest.raises(kelvin.IngestError, match=r'live tile "v1\.nc".*same positions and times'):
             client.ingest("legacy", write_granule(tmp_path / "v2.nc"))
         (acknowledgement,) = client.ingest("legacy", tmp_path / "v2.nc", replace=True)
@@ -54,6 +78,9 @@ def test_legacy_tile_is_compared_by_reading_it(
         client.ingest("levels", write_level(tmp_path / "high.nc", 100), replace=True)
         client.ingest("levels", write_level(tmp_path / "revised.nc", 10), replace=True)
         assert [tile["tile_id"] for tile in client.list_tiles("levels")] == ["high.nc", "revised.nc"]
+        assert client.ingest("halves", halves[1], replace=True)[0].superseded_tile_ids == []
+        assert [entry["match"] for entry in client.list_duplicates("spellings")] == ["same_positions"]
+        assert_mixed_units_are_invalid(client, mixed[1])
         # The release had dropped these units. They return once the leader has read the tiles' indexes.
         assert wait_until(lambda: client.describe_dataset("spellings")["variables"][-1]["units"] == "K", 60)
 
@@ -97,7 +124,7 @@ def test_revision_of_legacy_tile_is_a_conflict(
                 revised = write_swath(tmp_path / "v2.nc", kind, lon_shift, shift_seconds)
                 with pytest.raises(kelvin.IngestError, match=r'"v1\.nc".*nearly the same.*--tile-id'):
                     client.ingest(dataset, revised, replace=True)
-            client.ingest(dataset, write_swath(tmp_path / "adjacent.nc", kind, 0.06 if kind == "points" else 0.01))
+            client.ingest(dataset, write_swath(tmp_path / "adjacent.nc", kind, 0.06 if kind == "points" else 0.009))
             client.ingest(dataset, write_swath(tmp_path / "later.nc", kind, 0, 30))
             client.ingest(dataset, write_swath(tmp_path / "higher.nc", kind, 0.002, height=100))
             client.ingest(dataset, write_swath(tmp_path / "kept.nc", kind, -0.001), keep_both=True)
@@ -115,7 +142,6 @@ def remove_heights(paths: list[Path]) -> list[Path]:
     return paths
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="K463: the neighbour counts as a kept duplicate")
 def test_legacy_tile_cannot_move_onto_replaced_neighbour(
     cluster: LocalCluster, release_data: ReleaseData, tmp_path: Path
 ) -> None:
@@ -127,7 +153,7 @@ def test_legacy_tile_cannot_move_onto_replaced_neighbour(
         release_cluster.run_command("ingest", "beams", *write_beam("left.nc", 0.001), *write_beam("right.nc", 0.002))
     with cluster.run_nodes() as client:
         client.ingest("beams", write_beam("right.nc", 0.003), replace=True)
-        with pytest.raises(kelvin.IngestError):
+        with pytest.raises(kelvin.IngestError, match=r'"right\.nc".*same positions'):
             client.ingest("beams", write_beam("left.nc", 0.003), replace=True)
 
 

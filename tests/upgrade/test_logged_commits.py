@@ -69,6 +69,18 @@ def query_sums(client: kelvin.Client, versions: list[int]) -> list[float]:
     return [client.query(_QUERY | {"snapshot_version": version})["sum"].item() for version in versions]
 
 
+def assert_current_rules(client: kelvin.Client, directory: Path) -> None:
+    """The rules of this release apply to new files beside the stored tiles."""
+    [reply] = client.ingest(_DATASET, directory / "second_half", replace=True)
+    assert reply.superseded_tile_ids == []
+    create_points(3, 1.0).isel(reading=slice(10, 40)).to_netcdf(directory / "subset")
+    with pytest.raises(kelvin.IngestError, match=r'"superseding".*over half of the smaller tile'):
+        client.ingest(_DATASET, directory / "subset")
+    for tile_id in ("first", "kept"):
+        create_points(7, 1.0).to_netcdf(directory / tile_id)
+        client.ingest(_DATASET, directory / tile_id, replace=True)
+
+
 def test_decisions_of_the_release_stay(cluster: LocalCluster, release_data: ReleaseData, tmp_path: Path) -> None:
     acknowledgements = {}
     versions = []
@@ -94,3 +106,9 @@ def test_decisions_of_the_release_stay(cluster: LocalCluster, release_data: Rele
             assert query_sums(client, versions) == expected_sums
             replies = client.ingest(_DATASET, [tmp_path / tile_id for tile_id in acknowledgements])
             assert {reply.tile_id: reply for reply in replies} == acknowledgements
+            assert [(entry["tile_id"], entry["earlier_tile_id"]) for entry in client.list_duplicates(_DATASET)] == [
+                ("kept", "first"),
+                ("sorted_points", "points"),
+            ]
+            if catalog_source == "backup":
+                assert_current_rules(client, tmp_path)

@@ -119,10 +119,17 @@ class Client:
         return self._transport.request_json("GET", _get_dataset_path(dataset))
 
     def list_tiles(self, dataset: str) -> Iterator[JsonObject]:
+        return self._list_entries(dataset, "tiles")
+
+    def list_duplicates(self, dataset: str) -> Iterator[JsonObject]:
+        """Yield each live tile that is a duplicate of an earlier one, as `kelvin dataset check` does."""
+        return self._list_entries(dataset, "duplicates")
+
+    def _list_entries(self, dataset: str, list_name: str) -> Iterator[JsonObject]:
         after: int | None = 0
         while after is not None:
-            page = self._transport.request_json("GET", f"{_get_dataset_path(dataset)}/tiles?after={after}")
-            yield from page["tiles"]
+            page = self._transport.request_json("GET", f"{_get_dataset_path(dataset)}/{list_name}?after={after}")
+            yield from page[list_name]
             after = page.get("next_after")
 
     def delete_tile(self, dataset: str, tile_id: str) -> None:

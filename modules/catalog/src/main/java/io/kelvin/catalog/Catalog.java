@@ -11,12 +11,10 @@ import io.kelvin.protocol.proto.ListTilesRequest;
 import io.kelvin.protocol.proto.NodeRecord;
 import io.kelvin.protocol.proto.QueryRecord;
 import io.kelvin.protocol.proto.QuerySpec;
-import io.kelvin.protocol.proto.RecordSources;
 import io.kelvin.protocol.proto.RequestReply;
 import io.kelvin.protocol.proto.Retention;
 import io.kelvin.protocol.proto.TilePage;
 import io.kelvin.protocol.proto.TileRecord;
-import io.kelvin.protocol.proto.UploadMetadata;
 import io.kelvin.protocol.proto.UserRecord;
 import java.util.List;
 import java.util.Map;
@@ -93,33 +91,8 @@ public interface Catalog {
   /** Returns whether the command's metadata needs a new version, even for equal content. */
   boolean replacesMetadata(CommitTile command);
 
-  /** Returns whether {@code command} would either change the catalog or be rejected. */
-  boolean hasUnrecordedSources(RecordSources command);
-
-  /**
-   * Fails with CONFLICT if {@code command}, which would add a version, contradicts the sources of a
-   * tile that it ends, or may have nearly the positions and times of a tile without a sample. The
-   * leader calls this before it submits the command. The state machine does not, since the logs of
-   * earlier releases have commits that violate these rules.
-   *
-   * @return the command to submit. It has {@code keep_both} if it replaces a tile without a sample
-   *     beside near tiles that were kept
-   */
-  CommitTile checkNewCommit(CommitTile command);
-
-  /**
-   * Returns the live tiles that have no hash or sample of their positions, or no hash of a
-   * coordinate of {@code command}, and that may be duplicates of it by their variables, reading
-   * count and bounds. Only reading them can decide that. The tiles that were kept beside a replaced
-   * tile are included only once a computed hash in {@code command} shows that its positions change.
-   */
-  List<TileRecord> findUnhashedTiles(CommitTile command);
-
-  /**
-   * Fails with CONFLICT if {@code command} would be rejected with one of {@code reorderedSamples}
-   * in place of its position sample. The leader calls this before it submits the command.
-   */
-  void checkReorderedCopies(CommitTile command, List<UploadMetadata> reorderedSamples);
+  /** Returns the leader's rules, which must not be kept beyond this turn of the event loop. */
+  CommitPolicy getCommitPolicy();
 
   /** Returns the names of the datasets with a tile that {@link #isUnclassified}. */
   List<String> findUnclassifiedDatasets();
@@ -206,7 +179,10 @@ public interface Catalog {
 
   Optional<QueryRecord> findQuery(String user, String idempotencyKey);
 
-  /** Returns the specification that {@code command} would get now, or fails as it would. */
+  /**
+   * Returns the specification that {@code command} would get now, or fails if the leader must not
+   * submit it.
+   */
   QuerySpec createSpec(AcceptQuery command);
 
   /** Returns the users, in order of name. */

@@ -19,19 +19,18 @@ import io.kelvin.protocol.proto.ListTilesRequest;
 import io.kelvin.protocol.proto.NodeRecord;
 import io.kelvin.protocol.proto.QueryRecord;
 import io.kelvin.protocol.proto.QuerySpec;
-import io.kelvin.protocol.proto.RecordSources;
 import io.kelvin.protocol.proto.RequestReply;
 import io.kelvin.protocol.proto.ReserveBlobRange;
 import io.kelvin.protocol.proto.Retention;
 import io.kelvin.protocol.proto.TilePage;
 import io.kelvin.protocol.proto.TileRecord;
-import io.kelvin.protocol.proto.UploadMetadata;
 import io.kelvin.protocol.proto.UserRecord;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongConsumer;
 import java.util.function.ObjIntConsumer;
@@ -83,10 +82,14 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
             tables.blobIds.reserveRangeByTime(command.getReserveBlobIds().getMinBlobId(), time));
         reportGeneration();
       }
-      case COMMIT_TILE -> result.setTile(tiles.commitTile(command.getCommitTile(), retentionTime));
+      case ADD_TILE -> result.setTile(tiles.addTile(command.getAddTile(), retentionTime));
+      case COMMIT_TILE ->
+          result.setTile(
+              tables.releasedCommands.commitTile(command.getCommitTile(), retentionTime));
       case DELETE_TILE -> result.setTile(tiles.deleteTile(command.getDeleteTile(), retentionTime));
       case CLASSIFY_TILES -> tiles.classifyTiles(command.getClassifyTiles());
-      case RECORD_SOURCES -> tiles.recordSources(command.getRecordSources());
+      case SET_SOURCES -> tiles.setSources(command.getSetSources());
+      case RECORD_SOURCES -> tables.releasedCommands.recordSources(command.getRecordSources());
       case ADD_REPLICAS -> result.addAllChangedBlobIds(tiles.addReplicas(command.getAddReplicas()));
       case REMOVE_REPLICAS ->
           result.addAllChangedBlobIds(tiles.removeReplicas(command.getRemoveReplicas()));
@@ -96,7 +99,7 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
       case REMOVE_NODE ->
           nodes.removeNode(command.getRemoveNode().getNodeId(), tables.tiles.getReplicaSets());
       case ACCEPT_QUERY ->
-          result.setQuery(queries.acceptQuery(command.getAcceptQuery(), this::createSpec, time));
+          result.setQuery(queries.acceptQuery(command.getAcceptQuery(), this::buildSpec, time));
       case ASSIGN_DRIVER -> result.setQuery(queries.assignDriver(command.getAssignDriver()));
       case CHECKPOINT_QUERY ->
           result.setQuery(queries.checkpointQuery(command.getCheckpointQuery()));
@@ -274,36 +277,19 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
   }
 
   @Override
-  public boolean hasUnrecordedSources(RecordSources command) {
-    return tables.tileCommands.hasUnrecordedSources(command);
+  public CommitPolicy getCommitPolicy() {
+    return tables.commitPolicy;
   }
 
   @Override
   public Optional<TileRecord> findAcknowledgement(CommitTile command) {
-    return Optional.ofNullable(tables.tileCommands.findAcknowledged(command))
+    return Optional.ofNullable(tables.uploadChecks.findAcknowledged(command))
         .map(tables.tiles::toRecord);
   }
 
   @Override
   public boolean replacesMetadata(CommitTile command) {
-    return tables.tileCommands.replacesMetadata(command);
-  }
-
-  @Override
-  public CommitTile checkNewCommit(CommitTile command) {
-    return tables.tileCommands.checkNewCommit(command);
-  }
-
-  @Override
-  public List<TileRecord> findUnhashedTiles(CommitTile command) {
-    return tables.tileCommands.findUnhashedTiles(command).stream()
-        .map(tables.tiles::toRecord)
-        .toList();
-  }
-
-  @Override
-  public void checkReorderedCopies(CommitTile command, List<UploadMetadata> reorderedSamples) {
-    ReorderedCopies.checkCommit(tables.tiles, command, reorderedSamples);
+    return tables.uploadChecks.replacesMetadata(command);
   }
 
   @Override
@@ -466,6 +452,15 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
 
   @Override
   public QuerySpec createSpec(AcceptQuery command) {
+    QuerySpec spec = buildSpec(command);
+    Objects.requireNonNull(tables.tiles.getDatasets().get(command.getDataset()))
+        .summary()
+        .checkLegacyUnits(command.getVariableNamesList(), spec.getSnapshotVersion());
+    return spec;
+  }
+
+  /** A replay calls this, so a new rejection here would drop queries that were accepted. */
+  private QuerySpec buildSpec(AcceptQuery command) {
     long version = command.hasSnapshotVersion() ? command.getSnapshotVersion() : getVersion();
     if (tables.history.isLostInRestore(version)) {
       throw Rejections.create(

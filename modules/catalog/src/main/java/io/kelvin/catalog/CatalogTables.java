@@ -25,6 +25,9 @@ final class CatalogTables {
   final LayoutTable layouts = new LayoutTable();
   final ReplyTable replies = new ReplyTable();
   final TileCommands tileCommands = new TileCommands(tiles, history, nodes, blobIds);
+  final UploadChecks uploadChecks = new UploadChecks(tiles, history);
+  final ReleasedCommands releasedCommands = new ReleasedCommands(tiles, tileCommands, uploadChecks);
+  final CommitPolicy commitPolicy = new CommitPolicy(tiles, uploadChecks);
   final TileSelector tileSelector = new TileSelector(tiles, history);
   Retention retention = Retention.getDefaultInstance();
 

@@ -99,18 +99,27 @@ final class CoordinateComparator {
   }
 
   private Relation compareValues(String name, long otherHash, boolean isVariableOfOther) {
-    long hash = getHash(name);
+    VariableInfo info = variables.get(name);
+    return compareHashes(
+        name,
+        getHash(name),
+        otherHash,
+        info != null && isVariableOfOther,
+        info != null && info.getMin() == info.getMax());
+  }
+
+  static Relation compareHashes(
+      String name, long hash, long otherHash, boolean isVariableOfBoth, boolean isConstant) {
     if (hash == CoordinateHashes.UNKNOWN || otherHash == CoordinateHashes.UNKNOWN) {
       return name.startsWith(CoordinateHashes.ATTRIBUTE_PREFIX) ? Relation.EQUAL : Relation.UNKNOWN;
     }
     if (hash == otherHash) {
       return Relation.EQUAL;
     }
-    VariableInfo info = variables.get(name);
-    if (info == null || !isVariableOfOther) {
+    if (!isVariableOfBoth) {
       return Relation.DIFFERENT;
     }
-    return info.getMin() == info.getMax() ? Relation.SELECTABLE : Relation.OTHER_RANGE;
+    return isConstant ? Relation.SELECTABLE : Relation.OTHER_RANGE;
   }
 
   private long getHash(String name) {

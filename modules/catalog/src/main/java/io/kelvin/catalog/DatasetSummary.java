@@ -5,7 +5,9 @@ import io.kelvin.core.CoarseCoordinates;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Expression;
 import io.kelvin.core.Json;
+import io.kelvin.core.KelvinException;
 import io.kelvin.core.Sources;
+import io.kelvin.core.Units;
 import io.kelvin.core.VariableStats;
 import io.kelvin.protocol.PackedBox;
 import io.kelvin.protocol.StatsMessages;
@@ -71,8 +73,10 @@ final class DatasetSummary {
   private final LegacyClassTable legacyClasses = new LegacyClassTable();
   private final LiveSources sources = new LiveSources();
 
-  /** The one schema id that {@link #recordSources} gave to each of these live tiles. */
+  /** The one schema id that {@link #setSources} gave to each of these live tiles. */
   private final LegacyClassTable legacySourceSchemaIds = new LegacyClassTable();
+
+  private final DuplicateGroups groups = new DuplicateGroups();
 
   DatasetSummary(String name) {
     totals = DatasetRecord.newBuilder().setName(name);
@@ -97,6 +101,9 @@ final class DatasetSummary {
                 exceedsUint32.setValue(period.getFirstVersion(), period.getExceedsUint32(), 0));
     stored.getLegacyClassesList().forEach(legacyClasses::load);
     stored.getLegacySourceSchemaIdsList().forEach(legacySourceSchemaIds::load);
+    stored
+        .getGroupMembersList()
+        .forEach(member -> groups.addMember(member.getTileId(), member.getGroupId()));
     for (StoredSchema storedSchema : stored.getSchemasList()) {
       TileSchema schema = TileSchema.load(storedSchema);
       sources.addTiles(internSchema(schema), schema, storedSchema.getLiveTileCount());
@@ -113,6 +120,15 @@ final class DatasetSummary {
   boolean isConstantWith(VariableInfo info) {
     VariableStats stats = Objects.requireNonNull(variables.get(info.getName())).stats;
     return Math.min(stats.min(), info.getMin()) >= Math.max(stats.max(), info.getMax());
+  }
+
+  boolean isConstant(String name) {
+    VariableStats stats = Objects.requireNonNull(variables.get(name)).stats;
+    return stats.min() >= stats.max();
+  }
+
+  DuplicateGroups getGroups() {
+    return groups;
   }
 
   List<String> getVariableNames(TileDetails tile) {
@@ -143,15 +159,17 @@ final class DatasetSummary {
   }
 
   /**
-   * Rejects contradicting {@code uploadSources}, and gives others to the live {@code tile} if it
-   * has fewer groups or labels.
+   * Rejects contradicting {@code uploadSources}, and returns whether the live {@code tile} has
+   * fewer groups or labels.
    */
-  void recordSources(Tile tile, List<VariableSource> uploadSources) {
+  boolean checkNewSources(Tile tile, List<VariableSource> uploadSources) {
     sources.checkSources(uploadSources, List.of());
+    return countQualifiedSources(getSourceSchema(tile).sources())
+        < countQualifiedSources(uploadSources);
+  }
+
+  void setSources(Tile tile, List<VariableSource> uploadSources) {
     TileSchema stored = getSourceSchema(tile);
-    if (countQualifiedSources(stored.sources()) >= countQualifiedSources(uploadSources)) {
-      return;
-    }
     TileSchema schema =
         new TileSchema(
             stored.variableNames(), List.copyOf(uploadSources), stored.coordinateNames());
@@ -201,14 +219,67 @@ final class DatasetSummary {
               && tile.getMetadata().getRelabelledNamesList().contains(info.getName());
       if (!isRelabelled
           && !variable.history.acceptsUnits(info.getUnits(), endedClassIds, endedLegacyTileCount)) {
+        throw createUnitsConflict(info, variable.history.getRequiredUnits());
+      }
+    }
+  }
+
+  /** Rejects a tile with units beside legacy tiles without any, which {@link #checkUnits} omits. */
+  void checkUnitlessLegacyTiles(CommitTile tile, List<TileDetails> endedTiles) {
+    for (VariableInfo info : tile.getVariablesList()) {
+      Variable variable = variables.get(info.getName());
+      List<TileDetails> endedOwners =
+          endedTiles.stream()
+              .filter(ended -> getVariableNames(ended).contains(info.getName()))
+              .toList();
+      boolean isRelabelled =
+          !endedOwners.isEmpty()
+              && tile.getMetadata().getRelabelledNamesList().contains(info.getName());
+      if (variable != null
+          && !isRelabelled
+          && variable.history.countUnitlessLegacyTiles()
+              > endedOwners.stream().filter(ended -> ended.positionHash().isEmpty()).count()
+          && !Units.parse(info.getUnits()).isSameUnit(Units.parse(""))) {
+        throw createUnitsConflict(info, "");
+      }
+    }
+  }
+
+  private KelvinException createUnitsConflict(VariableInfo info, String requiredUnits) {
+    return Rejections.create(
+        ErrorCode.CONFLICT,
+        "variable %s has %s, but %s in dataset %s; convert the file, omit the variable with"
+            + " --variables, use another dataset or, if only the label is wrong, set it with"
+            + " --units VARIABLE=UNITS. To relabel the dataset, ingest all its files with --units and --replace",
+        Json.describe(info.getName()),
+        describeUnits(info.getUnits()),
+        describeUnits(requiredUnits),
+        Json.describe(getName()));
+  }
+
+  /**
+   * Rejects a query of variables whose legacy tiles differ in units, from each other or the rest.
+   */
+  void checkLegacyUnits(List<String> variableNames, long version) {
+    for (String name : variableNames) {
+      VariableHistory history = Objects.requireNonNull(variables.get(name)).history;
+      if (history.hasMixedLegacyUnits(version)) {
         throw Rejections.create(
-            ErrorCode.CONFLICT,
-            "variable %s has %s, but %s in dataset %s; convert the file, omit the variable with"
-                + " --variables, use another dataset or, if only the label is wrong, set it with"
-                + " --units VARIABLE=UNITS. To relabel the dataset, ingest all its files with --units and --replace",
-            Json.describe(info.getName()),
-            describeUnits(info.getUnits()),
-            describeUnits(variable.history.getRequiredUnits()),
+            ErrorCode.INVALID_QUERY,
+            "at snapshot_version %d the tiles of dataset %s have different units for variable %s, which"
+                + " an earlier release accepted; delete the tiles with other units, ingest converted"
+                + " files with --replace or, if only the label is wrong, ingest them with --units"
+                + " VARIABLE=UNITS and --replace",
+            version,
+            Json.describe(getName()),
+            Json.describe(name));
+      }
+      if (history.hasUnknownLegacyUnits(version)) {
+        throw Rejections.create(
+            ErrorCode.UNAVAILABLE,
+            "the leader has not yet read the units of variable %s from every tile that an earlier release"
+                + " stored in dataset %s; retry, or restore or delete the tiles without a replica",
+            Json.describe(name),
             Json.describe(getName()));
       }
     }
@@ -307,6 +378,7 @@ final class DatasetSummary {
     List<String> names = getVariableNames(tile);
     for (int index = 0; index < names.size(); index++) {
       Variable variable = Objects.requireNonNull(variables.get(names.get(index)));
+      variable.history.recordMixedLegacyUnits(endVersion);
       if (tile.positionHash().isPresent()) {
         variable.history.removeTile(tile.classIds().get(index));
       } else {
@@ -434,6 +506,7 @@ final class DatasetSummary {
     StoredDataset.Builder stored =
         StoredDataset.newBuilder()
             .setTotals(totals.build())
+            .addAllGroupMembers(groups.save())
             .addAllLegacyClasses(legacyClasses.save())
             .setCumulativeReadingCount(cumulativeReadingCount);
     for (Variable variable : variables.values()) {

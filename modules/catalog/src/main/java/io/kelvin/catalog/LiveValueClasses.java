@@ -53,6 +53,11 @@ final class LiveValueClasses {
     return epochCounts.keySet();
   }
 
+  /** Returns the distinct units, without their epochs. */
+  Set<Units> getUnits() {
+    return unitCounts.keySet();
+  }
+
   /** Counts a tile, and returns the id of its class. */
   int addTile(VariableStats tileStats) {
     VariableStats stats = ValueClass.classify(tileStats);
@@ -86,7 +91,10 @@ final class LiveValueClasses {
 
   /** Returns whether two tiles have different units, as they do while a dataset is relabelled. */
   boolean hasMixedUnits() {
-    Set<Units> units = unitCounts.keySet();
+    return areMixed(unitCounts.keySet());
+  }
+
+  static boolean areMixed(Set<Units> units) {
     return units.stream().anyMatch(first -> !units.stream().allMatch(first::isSameUnit));
   }
 

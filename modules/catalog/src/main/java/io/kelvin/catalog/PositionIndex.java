@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PositionIndex extends LiveTileIndex {
   /** What the catalog knows of the positions of a tile, regardless of its chunks. */
-  private record Extent(long readingCount, long box, long minTimeMillis, long maxTimeMillis) {
+  record Extent(long readingCount, long box, long minTimeMillis, long maxTimeMillis) {
     static Extent of(long readingCount, Bounds bounds) {
       long start = bounds.minTimeMillis();
       long end = bounds.maxTimeMillis();

@@ -93,10 +93,7 @@ final class SampleIndex extends LiveTileIndex {
       Bounds bounds,
       double toleranceDegrees,
       Predicate<Tile> isNear) {
-    long toleranceMillis =
-        Math.min(
-            MAX_TIME_TOLERANCE_MILLIS,
-            (bounds.maxTimeMillis() - bounds.minTimeMillis()) / DURATION_PER_TOLERANCE);
+    long toleranceMillis = computeToleranceMillis(bounds);
     List<Long> keys = new ArrayList<>();
     for (int corner = 0; corner < 8; corner++) {
       keys.add(
@@ -107,8 +104,7 @@ final class SampleIndex extends LiveTileIndex {
               (corner & 2) == 0 ? -toleranceDegrees : toleranceDegrees,
               (corner & 4) == 0 ? -toleranceMillis : toleranceMillis));
     }
-    Predicate<Tile> isMatch =
-        tile -> hasNearTimes(tile, bounds, toleranceMillis) && isNear.test(tile);
+    Predicate<Tile> isMatch = tile -> hasNearTimes(bounds, getBounds(tile)) && isNear.test(tile);
     return keys.stream()
         .distinct()
         .flatMap(key -> findTiles(dataset, key, isMatch).stream())
@@ -116,8 +112,15 @@ final class SampleIndex extends LiveTileIndex {
         .toList();
   }
 
-  private static boolean hasNearTimes(Tile tile, Bounds bounds, long toleranceMillis) {
-    Bounds other = getBounds(tile);
+  private static long computeToleranceMillis(Bounds bounds) {
+    return Math.min(
+        MAX_TIME_TOLERANCE_MILLIS,
+        (bounds.maxTimeMillis() - bounds.minTimeMillis()) / DURATION_PER_TOLERANCE);
+  }
+
+  /** Returns whether the times of {@code other} are within the tolerance of {@code bounds}. */
+  static boolean hasNearTimes(Bounds bounds, Bounds other) {
+    long toleranceMillis = computeToleranceMillis(bounds);
     return Math.abs(other.minTimeMillis() - bounds.minTimeMillis()) <= toleranceMillis
         && Math.abs(other.maxTimeMillis() - bounds.maxTimeMillis()) <= toleranceMillis;
   }

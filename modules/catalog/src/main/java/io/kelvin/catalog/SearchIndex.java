@@ -5,6 +5,7 @@ import io.kelvin.core.Grid;
 import io.kelvin.protocol.PackedBox;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,10 @@ final class SearchIndex {
 
   /** A query that selects more than this share both ways reads the rows in sequence instead. */
   private static final double MAX_INDEXED_SHARE = 0.25;
+
+  /** The size of a search, by which a tree is chosen; {@code endMillis} is exclusive. */
+  private record Window(
+      long startMillis, long endMillis, double widthDegrees, double heightDegrees) {}
 
   private final int rowCount;
   private final Tree timeTree;
@@ -37,26 +42,49 @@ final class SearchIndex {
 
   /** Visits a superset of the rows that intersect {@code grid}, each once. */
   void visitCandidates(Grid grid, IntConsumer visitor) {
+    visitCandidates(
+        grid::intersects,
+        new Window(grid.startMillis(), grid.endMillis(), grid.span(), grid.north() - grid.south()),
+        visitor);
+  }
+
+  /** Visits a superset of the rows that {@link Overlap#intersects intersect} {@code bounds}. */
+  void visitCandidates(Bounds bounds, IntConsumer visitor) {
+    visitCandidates(
+        other -> Overlap.intersects(bounds, other),
+        new Window(
+            bounds.minTimeMillis(),
+            bounds.maxTimeMillis() + 1,
+            bounds.east() - bounds.west(),
+            bounds.north() - bounds.south()),
+        visitor);
+  }
+
+  private void visitCandidates(Predicate<Bounds> intersects, Window window, IntConsumer visitor) {
     if (timeTree.rows.length == 0) {
       return;
     }
     Bounds root = timeTree.getBounds(1);
-    if (!grid.intersects(root)) {
+    if (!intersects.test(root)) {
       return;
     }
     double start = (double) root.minTimeMillis();
     double end = (double) root.maxTimeMillis() + 1;
     double overlap =
-        Math.min(end, (double) grid.endMillis()) - Math.max(start, (double) grid.startMillis());
+        Math.min(end, (double) window.endMillis()) - Math.max(start, (double) window.startMillis());
     double timeShare = overlap / (end - start);
     double areaShare =
-        Math.min(1, grid.span() / (root.east() - root.west()))
-            * Math.min(1, (grid.north() - grid.south()) / (root.north() - root.south()));
+        computeShare(window.widthDegrees(), root.east() - root.west())
+            * computeShare(window.heightDegrees(), root.north() - root.south());
     if (Math.min(timeShare, areaShare) > MAX_INDEXED_SHARE) {
       IntStream.range(0, rowCount).forEach(visitor);
     } else {
-      (timeShare < areaShare ? timeTree : locationTree).visitNode(1, grid, visitor);
+      (timeShare < areaShare ? timeTree : locationTree).visitNode(1, intersects, visitor);
     }
+  }
+
+  private static double computeShare(double partDegrees, double totalDegrees) {
+    return partDegrees >= totalDegrees ? 1 : partDegrees / totalDegrees;
   }
 
   private static long getMortonCode(Bounds bounds) {
@@ -117,13 +145,13 @@ final class SearchIndex {
       return bounds;
     }
 
-    void visitNode(int node, Grid grid, IntConsumer visitor) {
-      if (minTimes[node] > maxTimes[node] || !grid.intersects(getBounds(node))) {
+    void visitNode(int node, Predicate<Bounds> intersects, IntConsumer visitor) {
+      if (minTimes[node] > maxTimes[node] || !intersects.test(getBounds(node))) {
         return;
       }
       if (node < firstLeaf) {
-        visitNode(2 * node, grid, visitor);
-        visitNode(2 * node + 1, grid, visitor);
+        visitNode(2 * node, intersects, visitor);
+        visitNode(2 * node + 1, intersects, visitor);
       } else {
         for (int index = getLeafStart(node); index < getLeafStart(node + 1); index++) {
           visitor.accept(rows[index]);

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -205,13 +206,34 @@ final class Segment {
             }
           }
         };
-    int firstUnindexedRow = 0;
     if (searchIndex != null) {
       searchIndex.visitCandidates(grid, testRow);
-      firstUnindexedRow = searchIndex.getRowCount();
     }
-    for (int row = firstUnindexedRow; row < rowCount; row++) {
-      testRow.accept(row);
+    visitUnindexedRows(testRow);
+  }
+
+  /** Visits the live rows that {@link Overlap#intersects intersect} {@code bounds}. */
+  void visitLiveRows(Bounds bounds, ObjIntConsumer<Bounds> visitor) {
+    IntConsumer testRow =
+        row -> {
+          if (maxTimes[row] >= bounds.minTimeMillis()
+              && minTimes[row] <= bounds.maxTimeMillis()
+              && getEndVersion(row) == 0) {
+            Bounds other = getBounds(row);
+            if (other != null && Overlap.intersects(bounds, other)) {
+              visitor.accept(other, row);
+            }
+          }
+        };
+    if (searchIndex != null) {
+      searchIndex.visitCandidates(bounds, testRow);
+    }
+    visitUnindexedRows(testRow);
+  }
+
+  private void visitUnindexedRows(IntConsumer visitor) {
+    for (int row = searchIndex == null ? 0 : searchIndex.getRowCount(); row < rowCount; row++) {
+      visitor.accept(row);
     }
   }
 

@@ -1,5 +1,8 @@
 package io.kelvin.catalog;
 
+import io.kelvin.core.Bounds;
+import org.jspecify.annotations.Nullable;
+
 /** A reference to one row of a segment, which is valid until the next purge. */
 record Tile(Dataset.NumberedSegment owner, int row) {
   Segment getSegment() {
@@ -36,6 +39,11 @@ record Tile(Dataset.NumberedSegment owner, int row) {
 
   int getReplicaSetId() {
     return getSegment().getReplicaSetId(row);
+  }
+
+  /** Returns null if no reading has valid coordinates. */
+  @Nullable Bounds getBounds() {
+    return getSegment().getBounds(row);
   }
 
   TileDetails getDetails() {

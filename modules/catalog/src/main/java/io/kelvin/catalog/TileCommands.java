@@ -2,10 +2,9 @@ package io.kelvin.catalog;
 
 import io.kelvin.core.Bounds;
 import io.kelvin.core.ErrorCode;
-import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
-import io.kelvin.core.PositionSample;
 import io.kelvin.protocol.proto.AddReplicas;
+import io.kelvin.protocol.proto.AddTile;
 import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.ClassifyTiles;
 import io.kelvin.protocol.proto.CommandResult;
@@ -15,250 +14,98 @@ import io.kelvin.protocol.proto.NodeRecord;
 import io.kelvin.protocol.proto.RecordSources;
 import io.kelvin.protocol.proto.RemoveReplicas;
 import io.kelvin.protocol.proto.TileRecord;
-import io.kelvin.protocol.proto.TileSection;
-import io.kelvin.protocol.proto.UploadMetadata;
-import io.kelvin.protocol.proto.VariableInfo;
-import io.kelvin.protocol.proto.VariableSource;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
-/** The rules by which tiles are committed, deleted, replicated and purged. */
+/** Applies the commands that add, delete, replicate and purge tiles. */
 final class TileCommands {
-  private static final int MAX_SECTION_COUNT = 16;
-  private static final int MAX_COORDINATE_COUNT = 8192;
-  private static final int MAX_DATASET_COUNT = 10_000;
-  private static final int MAX_DATASET_NAME_LENGTH = 255;
-  private static final int MAX_TILE_ID_LENGTH = 1024;
-  private static final int MAX_CONTENT_HASH_LENGTH = 256;
   private static final int MAX_PURGED_TILE_COUNT = 4096;
-
-  /** The number of versions of one tile id that are searched for a request id. */
-  private static final int MAX_HISTORY_DEPTH = 1000;
 
   private final TileTable tiles;
   private final VersionHistory history;
   private final NodeRegistry nodes;
   private final BlobIds blobIds;
+  private final UploadChecks checks;
 
   TileCommands(TileTable tiles, VersionHistory history, NodeRegistry nodes, BlobIds blobIds) {
     this.tiles = tiles;
     this.history = history;
     this.nodes = nodes;
     this.blobIds = blobIds;
+    checks = new UploadChecks(tiles, history);
   }
 
-  TileRecord commitTile(CommitTile commit, long timeMillis) {
-    Tile acknowledged = findAcknowledged(commit);
-    if (acknowledged != null) {
-      return tiles.toRecord(acknowledged);
+  TileRecord addTile(AddTile command, long timeMillis) {
+    CommitTile commit = command.getTile();
+    Tile repeated = tiles.findByBlobId(commit.getBlobId());
+    if (repeated != null
+        && repeated.getDetails().tileId().equals(commit.getTileId())
+        && repeated.getDetails().requestHash() == Hashes.hashRequestId(commit.getRequestId())) {
+      return tiles.toRecord(repeated);
     }
-    Bounds bounds = validateSummary(commit);
     int[] nodeNumbers = validateCopies(commit);
-    boolean isNewDataset = !tiles.getDatasets().containsKey(commit.getDataset());
-    if (tiles.isFull() || (isNewDataset && tiles.getDatasets().size() >= MAX_DATASET_COUNT)) {
+    Tile replaced = tiles.findLive(commit.getDataset(), commit.getTileId());
+    if (replaced != null && !command.getEndedBlobIdsList().contains(replaced.getBlobId())) {
+      throw createStaleDecisionError(commit);
+    }
+    List<Tile> endedTiles = new ArrayList<>();
+    for (long blobId : command.getEndedBlobIdsList()) {
+      Tile ended = tiles.findByBlobId(blobId);
+      if (ended == null || !ended.isLive()) {
+        throw createStaleDecisionError(commit);
+      }
+      endedTiles.add(ended);
+    }
+    TileRecord record = storeTile(commit, nodeNumbers, endedTiles, timeMillis);
+    for (String tileId : command.getGroupTileIdsList()) {
+      Tile member = tiles.findLive(commit.getDataset(), tileId);
+      if (member != null) {
+        member.getSummary().getGroups().addMember(tileId, command.getGroupId());
+      }
+    }
+    return record;
+  }
+
+  private static KelvinException createStaleDecisionError(CommitTile commit) {
+    return Rejections.create(
+        ErrorCode.CONFLICT,
+        "the tiles that %s ends have changed since the leader accepted it",
+        UploadChecks.describeTile(commit.getDataset(), commit.getTileId()));
+  }
+
+  /** Adds a version that sees {@code commit} in place of the live {@code endedTiles}. */
+  TileRecord storeTile(
+      CommitTile commit, int[] nodeNumbers, List<Tile> endedTiles, long timeMillis) {
+    if (tiles.isFull()) {
       throw Rejections.create(
-          ErrorCode.REFUSED,
-          "the catalog is full: it holds at most %d datasets and about 2 billion tiles",
-          MAX_DATASET_COUNT);
+          ErrorCode.REFUSED, "the catalog is full: it holds about 2 billion tiles");
     }
+    Bounds bounds =
+        commit.getSectionsList().stream()
+            .map(DatasetSummary::getBounds)
+            .reduce(Bounds::union)
+            .orElse(null);
     Tile latest = tiles.findLatest(commit.getDataset(), commit.getTileId());
-    List<Tile> supersededTiles = new DuplicateRules(tiles, commit, bounds).findSupersededTiles();
-    List<Tile> endedTiles = new ArrayList<>(supersededTiles);
-    if (latest != null && latest.isLive()) {
-      endedTiles.add(latest);
-    }
-    Dataset dataset = tiles.getDatasets().get(commit.getDataset());
-    if (commit.hasPositionHash() && dataset != null) {
-      List<TileDetails> endedDetails = endedTiles.stream().map(Tile::getDetails).toList();
-      // A corrected coordinate must not give the names of the replaced tile to other levels.
-      boolean changesOnlyMetadata =
-          latest != null
-              && replacesMetadata(commit)
-              && latest.getDetails().contentHash().equals(commit.getContentHash());
-      dataset.summary().checkSources(commit, changesOnlyMetadata ? List.of() : endedTiles);
-      dataset.summary().checkUnits(commit, endedDetails);
-    }
     long version = history.incrementVersion(timeMillis);
     long oldestVersion = history.getOldestVersion();
     Tile tile = tiles.add(commit, bounds, version, oldestVersion, nodeNumbers, latest);
-    endedTiles.forEach(ended -> tiles.markEnded(ended, version, oldestVersion, 0));
-    return tiles.toRecord(tile).toBuilder()
-        .addAllSupersededTileIds(
-            supersededTiles.stream().map(ended -> ended.getDetails().tileId()).toList())
-        .build();
-  }
-
-  /** See {@link Catalog#checkNewCommit}. */
-  CommitTile checkNewCommit(CommitTile commit) {
-    Dataset dataset = tiles.getDatasets().get(commit.getDataset());
-    if (dataset == null) {
-      return commit;
-    }
-    Bounds bounds = validateSummary(commit);
-    if (commit.getReplace()) {
-      dataset.summary().checkSources(commit, List.of());
-    }
-    DuplicateRules rules = new DuplicateRules(tiles, commit, bounds);
-    rules.checkKeptUnhashedTiles();
-    return rules.checkUnsampledTiles() ? commit.toBuilder().setKeepBoth(true).build() : commit;
-  }
-
-  List<Tile> findUnhashedTiles(CommitTile commit) {
-    return new DuplicateRules(tiles, commit, validateSummary(commit)).findUnhashedTiles();
-  }
-
-  /** Returns the version that acknowledges {@code commit}, or null if it can add one. */
-  @Nullable Tile findAcknowledged(CommitTile commit) {
-    String dataset = commit.getDataset();
-    String tileId = commit.getTileId();
-    Rejections.checkName("dataset", dataset, MAX_DATASET_NAME_LENGTH);
-    Rejections.checkName("tile_id", tileId, MAX_TILE_ID_LENGTH);
-    Rejections.checkName("content_hash", commit.getContentHash(), MAX_CONTENT_HASH_LENGTH);
-    Tile latest = tiles.findLatest(dataset, tileId);
-    Tile retried =
-        findByRequest(
-            latest,
-            commit.getRequestId(),
-            tile ->
-                tile.getDetails().contentHash().equals(commit.getContentHash())
-                    ? tile.getDetails().requestHash()
-                    : 0);
-    if (retried != null) {
-      return retried;
-    }
-    if (latest != null && latest.isLive()) {
-      boolean isSameContent = latest.getDetails().contentHash().equals(commit.getContentHash());
-      if (isSameContent && !replacesMetadata(commit) && tiles.getReplicas(latest).length > 0) {
-        return latest;
-      }
-      if (!isSameContent && !commit.getReplace()) {
-        throw Rejections.create(
-            ErrorCode.CONFLICT,
-            "%s already has different content, at version %d; use --replace to replace it",
-            describeTile(dataset, tileId),
-            latest.getVersion());
+    TileRecord.Builder record = tiles.toRecord(tile).toBuilder();
+    for (Tile ended : endedTiles) {
+      tiles.markEnded(ended, version, oldestVersion, 0);
+      String tileId = ended.getDetails().tileId();
+      if (!tileId.equals(commit.getTileId())) {
+        record.addSupersededTileIds(tileId);
+        ended.getSummary().getGroups().removeMember(tileId);
       }
     }
-    if (commit.hasBaseVersion()) {
-      long lastChange =
-          latest == null
-              ? history.getPurgedEndVersion(Hashes.hashTileId(dataset, tileId))
-              : Math.max(latest.getVersion(), latest.getEndVersion());
-      checkBaseVersion(dataset, tileId, lastChange, commit.getBaseVersion());
-    }
-    return null;
-  }
-
-  boolean replacesMetadata(CommitTile commit) {
-    Tile latest = tiles.findLatest(commit.getDataset(), commit.getTileId());
-    return commit.getReplace()
-        && commit.getComparesReplacedLevel()
-        && latest != null
-        && new CoordinateComparator(commit).changesMetadataOf(latest);
-  }
-
-  /** Searches {@code latest} and its predecessors for the hash of {@code requestId}. */
-  private @Nullable Tile findByRequest(
-      @Nullable Tile latest, String requestId, ToLongFunction<Tile> getRequestHash) {
-    if (latest == null || requestId.isEmpty()) {
-      return null;
-    }
-    long requestHash = Hashes.hashRequestId(requestId);
-    Tile tile = latest;
-    for (int depth = 0; tile != null && depth < MAX_HISTORY_DEPTH; depth++) {
-      if (getRequestHash.applyAsLong(tile) == requestHash) {
-        return tile;
-      }
-      tile = tiles.findPrevious(tile);
-    }
-    return null;
-  }
-
-  private static void checkBaseVersion(
-      String dataset, String tileId, long lastChange, long baseVersion) {
-    if (lastChange > baseVersion) {
-      throw Rejections.create(
-          ErrorCode.CONFLICT,
-          "%s changed at version %d, after this request's base_version %d; send a new request",
-          describeTile(dataset, tileId),
-          lastChange,
-          baseVersion);
-    }
-  }
-
-  /** Checks the sections and variables, and returns the union of the sections, if there are any. */
-  private static @Nullable Bounds validateSummary(CommitTile commit) {
-    try {
-      if (commit.getSectionsCount() > MAX_SECTION_COUNT) {
-        throw new IllegalArgumentException(
-            "%d sections exceed %d".formatted(commit.getSectionsCount(), MAX_SECTION_COUNT));
-      }
-      Set<String> names = new HashSet<>();
-      for (VariableInfo variable : commit.getVariablesList()) {
-        if (!names.add(variable.getName())) {
-          throw new IllegalArgumentException("two variables are named " + variable.getName());
-        }
-      }
-      validateMetadata(commit.getMetadata(), names);
-      Bounds union = null;
-      long nextChunk = 0;
-      for (TileSection section : commit.getSectionsList()) {
-        if (section.getFirstChunk() < nextChunk || section.getChunkCount() <= 0) {
-          throw new IllegalArgumentException(
-              "the section at chunk %d is empty or out of order"
-                  .formatted(section.getFirstChunk()));
-        }
-        nextChunk = (long) section.getFirstChunk() + section.getChunkCount();
-        Bounds bounds = DatasetSummary.getBounds(section);
-        union = union == null ? bounds : union.union(bounds);
-      }
-      return union;
-    } catch (IllegalArgumentException e) {
-      throw Rejections.create(
-          ErrorCode.INVALID_INPUT,
-          "%s has an invalid summary: %s",
-          describeTile(commit.getDataset(), commit.getTileId()),
-          String.valueOf(e.getMessage()));
-    }
-  }
-
-  private static void validateMetadata(UploadMetadata metadata, Set<String> variableNames) {
-    Set<String> unusedNames = new HashSet<>(variableNames);
-    Set<String> sources = new HashSet<>();
-    for (VariableSource variable : metadata.getSourcesList()) {
-      if (!unusedNames.remove(variable.getName()) || !sources.add(variable.getSource())) {
-        throw new IllegalArgumentException(
-            "sources has an unknown variable or a repeated source at "
-                + Json.describe(variable.getName()));
-      }
-    }
-    if (metadata.getCoordinatesCount() > MAX_COORDINATE_COUNT) {
-      throw new IllegalArgumentException(
-          "%d coordinate_hashes exceed %d"
-              .formatted(metadata.getCoordinatesCount(), MAX_COORDINATE_COUNT));
-    }
-    List<Float> degrees = metadata.getSampleDegreesList();
-    float tolerance = metadata.getToleranceDegrees();
-    if (!degrees.isEmpty()
-        && !(degrees.size() == PositionSample.VALUE_COUNT
-            && degrees.stream().allMatch(value -> Math.abs(value) <= 360)
-            && tolerance >= 0
-            && tolerance <= PositionSample.MAX_TOLERANCE_DEGREES)) {
-      throw new IllegalArgumentException(
-          "the sample needs %d degrees from -360 to 360, and tolerance_degrees from 0 to %s"
-              .formatted(PositionSample.VALUE_COUNT, PositionSample.MAX_TOLERANCE_DEGREES));
-    }
+    return record.build();
   }
 
   /** Checks the blob id and the copies, and returns the node numbers of the current copies. */
-  private int[] validateCopies(CommitTile commit) {
+  int[] validateCopies(CommitTile commit) {
     long blobId = commit.getBlobId();
     if (blobId < blobIds.getWatermark() || tiles.findByBlobId(blobId) != null) {
       throw Rejections.create(
@@ -280,7 +127,7 @@ final class TileCommands {
           ErrorCode.FENCED,
           "%s needs %d copies on storage nodes that have not restarted or been dropped since the"
               + " write, but has %d among %s; upload the tile again",
-          describeTile(commit.getDataset(), commit.getTileId()),
+          UploadChecks.describeTile(commit.getDataset(), commit.getTileId()),
           requiredCount,
           nodeNumbers.length,
           commit.getCopiesList().stream().map(BlobCopy::getNodeId).toList());
@@ -291,7 +138,7 @@ final class TileCommands {
   TileRecord deleteTile(DeleteTile delete, long timeMillis) {
     Tile latest = tiles.findLatest(delete.getDataset(), delete.getTileId());
     Tile retried =
-        findByRequest(
+        checks.findByRequest(
             latest, delete.getRequestId(), tile -> tile.getSegment().getEndRequestHash(tile.row()));
     if (retried != null) {
       return tiles.toRecord(retried);
@@ -300,10 +147,10 @@ final class TileCommands {
       throw Rejections.create(
           ErrorCode.NOT_FOUND,
           "%s does not exist",
-          describeTile(delete.getDataset(), delete.getTileId()));
+          UploadChecks.describeTile(delete.getDataset(), delete.getTileId()));
     }
     if (delete.hasBaseVersion()) {
-      checkBaseVersion(
+      UploadChecks.checkBaseVersion(
           delete.getDataset(), delete.getTileId(), latest.getVersion(), delete.getBaseVersion());
     }
     tiles.markEnded(
@@ -311,35 +158,15 @@ final class TileCommands {
         history.incrementVersion(timeMillis),
         history.getOldestVersion(),
         Hashes.hashRequestId(delete.getRequestId()));
+    latest.getSummary().getGroups().removeMember(delete.getTileId());
     return tiles.toRecord(latest);
   }
 
-  boolean hasUnrecordedSources(RecordSources command) {
+  void setSources(RecordSources command) {
     Tile tile = tiles.findByBlobId(command.getBlobId());
-    return tile != null
-        && tile.isLive()
-        && tile.getSummary().hasUnrecordedSources(tile, command.getSourcesList());
-  }
-
-  void recordSources(RecordSources command) {
-    Tile tile = tiles.findByBlobId(command.getBlobId());
-    if (tile == null || !hasUnrecordedSources(command)) {
-      return;
+    if (tile != null && tile.isLive()) {
+      tile.getSummary().setSources(tile, command.getSourcesList());
     }
-    DatasetSummary summary = tile.getSummary();
-    TileDetails details = tile.getDetails();
-    try {
-      validateMetadata(
-          UploadMetadata.newBuilder().addAllSources(command.getSourcesList()).build(),
-          Set.copyOf(summary.getSchema(details).variableNames()));
-    } catch (IllegalArgumentException e) {
-      throw Rejections.create(
-          ErrorCode.INVALID_INPUT,
-          "%s has invalid metadata: %s",
-          describeTile(summary.getName(), details.tileId()),
-          String.valueOf(e.getMessage()));
-    }
-    summary.recordSources(tile, command.getSourcesList());
   }
 
   void classifyTiles(ClassifyTiles command) {
@@ -428,9 +255,5 @@ final class TileCommands {
         "incarnation %x is not the current one of storage node %s",
         incarnation,
         nodeId);
-  }
-
-  private static String describeTile(String dataset, String tileId) {
-    return "tile %s of dataset %s".formatted(Json.describe(tileId), Json.describe(dataset));
   }
 }

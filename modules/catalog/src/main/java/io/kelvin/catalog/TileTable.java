@@ -87,6 +87,11 @@ final class TileTable {
                 && tile.getDetails().tileId().equals(tileId));
   }
 
+  @Nullable Tile findLive(String dataset, String tileId) {
+    Tile latest = findLatest(dataset, tileId);
+    return latest != null && latest.isLive() ? latest : null;
+  }
+
   private @Nullable Tile find(HandleIndex index, int hash, Predicate<Tile> hasKey) {
     int handle = index.find(hash, candidate -> hasKey.test(getTile(candidate)));
     return handle == HandleIndex.ABSENT ? null : getTile(handle);

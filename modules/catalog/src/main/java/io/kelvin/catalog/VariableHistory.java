@@ -5,7 +5,9 @@ import io.kelvin.core.VariableStats;
 import io.kelvin.protocol.StatsMessages;
 import io.kelvin.protocol.proto.StoredVariable;
 import io.kelvin.protocol.proto.StoredVariablePeriod;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +27,12 @@ final class VariableHistory {
   private final Timeline<Period> periods = new Timeline<>();
   private @Nullable VariableStats legacyStats;
   private long legacyTileCount;
+
+  /** The empty units of {@link #legacyStats} are those of every tile, not a result of merging. */
+  private boolean hasOnlyUnitlessLegacyTiles;
+
+  /** The last version that ended a tile while the units were mixed, or 0. */
+  private long mixedLegacyEndVersion;
 
   VariableHistory(String name) {
     this.name = name;
@@ -47,6 +55,8 @@ final class VariableHistory {
       legacyStats =
           StatsMessages.fromMessage(periods.isEmpty() ? stored.getInfo() : stored.getLegacyInfo());
     }
+    hasOnlyUnitlessLegacyTiles = stored.getHasOnlyUnitlessLegacyTiles();
+    mixedLegacyEndVersion = stored.getMixedLegacyEndVersion();
     legacyTileCount = stored.getLiveTileCount() - classes.getTileCount();
   }
 
@@ -71,6 +81,8 @@ final class VariableHistory {
   }
 
   void addLegacyTile(VariableStats stats) {
+    hasOnlyUnitlessLegacyTiles =
+        stats.units().isEmpty() && (legacyStats == null || hasOnlyUnitlessLegacyTiles);
     legacyStats = legacyStats == null ? stats : legacyStats.merge(stats);
     legacyTileCount++;
   }
@@ -90,6 +102,47 @@ final class VariableHistory {
     if (classId != null) {
       legacyClasses.removeTile(classId);
     }
+  }
+
+  /** Returns the number of live legacy tiles if all are known to have no units, and otherwise 0. */
+  long countUnitlessLegacyTiles() {
+    boolean areUnitless =
+        hasUnclassifiedTiles()
+            ? hasOnlyUnitlessLegacyTiles
+            : legacyClasses.hasOnlyUnits("", List.of());
+    return areUnitless ? legacyTileCount : 0;
+  }
+
+  /**
+   * Returns whether a legacy tile that {@code version} may see is known to have other units than
+   * another tile. The periods do not have this, since earlier releases accepted such queries.
+   */
+  boolean hasMixedLegacyUnits(long version) {
+    return getPeriod(version).stats().units().isEmpty()
+        && (version < mixedLegacyEndVersion || hasLiveMixedLegacyUnits());
+  }
+
+  /** Returns whether only classifying the legacy tiles can show that their units agree. */
+  boolean hasUnknownLegacyUnits(long version) {
+    return hasUnclassifiedTiles()
+        && !hasOnlyUnitlessLegacyTiles
+        && getPeriod(version).stats().units().isEmpty();
+  }
+
+  /** Must precede the removal of a tile. */
+  void recordMixedLegacyUnits(long endVersion) {
+    if (hasLiveMixedLegacyUnits()) {
+      mixedLegacyEndVersion = endVersion;
+    }
+  }
+
+  private boolean hasLiveMixedLegacyUnits() {
+    if (legacyClasses.getTileCount() == 0) {
+      return false;
+    }
+    Set<Units> units = new HashSet<>(legacyClasses.getUnits());
+    units.addAll(classes.getUnits());
+    return LiveValueClasses.areMixed(units) || legacyClasses.getEpochs().size() > 1;
   }
 
   /** Returns null if no legacy tile is live. The units are empty if those of the tiles differ. */
@@ -153,6 +206,9 @@ final class VariableHistory {
 
   void save(StoredVariable.Builder stored) {
     stored.addAllValueClasses(classes.save()).addAllLegacyValueClasses(legacyClasses.save());
+    stored
+        .setHasOnlyUnitlessLegacyTiles(hasOnlyUnitlessLegacyTiles)
+        .setMixedLegacyEndVersion(mixedLegacyEndVersion);
     periods
         .getValuesByFirstVersion()
         .forEach(

@@ -16,7 +16,10 @@ import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
-/** Tiles with the same positions or other units. A commit without a position hash is an old one. */
+/**
+ * The replay of commits with the same positions or other units, as earlier releases logged them. A
+ * commit without a position hash is from before 4cb9b28.
+ */
 class MixedTilesTest {
   private final TestCatalog catalog = new TestCatalog(2);
 
@@ -63,20 +66,6 @@ class MixedTilesTest {
   }
 
   @Test
-  void keptLegacyTilesAreReadOnlyIfTheReplacementMoves() {
-    TileRecord replaced = catalog.commitTile(createCommit("a", 0, "K").clearPositionHash());
-    TileRecord kept = catalog.commitTile(createCommit("b", 0, "K").clearPositionHash());
-    CommitTile.Builder commit = createCommit("a", 1, "K").setContentHash("01").setReplace(true);
-    assertEquals(List.of(replaced), catalog.state.findUnhashedTiles(commit.build()));
-    commit.addComputedHashesBuilder().setBlobId(replaced.getBlobId()).setPositionHash(1);
-    assertEquals(List.of(replaced), catalog.state.findUnhashedTiles(commit.build()));
-    catalog.state.checkNewCommit(commit.build());
-    commit.setPositionHash(2);
-    assertEquals(List.of(replaced, kept), catalog.state.findUnhashedTiles(commit.build()));
-    catalog.assertRejected(ErrorCode.CONFLICT, () -> catalog.state.checkNewCommit(commit.build()));
-  }
-
-  @Test
   void replaceLosesNoVariable() {
     VariableInfo wind = TestCatalog.createVariable("wind", 1);
     catalog.commitTile(createCommit("a", 1, "K").addVariables(wind));
@@ -116,8 +105,6 @@ class MixedTilesTest {
   @Test
   void levelOfATileWithoutCoordinateHashesIsRead() {
     TileRecord old = catalog.commitTile(createLevelCommit("old", 10).clearMetadata());
-    assertEquals(
-        List.of(old), catalog.state.findUnhashedTiles(createLevelCommit("a", 100).build()));
     assertConflict(createLevelCommit("a", 100).setReplace(true));
     ComputedPositionHash.Builder computed = createComputedLevel(old, 10);
     catalog.commitTile(createLevelCommit("a", 100).addComputedHashes(computed).setReplace(true));
@@ -199,7 +186,6 @@ class MixedTilesTest {
     catalog.commitTile(createLevelCommit("b", 10).setKeepBoth(true));
     CommitTile.Builder commit = createLevelCommit("a", 10).setContentHash("01").setReplace(true);
     assertConflict(commit);
-    assertEquals(List.of(old), catalog.state.findUnhashedTiles(commit.build()));
     assertConflict(commit.clone().addComputedHashes(createComputedLevel(old, 2)));
     catalog.commitTile(commit.addComputedHashes(createComputedLevel(old, 10)));
     assertEquals(List.of("b", "a"), listTileIds());
@@ -459,10 +445,6 @@ class MixedTilesTest {
     TileRecord old = catalog.commitTile(createCommit("old", 0, "K").clearPositionHash());
     catalog.reloadState();
     assertConflict(createCommit("a", 1, "degC").setKeepBoth(true));
-    assertEquals(List.of(old), catalog.state.findUnhashedTiles(createCommit("a", 1, "K").build()));
-    assertEquals(
-        List.of(),
-        catalog.state.findUnhashedTiles(createCommit("a", 1, "K").setReadingCount(5).build()));
     assertConflict(createCommit("a", 1, "K").setReplace(true));
     ComputedPositionHash hash =
         ComputedPositionHash.newBuilder().setBlobId(old.getBlobId()).setPositionHash(2).build();
@@ -473,41 +455,10 @@ class MixedTilesTest {
   }
 
   @Test
-  void onlyLeaderCheckComparesTileWithoutSample() throws IOException {
-    TileRecord old = catalog.commitTile(createSampledCommit("old", 10, 63_000).clearMetadata());
-    catalog.reloadState();
-    CommitTile.Builder revised = createSampledCommit("revised", 10, 65_000);
-    assertEquals(List.of(old), catalog.state.findUnhashedTiles(revised.build()));
-    catalog.assertRejected(ErrorCode.CONFLICT, () -> catalog.state.checkNewCommit(revised.build()));
-    catalog.state.checkNewCommit(createSampledCommit("later", 10, 93_000).build());
-    catalog.state.checkNewCommit(revised.clone().setReadingCount(5).build());
-    catalog.state.checkNewCommit(revised.clone().setTileId("old").setReplace(true).build());
-    revised.addComputedHashesBuilder().setBlobId(old.getBlobId());
-    catalog.state.checkNewCommit(revised.build());
-    revised.getComputedHashesBuilder(0).setIsNear(true);
-    catalog.assertRejected(ErrorCode.CONFLICT, () -> catalog.state.checkNewCommit(revised.build()));
-    // The log of an earlier release can have this entry.
-    catalog.commitTile(revised.clearComputedHashes());
-  }
-
-  @Test
-  void replacementOfTileWithoutSampleKeepsOnlyNearTiles() {
-    TileRecord old =
-        catalog.commitTile(createSampledCommit("old", 10, 0).clearMetadata().clearPositionHash());
-    catalog.commitTile(createSampledCommit("kept", 10, 1000).setKeepBoth(true));
-    ComputedPositionHash hash =
-        ComputedPositionHash.newBuilder().setBlobId(old.getBlobId()).setIsNear(true).build();
-    CommitTile replacement =
-        CommitTile.newBuilder()
-            .setContentHash("01")
-            .setReplace(true)
-            .addComputedHashes(hash)
-            .build();
-    CommitTile coincident = createSampledCommit("old", 10, 1000).mergeFrom(replacement).build();
-    assertConflict(catalog.state.checkNewCommit(coincident).toBuilder());
-    CommitTile near = createSampledCommit("old", 10, 2000).mergeFrom(replacement).build();
-    catalog.commitTile(catalog.state.checkNewCommit(near).toBuilder());
-    assertEquals(List.of("kept", "old"), listTileIds());
+  void tileWithoutSampleIsNeverNear() {
+    catalog.commitTile(createSampledCommit("old", 10, 63_000).clearMetadata());
+    catalog.commitTile(createSampledCommit("revised", 10, 65_000));
+    assertEquals(List.of("old", "revised"), listTileIds());
   }
 
   private CommitTile.Builder createCommit(String tileId, long positionHash, String units) {

@@ -3,6 +3,7 @@ package io.kelvin.catalog;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.kelvin.core.ErrorCode;
 import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.CommitTile;
 import io.kelvin.protocol.proto.QuerySpec;
@@ -86,6 +87,7 @@ class SnapshotStatsTest {
         List.of(createCommit("first", narrow), createCommit("second", wide));
     commits.forEach(catalog::commitTile);
     ResultTypes released = getTypes(catalog, 2);
+    catalog.assertRejected(ErrorCode.UNAVAILABLE, () -> checkNewQuery(2));
     for (CommitTile.Builder commit : commits) {
       assertEquals(List.of(TestCatalog.DATASET), catalog.state.findUnclassifiedDatasets());
       Command.Builder command = Command.newBuilder();
@@ -99,6 +101,7 @@ class SnapshotStatsTest {
       catalog.reloadState();
     }
     assertEquals(List.of(), catalog.state.findUnclassifiedDatasets());
+    catalog.assertRejected(ErrorCode.INVALID_QUERY, () -> checkNewQuery(2));
     catalog.commitTile(createCommit("other", narrow).setDataset("other").setPositionHash(1));
     catalog.deleteTile("second", "");
     catalog.reloadState();
@@ -108,6 +111,13 @@ class SnapshotStatsTest {
     expected.commitTile(
         expected.createCommit("first", "00").setVariables(1, narrow).setPositionHash(1));
     assertEquals(getTypes(expected, 1), getTypes(catalog, 4));
+    catalog.assertRejected(ErrorCode.INVALID_QUERY, () -> checkNewQuery(3));
+    checkNewQuery(4);
+  }
+
+  /** Unlike a replay, the leader rejects a query of legacy tiles with mixed units. */
+  private void checkNewQuery(long version) {
+    catalog.state.createSpec(catalog.createAccept().setSnapshotVersion(version).build());
   }
 
   private CommitTile.Builder createCommit(String tileId, VariableInfo variable) {
@@ -131,7 +141,7 @@ class SnapshotStatsTest {
 
   private static ResultTypes getTypes(TestCatalog source, long version) {
     QuerySpec spec =
-        source.state.createSpec(source.createAccept().setSnapshotVersion(version).build());
+        source.acceptQuery(source.createAccept().setSnapshotVersion(version)).getSpec();
     return new ResultTypes(
         spec.getVariablesList().getLast(), spec.getDatasetReadingCount() < 1L << 32);
   }

@@ -3,8 +3,8 @@ package io.kelvin.client;
 import java.util.function.Predicate;
 
 /**
- * What an upload does about live tiles that conflict with it. A duplicate is a tile with another
- * id, the same positions and times, and a variable in common.
+ * What an upload does about live tiles that conflict with it. A duplicate is a tile with another id
+ * that has the same readings or is the same granule, and a variable in common.
  *
  * @param replace whether to replace other content under the same tile id, and to supersede
  *     duplicates

@@ -69,10 +69,21 @@ public final class KelvinClient {
 
   /** Passes each live tile of the dataset to {@code consumer}, in the order of their versions. */
   public void forEachTile(String dataset, Consumer<Map<String, Object>> consumer) {
+    forEachEntry(dataset, "tiles", consumer);
+  }
+
+  /** Passes each live tile that is a duplicate of an earlier one to {@code consumer}. */
+  public void forEachDuplicate(String dataset, Consumer<Map<String, Object>> consumer) {
+    forEachEntry(dataset, "duplicates", consumer);
+  }
+
+  private void forEachEntry(
+      String dataset, String listName, Consumer<Map<String, Object>> consumer) {
     for (long after = 0; after >= 0; ) {
       Map<String, Object> page =
-          coordinators.getJson(getDatasetPath(dataset) + "/tiles?after=" + after);
-      Json.getList(page, "tiles").forEach(tile -> consumer.accept(Json.asObject(tile, "tiles")));
+          coordinators.getJson(getDatasetPath(dataset) + "/" + listName + "?after=" + after);
+      Json.getList(page, listName)
+          .forEach(entry -> consumer.accept(Json.asObject(entry, listName)));
       after = Json.getLong(page, "next_after", -1);
     }
   }

@@ -123,10 +123,15 @@ public final class ComputeNode {
         .getTransport()
         .register(
             DriverMethods.READ_CHUNK, runtime.getLoop(), new ChunkService(downloader)::readChunk);
+    TileUploader uploader = new TileUploader(blobs.getContext(), relayBytes);
+    runtime
+        .getTransport()
+        .register(
+            DriverMethods.COMPARE_TILES, runtime.getLoop(), uploader.getComparer()::compareTiles);
     return new DataRoutes(
             new DataUrls(config.cluster().secret()),
             new TicketChecker(blobs.getContext()),
-            new TileUploader(blobs.getContext(), relayBytes),
+            uploader,
             downloader)
         .createRouter();
   }

@@ -3,7 +3,6 @@ package io.kelvin.compute;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
-import io.kelvin.core.PositionSample;
 import io.kelvin.protocol.proto.UploadMetadata;
 import io.kelvin.transport.Payload;
 import io.kelvin.transport.PayloadSource;
@@ -91,20 +90,6 @@ final class MetadataBody implements PayloadSource {
                     .setHash(parseHash(Json.asString(hash, name))));
     if (json.containsKey("sample")) {
       metadata.mergeFrom(parseSample(Json.getObject(json, "sample")));
-    }
-    if (json.containsKey("reordered_samples")) {
-      for (Object value : Json.getList(json, "reordered_samples")) {
-        UploadMetadata sample = parseSample(Json.asObject(value, "reordered_samples"));
-        if (sample.getSampleDegreesCount() != PositionSample.VALUE_COUNT
-            || metadata.getReorderedSamplesCount() == PositionSample.MAX_REORDERED_SAMPLE_COUNT) {
-          throw new KelvinException(
-              ErrorCode.INVALID_INPUT,
-              "reordered_samples must have at most %d samples of %d degrees"
-                  .formatted(
-                      PositionSample.MAX_REORDERED_SAMPLE_COUNT, PositionSample.VALUE_COUNT));
-        }
-        metadata.addReorderedSamples(sample);
-      }
     }
     return metadata.build();
   }

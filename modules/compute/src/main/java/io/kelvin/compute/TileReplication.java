@@ -10,14 +10,11 @@ import io.kelvin.protocol.BlobWriter;
 import io.kelvin.protocol.LeaderMethods;
 import io.kelvin.protocol.PackedBox;
 import io.kelvin.protocol.PeerProber;
-import io.kelvin.protocol.SampleMessages;
 import io.kelvin.protocol.Separation;
 import io.kelvin.protocol.StatsMessages;
 import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.BlobId;
 import io.kelvin.protocol.proto.CommitUploadRequest;
-import io.kelvin.protocol.proto.ComputedPositionHash;
-import io.kelvin.protocol.proto.CoordinateHash;
 import io.kelvin.protocol.proto.NodeInfo;
 import io.kelvin.protocol.proto.PlaceTileRequest;
 import io.kelvin.protocol.proto.PlaceTileResponse;
@@ -29,7 +26,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Collectors;
@@ -49,6 +45,7 @@ final class TileReplication {
   private static final long PROBE_TIMEOUT_MILLIS = 2000;
 
   private final BlobContext context;
+  private final TileComparer comparer;
   private final TileUpload upload;
   private final TileSpool source;
   private final CompletableFuture<TileIndex> index;
@@ -57,10 +54,12 @@ final class TileReplication {
 
   TileReplication(
       BlobContext context,
+      TileComparer comparer,
       TileUpload upload,
       TileSpool source,
       CompletableFuture<TileIndex> index) {
     this.context = context;
+    this.comparer = comparer;
     this.upload = upload;
     this.source = source;
     this.index = index;
@@ -135,15 +134,7 @@ final class TileReplication {
         || (attempt <= MAX_SEPARATION_ATTEMPT_COUNT && hasLostSeparation(placement, copies))) {
       return retry(attempt);
     }
-    CommitUploadRequest request = createCommit(placement, copies);
-    return context
-        .leader()
-        .call(LeaderMethods.COMMIT_UPLOAD, request, leaderTimeoutMillis)
-        .exceptionallyCompose(
-            failure ->
-                KelvinException.from(failure).getCode() == ErrorCode.CONFLICT
-                    ? commitWithComputedHashes(request)
-                    : CompletableFuture.failedFuture(failure))
+    return commitUpload(createCommit(placement, copies))
         .exceptionallyCompose(
             failure ->
                 KelvinException.from(failure).getCode() == ErrorCode.FENCED
@@ -151,42 +142,21 @@ final class TileReplication {
                     : CompletableFuture.failedFuture(failure));
   }
 
-  /**
-   * Adds hashes to {@code request} until the leader needs no more, and commits it. It commits even
-   * without any, since the unhashed tile that caused the conflict can have ended since.
-   */
-  private CompletableFuture<TileAcknowledgement> commitWithComputedHashes(
-      CommitUploadRequest request) {
-    Set<Long> hashedBlobIds =
-        request.getComputedHashesList().stream()
-            .map(ComputedPositionHash::getBlobId)
-            .collect(Collectors.toSet());
-    Set<String> coordinateNames =
-        upload.getMetadata().getCoordinatesList().stream()
-            .map(CoordinateHash::getName)
-            .collect(Collectors.toSet());
+  /** Repeats {@code request} with more comparisons until the leader can decide. */
+  private CompletableFuture<TileAcknowledgement> commitUpload(CommitUploadRequest request) {
     return context
         .leader()
-        .call(LeaderMethods.FIND_UNHASHED_TILES, request, leaderTimeoutMillis)
+        .call(LeaderMethods.COMMIT_UPLOAD, request, leaderTimeoutMillis)
         .thenCompose(
-            response ->
-                new StoredTileHasher(
-                        context,
-                        coordinateNames,
-                        SampleMessages.getSample(upload.getMetadata()),
-                        index.resultNow())
-                    .hashTiles(
-                        response.getTilesList().stream()
-                            .filter(tile -> !hashedBlobIds.contains(tile.getBlobId()))
-                            .toList()))
-        .thenCompose(
-            hashes ->
-                hashes.isEmpty()
-                    ? context
-                        .leader()
-                        .call(LeaderMethods.COMMIT_UPLOAD, request, leaderTimeoutMillis)
-                    : commitWithComputedHashes(
-                        request.toBuilder().addAllComputedHashes(hashes).build()));
+            reply ->
+                reply.getRequiredComparisonsCount() == 0
+                    ? CompletableFuture.completedFuture(reply)
+                    : comparer
+                        .compareAll(reply.getRequiredComparisonsList())
+                        .thenCompose(
+                            results ->
+                                commitUpload(
+                                    request.toBuilder().addAllComparisons(results).build())));
   }
 
   /** Returns whether failed writes have left the copies on one host or rack, unlike the targets. */

@@ -29,6 +29,7 @@ public final class TileUploader {
 
   private final BlobContext context;
   private final ByteBudget budget;
+  private final TileComparer comparer;
 
   /** An upload that exceeds the budget runs alone, in the heap's margin. */
   private final long maxIndexLength;
@@ -37,7 +38,12 @@ public final class TileUploader {
   public TileUploader(BlobContext context, long memoryBytes) {
     this.context = context;
     budget = new ByteBudget(memoryBytes);
+    comparer = new TileComparer(context, memoryBytes);
     maxIndexLength = 2 * memoryBytes;
+  }
+
+  TileComparer getComparer() {
+    return comparer;
   }
 
   /** Completes once the catalog has committed the tile, whose bytes {@code body} supplies. */
@@ -131,7 +137,7 @@ public final class TileUploader {
     CompletableFuture<TileIndex> index =
         spool.receive().exceptionallyCompose(TileUploader::failSpool);
     CompletableFuture<TileAcknowledgement> replication =
-        new TileReplication(context, upload, spool, index).run();
+        new TileReplication(context, comparer, upload, spool, index).run();
     // Even an early answer waits for the body, since most clients read no response until then.
     return index
         .thenCompose(_ -> replication)

@@ -14,12 +14,11 @@ import io.kelvin.protocol.LeaderMethods;
 import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.BlobKind;
 import io.kelvin.protocol.proto.CommitUploadRequest;
-import io.kelvin.protocol.proto.FindUnhashedTilesResponse;
+import io.kelvin.protocol.proto.CompareTilesRequest;
 import io.kelvin.protocol.proto.NodeInfo;
 import io.kelvin.protocol.proto.PlaceTileRequest;
 import io.kelvin.protocol.proto.PlaceTileResponse;
 import io.kelvin.protocol.proto.TileAcknowledgement;
-import io.kelvin.protocol.proto.UnhashedTile;
 import io.kelvin.storage.BlobKey;
 import io.kelvin.storage.RemoteBlob;
 import io.kelvin.synthetic.SyntheticDataset;
@@ -36,10 +35,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -60,7 +60,8 @@ class TileUploadTest {
   private volatile ErrorCode placementError;
   private volatile int replicaCount = 2;
   private volatile int fencedCommitCount;
-  private volatile int conflictingCommitNumber;
+  private final Queue<List<CompareTilesRequest>> requiredComparisons =
+      new ConcurrentLinkedQueue<>();
   private long lastBlobId;
   private RelayCluster cluster;
 
@@ -159,16 +160,7 @@ class TileUploadTest {
   }
 
   @Test
-  void commitsAgainIfTheUnhashedTileHasEnded() throws Exception {
-    addNode(Long.MAX_VALUE);
-    addNode(Long.MAX_VALUE);
-    rejectNextCommit(_ -> List.of());
-    upload(TILE, 200);
-    assertEquals(2, commits.size());
-  }
-
-  @Test
-  void hashesEachTileOnceAndTriesAFailedReplicaLast() throws Exception {
+  void comparesUntilTheLeaderDecidesAndTriesAFailedReplicaLast() throws Exception {
     String address = addNode(Long.MAX_VALUE).getInfo().getAddress();
     addNode(Long.MAX_VALUE);
     AtomicInteger failedReadCount = new AtomicInteger();
@@ -180,12 +172,15 @@ class TileUploadTest {
           throw new KelvinException(ErrorCode.TIMEOUT, "the read timed out");
         });
     List<String> addresses = List.of(failing.getAddress(), address);
-    List<UnhashedTile> tiles =
-        List.of(storeTile(List.of(address)), storeTile(addresses), storeTile(addresses));
-    rejectNextCommit(
-        request -> request.getComputedHashesCount() == 0 ? tiles.subList(0, 1) : tiles);
+    CompareTilesRequest intact = createComparison(List.of(address));
+    CompareTilesRequest degraded = createComparison(addresses);
+    requiredComparisons.addAll(List.of(List.of(intact), List.of(degraded, degraded)));
     upload(TILE, 200);
-    assertEquals(3, commits.getLast().getComputedHashesCount());
+    assertEquals(
+        List.of(1f, 1f, 1f),
+        commits.getLast().getComparisonsList().stream()
+            .map(comparison -> comparison.getFirst().getPartnerShare())
+            .toList());
     assertEquals(1, failedReadCount.get());
   }
 
@@ -234,25 +229,16 @@ class TileUploadTest {
     return bytes.put(TILE, 0, 8).putInt(indexLength).array();
   }
 
-  private UnhashedTile storeTile(List<String> replicaAddresses) throws Exception {
+  /** Stores a tile, and returns the request that compares it with itself. */
+  private CompareTilesRequest createComparison(List<String> replicaAddresses) throws Exception {
     upload(TILE, 200);
-    return UnhashedTile.newBuilder()
-        .setBlobId(commits.getLast().getBlobId())
-        .setIndexLength(commits.getLast().getIndexLength())
-        .addAllReplicaAddresses(replicaAddresses)
-        .build();
-  }
-
-  private void rejectNextCommit(Function<CommitUploadRequest, List<UnhashedTile>> findTiles) {
-    conflictingCommitNumber = commits.size() + 1;
-    cluster.leader.register(
-        LeaderMethods.FIND_UNHASHED_TILES,
-        cluster.compute.createEventLoop("catalog"),
-        request ->
-            CompletableFuture.completedFuture(
-                FindUnhashedTilesResponse.newBuilder()
-                    .addAllTiles(findTiles.apply(request))
-                    .build()));
+    CompareTilesRequest.Tile tile =
+        CompareTilesRequest.Tile.newBuilder()
+            .setBlobId(commits.getLast().getBlobId())
+            .setIndexLength(commits.getLast().getIndexLength())
+            .addAllReplicaAddresses(replicaAddresses)
+            .build();
+    return CompareTilesRequest.newBuilder().setFirst(tile).setSecond(tile).build();
   }
 
   private String createUrl() {
@@ -315,8 +301,11 @@ class TileUploadTest {
     if (commits.size() <= fencedCommitCount) {
       throw new KelvinException(ErrorCode.FENCED, "a copy names an old incarnation");
     }
-    if (commits.size() == conflictingCommitNumber) {
-      throw new KelvinException(ErrorCode.CONFLICT, "a computed hash is missing");
+    if (!requiredComparisons.isEmpty()) {
+      return CompletableFuture.completedFuture(
+          TileAcknowledgement.newBuilder()
+              .addAllRequiredComparisons(requiredComparisons.remove())
+              .build());
     }
     return CompletableFuture.completedFuture(
         TileAcknowledgement.newBuilder().setTileId(request.getUpload().getTileId()).build());

@@ -13,6 +13,7 @@ import io.kelvin.protocol.proto.CommitUploadRequest;
 import io.kelvin.protocol.proto.PutUser;
 import io.kelvin.protocol.proto.RemoveUser;
 import io.kelvin.protocol.proto.TileAcknowledgement;
+import io.kelvin.protocol.proto.TileComparison;
 import io.kelvin.protocol.proto.TileRecord;
 import io.kelvin.protocol.proto.TileUpload;
 import io.kelvin.protocol.proto.UserRecord;
@@ -140,7 +141,11 @@ class IngestTest {
     assertEquals(
         cluster.await(cluster.callLeader(LeaderMethods.COMMIT_UPLOAD, first)),
         cluster.await(cluster.callLeader(LeaderMethods.COMMIT_UPLOAD, equalSource)));
-    for (CommitUploadRequest commit : List.of(otherTileId, otherSource)) {
+    CommitUploadRequest.Builder compared = otherTileId.toBuilder();
+    TileComparison.Builder comparison = compared.addComparisonsBuilder();
+    comparison.getFirstBuilder().setBlobId(otherTileId.getBlobId()).setValidPartnerShare(1);
+    comparison.getSecondBuilder().setBlobId(first.getBlobId()).setValidPartnerShare(1);
+    for (CommitUploadRequest commit : List.of(compared.build(), otherSource)) {
       cluster.awaitFailure(
           ErrorCode.CONFLICT, cluster.callLeader(LeaderMethods.COMMIT_UPLOAD, commit));
     }

@@ -9,21 +9,10 @@ import java.util.stream.IntStream;
  * @param degrees the latitude and longitude of the first reading, and those of the second
  * @param layoutHash of the tile's shape and the group of its coordinates
  * @param toleranceDegrees by how much a revision may move a reading; the catalog does not store it
- * @param reorderedSamples the samples of the tile with its rows or columns in other orders; the
- *     catalog does not store them
  */
-public record PositionSample(
-    List<Float> degrees,
-    int layoutHash,
-    float toleranceDegrees,
-    List<PositionSample> reorderedSamples) {
+public record PositionSample(List<Float> degrees, int layoutHash, float toleranceDegrees) {
   public static final int VALUE_COUNT = 4;
   public static final float MAX_TOLERANCE_DEGREES = 0.05f;
-  public static final int MAX_REORDERED_SAMPLE_COUNT = 32;
-
-  public PositionSample(List<Float> degrees, int layoutHash, float toleranceDegrees) {
-    this(degrees, layoutHash, toleranceDegrees, List.of());
-  }
 
   /** Returns whether {@code other} has this layout, and is within this sample's tolerance. */
   public boolean isNear(PositionSample other) {

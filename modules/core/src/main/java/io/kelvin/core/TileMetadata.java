@@ -47,9 +47,6 @@ public record TileMetadata(
             List.copyOf(new TreeSet<>(relabelledNames)));
     if (sample != null) {
       json.put("sample", formatSample(sample));
-      json.put(
-          "reordered_samples",
-          sample.reorderedSamples().stream().map(TileMetadata::formatSample).toList());
     }
     return json;
   }

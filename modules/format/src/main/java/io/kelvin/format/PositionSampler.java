@@ -3,7 +3,6 @@ package io.kelvin.format;
 import io.kelvin.core.PositionSample;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,9 +21,6 @@ public final class PositionSampler {
 
   /** Scattered points are far from their predecessors, so the extent bounds the tolerance too. */
   private static final double EXTENT_SHARE = 0.05;
-
-  /** Exceeds the spacing of float32 values at 360. */
-  private static final double ROUNDING_TOLERANCE_DEGREES = 5e-5;
 
   private record Position(int index, double lat, double lon) {
     double computeDistance(Position other) {
@@ -49,9 +45,8 @@ public final class PositionSampler {
    */
   public static @Nullable PositionSample createSample(TileData data, String groupPath) {
     PositionSampler sampler = new PositionSampler(data);
-    RasterOrder identity = RasterOrder.createIdentity(data.shape());
-    Position first = sampler.findValidPosition(FIRST_FRACTION, identity);
-    Position second = sampler.findValidPosition(SECOND_FRACTION, identity);
+    Position first = sampler.findValidPosition(FIRST_FRACTION);
+    Position second = sampler.findValidPosition(SECOND_FRACTION);
     if (first == null || second == null) {
       return null;
     }
@@ -63,40 +58,17 @@ public final class PositionSampler {
     double spacing = Math.min(sampler.measureSpacing(first), sampler.measureSpacing(second));
     double tolerance =
         Math.min(spacingShare * spacing, EXTENT_SHARE * first.computeDistance(second));
-    PositionSample sample = createSample(first, second, shape, groupPath, tolerance);
-    double roundingTolerance = Math.min(tolerance, ROUNDING_TOLERANCE_DEGREES);
-    List<PositionSample> reorderedSamples =
-        RasterOrder.listOrders(data).stream()
-            .flatMap(order -> sampler.sampleInOrder(order, groupPath, roundingTolerance).stream())
-            .filter(reordered -> !reordered.isNear(sample))
-            .distinct()
-            .toList();
-    return new PositionSample(
-        sample.degrees(), sample.layoutHash(), sample.toleranceDegrees(), reorderedSamples);
-  }
-
-  private Optional<PositionSample> sampleInOrder(
-      RasterOrder order, String groupPath, double tolerance) {
-    Position first = findValidPosition(FIRST_FRACTION, order);
-    Position second = findValidPosition(SECOND_FRACTION, order);
-    return first == null || second == null
-        ? Optional.empty()
-        : Optional.of(createSample(first, second, order.getShape(), groupPath, tolerance));
-  }
-
-  private static PositionSample createSample(
-      Position first, Position second, Shape shape, String groupPath, double tolerance) {
     return new PositionSample(
         List.of((float) first.lat, (float) first.lon, (float) second.lat, (float) second.lon),
         Objects.hash(shape.layerCount(), shape.rowCount(), shape.columnCount(), groupPath),
         Math.min((float) tolerance, PositionSample.MAX_TOLERANCE_DEGREES));
   }
 
-  private @Nullable Position findValidPosition(double fraction, RasterOrder order) {
+  private @Nullable Position findValidPosition(double fraction) {
     long count = shape.getReadingCount();
     for (int probe = 0; probe < Math.min(count, MAX_PROBE_COUNT); probe++) {
       long index = (long) (fraction * count) + probe * Math.max(1, count / MAX_PROBE_COUNT);
-      Position position = readPosition(order.getSourceIndex((int) (index % count)));
+      Position position = readPosition((int) (index % count));
       if (position != null) {
         return position;
       }

@@ -1,5 +1,6 @@
 package io.kelvin.protocol;
 
+import io.kelvin.protocol.proto.CompareTilesRequest;
 import io.kelvin.protocol.proto.DescribeSlicesRequest;
 import io.kelvin.protocol.proto.DescribeSlicesResponse;
 import io.kelvin.protocol.proto.Empty;
@@ -11,6 +12,7 @@ import io.kelvin.protocol.proto.ReadChunkRequest;
 import io.kelvin.protocol.proto.ReadChunkResponse;
 import io.kelvin.protocol.proto.StartDriverRequest;
 import io.kelvin.protocol.proto.StopDriverRequest;
+import io.kelvin.protocol.proto.TileComparison;
 import io.kelvin.transport.Method;
 
 /** Methods that the coordinator leader calls on a compute node. */
@@ -32,6 +34,9 @@ public final class DriverMethods {
   public static final Method<ReadChunkRequest, ReadChunkResponse> READ_CHUNK =
       new Method<>(312, "read_chunk", ReadChunkRequest.parser(), ReadChunkResponse.parser())
           .asBulk();
+
+  public static final Method<CompareTilesRequest, TileComparison> COMPARE_TILES =
+      new Method<>(320, "compare_tiles", CompareTilesRequest.parser(), TileComparison.parser());
 
   private DriverMethods() {}
 }

@@ -5,7 +5,6 @@ import io.kelvin.protocol.proto.CheckTicketRequest;
 import io.kelvin.protocol.proto.CheckTicketResponse;
 import io.kelvin.protocol.proto.CommitUploadRequest;
 import io.kelvin.protocol.proto.Empty;
-import io.kelvin.protocol.proto.FindUnhashedTilesResponse;
 import io.kelvin.protocol.proto.FinishQueryRequest;
 import io.kelvin.protocol.proto.GetCoordinatorsResponse;
 import io.kelvin.protocol.proto.GetMembersRequest;
@@ -60,12 +59,6 @@ public final class LeaderMethods {
   public static final Method<CommitUploadRequest, TileAcknowledgement> COMMIT_UPLOAD =
       new Method<>(
           211, "commit_upload", CommitUploadRequest.parser(), TileAcknowledgement.parser());
-  public static final Method<CommitUploadRequest, FindUnhashedTilesResponse> FIND_UNHASHED_TILES =
-      new Method<>(
-          217,
-          "find_unhashed_tiles",
-          CommitUploadRequest.parser(),
-          FindUnhashedTilesResponse.parser());
   public static final Method<ReportLostTilesRequest, Empty> REPORT_LOST_TILES =
       new Method<>(212, "report_lost_tiles", ReportLostTilesRequest.parser(), Empty.parser());
 

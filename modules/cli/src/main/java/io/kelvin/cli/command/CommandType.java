@@ -16,6 +16,7 @@ public enum CommandType {
   DATASET_LIST("dataset list", "", "List the datasets"),
   DATASET_DESCRIBE("dataset describe", "DATASET", "Show variables, extent and size"),
   DATASET_TILES("dataset tiles", "DATASET", "List the tiles and their replicas"),
+  DATASET_CHECK("dataset check", "DATASET", "List the tiles that are duplicates of earlier ones"),
   DATASET_DELETE_TILE("dataset delete-tile", "DATASET TILE_ID", "Delete a tile"),
   DATASET_LAYOUTS("dataset layouts", "DATASET", "Show the layouts that are saved with a dataset"),
   DATASET_REMOVE_LAYOUT("dataset remove-layout", "DATASET NAME", "Remove a saved layout"),
@@ -81,6 +82,7 @@ public enum CommandType {
       case DATASET_DESCRIBE ->
           RequestCommand.of((client, arguments) -> client.describeDataset(arguments.getOperand(0)));
       case DATASET_TILES -> new DatasetTilesCommand();
+      case DATASET_CHECK -> new DatasetCheckCommand();
       case DATASET_DELETE_TILE ->
           RequestCommand.of(
               (client, arguments) ->

@@ -4,6 +4,7 @@ import static io.kelvin.protocol.proto.UserRole.USER_ROLE_INGEST;
 
 import io.kelvin.catalog.Catalog;
 import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.replication.DuplicateScan;
 import io.kelvin.coordinator.replication.Names;
 import io.kelvin.core.Bounds;
 import io.kelvin.core.ErrorCode;
@@ -20,6 +21,7 @@ import io.kelvin.protocol.proto.VariableSource;
 import io.kelvin.transport.http.HttpResponse;
 import java.time.Instant;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -37,6 +39,8 @@ final class DatasetRoutes {
     router.addJsonRoute("/v1/datasets", DatasetRoutes::listDatasets);
     router.addJsonRoute("/v1/datasets/{name}", call -> describeDataset(getDataset(call)));
     router.addJsonRoute("/v1/datasets/{name}/tiles", DatasetRoutes::listTiles);
+    router.addRoute(
+        "GET", "/v1/datasets/{name}/duplicates", USER_ROLE_INGEST, DatasetRoutes::listDuplicates);
     router.addRoute(
         "POST", "/v1/datasets/{name}/uploads", USER_ROLE_INGEST, call -> startUploads(call, urls));
     router.addRoute(
@@ -67,6 +71,32 @@ final class DatasetRoutes {
         tiles.stream().limit(limit).map(tile -> describeTile(call, tile)).toList(),
         "next_after",
         tiles.size() > limit ? tiles.get(limit - 1).getVersion() : null);
+  }
+
+  private static CompletableFuture<HttpResponse> listDuplicates(ApiCall call) {
+    return call.leader()
+        .replication()
+        .getDuplicateScan()
+        .scanPage(getDataset(call).getName(), call.request().getLongParameter("after", 0))
+        .thenApply(
+            page ->
+                HttpResponse.json(
+                    200,
+                    Json.createObject(
+                        "duplicates",
+                        page.findings().stream().map(DatasetRoutes::describeDuplicate).toList(),
+                        "next_after",
+                        page.isLast() ? null : page.lastVersion())));
+  }
+
+  private static Map<String, Object> describeDuplicate(DuplicateScan.Finding finding) {
+    return Json.createObject(
+        "tile_id", finding.tile().getTileId(),
+        "version", finding.tile().getVersion(),
+        "earlier_tile_id", finding.original().tile().getTileId(),
+        "match", finding.original().match().name().toLowerCase(Locale.ROOT),
+        "description", finding.original().match().getDescription(),
+        "variable", finding.original().variableName());
   }
 
   private static CompletableFuture<HttpResponse> startUploads(ApiCall call, NodeUrls urls) {

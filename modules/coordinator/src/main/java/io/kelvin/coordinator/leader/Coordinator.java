@@ -99,9 +99,6 @@ public final class Coordinator implements ReplicatedLog.Listener {
     register(LeaderMethods.PLACE_TILE, LeaderServices::placeTile);
     register(LeaderMethods.COMMIT_UPLOAD, LeaderServices::commitUpload);
     register(
-        LeaderMethods.FIND_UNHASHED_TILES,
-        (leader, request) -> leader.replication().getIngest().findUnhashedTiles(request));
-    register(
         LeaderMethods.REPORT_LOST_TILES,
         (leader, request) -> leader.replication().reportLostTiles(request));
     register(

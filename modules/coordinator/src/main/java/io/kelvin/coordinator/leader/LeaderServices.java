@@ -138,6 +138,9 @@ public record LeaderServices(
 
   private CompletableFuture<TileAcknowledgement> recordAcknowledgement(
       TileAcknowledgement acknowledgement) {
+    if (acknowledgement.getRequiredComparisonsCount() > 0) {
+      return CompletableFuture.completedFuture(acknowledgement);
+    }
     return recordVersion(acknowledgement.getReplicaNodeIdsList()).thenApply(_ -> acknowledgement);
   }
 

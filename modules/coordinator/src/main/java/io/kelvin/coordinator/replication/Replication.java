@@ -39,6 +39,7 @@ public final class Replication {
   private final Placement placement;
   private final ReplicaSets replicaSets;
   private final TileIngest ingest;
+  private final DuplicateScan duplicateScan;
   private final TileCopier copier;
   private final Repair repair;
   private final BlockRepair blockRepair;
@@ -70,6 +71,7 @@ public final class Replication {
     ReplicaConfirmer confirmer =
         new ReplicaConfirmer(replicaSets, placement, blobs, copier, trimmer);
     resultEviction = new ResultEviction(term, membership, replicaSets, blobs);
+    duplicateScan = new DuplicateScan(term, membership, replicaSets);
     ingest =
         new TileIngest(
             term, membership, placement, replicaSets, blobIds, copier, confirmer, resultEviction);
@@ -105,6 +107,10 @@ public final class Replication {
 
   public Placement getPlacement() {
     return placement;
+  }
+
+  public DuplicateScan getDuplicateScan() {
+    return duplicateScan;
   }
 
   public ReplicaSets getReplicaSets() {

@@ -9,18 +9,14 @@ import io.kelvin.coordinator.term.TokenIds;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.core.UploadBacklog;
-import io.kelvin.protocol.proto.Command;
-import io.kelvin.protocol.proto.CommandResult;
 import io.kelvin.protocol.proto.CommitTile;
 import io.kelvin.protocol.proto.CommitUploadRequest;
-import io.kelvin.protocol.proto.FindUnhashedTilesResponse;
+import io.kelvin.protocol.proto.CompareTilesRequest;
 import io.kelvin.protocol.proto.PlaceTileRequest;
 import io.kelvin.protocol.proto.PlaceTileResponse;
-import io.kelvin.protocol.proto.RecordSources;
 import io.kelvin.protocol.proto.TileAcknowledgement;
 import io.kelvin.protocol.proto.TileRecord;
 import io.kelvin.protocol.proto.TileUpload;
-import io.kelvin.protocol.proto.UploadMetadata;
 import io.kelvin.transport.Failures;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -48,6 +44,7 @@ public final class TileIngest {
   private final TileCopier copier;
   private final ReplicaConfirmer confirmer;
   private final ResultEviction eviction;
+  private final TileCommitter committer;
   private final Map<TileUpload, TileAcknowledgement> slowAcknowledgements = new HashMap<>();
   private final Map<TileUpload, Long> confirmationStartMillis = new HashMap<>();
   private long progressEndMillis = Long.MIN_VALUE;
@@ -75,6 +72,7 @@ public final class TileIngest {
     this.placement = placement;
     this.replicaSets = replicaSets;
     this.blobIds = blobIds;
+    committer = new TileCommitter(term);
   }
 
   /** Fails unless two storage nodes can take a tile. */
@@ -106,14 +104,7 @@ public final class TileIngest {
    * different levels or groups in their tiles. Fails with CONFLICT in that case.
    */
   private CompletableFuture<?> recordSources(TileUpload upload, TileRecord tile) {
-    RecordSources command =
-        RecordSources.newBuilder()
-            .setBlobId(tile.getBlobId())
-            .addAllSources(upload.getMetadata().getSourcesList())
-            .build();
-    return term.getCatalog().hasUnrecordedSources(command)
-        ? term.submit(Command.newBuilder().setRecordSources(command))
-        : CompletableFuture.completedFuture(null);
+    return committer.recordSources(tile, upload.getMetadata().getSourcesList());
   }
 
   public CompletableFuture<TileAcknowledgement> commitUpload(CommitUploadRequest request) {
@@ -124,24 +115,6 @@ public final class TileIngest {
     CompletableFuture<TileAcknowledgement> commit =
         runningCommits.computeIfAbsent(request, this::commitOrAcknowledge);
     return commit.whenComplete((_, _) -> runningCommits.remove(request, commit));
-  }
-
-  public CompletableFuture<FindUnhashedTilesResponse> findUnhashedTiles(
-      CommitUploadRequest request) {
-    FindUnhashedTilesResponse.Builder response = FindUnhashedTilesResponse.newBuilder();
-    for (TileRecord tile : term.getCatalog().findUnhashedTiles(createCommand(request))) {
-      response
-          .addTilesBuilder()
-          .setTileId(tile.getTileId())
-          .setBlobId(tile.getBlobId())
-          .setIndexLength(tile.getIndexLength())
-          .setIsLost(tile.getReplicaNodeNumbersCount() == 0)
-          .addAllReplicaAddresses(
-              replicaSets.getReplicas(tile, Node::isLiveOrPresumed).stream()
-                  .map(node -> node.getInfo().getAddress())
-                  .toList());
-    }
-    return CompletableFuture.completedFuture(response.build());
   }
 
   /** {@code listener} runs before the acknowledgement of each upload that rewrote a known blob. */
@@ -159,8 +132,7 @@ public final class TileIngest {
                         && tile.getIndexLength() == request.getIndexLength())
             .orElse(null);
     if (known == null) {
-      return CompletableFuture.allOf(awaitCoincidentCommits(request), checkReorderedCopies(request))
-          .thenCompose(_ -> commitTile(request));
+      return commitTile(request);
     }
     List<Node> unrecorded =
         membership.findNodes(request.getCopiesList()).stream()
@@ -180,30 +152,6 @@ public final class TileIngest {
                 acknowledgeKnownTile(
                     request.getUpload(),
                     term.getCatalog().findTile(known.getBlobId()).orElse(known)));
-  }
-
-  /**
-   * Waits for the running commits with the positions of a replacement that may get {@code
-   * keep_both} from the leader, since the state machine would not compare it with them.
-   */
-  private CompletableFuture<Void> awaitCoincidentCommits(CommitUploadRequest request) {
-    if (!request.getUpload().getReplace() || request.getComputedHashesCount() == 0) {
-      return CompletableFuture.completedFuture(null);
-    }
-    return CompletableFuture.allOf(
-            runningCommits.entrySet().stream()
-                .filter(entry -> entry.getKey().getPositionHash() == request.getPositionHash())
-                .map(Map.Entry::getValue)
-                .toArray(CompletableFuture<?>[]::new))
-        .exceptionally(_ -> null);
-  }
-
-  private CompletableFuture<Void> checkReorderedCopies(CommitUploadRequest request) {
-    List<UploadMetadata> samples = request.getUpload().getMetadata().getReorderedSamplesList();
-    CommitTile command = createCommand(request);
-    return samples.isEmpty() || !wouldAddVersion(command)
-        ? CompletableFuture.completedFuture(null)
-        : ReorderedCopyCheck.checkCommit(term, command, samples, runningCommits);
   }
 
   /** Acknowledges {@code tile} or, if no copy is intact, has the upload restore its blob. */
@@ -322,8 +270,7 @@ public final class TileIngest {
             .setReadingCount(request.getReadingCount())
             .addAllVariables(request.getVariablesList())
             .addAllCopies(request.getCopiesList())
-            .addAllSections(request.getSectionsList())
-            .addAllComputedHashes(request.getComputedHashesList());
+            .addAllSections(request.getSectionsList());
     if (request.hasPositionHash()) {
       command.setPositionHash(request.getPositionHash());
     }
@@ -331,44 +278,34 @@ public final class TileIngest {
   }
 
   private CompletableFuture<TileAcknowledgement> commitTile(CommitUploadRequest request) {
-    CommitTile command = createCommand(request);
-    if (wouldAddVersion(command)) {
-      try {
-        command = term.getCatalog().checkNewCommit(command);
-      } catch (KelvinException rejection) {
-        return term.rejectIfLeader(rejection);
-      }
-    }
-    boolean isNewBlob = term.getCatalog().findTile(request.getBlobId()).isEmpty();
-    return submitCommit(command)
-        .thenApply(CommandResult::getTile)
-        // With another blob id, a concurrent upload of the same content has committed first.
+    return committer
+        .commitTile(createCommand(request), request.getComparisonsList())
         .thenCompose(
-            tile ->
-                tile.getBlobId() == request.getBlobId() && isNewBlob
-                    ? CompletableFuture.completedFuture(toAcknowledgement(tile))
-                    : acknowledgeKnownTile(request.getUpload(), tile));
+            outcome ->
+                switch (outcome) {
+                  case TileCommitter.Added(TileRecord tile) ->
+                      CompletableFuture.completedFuture(toAcknowledgement(tile));
+                  case TileCommitter.Known(TileRecord tile) ->
+                      acknowledgeKnownTile(request.getUpload(), tile);
+                  case TileCommitter.Undecided(List<CompareTilesRequest> comparisons) ->
+                      CompletableFuture.completedFuture(requireComparisons(request, comparisons));
+                });
   }
 
-  /**
-   * Submits {@code command}, and once more if a concurrent replacement gave a sample to a kept near
-   * tile, so that the command needs {@code keep_both}.
-   */
-  private CompletableFuture<CommandResult> submitCommit(CommitTile command) {
-    return term.submit(Command.newBuilder().setCommitTile(command))
-        .exceptionallyCompose(
-            failure -> {
-              if (KelvinException.from(failure).getCode() == ErrorCode.CONFLICT
-                  && command.getReplace()
-                  && command.getComputedHashesCount() > 0
-                  && wouldAddVersion(command)) {
-                CommitTile checked = term.getCatalog().checkNewCommit(command);
-                if (!checked.equals(command)) {
-                  return term.submit(Command.newBuilder().setCommitTile(checked));
-                }
-              }
-              return CompletableFuture.failedFuture(failure);
-            });
+  private TileAcknowledgement requireComparisons(
+      CommitUploadRequest request, List<CompareTilesRequest> comparisons) {
+    TileAcknowledgement.Builder reply = TileAcknowledgement.newBuilder();
+    for (CompareTilesRequest comparison : comparisons) {
+      CompareTilesRequest.Builder located =
+          DuplicateScan.locateTiles(term, replicaSets, comparison);
+      if (located.getFirst().getBlobId() == request.getBlobId()) {
+        membership
+            .findNodes(request.getCopiesList())
+            .forEach(node -> located.getFirstBuilder().addReplicaAddresses(node.getAddress()));
+      }
+      reply.addRequiredComparisons(located);
+    }
+    return reply.build();
   }
 
   private boolean wouldAddVersion(CommitTile commit) {
@@ -467,7 +404,7 @@ public final class TileIngest {
         .setReplace(upload.getReplace())
         .setKeepBoth(upload.getKeepBoth())
         .setComparesReplacedLevel(true)
-        .setMetadata(upload.getMetadata().toBuilder().clearReorderedSamples())
+        .setMetadata(upload.getMetadata())
         .setMaxSupersededVersion(upload.getMaxSupersededVersion())
         .setBaseVersion(upload.getBaseVersion())
         .setRequestId(upload.getRequestId());

@@ -211,6 +211,35 @@ paths:
                   tiles: {type: array, items: {$ref: "#/components/schemas/Tile"}}
                   next_after: {type: integer, description: Absent from the last page}
         default: {$ref: "#/components/responses/Error"}
+  /v1/datasets/{name}/duplicates:
+    get:
+      summary: List the live tiles that are duplicates of earlier ones
+      description: Compute nodes read the tiles that overlap. A page ends after a second, so it can be empty and have the same next_after as the previous one.
+      x-role: ingest
+      parameters:
+        - $ref: "#/components/parameters/Name"
+        - {name: after, in: query, description: The next_after of the previous page, schema: {type: integer}}
+      responses:
+        "200":
+          description: One page
+          content:
+            application/json:
+              schema:
+                required: [duplicates]
+                properties:
+                  duplicates:
+                    type: array
+                    items:
+                      required: [tile_id, version, earlier_tile_id, match, description, variable]
+                      properties:
+                        tile_id: {type: string}
+                        version: {type: integer}
+                        earlier_tile_id: {type: string}
+                        match: {enum: [same_positions, shared_readings, near_positions, same_granule, same_instrument, unreadable]}
+                        description: {type: string}
+                        variable: {type: string, description: A variable of both tiles}
+                  next_after: {type: integer, description: Absent from the last page}
+        default: {$ref: "#/components/responses/Error"}
   /v1/datasets/{name}/tiles/{tile_id}:
     delete:
       summary: Delete a tile from later snapshots

@@ -231,7 +231,7 @@ final class WriteLoad {
 
   /** Checks P2 at the instant of a commit: two disks have made the tile durable. */
   private void checkCommit(Command command, CommandResult result) {
-    if (!command.hasCommitTile() || result.getTile().getVersion() <= lastCommittedVersion) {
+    if (!command.hasAddTile() || result.getTile().getVersion() <= lastCommittedVersion) {
       return;
     }
     lastCommittedVersion = result.getTile().getVersion();

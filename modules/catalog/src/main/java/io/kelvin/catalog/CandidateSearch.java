@@ -1,0 +1,106 @@
+package io.kelvin.catalog;
+
+import io.kelvin.catalog.Dataset.NumberedSegment;
+import io.kelvin.core.Bounds;
+import io.kelvin.protocol.proto.CommitTile;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.TreeMap;
+
+/** Finds the live tiles of a dataset that may be duplicates of a tile, in order of version. */
+record CandidateSearch(TileTable tiles, Dataset dataset, DuplicateJudge judge) {
+  /**
+   * Of the tiles that merely overlap, only this many are read, those with the most similar bounds.
+   * Otherwise n files of one region and day would need n * n / 2 comparisons.
+   */
+  static final int MAX_OVERLAPPING_COUNT = 32;
+
+  /** Bounds the records that one search decodes on the event loop. */
+  private static final int MAX_DECODED_COUNT = 1024;
+
+  private record RankedTile(double similarity, Tile tile) {}
+
+  private static final Comparator<RankedTile> SIMILARITY_ORDER =
+      Comparator.comparingDouble(RankedTile::similarity)
+          .thenComparingLong(ranked -> ranked.tile().getVersion());
+
+  List<TileProfile> findForUpload(TileProfile upload, CommitTile commit) {
+    List<Tile> found = findByPositions(upload);
+    found.addAll(tiles.getSampleIndex().findNearTiles(commit, upload.bounds()));
+    found.addAll(tiles.getSampleIndex().findUnsampledTiles(commit, upload.bounds()));
+    return selectCandidates(
+        upload, found, findOverlapping(upload.getSearchBounds(), Long.MAX_VALUE));
+  }
+
+  /** Returns only tiles with a lower version than {@code tile}. */
+  List<TileProfile> findEarlier(TileProfile tile) {
+    long version = tile.record().getVersion();
+    List<Tile> found = findByPositions(tile);
+    found.removeIf(other -> other.getVersion() >= version);
+    return selectCandidates(tile, found, findOverlapping(tile.getSearchBounds(), version));
+  }
+
+  /** Returns the tiles that may have exactly the positions and times of {@code tile}. */
+  List<TileProfile> findEqual(TileProfile tile) {
+    return selectCandidates(tile, findByPositions(tile), List.of());
+  }
+
+  private List<Tile> findByPositions(TileProfile tile) {
+    PositionIndex index = tiles.getPositionIndex();
+    String name = dataset.summary().getName();
+    List<Tile> found =
+        new ArrayList<>(
+            index.findUnhashedTiles(name, tile.record().getReadingCount(), tile.bounds()));
+    tile.positionHash().ifPresent(hash -> found.addAll(index.findByPositionHash(name, hash)));
+    return found;
+  }
+
+  /** Returns the tiles below {@code endVersion}, the most similar first. */
+  private List<Tile> findOverlapping(Bounds bounds, long endVersion) {
+    Queue<RankedTile> mostSimilar = new PriorityQueue<>(SIMILARITY_ORDER);
+    for (NumberedSegment owner : dataset.segments().headMap(endVersion).values()) {
+      owner
+          .segment()
+          .visitLiveRows(
+              bounds,
+              (other, row) -> {
+                if (owner.segment().getVersion(row) < endVersion
+                    && Overlap.isMajor(bounds, other)) {
+                  mostSimilar.add(
+                      new RankedTile(
+                          Overlap.computeSimilarity(bounds, other), new Tile(owner, row)));
+                  if (mostSimilar.size() > MAX_DECODED_COUNT) {
+                    mostSimilar.remove();
+                  }
+                }
+              });
+    }
+    return mostSimilar.stream().sorted(SIMILARITY_ORDER.reversed()).map(RankedTile::tile).toList();
+  }
+
+  private List<TileProfile> selectCandidates(
+      TileProfile tile, List<Tile> indexedTiles, List<Tile> overlappingTiles) {
+    Map<Long, TileProfile> candidatesByVersion = new TreeMap<>();
+    indexedTiles.forEach(other -> addCandidate(tile, other, candidatesByVersion));
+    int maxCount = candidatesByVersion.size() + MAX_OVERLAPPING_COUNT;
+    for (Tile other : overlappingTiles) {
+      if (candidatesByVersion.size() < maxCount) {
+        addCandidate(tile, other, candidatesByVersion);
+      }
+    }
+    return List.copyOf(candidatesByVersion.values());
+  }
+
+  private void addCandidate(TileProfile tile, Tile other, Map<Long, TileProfile> candidates) {
+    if (!candidates.containsKey(other.getVersion())) {
+      TileProfile profile = TileProfile.ofTile(tiles, other);
+      if (!profile.getTileId().equals(tile.getTileId()) && judge.mayBeDuplicates(tile, profile)) {
+        candidates.put(other.getVersion(), profile);
+      }
+    }
+  }
+}

@@ -1,0 +1,120 @@
+package io.kelvin.catalog;
+
+import io.kelvin.catalog.DuplicateJudge.Duplicate;
+import io.kelvin.core.Bounds;
+import io.kelvin.protocol.proto.AddTile;
+import io.kelvin.protocol.proto.CommitTile;
+import io.kelvin.protocol.proto.CompareTilesRequest;
+import io.kelvin.protocol.proto.RecordSources;
+import io.kelvin.protocol.proto.TileComparison;
+import io.kelvin.protocol.proto.TileRecord;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * The leader's rules for duplicates, sources and units. They read the catalog and change nothing.
+ * The log holds only their outcomes, so a release can change them.
+ */
+public final class CommitPolicy {
+  /** What an upload's commit does next. */
+  public sealed interface CommitDecision {}
+
+  /** What is known of the duplicates of a live tile. */
+  public sealed interface DuplicateReport {}
+
+  /** The catalog already has the upload. */
+  public record KnownTile(TileRecord tile) implements CommitDecision {}
+
+  /** Is valid if no command that {@link CommitDependencies} relates to it is in flight. */
+  public record NewTile(AddTile command) implements CommitDecision {}
+
+  /** The call is to be repeated with these results too. The requests lack replica addresses. */
+  public record MissingComparisons(List<CompareTilesRequest> requests)
+      implements CommitDecision, DuplicateReport {}
+
+  /** The tile is no duplicate of an earlier one, or has ended. */
+  public record NoDuplicate() implements DuplicateReport {}
+
+  /** The earliest tile of which the tile is a duplicate, and a variable of both. */
+  public record EarlierDuplicate(TileRecord tile, DuplicateMatch match, String variableName)
+      implements DuplicateReport {}
+
+  private final TileTable tiles;
+  private final UploadChecks checks;
+
+  CommitPolicy(TileTable tiles, UploadChecks checks) {
+    this.tiles = tiles;
+    this.checks = checks;
+  }
+
+  /** Fails with CONFLICT, INVALID_INPUT or REFUSED if the upload is rejected. */
+  public CommitDecision decideCommit(CommitTile commit, List<TileComparison> comparisons) {
+    Tile acknowledged = checks.findAcknowledged(commit);
+    if (acknowledged != null) {
+      return new KnownTile(tiles.toRecord(acknowledged));
+    }
+    Bounds bounds = UploadChecks.validateSummary(commit);
+    checks.checkDatasetCount(commit);
+    AddTile.Builder outcome = AddTile.newBuilder().setTile(commit);
+    Dataset dataset = tiles.getDatasets().get(commit.getDataset());
+    if (dataset == null) {
+      return new NewTile(outcome.build());
+    }
+    // Even a replacement must not give the names of the tile that it ends to other sources.
+    dataset.summary().checkSources(commit, List.of());
+    if (bounds != null && commit.hasPositionHash() && !commit.getKeepBoth()) {
+      DuplicateRules rules = new DuplicateRules(tiles, dataset, commit, bounds, comparisons);
+      if (!rules.getMissingComparisons().isEmpty()) {
+        return new MissingComparisons(rules.getMissingComparisons());
+      }
+      rules.addOutcome(outcome);
+    }
+    Tile replaced = tiles.findLive(commit.getDataset(), commit.getTileId());
+    if (replaced != null) {
+      outcome.addEndedBlobIds(replaced.getBlobId());
+    }
+    if (commit.hasPositionHash()) {
+      List<TileDetails> endedTiles =
+          outcome.getEndedBlobIdsList().stream()
+              .map(blobId -> Objects.requireNonNull(tiles.findByBlobId(blobId)).getDetails())
+              .toList();
+      dataset.summary().checkUnits(commit, endedTiles);
+      dataset.summary().checkUnitlessLegacyTiles(commit, endedTiles);
+    }
+    return new NewTile(outcome.build());
+  }
+
+  /**
+   * Returns whether the live tile lacks the groups or labels that a repeated upload states. Fails
+   * with CONFLICT if they contradict those of live tiles, even if this one has sources.
+   */
+  public boolean checkNewSources(RecordSources command) {
+    return checks.checkNewSources(command);
+  }
+
+  /** Compares a tile with the live tiles of lower versions. */
+  public DuplicateReport findEarlierDuplicate(long blobId, List<TileComparison> comparisons) {
+    Tile tile = tiles.findByBlobId(blobId);
+    if (tile == null || !tile.isLive() || tile.getBounds() == null) {
+      return new NoDuplicate();
+    }
+    TileProfile profile = TileProfile.ofTile(tiles, tile);
+    DuplicateJudge judge = new DuplicateJudge(tile.getSummary(), null, Set.of(), comparisons);
+    for (TileProfile other :
+        new CandidateSearch(tiles, tile.owner().dataset(), judge).findEarlier(profile)) {
+      Optional<Duplicate> duplicate = judge.findDuplicate(profile, other);
+      if (duplicate.isPresent()) {
+        return new EarlierDuplicate(
+            other.record(),
+            duplicate.get().match(),
+            judge.listCommonMeasurements(profile, other).getFirst());
+      }
+      if (!judge.getMissingComparisons().isEmpty()) {
+        return new MissingComparisons(judge.getMissingComparisons());
+      }
+    }
+    return new NoDuplicate();
+  }
+}

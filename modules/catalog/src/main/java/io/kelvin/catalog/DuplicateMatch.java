@@ -1,0 +1,27 @@
+package io.kelvin.catalog;
+
+/** Why two tiles are duplicates. */
+public enum DuplicateMatch {
+  /** One of them is lost, so the comparison that could exclude it is impossible. */
+  UNREADABLE("overlaps it, and has no replica to compare"),
+  SAME_INSTRUMENT("is from the same platform and instrument, and covers the same area and time"),
+  SAME_GRANULE("states the same orbit or scene, and covers the same area and time"),
+  NEAR_POSITIONS("has the same shape and nearly the same positions and times"),
+  SHARED_READINGS("has nearly the same positions and times in over half of the smaller tile"),
+  SAME_POSITIONS("has the same positions and times");
+
+  private final String description;
+
+  DuplicateMatch(String description) {
+    this.description = description;
+  }
+
+  /** Returns a phrase whose subject is the earlier tile. */
+  public String getDescription() {
+    return description;
+  }
+
+  boolean hasCoincidingReadings() {
+    return this == SHARED_READINGS || this == SAME_POSITIONS;
+  }
+}

@@ -1,0 +1,75 @@
+package io.kelvin.catalog;
+
+import io.kelvin.catalog.CoordinateComparator.Comparison;
+import io.kelvin.catalog.CoordinateComparator.Relation;
+import io.kelvin.core.CoordinateHashes;
+import io.kelvin.core.GranuleKey;
+import io.kelvin.protocol.proto.TileComparison;
+import io.kelvin.protocol.proto.VariableInfo;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Compares the coordinates of two tiles other than position and time, and their platforms. */
+final class LevelComparator {
+  private final @Nullable TileProfile upload;
+
+  /** By blob id and name, the hashes of variables that their tile does not state as coordinates. */
+  private final Map<Long, Map<String, Long>> computedHashes = new HashMap<>();
+
+  /** Only an {@code upload} shows which variables of two stored tiles may be their level. */
+  LevelComparator(@Nullable TileProfile upload, List<TileComparison> comparisons) {
+    this.upload = upload;
+    for (TileComparison comparison : comparisons) {
+      for (TileComparison.Side side : List.of(comparison.getFirst(), comparison.getSecond())) {
+        Map<String, Long> hashes =
+            computedHashes.computeIfAbsent(side.getBlobId(), _ -> new HashMap<>());
+        side.getCoordinatesList().forEach(hash -> hashes.put(hash.getName(), hash.getHash()));
+      }
+    }
+  }
+
+  Set<String> listCoordinateNames(TileProfile first, TileProfile second) {
+    Set<String> names = new TreeSet<>(first.coordinateHashes().keySet());
+    names.addAll(second.coordinateHashes().keySet());
+    if (upload != null) {
+      upload.coordinateHashes().keySet().stream()
+          .filter(first.variableNames()::contains)
+          .forEach(names::add);
+    }
+    names.removeAll(GranuleKey.CORRECTABLE_NAMES);
+    return names;
+  }
+
+  /** A variable whose hash has not been computed yet is UNKNOWN. */
+  Comparison compareLevels(TileProfile first, TileProfile second) {
+    return listCoordinateNames(first, second).stream()
+        .map(name -> new Comparison(compareCoordinate(first, second, name), name))
+        .max(Comparator.comparing(Comparison::relation))
+        .orElse(new Comparison(Relation.EQUAL, ""));
+  }
+
+  private Relation compareCoordinate(TileProfile first, TileProfile second, String name) {
+    VariableInfo info = upload == null ? null : upload.variableInfos().get(name);
+    return CoordinateComparator.compareHashes(
+        name,
+        getHash(first, name),
+        getHash(second, name),
+        first.variableNames().contains(name) && second.variableNames().contains(name),
+        info == null || info.getMin() == info.getMax());
+  }
+
+  private long getHash(TileProfile tile, String name) {
+    VariableInfo info = tile.variableInfos().get(name);
+    if (info != null) {
+      return CoordinateHashes.hashRange(info.getMin(), info.getMax(), info.getUnits());
+    }
+    Map<String, Long> computed = computedHashes.getOrDefault(tile.getBlobId(), Map.of());
+    return tile.coordinateHashes()
+        .getOrDefault(name, computed.getOrDefault(name, CoordinateHashes.UNKNOWN));
+  }
+}

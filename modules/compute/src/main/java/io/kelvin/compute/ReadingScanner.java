@@ -1,0 +1,125 @@
+package io.kelvin.compute;
+
+import io.kelvin.format.ColumnDecoder;
+import io.kelvin.format.PositionHasher;
+import io.kelvin.format.TileIndex;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One pass over the readings of a stored tile that have valid coordinates, a chunk at a time. */
+final class ReadingScanner {
+  interface Visitor {
+    void visitReading(double lat, double lon, double timeMillis, boolean isValid);
+  }
+
+  private final StoredTileReader reader;
+  private final TileIndex index;
+  private final List<Integer> variableColumns;
+  private final @Nullable PositionHasher hasher;
+  private final Visitor visitor;
+  private final ColumnDecoder decoder = new ColumnDecoder();
+  private final double[] page = new double[ColumnDecoder.OUTPUT_LENGTH];
+  private final double[][] coordinates =
+      new double[TileIndex.TIME_COLUMN + 1][TileIndex.MAX_CHUNK_READINGS];
+  private final boolean[] isValid = new boolean[TileIndex.MAX_CHUNK_READINGS];
+  private final CompletableFuture<Void> completion = new CompletableFuture<>();
+
+  /**
+   * A reading is valid if one of {@code variableColumns} has a value, or if there are none. The
+   * {@code hasher} receives the coordinates too.
+   */
+  ReadingScanner(
+      StoredTileReader reader,
+      TileIndex index,
+      List<Integer> variableColumns,
+      @Nullable PositionHasher hasher,
+      Visitor visitor) {
+    this.reader = reader;
+    this.index = index;
+    this.variableColumns = variableColumns;
+    this.hasher = hasher;
+    this.visitor = visitor;
+  }
+
+  CompletableFuture<Void> scanTile() {
+    scanChunk(0);
+    return completion;
+  }
+
+  private void scanChunk(int chunk) {
+    if (chunk == index.getChunkCount()) {
+      completion.complete(null);
+      return;
+    }
+    boolean areAllValid =
+        variableColumns.isEmpty()
+            || variableColumns.stream()
+                .anyMatch(column -> index.getMissingCount(chunk, column) == 0);
+    Arrays.fill(isValid, areAllValid);
+    List<Integer> columns =
+        new ArrayList<>(List.of(TileIndex.LAT_COLUMN, TileIndex.LON_COLUMN, TileIndex.TIME_COLUMN));
+    if (!areAllValid) {
+      variableColumns.stream()
+          .filter(column -> index.getMissingCount(chunk, column) < index.getReadingCount(chunk))
+          .forEach(columns::add);
+    }
+    readColumns(chunk, columns);
+  }
+
+  /** Starts each read from the last one's completion; a chain of futures could exceed the stack. */
+  private void readColumns(int chunk, List<Integer> columns) {
+    int column = columns.removeFirst();
+    reader
+        .readColumn(index, chunk, column)
+        .thenAcceptAsync(
+            bytes -> {
+              decodeColumn(chunk, column, bytes);
+              if (columns.isEmpty()) {
+                visitChunk(chunk);
+                scanChunk(chunk + 1);
+              } else {
+                readColumns(chunk, columns);
+              }
+            },
+            reader.context().tileExecutor())
+        .exceptionally(
+            failure -> {
+              completion.completeExceptionally(failure);
+              return null;
+            });
+  }
+
+  private void decodeColumn(int chunk, int column, ByteBuffer bytes) {
+    boolean isCoordinate = column <= TileIndex.TIME_COLUMN;
+    if (isCoordinate && hasher != null) {
+      hasher.addColumnChunk(bytes);
+    }
+    decoder.open(index, chunk, column, bytes);
+    int start = 0;
+    for (int length = decoder.read(page); length > 0; length = decoder.read(page)) {
+      if (isCoordinate) {
+        System.arraycopy(page, 0, coordinates[column], start, length);
+      } else {
+        for (int i = 0; i < length; i++) {
+          isValid[start + i] |= !Double.isNaN(page[i]);
+        }
+      }
+      start += length;
+    }
+  }
+
+  private void visitChunk(int chunk) {
+    double[] lats = coordinates[TileIndex.LAT_COLUMN];
+    double[] lons = coordinates[TileIndex.LON_COLUMN];
+    double[] times = coordinates[TileIndex.TIME_COLUMN];
+    for (int i = 0, count = index.getReadingCount(chunk); i < count; i++) {
+      if (!Double.isNaN(lats[i] + lons[i] + times[i])) {
+        visitor.visitReading(lats[i], lons[i], times[i], isValid[i]);
+      }
+    }
+  }
+}

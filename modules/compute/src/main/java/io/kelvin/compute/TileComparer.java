@@ -1,0 +1,68 @@
+package io.kelvin.compute;
+
+import io.kelvin.protocol.proto.CompareTilesRequest;
+import io.kelvin.protocol.proto.TileComparison;
+import io.kelvin.storage.BlobContext;
+import io.kelvin.transport.ByteBudget;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Compares the readings of stored tiles for the leader, in memory that their size does not affect.
+ */
+final class TileComparer {
+  /** Four samples, two footprints and the buffers of a chunk. */
+  private static final long BYTES_PER_COMPARISON = 8 << 20;
+
+  private static final long BYTES_PER_INDEX_BYTE = 2;
+
+  private final BlobContext context;
+  private final ByteBudget budget;
+
+  TileComparer(BlobContext context, long memoryBytes) {
+    this.context = context;
+    budget = new ByteBudget(memoryBytes);
+  }
+
+  CompletableFuture<List<TileComparison>> compareAll(List<CompareTilesRequest> requests) {
+    List<TileComparison> results = new ArrayList<>();
+    Set<String> failedAddresses = new HashSet<>();
+    CompletableFuture<?> completion = CompletableFuture.completedFuture(null);
+    for (CompareTilesRequest request : requests) {
+      completion =
+          completion
+              .thenCompose(_ -> compareTiles(request, failedAddresses))
+              .thenAccept(results::add);
+    }
+    return completion.thenApply(_ -> results);
+  }
+
+  CompletableFuture<TileComparison> compareTiles(CompareTilesRequest request) {
+    return compareTiles(request, new HashSet<>());
+  }
+
+  private CompletableFuture<TileComparison> compareTiles(
+      CompareTilesRequest request, Set<String> failedAddresses) {
+    StoredTileReader first = new StoredTileReader(context, request.getFirst(), failedAddresses);
+    StoredTileReader second = new StoredTileReader(context, request.getSecond(), failedAddresses);
+    long bytes =
+        BYTES_PER_COMPARISON
+            + BYTES_PER_INDEX_BYTE
+                * (request.getFirst().getIndexLength() + request.getSecond().getIndexLength());
+    return budget
+        .acquire(bytes)
+        .thenComposeAsync(_ -> first.readIndex(), context.tileExecutor())
+        .thenCompose(
+            firstIndex ->
+                second
+                    .readIndex()
+                    .thenCompose(
+                        secondIndex ->
+                            new TilePair(request, first, firstIndex, second, secondIndex)
+                                .compareReadings()))
+        .whenComplete((_, _) -> budget.release(bytes));
+  }
+}

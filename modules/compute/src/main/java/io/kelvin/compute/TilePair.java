@@ -1,0 +1,240 @@
+package io.kelvin.compute;
+
+import io.kelvin.core.Bounds;
+import io.kelvin.core.CoordinateHashes;
+import io.kelvin.core.VariableStats;
+import io.kelvin.format.PositionHasher;
+import io.kelvin.format.SampleMatcher;
+import io.kelvin.format.TileIndex;
+import io.kelvin.format.TileSummary;
+import io.kelvin.protocol.SampleMessages;
+import io.kelvin.protocol.proto.CompareTilesRequest;
+import io.kelvin.protocol.proto.TileComparison;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One comparison of two tiles. It samples the first, samples the second while it probes the sample
+ * of the first, and reads the first again to probe the sample of the second.
+ */
+final class TilePair {
+  /** Exceeds the spacing of float32 values at 360. */
+  private static final double TOLERANCE_DEGREES = 5e-5;
+
+  /** In an image of a few metres, the next pixel must not count as a valid partner. */
+  private static final double MAX_TOLERANCE_PER_SPACING = 0.25;
+
+  /** Separates the day and night grids of one date, but no corrected clock. */
+  private static final double TIME_TOLERANCE_PER_DURATION = 0.25;
+
+  /** What the index of a tile shows. */
+  private record Outline(TileIndex index, Bounds bounds, Map<String, VariableStats> variables) {
+    static Outline of(TileIndex index) {
+      TileSummary summary = index.getSummary();
+      Map<String, VariableStats> variables = new HashMap<>();
+      summary.variables().forEach(stats -> variables.put(stats.name(), stats));
+      Bounds bounds =
+          summary.sections().stream()
+              .map(TileSummary.Section::bounds)
+              .reduce(Bounds::union)
+              .orElseThrow();
+      return new Outline(index, bounds, variables);
+    }
+
+    boolean isComplete(String name) {
+      int column = index.getColumnIndex(name);
+      return IntStream.range(0, index.getChunkCount())
+          .allMatch(
+              chunk ->
+                  index.getMissingCount(chunk, column)
+                      <= index.getMissingCount(chunk, TileIndex.TIME_COLUMN));
+    }
+
+    /** Is positive if the variable has several values, and negative if it has none. */
+    double getRange(String name) {
+      VariableStats stats = Objects.requireNonNull(variables.get(name));
+      return stats.max() - stats.min();
+    }
+
+    double getExtentDegrees() {
+      return Footprint.getExtentDegrees(bounds);
+    }
+
+    /** Returns the spacing of a square raster with this extent and reading count. */
+    double estimateSpacingDegrees() {
+      int count = IntStream.range(0, index.getChunkCount()).map(index::getReadingCount).sum();
+      return getExtentDegrees() / Math.sqrt(count);
+    }
+
+    double getDurationMillis() {
+      return (double) (bounds.maxTimeMillis() - bounds.minTimeMillis());
+    }
+  }
+
+  /** What the passes learn of one tile. */
+  private final class Side {
+    final StoredTileReader reader;
+    final Outline outline;
+    final @Nullable PositionHasher hasher;
+    final ReadingSample allReadings = new ReadingSample(TOLERANCE_DEGREES);
+    final ReadingSample validReadings;
+    final Footprint footprint;
+
+    Side(StoredTileReader reader, Outline outline, PositionHasher.PositionVisitor visitor) {
+      this.reader = reader;
+      this.outline = outline;
+      hasher =
+          reader.tile().getNeedsPositionHash()
+              ? new PositionHasher(outline.index(), visitor)
+              : null;
+      double spacingDegrees =
+          Math.max(firstOutline.estimateSpacingDegrees(), secondOutline.estimateSpacingDegrees());
+      validReadings =
+          new ReadingSample(
+              spacingDegrees == 0
+                  ? TOLERANCE_DEGREES
+                  : Math.min(TOLERANCE_DEGREES, MAX_TOLERANCE_PER_SPACING * spacingDegrees));
+      footprint = createFootprint(spacingDegrees);
+    }
+
+    CompletableFuture<Void> scanTile(
+        @Nullable PositionHasher passHasher, ReadingScanner.Visitor visitor) {
+      List<Integer> columns = partialNames.stream().map(outline.index()::getColumnIndex).toList();
+      return new ReadingScanner(reader, outline.index(), columns, passHasher, visitor).scanTile();
+    }
+
+    void addReading(double lat, double lon, double timeMillis, boolean isValid) {
+      allReadings.addReading(lat, lon, timeMillis);
+      if (isValid) {
+        validReadings.addReading(lat, lon, timeMillis);
+      }
+      if (isValid || hasCompleteVariable) {
+        footprint.addReading(lat, lon, timeMillis);
+      }
+    }
+
+    void seal() {
+      allReadings.seal();
+      validReadings.seal();
+    }
+
+    void probeReading(double lat, double lon, double timeMillis, boolean isValid) {
+      allReadings.probeReading(lat, lon, timeMillis);
+      if (isValid) {
+        validReadings.probeReading(lat, lon, timeMillis);
+      }
+    }
+
+    TileComparison.Side toMessage(Side other) {
+      TileComparison.Side.Builder side =
+          TileComparison.Side.newBuilder()
+              .setBlobId(reader.tile().getBlobId())
+              .setPartnerShare(allReadings.getPartnerShare())
+              .setFootprintShare(
+                  (hasCompleteVariable ? allReadings : validReadings)
+                      .computeShare(other.footprint::covers));
+      if (!validReadings.isEmpty()) {
+        side.setValidPartnerShare(validReadings.getPartnerShare());
+      }
+      if (hasher != null) {
+        side.setPositionHash(hasher.getHash());
+      }
+      for (String name : request.getCoordinateNamesList()) {
+        VariableStats stats = outline.variables().get(name);
+        if (stats != null) {
+          side.addCoordinatesBuilder()
+              .setName(name)
+              .setHash(CoordinateHashes.hashRange(stats.min(), stats.max(), stats.units()));
+        }
+      }
+      return side.build();
+    }
+  }
+
+  private final CompareTilesRequest request;
+  private final Outline firstOutline;
+  private final Outline secondOutline;
+
+  /** The variables that have a value in one of the tiles, and a missing value in one. */
+  private final List<String> partialNames;
+
+  private final boolean hasCompleteVariable;
+  private final SampleMatcher matcher;
+  private final Side first;
+  private final Side second;
+
+  TilePair(
+      CompareTilesRequest request,
+      StoredTileReader firstReader,
+      TileIndex firstIndex,
+      StoredTileReader secondReader,
+      TileIndex secondIndex) {
+    this.request = request;
+    firstOutline = Outline.of(firstIndex);
+    secondOutline = Outline.of(secondIndex);
+    List<String> names = request.getVariableNamesList();
+    partialNames = names.stream().filter(name -> !isComplete(name) && getRange(name) >= 0).toList();
+    // A scalar of the file is repeated at every reading, and says nothing about their validity.
+    hasCompleteVariable = names.stream().anyMatch(name -> isComplete(name) && getRange(name) > 0);
+    matcher =
+        new SampleMatcher(
+            SampleMessages.getSample(request.getFirstSample()), firstIndex, secondIndex);
+    first = new Side(firstReader, firstOutline, (_, _, _) -> {});
+    second = new Side(secondReader, secondOutline, matcher);
+  }
+
+  CompletableFuture<TileComparison> compareReadings() {
+    return first
+        .scanTile(first.hasher, first::addReading)
+        .thenRun(first::seal)
+        .thenCompose(
+            _ ->
+                second.scanTile(
+                    second.hasher,
+                    (lat, lon, timeMillis, isValid) -> {
+                      second.addReading(lat, lon, timeMillis, isValid);
+                      first.probeReading(lat, lon, timeMillis, isValid);
+                    }))
+        .thenRun(second::seal)
+        .thenCompose(_ -> first.scanTile(null, second::probeReading))
+        .thenApply(
+            _ ->
+                TileComparison.newBuilder()
+                    .setFirst(first.toMessage(second))
+                    .setSecond(second.toMessage(first))
+                    .setHasCompleteVariable(hasCompleteVariable)
+                    .setIsNear(matcher.isNear())
+                    .build());
+  }
+
+  private boolean isComplete(String name) {
+    return firstOutline.isComplete(name) && secondOutline.isComplete(name);
+  }
+
+  private double getRange(String name) {
+    return Math.max(firstOutline.getRange(name), secondOutline.getRange(name));
+  }
+
+  /** A tile of one instant has no time per reading, so it is near any time of the other. */
+  private Footprint createFootprint(double spacingDegrees) {
+    Outline smaller =
+        firstOutline.getExtentDegrees() < secondOutline.getExtentDegrees()
+            ? firstOutline
+            : secondOutline;
+    double firstMillis = firstOutline.getDurationMillis();
+    double secondMillis = secondOutline.getDurationMillis();
+    double toleranceDegrees =
+        Math.max(TOLERANCE_DEGREES, request.getFirstSample().getToleranceDegrees());
+    return new Footprint(
+        smaller.bounds(),
+        Math.max(spacingDegrees, toleranceDegrees),
+        Math.min(firstMillis, secondMillis) == 0
+            ? Double.MAX_VALUE
+            : TIME_TOLERANCE_PER_DURATION * Math.max(firstMillis, secondMillis));
+  }
+}

@@ -1,0 +1,148 @@
+package io.kelvin.coordinator.replication;
+
+import io.kelvin.catalog.CommitPolicy;
+import io.kelvin.coordinator.membership.Membership;
+import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.term.LeaderTerm;
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.DriverMethods;
+import io.kelvin.protocol.proto.CompareTilesRequest;
+import io.kelvin.protocol.proto.NodeInfo;
+import io.kelvin.protocol.proto.TileComparison;
+import io.kelvin.protocol.proto.TileRecord;
+import io.kelvin.transport.Failures;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** Lists the live tiles of a dataset that are duplicates of earlier ones, and changes nothing. */
+public final class DuplicateScan {
+  /** {@code tile} is a duplicate of {@code original}. */
+  public record Finding(TileRecord tile, CommitPolicy.EarlierDuplicate original) {}
+
+  /** The tiles up to {@code lastVersion} have been checked. */
+  public record Page(List<Finding> findings, long lastVersion, boolean isLast) {}
+
+  /** A page ends after this time, even without progress, so that its request does not time out. */
+  private static final long PAGE_MILLIS = 1_000;
+
+  private static final int MAX_FINDING_COUNT = 1_000;
+  private static final long COMPARISON_TIMEOUT_MILLIS = 1_800_000;
+  private static final long CHECK_RETENTION_MILLIS = 10_000;
+
+  private final LeaderTerm term;
+  private final Membership membership;
+  private final ReplicaSets replicaSets;
+
+  /** By blob id, the checks that have outlasted a page; the next page resumes them. */
+  private final Map<Long, CompletableFuture<List<Finding>>> slowChecks = new HashMap<>();
+
+  DuplicateScan(LeaderTerm term, Membership membership, ReplicaSets replicaSets) {
+    this.term = term;
+    this.membership = membership;
+    this.replicaSets = replicaSets;
+  }
+
+  /** Adds the addresses of the live replicas of each committed tile in {@code request}. */
+  static CompareTilesRequest.Builder locateTiles(
+      LeaderTerm term, ReplicaSets replicaSets, CompareTilesRequest request) {
+    CompareTilesRequest.Builder located = request.toBuilder();
+    for (var tile : List.of(located.getFirstBuilder(), located.getSecondBuilder())) {
+      term.getCatalog().findTile(tile.getBlobId()).stream()
+          .flatMap(record -> replicaSets.getReplicas(record, Node::isLiveOrPresumed).stream())
+          .forEach(node -> tile.addReplicaAddresses(node.getAddress()));
+    }
+    return located;
+  }
+
+  public CompletableFuture<Page> scanPage(String dataset, long afterVersion) {
+    PageScan scan = new PageScan(dataset, afterVersion);
+    term.getLoop().schedule(PAGE_MILLIS, () -> scan.finishPage(false));
+    scan.checkNextTile();
+    return scan.page;
+  }
+
+  private final class PageScan {
+    final CompletableFuture<Page> page = new CompletableFuture<>();
+    private final String dataset;
+    private final List<Finding> findings = new ArrayList<>();
+    private long lastVersion;
+
+    PageScan(String dataset, long afterVersion) {
+      this.dataset = dataset;
+      lastVersion = afterVersion;
+    }
+
+    void checkNextTile() {
+      List<TileRecord> tiles = term.getCatalog().listLiveTiles(dataset, lastVersion, 1);
+      if (tiles.isEmpty() || findings.size() == MAX_FINDING_COUNT) {
+        finishPage(tiles.isEmpty());
+        return;
+      }
+      TileRecord tile = tiles.getFirst();
+      CompletableFuture<List<Finding>> earlierCheck = slowChecks.remove(tile.getBlobId());
+      CompletableFuture<List<Finding>> check =
+          earlierCheck == null ? Failures.capture(() -> checkTile(tile, List.of())) : earlierCheck;
+      if (!check.isDone()) {
+        slowChecks.put(tile.getBlobId(), check);
+      }
+      check.whenCompleteAsync(
+          (found, failure) -> {
+            if (page.isDone()) {
+              term.getLoop()
+                  .schedule(
+                      CHECK_RETENTION_MILLIS, () -> slowChecks.remove(tile.getBlobId(), check));
+              return;
+            }
+            slowChecks.remove(tile.getBlobId(), check);
+            if (failure != null) {
+              page.completeExceptionally(failure);
+              return;
+            }
+            findings.addAll(found);
+            lastVersion = tile.getVersion();
+            checkNextTile();
+          },
+          term.getLoop());
+    }
+
+    void finishPage(boolean isLast) {
+      page.complete(new Page(List.copyOf(findings), lastVersion, isLast));
+    }
+  }
+
+  private CompletableFuture<List<Finding>> checkTile(
+      TileRecord tile, List<TileComparison> comparisons) {
+    CommitPolicy policy = term.getCatalog().getCommitPolicy();
+    return switch (policy.findEarlierDuplicate(tile.getBlobId(), comparisons)) {
+      case CommitPolicy.NoDuplicate _ -> CompletableFuture.completedFuture(List.of());
+      case CommitPolicy.EarlierDuplicate original ->
+          CompletableFuture.completedFuture(List.of(new Finding(tile, original)));
+      case CommitPolicy.MissingComparisons missing ->
+          compareTiles(missing.requests().getFirst())
+              .thenCompose(
+                  result ->
+                      checkTile(
+                          tile, Stream.concat(comparisons.stream(), Stream.of(result)).toList()));
+    };
+  }
+
+  private CompletableFuture<TileComparison> compareTiles(CompareTilesRequest request) {
+    List<NodeInfo> nodes = membership.getLiveComputeNodes();
+    if (nodes.isEmpty()) {
+      throw new KelvinException(ErrorCode.UNAVAILABLE, "no compute node is live to compare tiles");
+    }
+    String address = nodes.get(term.getRandom().nextInt(nodes.size())).getAddress();
+    return term.watchCall(
+        address,
+        term.call(
+            address,
+            DriverMethods.COMPARE_TILES,
+            locateTiles(term, replicaSets, request).build(),
+            COMPARISON_TIMEOUT_MILLIS));
+  }
+}

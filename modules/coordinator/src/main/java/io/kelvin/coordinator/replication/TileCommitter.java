@@ -1,0 +1,108 @@
+package io.kelvin.coordinator.replication;
+
+import io.kelvin.catalog.CommitDependencies;
+import io.kelvin.catalog.CommitPolicy;
+import io.kelvin.coordinator.term.LeaderTerm;
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.proto.Command;
+import io.kelvin.protocol.proto.CommandResult;
+import io.kelvin.protocol.proto.CommitTile;
+import io.kelvin.protocol.proto.CompareTilesRequest;
+import io.kelvin.protocol.proto.RecordSources;
+import io.kelvin.protocol.proto.TileComparison;
+import io.kelvin.protocol.proto.TileRecord;
+import io.kelvin.protocol.proto.VariableSource;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Decides on commits, and logs the outcomes. A decision reads the applied state, so it waits for
+ * the commands in flight that can invalidate it. Those are all from this term: a leader has applied
+ * every earlier command, and a command applies only in the term in which it was submitted.
+ */
+final class TileCommitter {
+  sealed interface Outcome {}
+
+  record Added(TileRecord tile) implements Outcome {}
+
+  /** An earlier request has committed the tile, possibly as another blob. */
+  record Known(TileRecord tile) implements Outcome {}
+
+  record Undecided(List<CompareTilesRequest> comparisons) implements Outcome {}
+
+  private final LeaderTerm term;
+  private final Map<CommitDependencies, CompletableFuture<?>> commandsInFlight =
+      new LinkedHashMap<>();
+
+  TileCommitter(LeaderTerm term) {
+    this.term = term;
+  }
+
+  CompletableFuture<Outcome> commitTile(CommitTile commit, List<TileComparison> comparisons) {
+    CommitDependencies dependencies = new CommitDependencies(commit);
+    return decideInOrder(
+        dependencies,
+        () ->
+            switch (term.getCatalog().getCommitPolicy().decideCommit(commit, comparisons)) {
+              case CommitPolicy.KnownTile known ->
+                  term.awaitReadBarrier().thenApply(_ -> new Known(known.tile()));
+              case CommitPolicy.MissingComparisons missing ->
+                  CompletableFuture.completedFuture(new Undecided(missing.requests()));
+              case CommitPolicy.NewTile accepted ->
+                  submitCommand(dependencies, Command.newBuilder().setAddTile(accepted.command()))
+                      .<Outcome>thenApply(result -> new Added(result.getTile()))
+                      // Another command has ended a tile that this one ends.
+                      .exceptionallyCompose(
+                          failure ->
+                              KelvinException.from(failure).getCode() == ErrorCode.CONFLICT
+                                  ? commitTile(commit, comparisons)
+                                  : CompletableFuture.failedFuture(failure));
+            });
+  }
+
+  /** See {@link CommitPolicy#checkNewSources}. */
+  CompletableFuture<?> recordSources(TileRecord tile, List<VariableSource> sources) {
+    RecordSources command =
+        RecordSources.newBuilder().setBlobId(tile.getBlobId()).addAllSources(sources).build();
+    CommitTile.Builder change =
+        CommitTile.newBuilder().setDataset(tile.getDataset()).setTileId(tile.getTileId());
+    change.getMetadataBuilder().addAllSources(sources);
+    CommitDependencies dependencies = new CommitDependencies(change.build());
+    return decideInOrder(
+        dependencies,
+        () ->
+            term.getCatalog().getCommitPolicy().checkNewSources(command)
+                ? submitCommand(dependencies, Command.newBuilder().setSetSources(command))
+                : CompletableFuture.completedFuture(CommandResult.getDefaultInstance()));
+  }
+
+  /** Calls {@code decision} at a moment at which no command that it depends on is in flight. */
+  private <T> CompletableFuture<T> decideInOrder(
+      CommitDependencies dependencies, Supplier<CompletableFuture<T>> decision) {
+    for (Map.Entry<CommitDependencies, CompletableFuture<?>> entry : commandsInFlight.entrySet()) {
+      if (dependencies.dependsOn(entry.getKey())) {
+        return entry
+            .getValue()
+            .handle((_, _) -> null)
+            .thenCompose(_ -> term.yieldLoop())
+            .thenCompose(_ -> decideInOrder(dependencies, decision));
+      }
+    }
+    try {
+      return decision.get();
+    } catch (KelvinException rejection) {
+      return term.rejectIfLeader(rejection);
+    }
+  }
+
+  private CompletableFuture<CommandResult> submitCommand(
+      CommitDependencies dependencies, Command.Builder command) {
+    CompletableFuture<CommandResult> result = term.submit(command);
+    commandsInFlight.put(dependencies, result);
+    return result.whenComplete((_, _) -> commandsInFlight.remove(dependencies));
+  }
+}

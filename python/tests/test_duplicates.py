@@ -1,0 +1,206 @@
+"""Duplicates by granule identity and coinciding readings, and the tiles that only resemble them."""
+
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pytest
+import xarray as xr
+from clusters.local import LocalCluster
+
+import kelvin
+
+TIME = np.datetime64("2026-01-01", "ms")
+MODIS = {"platform": "Aqua", "instrument": "MODIS"}
+
+
+class Archive:
+    """A dataset, and a directory for its files."""
+
+    def __init__(self, client: kelvin.Client, directory: Path) -> None:
+        self.client = client
+        self.directory = directory
+        self.dataset = directory.name
+
+    def ingest_tiles(self, tiles: dict[str, xr.Dataset], **options: Any) -> list[kelvin.Acknowledgement]:
+        for tile_id, readings in tiles.items():
+            readings.to_netcdf(self.directory / tile_id)
+        return self.client.ingest(self.dataset, [self.directory / tile_id for tile_id in tiles], **options)
+
+    def assert_conflict(self, tiles: dict[str, xr.Dataset], pattern: str, **options: Any) -> None:
+        with pytest.raises(kelvin.IngestError, match=pattern) as error:
+            self.ingest_tiles(tiles, **options)
+        assert (error.value.code, error.value.acknowledgements) == ("conflict", [])
+
+    def count_values(self) -> int:
+        query = {"dataset": self.dataset, "bbox": [-180, -90, 180, 90], "grid": {"width": 1, "height": 1}}
+        return int(self.client.query(query | {"aggregates": {"n": {"op": "count", "value": "sst"}}})["n"].item())
+
+
+@pytest.fixture
+def archive(cluster: LocalCluster, tmp_path_factory: pytest.TempPathFactory) -> Archive:
+    return Archive(cluster.create_client(), tmp_path_factory.mktemp("archive"))
+
+
+def create_swath(first_row: int = 0, lon_shift: float = 0, **attributes: Any) -> xr.Dataset:
+    """A diagonal swath of two chunks or more, which crosses the antimeridian."""
+    rows, columns = np.mgrid[first_row : first_row + 300, :100]
+    lat, lon = 0.01 * rows - 0.003 * columns, 179.5 + lon_shift + 0.01 * columns + 0.007 * rows
+    coordinates = {"lat": (("y", "x"), lat), "lon": (("y", "x"), lon), "time": ("y", TIME + rows[:, 0].astype("m8[s]"))}
+    return xr.Dataset({"sst": (("y", "x"), 280.0 + columns)}, coordinates, attributes)
+
+
+def create_scene(spacing_degrees: float = 0.01, first_column: int = 0, **attributes: Any) -> xr.Dataset:
+    indices = np.arange(200)
+    coordinates = {"lat": 48 + spacing_degrees * indices, "lon": 15 + spacing_degrees * (first_column + indices)}
+    values = np.random.default_rng(0).random((200, 200))
+    return xr.Dataset({"sst": (("lat", "lon"), values)}, coordinates | {"time": TIME}, attributes)
+
+
+def select_rows(scene: xr.Dataset, start: int, end: int) -> xr.Dataset:
+    """Make the other rows missing."""
+    return scene.where(scene.lat.isin(scene.lat[start:end]))
+
+
+@pytest.mark.parametrize(
+    ("attributes", "revised_attributes", "pattern"),
+    [
+        ({"orbit_number": 7293}, {"orbit": "07293"}, "same orbit or scene"),
+        (MODIS | {"scene_id": "A"}, MODIS | {"scene_id": "a"}, "same orbit or scene"),
+        (MODIS, MODIS | {"orbit": 7293}, "same platform and instrument"),
+    ],
+)
+def test_granule_with_another_shape_and_geolocation_is_a_conflict(
+    archive: Archive, attributes: dict[str, Any], revised_attributes: dict[str, Any], pattern: str
+) -> None:
+    archive.ingest_tiles({"v1": create_swath(**attributes)})
+    revised = create_swath(7, 0.023, **revised_attributes).isel(x=slice(0, None, 2))
+    archive.assert_conflict({"v2": revised}, f'"v1".*{pattern}.*--tile-id', replace=True)
+    archive.ingest_tiles({"v1": revised}, replace=True)
+    assert archive.count_values() == 300 * 50
+
+
+def test_subset_or_superset_is_a_conflict(archive: Archive) -> None:
+    swath = create_swath()
+    archive.ingest_tiles({"part": swath.isel(y=slice(20, 200))})
+    for readings in (swath, swath.isel(y=slice(50, 60), x=slice(0, 3)), swath.isel(y=slice(100, 260))):
+        archive.assert_conflict({"other": readings}, '"part".*over half of the smaller tile', replace=True)
+    archive.ingest_tiles({"next": swath.isel(y=slice(190, 300))})
+
+
+def create_daily_grid(local_hour: int) -> xr.Dataset:
+    """A polar orbiter's passes at one local time."""
+    lon = np.arange(-179.0, 180, 2)
+    seconds = np.broadcast_to((3600 * local_hour - 240 * lon) % 86400, (90, 180))
+    times = (("lat", "lon"), seconds, {"units": "seconds since 2026-01-01"})
+    coordinates = {"lat": np.arange(-89.0, 90, 2), "lon": lon, "time": times}
+    return xr.Dataset({"sst": (("lat", "lon"), seconds)}, coordinates, MODIS)
+
+
+ORBIT = MODIS | {"orbit": 7293}
+DISTINCT_TILES = {
+    "consecutive_granules": [create_swath(300 * index, **ORBIT) for index in range(4)],
+    "swath_halves": [create_swath(**ORBIT).isel(x=columns) for columns in (slice(0, 50), slice(50, 100))],
+    "regions": [create_swath(**ORBIT).isel(y=rows) for rows in (slice(0, 100), slice(100, 300))],
+    "overlapping_scenes": [create_scene(first_column=120 * index, **ORBIT) for index in range(3)],
+    "named_scenes": [create_scene(scene_id="T0", **ORBIT), create_scene(0.011, scene_id="T1", **ORBIT)],
+    "platforms": [create_swath(**MODIS), create_swath(0, 0.013, platform="Terra", instrument="MODIS")],
+    "undeclared_sensors": [create_swath(), create_swath(0, 0.013)],
+    "repeated_scene": [
+        create_scene(scene_id="CONUS", orbit="geostationary", **MODIS).assign_coords(
+            time=TIME + np.timedelta64(30 * index, "s")
+        )
+        for index in range(3)
+    ],
+    "day_and_night_grids": [create_daily_grid(1), create_daily_grid(13).isel(lon=slice(0, 179))],
+}
+
+
+@pytest.mark.parametrize("kind", DISTINCT_TILES)
+def test_distinct_tiles_are_accepted(archive: Archive, kind: str) -> None:
+    tiles = DISTINCT_TILES[kind]
+    archive.ingest_tiles({f"tile_{index}": tile for index, tile in enumerate(tiles)})
+    assert archive.count_values() == sum(tile.sst.size for tile in tiles)
+    assert list(archive.client.list_duplicates(archive.dataset)) == []
+
+
+def test_one_of_many_concurrent_copies_commits(archive: Archive) -> None:
+    copies = {f"copy_{index}": create_swath().isel(y=slice(index, 280 + index)) for index in range(12)}
+    with pytest.raises(kelvin.IngestError, match="over half of the smaller tile") as error:
+        archive.ingest_tiles(copies)
+    assert len(error.value.acknowledgements) == 1
+    assert archive.count_values() == 280 * 100
+
+
+def test_concurrent_overlapping_tiles_all_commit(archive: Archive) -> None:
+    tiles = {f"tile_{index}": create_swath(0, 0.0017 * index).isel(y=slice(0, 20 + index)) for index in range(40)}
+    assert len(archive.ingest_tiles(tiles)) == 40
+
+
+@pytest.mark.parametrize("spacing_degrees", [0.01, 0.00001])
+def test_complements_are_no_duplicates(archive: Archive, spacing_degrees: float) -> None:
+    scene = create_scene(spacing_degrees, **ORBIT)
+    north, south = (select_rows(scene, *rows).assign(orbit_height=786.0) for rows in ((150, 200), (0, 150)))
+    archive.ingest_tiles({"north": north})
+    assert archive.ingest_tiles({"south": south}, replace=True)[0].superseded_tile_ids == []
+    assert archive.ingest_tiles({"north_v2": north * 2}, replace=True)[0].superseded_tile_ids == ["north"]
+    whole = scene.assign(orbit_height=786.0)
+    archive.assert_conflict({"whole": whole}, "2 live tiles would end", replace=True)
+    archive.assert_conflict({"south": whole}, '"north_v2".*same positions', replace=True)
+    assert archive.count_values() == 200 * 200
+    assert list(archive.client.list_duplicates(archive.dataset)) == []
+
+
+def test_replace_ends_no_tile_whose_readings_it_lacks(archive: Archive) -> None:
+    scene = create_scene()
+    archive.ingest_tiles({"south": select_rows(scene, 0, 150).assign(angle=scene.sst)})
+    for rows in ((140, 200), (150, 200), (0, 0)):
+        other = select_rows(scene, *rows).assign(angle=scene.sst)
+        archive.assert_conflict({"north": other}, "valid readings are missing in this file", replace=True)
+    archive.assert_conflict({"revised": scene}, 'only that tile has the variable "angle"', replace=True)
+    revised = select_rows(scene, 5, 155).assign(angle=scene.sst)
+    assert archive.ingest_tiles({"revised": revised}, replace=True)[0].superseded_tile_ids == ["south"]
+
+
+def test_tile_without_values_is_superseded(archive: Archive) -> None:
+    archive.ingest_tiles({"cloudy": select_rows(create_scene(), 0, 0)})
+    assert archive.ingest_tiles({"revised": create_scene()}, replace=True)[0].superseded_tile_ids == ["cloudy"]
+
+
+def test_replacement_is_exempt_only_within_its_group(archive: Archive) -> None:
+    archive.ingest_tiles({"first": create_swath(), "second": create_swath()}, keep_both=True)
+    archive.ingest_tiles({"neighbour": create_swath(0, 0.001)}, keep_both=True)
+    for tile_id in ("first", "second"):
+        archive.ingest_tiles({tile_id: create_swath(0, 0.002)}, replace=True)
+    archive.assert_conflict({"neighbour": create_swath(0, 0.002)}, "same positions", replace=True)
+    archive.assert_conflict({"first": create_swath(0, 0.001)}, '"neighbour".*same positions', replace=True)
+    archive.client.delete_tile(archive.dataset, "second")
+    archive.ingest_tiles({"second": create_swath(1000)})
+    archive.assert_conflict({"second": create_swath(0, 0.002)}, '"first".*same positions', replace=True)
+
+
+def test_replacement_may_not_grow_onto_another_tile(archive: Archive) -> None:
+    swath = create_swath(**ORBIT)
+    archive.ingest_tiles({"start": swath.isel(y=slice(0, 150)), "end": swath.isel(y=slice(150, 300))})
+    archive.assert_conflict({"start": swath}, '"end".*over half', replace=True)
+    archive.assert_conflict({"start": create_swath(0, 0.013, **ORBIT)}, '"end".*same orbit', replace=True)
+
+
+def test_check_lists_duplicates_and_deletes_nothing(archive: Archive, cluster: LocalCluster) -> None:
+    swath = create_swath(**ORBIT)
+    tiles = {
+        "original": swath,
+        "copy": swath,
+        "subset": swath.isel(y=slice(0, 50)),
+        "moved": create_swath(0, 0.013, **ORBIT),
+        "next": create_swath(300, **ORBIT),
+    }
+    for tile_id, readings in tiles.items():
+        archive.ingest_tiles({tile_id: readings}, keep_both=True)
+    entries = cluster.run_command("dataset", "check", archive.dataset)
+    assert [(entry["tile_id"], entry["earlier_tile_id"], entry["match"]) for entry in entries] == [
+        ("copy", "original", "same_positions"),
+        ("subset", "original", "shared_readings"),
+        ("moved", "original", "same_granule"),
+    ]
+    assert [tile["tile_id"] for tile in archive.client.list_tiles(archive.dataset)] == list(tiles)
