@@ -5,7 +5,7 @@ import secrets
 import shlex
 import shutil
 import subprocess
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from clusters.nodes import Node, ProcessCluster
@@ -17,6 +17,10 @@ class DeployedNode(Node):
     host_name: str
     address: str
     directory: Path
+    disk_name: str = ""
+    """The instance of kelvin-storage@.service, if that unit starts the node."""
+    arguments: str = ""
+    """Further NODE_ARGUMENTS."""
 
     @property
     def endpoint(self) -> str:
@@ -63,6 +67,17 @@ class Deployment(ProcessCluster[DeployedNode]):
         )
         return self.nodes[-1]
 
+    def add_storage_host(self, disk_names: list[str]) -> list[DeployedNode]:
+        """Add a host with one storage node per disk."""
+        self.add_host("storage")
+        host = self.nodes.pop()
+        nodes = [
+            replace(host, id=f"{host.id}-{name}", data_directory=host.directory / name / "data", disk_name=name)
+            for name in disk_names
+        ]
+        self.nodes += nodes
+        return nodes
+
     def start_node(self, node: DeployedNode) -> None:
         """Give the host the current configuration file, and start its process."""
         template = (self.distribution / "deploy/cluster.properties").read_text().splitlines()
@@ -73,13 +88,15 @@ class Deployment(ProcessCluster[DeployedNode]):
         lines += os.environ.get("KELVIN_TEST_SETTINGS", "").split()
         (node.directory / "cluster.properties").write_text("\n".join(lines))
 
-        unit = (self.distribution / "deploy/kelvin@.service").read_text()
+        unit_name = "kelvin-storage@.service" if node.disk_name else "kelvin@.service"
+        unit = (self.distribution / "deploy" / unit_name).read_text()
         command = unit.split("ExecStart=")[1].splitlines()[0]
-        values = {"%i": node.role, "%l": node.host_name, "%H": node.address, "%S": node.directory}
-        values |= {"/opt/kelvin": self.distribution, "/etc/kelvin": node.directory}
+        values = {"%i": node.disk_name or node.role, "%l": node.host_name, "%H": node.address, "%S": node.directory}
+        values |= {"/opt/kelvin": self.distribution, "/etc/kelvin": node.directory, "/srv/kelvin": node.directory}
         for name, value in values.items():
             command = command.replace(name, shlex.quote(str(value)))
-        command = command.replace("$NODE_ARGUMENTS", "node.memory=64MiB node.core_count=1 node.warmup_seconds=0")
+        arguments = f"node.memory=64MiB node.core_count=1 node.warmup_seconds=0 {node.arguments}"
+        command = command.replace("$NODE_ARGUMENTS", arguments)
         self._start_process(node, shlex.split(command), is_session_leader=False)
 
     def start_nodes(self, *nodes: DeployedNode) -> None:

@@ -25,6 +25,10 @@ _DISK_BYTES = 8 << 30
 @dataclass
 class IsolatedNode(Node):
     cores: Sequence[int] = field(default_factory=lambda: sorted(os.sched_getaffinity(0)))
+    rack: str = ""
+    host_id: str = ""
+    """The id of the node whose network namespace this one shares, if it has none of its own."""
+    port: int = NODE_PORT
 
     def save_disk(self) -> None:
         """Copy the disk as of one instant, like a volume snapshot."""
@@ -56,7 +60,13 @@ class IsolatedCluster(ProcessCluster[IsolatedNode]):
     allows_plaintext = True
 
     def __init__(
-        self, directory: Path, storage_count: int, compute_count: int, settings: JsonObject, uses_tls: bool = False
+        self,
+        directory: Path,
+        storage_count: int,
+        compute_count: int,
+        settings: JsonObject,
+        uses_tls: bool = False,
+        disks_per_host: int = 1,
     ) -> None:
         self.command = select_distribution()
         self.directory = directory
@@ -67,7 +77,14 @@ class IsolatedCluster(ProcessCluster[IsolatedNode]):
             for number in range(1, count + 1)
         }
         self.max_core_count = 2
-        self.network = Network(self.nodes)
+        storage_nodes = self.get_nodes("storage")
+        for index, node in enumerate(storage_nodes):
+            if disk_index := index % disks_per_host:
+                node.host_id, node.port = storage_nodes[index - disk_index].id, HTTP_PORT + disk_index
+        self.network = Network([node.id for node in self.nodes.values() if not node.host_id])
+        self.network.addresses |= {
+            node.id: self.network.addresses[node.host_id] for node in storage_nodes if node.host_id
+        }
         self.log_directory.mkdir(parents=True)
         for path in (self.disk_directory, *(node.data_directory for node in self.nodes.values())):
             path.mkdir()
@@ -97,11 +114,17 @@ class IsolatedCluster(ProcessCluster[IsolatedNode]):
             "role": node.role,
             "data_directory": node.data_directory,
             "host": self.network.addresses[node.id],
-            "port": NODE_PORT,
+            "rack": node.rack,
+            "port": node.port,
             "http_port": HTTP_PORT,
             "core_count": min(self.max_core_count, len(node.cores)),
         }
-        command = [*self.network.get_command_prefix(node.id), "taskset", "-c", ",".join(map(str, node.cores))]
+        command = [
+            *self.network.get_command_prefix(node.host_id or node.id),
+            "taskset",
+            "-c",
+            ",".join(map(str, node.cores)),
+        ]
         command += [str(self.command), "node", str(self.disk_directory / "nodes.conf")]
         command += [f"node.{name}={value}" for name, value in values.items()]
         if self.ca_file:

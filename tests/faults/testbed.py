@@ -26,6 +26,10 @@ _SETTINGS = {
 @dataclass(frozen=True, kw_only=True)
 class Options:
     storage_count: int = 4
+    disks_per_host: int = 1
+    """The number of consecutive storage nodes that share an address."""
+    rack_count: int = 0
+    """The nodes of each role go to the racks in turn; with 0 they have no label."""
     replica_count: int = 2
     core_count: int = 2
     """Of each node, at most. Queries share scans only if they have many tasks per core."""
@@ -41,7 +45,11 @@ class Testbed:
     def __init__(self, directory: Path, options: Options) -> None:
         self.history = History(directory / "history.jsonl")
         settings = _SETTINGS | {"replica_count": options.replica_count}
-        self.cluster = cluster = IsolatedCluster(directory, options.storage_count, 4, settings, options.uses_tls)
+        self.cluster = cluster = IsolatedCluster(
+            directory, options.storage_count, 4, settings, options.uses_tls, options.disks_per_host
+        )
+        for index, node in enumerate(cluster.list_nodes() if options.rack_count else []):
+            node.rack = f"rack-{index % options.rack_count}"
         cluster.max_core_count = options.core_count
         tiles = create_tiles(cluster.disk_directory / "tiles")
         cluster.start_stopped_nodes()

@@ -60,10 +60,11 @@ def remove_node(deployment: Deployment, node: DeployedNode) -> None:
 @pytest.mark.skipif(
     "CI" not in os.environ and not shutil.which("systemd-analyze"), reason="systemd-analyze is not installed"
 )
-def test_systemd_unit_is_valid(distribution: Path, tmp_path: Path) -> None:
+@pytest.mark.parametrize(("unit_name", "instance"), [("kelvin", "storage"), ("kelvin-storage", "disk1")])
+def test_systemd_unit_is_valid(distribution: Path, tmp_path: Path, unit_name: str, instance: str) -> None:
     (tmp_path / "kelvin").symlink_to(distribution)
-    unit = (distribution / "deploy/kelvin@.service").read_text()
-    unit_file = tmp_path / "kelvin@storage.service"
+    unit = (distribution / f"deploy/{unit_name}@.service").read_text()
+    unit_file = tmp_path / f"{unit_name}@{instance}.service"
     unit_file.write_text(unit.replace("/opt/", f"{tmp_path}/"))
     completed = subprocess.run(["systemd-analyze", "verify", unit_file], capture_output=True, text=True)
     assert (completed.returncode, completed.stderr) == (0, "")

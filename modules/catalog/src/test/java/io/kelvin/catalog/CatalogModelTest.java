@@ -152,6 +152,11 @@ class CatalogModelTest {
     assertEquals(expected, actual);
     assertEquals(expected.size(), catalog.state.countTiles(hasNode));
     assertEquals(expected.size(), catalog.state.getReplicaCount(3));
+    assertEquals(
+        expected.stream()
+            .mapToLong(id -> catalog.state.findTile(id).orElseThrow().getLength())
+            .sum(),
+        catalog.state.getReplicaBytes(3));
   }
 
   private void checkRandomQuery() {

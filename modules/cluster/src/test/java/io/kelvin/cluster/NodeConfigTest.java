@@ -79,6 +79,7 @@ class NodeConfigTest {
     "node.memory=lots, node.memory must be an integer",
     "node.memory=9999999999TiB, node.memory must be an integer",
     "node.id=../up, node.id must match",
+    "node.rack=row 3, node.rack must match",
     "node.role=leader, node.role must be",
     "node.role=coordinator, lacks coordinator.n1.address",
     "coordinator.c.address=127.0.0.1, expected host:port",

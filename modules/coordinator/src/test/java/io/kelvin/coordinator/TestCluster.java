@@ -138,11 +138,15 @@ final class TestCluster {
   }
 
   FakeNode addStorageNode(String host) {
-    return addNode(storageNodes, "storage-", NodeRole.NODE_ROLE_STORAGE, host);
+    return addStorageNode(host, "");
+  }
+
+  FakeNode addStorageNode(String host, String rack) {
+    return addNode(storageNodes, "storage-", NodeRole.NODE_ROLE_STORAGE, host, rack);
   }
 
   FakeNode addComputeNode() {
-    return addNode(computeNodes, "compute-", NodeRole.NODE_ROLE_COMPUTE, "compute-host");
+    return addNode(computeNodes, "compute-", NodeRole.NODE_ROLE_COMPUTE, "compute-host", "");
   }
 
   FakeNode getNode(String nodeId) {
@@ -289,11 +293,12 @@ final class TestCluster {
     }
   }
 
-  private FakeNode addNode(List<FakeNode> nodes, String prefix, NodeRole role, String host) {
+  private FakeNode addNode(
+      List<FakeNode> nodes, String prefix, NodeRole role, String host, String rack) {
     FakeNode node = new FakeNode(this, prefix + nodes.size(), role, host);
     nodes.add(node);
     nodesById.put(node.id, node);
-    node.start();
+    node.startInRack(rack);
     return node;
   }
 }

@@ -8,12 +8,15 @@ import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.fakes.FakeLoop;
 import io.kelvin.fakes.FakeNetwork;
+import io.kelvin.protocol.BlobMethods;
 import io.kelvin.protocol.DriverMethods;
 import io.kelvin.protocol.ExecutorMethods;
 import io.kelvin.protocol.Leader;
 import io.kelvin.protocol.LeaderMethods;
 import io.kelvin.protocol.PackedBox;
 import io.kelvin.protocol.proto.AttemptReport;
+import io.kelvin.protocol.proto.BlobCopy;
+import io.kelvin.protocol.proto.CopyBlobRequest;
 import io.kelvin.protocol.proto.Empty;
 import io.kelvin.protocol.proto.ExecutorCommand;
 import io.kelvin.protocol.proto.FinishQueryRequest;
@@ -106,6 +109,9 @@ final class StubCluster implements Leader {
         report
             .setAttemptId(command.getFinishSlice().getAttemptId())
             .setResult(SliceResult.newBuilder().setSlice(command.getFinishSlice().getSlice()));
+        if (packLength > 0) {
+          report.getResultBuilder().setLength(packLength).addCopiesBuilder().setNodeId(nodeId);
+        }
       } else {
         return;
       }
@@ -157,6 +163,13 @@ final class StubCluster implements Leader {
 
   int syncCount;
 
+  /** The length of each slice pack. An empty one needs no copies. */
+  int packLength;
+
+  record PackCopy(NodeInfo source, NodeInfo target) {}
+
+  final List<PackCopy> packCopies = new ArrayList<>();
+
   private final SplittableRandom random = new SplittableRandom(1);
   private final List<NodeInfo> nodes;
   private final TilePage page;
@@ -197,6 +210,7 @@ final class StubCluster implements Leader {
               executors
                   .computeIfAbsent(request.getQueryId(), _ -> new StubExecutor(node.getNodeId()))
                   .sync(request));
+      transport.register(BlobMethods.COPY_BLOB, loop, request -> copyPack(request, node));
       if (node.equals(nodes.getFirst())) {
         var _ =
             new DriverService(
@@ -297,6 +311,13 @@ final class StubCluster implements Leader {
     return ReportProgressResponse.getDefaultInstance();
   }
 
+  private CompletableFuture<BlobCopy> copyPack(CopyBlobRequest request, NodeInfo target) {
+    nodes.stream()
+        .filter(node -> request.getSourceAddressesList().contains(node.getAddress()))
+        .forEach(source -> packCopies.add(new PackCopy(source, target)));
+    return completedFuture(BlobCopy.newBuilder().setNodeId(target.getNodeId()).build());
+  }
+
   private void runJob(Runnable job) {
     if (holdsJobs) {
       heldJobs.add(job);
@@ -310,6 +331,7 @@ final class StubCluster implements Leader {
         .setNodeId("node-" + index)
         .setAddress("node-" + index)
         .setHost("host-" + index)
+        .setRack("rack-" + index % 2)
         .setRole(NodeRole.NODE_ROLE_COMPUTE)
         .setCoreCount(1)
         .setMemoryBudgetBytes(budgetBytes)

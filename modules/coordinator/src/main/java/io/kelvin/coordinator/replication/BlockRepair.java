@@ -2,6 +2,7 @@ package io.kelvin.coordinator.replication;
 
 import io.kelvin.coordinator.membership.Membership;
 import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.placement.ReplicaHealth;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
@@ -102,8 +103,8 @@ public final class BlockRepair {
     files.recordLoss(nodeId);
   }
 
-  void checkTiles() {
-    boolean hasUnavailableTiles = replicaSets.hasUnreadableTiles();
+  void checkTiles(ReplicaCensus census) {
+    boolean hasUnavailableTiles = census.getTileCount(ReplicaHealth.UNRECOVERABLE) > 0;
     files.updateListings(hasUnavailableTiles);
     rounds.keySet().removeIf(blobId -> findUnavailableTile(blobId).isEmpty());
     if (!hasUnavailableTiles) {
@@ -314,7 +315,7 @@ public final class BlockRepair {
             nodes.stream()
                 .filter(node -> node.isSchedulable() && !failedTargets.contains(node))
                 .toList();
-        Node target = placement.chooseTarget(candidates, partialHolders, _ -> true);
+        Node target = placement.getPolicy().chooseTarget(candidates, partialHolders, _ -> true);
         if (target != null) {
           return target;
         }

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /** Lists the storage nodes that can take a blob, among which {@link PlacementPolicy} chooses. */
 public final class Placement {
@@ -101,15 +100,5 @@ public final class Placement {
 
   static boolean hasSpace(Node node, long length) {
     return node.getHeartbeat().getFreeDiskBytes() > length;
-  }
-
-  /** See {@link PlacementPolicy#chooseTargets}. */
-  public List<Node> chooseTargets(List<Node> candidates, int count) {
-    return policy.chooseTargets(candidates, count);
-  }
-
-  /** See {@link PlacementPolicy#chooseTarget}. */
-  @Nullable Node chooseTarget(List<Node> candidates, List<Node> replicas, Predicate<Node> isIdle) {
-    return policy.chooseTarget(candidates, replicas, isIdle);
   }
 }

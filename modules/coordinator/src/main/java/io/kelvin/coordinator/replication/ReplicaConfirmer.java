@@ -89,8 +89,10 @@ final class ReplicaConfirmer {
     List<Node> unrecorded =
         candidates.stream().filter(node -> !ReplicaSets.isRecorded(tile, node)).toList();
     Node target =
-        placement.chooseTarget(
-            unrecorded.isEmpty() ? candidates : unrecorded, List.of(source), _ -> true);
+        placement
+            .getPolicy()
+            .chooseTarget(
+                unrecorded.isEmpty() ? candidates : unrecorded, List.of(source), _ -> true);
     return target != null || source.isDraining()
         ? target
         : placement.findFallbackTarget(tile.getLength(), List.of(source), _ -> true).orElse(null);

@@ -105,10 +105,6 @@ public final class Replication {
     return blockRepair;
   }
 
-  public Placement getPlacement() {
-    return placement;
-  }
-
   public DuplicateScan getDuplicateScan() {
     return duplicateScan;
   }
@@ -321,13 +317,13 @@ public final class Replication {
 
   /** Classifies the tiles, and runs the handler of each class, in order of urgency. */
   private void checkReplicas() {
-    blockRepair.checkTiles();
     if (term.getMillis() < nextCheckMillis && checkedMembersVersion == membership.getVersion()) {
       return;
     }
     ReplicaCensus census = replicaSets.takeCensus();
     checkedMembersVersion = membership.getVersion();
     nextCheckMillis = term.getMillis() + census.getSetCount() / CHECKED_SETS_PER_MILLI;
+    blockRepair.checkTiles(census);
     repair.checkReplicas(census);
     boolean isTrimming = trimmer.checkReplicas(census);
     relocator.checkReplicas(census, repair.isProgressing());

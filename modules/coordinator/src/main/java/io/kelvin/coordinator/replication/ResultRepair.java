@@ -266,12 +266,14 @@ final class ResultRepair {
     List<Node> restarted = getNodes(getCopies(slice, copy -> !isIntact(copy)), Node::isSchedulable);
     Node target =
         restarted.isEmpty()
-            ? placement.chooseTarget(
-                placement.getPackCandidates(slice.getLength()).stream()
-                    .filter(node -> !eviction.hasRecentEviction(node))
-                    .toList(),
-                getNodes(getCopies(slice, this::isIntact), node -> true),
-                node -> true)
+            ? placement
+                .getPolicy()
+                .chooseTarget(
+                    placement.getPackCandidates(slice.getLength()).stream()
+                        .filter(node -> !eviction.hasRecentEviction(node))
+                        .toList(),
+                    getNodes(getCopies(slice, this::isIntact), node -> true),
+                    node -> true)
             : restarted.get(term.getRandom().nextInt(restarted.size()));
     if (target == null) {
       return;

@@ -340,6 +340,7 @@ public final class TileIngest {
                   getCandidates(request.getLength(), request.getExcludedNodeIdsList());
               PlaceTileResponse.Builder response = PlaceTileResponse.newBuilder().setBlobId(blobId);
               placement
+                  .getPolicy()
                   .chooseTargets(candidates, term.getOptions().replicaCount())
                   .forEach(node -> response.addTargets(node.getInfo()));
               return response.build();
