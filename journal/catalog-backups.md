@@ -37,6 +37,26 @@ day's replacements, deletions and revoked tokens.
 - **Finding the storage nodes.** They take free ports, and only the lost catalog lists them. `fetch-backup` listens at a coordinator's address and reads
   their heartbeats. It writes an ordinary backup file, so all coordinators restore the same bytes, and the existing fencing and the guard on collection apply.
 
+## Mistakes
+
+- The first version stopped sending commands to a node that refused a snapshot. With all disks full, the deletions that free them would have had no
+  backup, although a command is a few hundred bytes. Such a node now stays until another can replace it.
+- The restore first ignored absent nodes that the catalog had dropped. After a restart of the whole cluster with only those nodes, they alone have the
+  later commands, and the restore would have called itself complete.
+
+## Measurements
+
+A 32-core virtual machine with a load average of 25 to 70, eight cores for the cluster, loopback and one disk.
+
+| | |
+|---|---|
+| Median of 200 sequential deletions, three alternating runs, without backups (4cb9b28) | 6.2, 8.9, 7.6 ms |
+| With backups | 8.5, 9.2, 12.0 ms |
+| A snapshot of a million tiles (442 MB) to three nodes, one run | 4.3 s; the storage nodes' peak resident memory was 74 to 102 MiB |
+| `fetch-backup --cluster` of it, and `restore` | 5.4 s and 5.8 s |
+
+Ten million tiles were not measured.
+
 ## Limits
 
 - A snapshot's copies are not merged by frame. A restore needs one of up to six files intact.
