@@ -96,15 +96,21 @@ final class TiffDirectory {
       header.putInt(offsetBytes);
     }
     putOffset(header, appendAligned(directory, trailer, trailerOffset));
-    return new Encoding(header.array(), trailer.toByteArray());
+    return new Encoding(copyBytes(header), trailer.toByteArray());
   }
 
   private static long appendAligned(
       ByteBuffer bytes, ByteArrayOutputStream trailer, long trailerOffset) {
     trailer.writeBytes(new byte[(int) ((trailerOffset + trailer.size()) % 2)]);
     long offset = trailerOffset + trailer.size();
-    trailer.writeBytes(bytes.array());
+    trailer.writeBytes(copyBytes(bytes));
     return offset;
+  }
+
+  private static byte[] copyBytes(ByteBuffer buffer) {
+    byte[] bytes = new byte[buffer.limit()];
+    buffer.get(0, bytes);
+    return bytes;
   }
 
   private void putOffset(ByteBuffer buffer, long value) {

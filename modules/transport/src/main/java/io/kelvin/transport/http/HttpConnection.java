@@ -95,7 +95,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     // A long poll is idle by the server's choice; any other idleness is the client's.
-    if (event instanceof IdleStateEvent && (exchange == null || exchange.isWaitingForClient())) {
+    if (event instanceof IdleStateEvent idle
+        && (exchange == null || exchange.isWaitingForClient())
+        // Only the later events allow for the progress of an unfinished write.
+        && !(idle.isFirst() && exchange != null && exchange.isResponding)) {
       context.close();
     }
   }

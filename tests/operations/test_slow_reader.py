@@ -2,14 +2,12 @@ import contextlib
 import http.client
 import socket
 import time
+from pathlib import Path
 from urllib.parse import urlsplit
 
-import pytest
 from clusters.base import create_query
 from clusters.local import LocalCluster
 from clusters.waiting import wait_for_query
-
-from known_bugs.start_options import create_start_options
 
 SLOW_BYTES_PER_SECOND = 100_000
 
@@ -34,9 +32,10 @@ def read_response(cluster: LocalCluster, path: str, slow_seconds: float) -> byte
     return bytes(body)
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, reason="a response that is read slowly is cut off after 60 s")
-def test_slow_reader_gets_the_whole_response(cluster: LocalCluster) -> None:
-    with cluster.run_nodes(*create_start_options(storage_count=2, compute_count=1)) as client:
+def test_slow_reader_gets_the_whole_response(distribution: Path, tmp_path: Path) -> None:
+    cluster = LocalCluster(distribution, tmp_path / "cluster")
+    options = "--coordinators 1 --storage 2 --compute 1 --compute-memory 256MiB --set node.warmup_seconds=0"
+    with cluster.run_nodes(*options.split()) as client:
         cluster.generate_tiles("swath", "0:1")
         query = client.submit(create_query() | {"grid": {"width": 2_000_000, "height": 1}})
         assert wait_for_query(query)["state"] == "succeeded"
@@ -45,6 +44,5 @@ def test_slow_reader_gets_the_whole_response(cluster: LocalCluster) -> None:
         assert len(expected_body) >= 14_000_000
         assert read_response(cluster, path, 5) == expected_body
         body = read_response(cluster, path, 75)
-        assert expected_body.startswith(body)
-        if body != expected_body:
-            pytest.fail(f"the response ended after {len(body)} of {len(expected_body)} bytes")
+        assert len(body) == len(expected_body)
+        assert body == expected_body
