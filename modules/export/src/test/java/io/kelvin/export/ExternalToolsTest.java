@@ -64,9 +64,7 @@ class ExternalToolsTest {
   @ParameterizedTest
   @ValueSource(strings = {"NETCDF:result.nc:peak", "ZARR:\"result.zarr\":/peak:0"})
   void gdalLocatesCellsInEpsg4326(String dataset) throws Exception {
-    assumeTrue(
-        System.getenv("CI") != null || runTool("gdalinfo --formats").contains("netCDF -"),
-        "GDAL lacks its NetCDF driver");
+    assumeNetcdfDriver();
     assertEquals("EPSG:4326", runTool("gdalsrsinfo -o epsg " + dataset));
     assertEquals(
         "2001", runTool("gdallocationinfo -valonly -b 1 -wgs84 " + dataset + " 171.5 -7.5"));
@@ -108,6 +106,7 @@ class ExternalToolsTest {
   @CsvSource({"1, 10, 0, 2000", "1, 10, 3, 2000", "20, 1, 0, 1", "1, 1, 3, 0"})
   void gdalLocatesCellsOfASingleRowOrColumn(int width, int height, int stepCount, String expected)
       throws Exception {
+    assumeNetcdfDriver();
     Path zarr = SampleResults.writeResult(directory.resolve("narrow"), width, height, stepCount);
     Exporter.export(zarr, directory.resolve("narrow.nc"), null);
     assertFalse(runTool("gdalinfo NETCDF:narrow.nc:spread").contains("Pixel Size"));
@@ -118,6 +117,12 @@ class ExternalToolsTest {
         runTool(
             "gdallocationinfo --config CPL_LOG gdal.log -valonly -b 1 -wgs84 NETCDF:narrow.nc:peak"
                 + " 171.5 -7.5"));
+  }
+
+  private void assumeNetcdfDriver() throws Exception {
+    assumeTrue(
+        System.getenv("CI") != null || runTool("gdalinfo --formats").contains("netCDF -"),
+        "GDAL lacks its NetCDF driver");
   }
 
   /** Returns the output and any warnings, with single spaces for white space. */
