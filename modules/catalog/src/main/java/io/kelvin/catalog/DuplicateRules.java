@@ -128,7 +128,8 @@ final class DuplicateRules {
   private boolean wasKept(TileProfile replaced, Duplicate duplicate) {
     TileProfile tile = duplicate.tile();
     boolean wasDuplicate =
-        duplicate.match().hasCoincidingReadings()
+        (duplicate.match().hasCoincidingReadings()
+                && compareLevels(tile).relation() != Relation.DIFFERENT)
             ? joinGroup(replaced, tile)
             : judge.isNear(upload, replaced)
                 || judge

@@ -149,7 +149,7 @@ record TileProfile(
 
   /** Also returns true if a position hash is missing, and only reading can exclude that. */
   boolean mayHaveEqualPositions(TileProfile other) {
-    return positionHash.isPresent() && other.positionHash.isPresent()
+    return (positionHash.isPresent() && other.positionHash.isPresent())
         ? hasEqualPositionHash(other)
         : PositionIndex.Extent.of(record.getReadingCount(), bounds)
             .equals(PositionIndex.Extent.of(other.record.getReadingCount(), other.bounds));
