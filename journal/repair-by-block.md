@@ -28,6 +28,11 @@ destroyed bytes: a file with I/O errors can be whole once a cable is reseated, a
 The target reads all files, its own too, through one call that returns the bytes with a bitmap of unreadable ones. It asks every live storage
 node, not only the known holders. Otherwise the unrecorded result of an interrupted salvage would be missed, and a block declared lost that is not.
 
+A run of 700 random simulation seeds, with the fault that flips bits changed to hit every replica, lost a tile in two of them. A disk had
+failed for three seconds during the salvage, too briefly for its node to count as dead. Its I/O errors were taken as final, queries were told that
+the block was lost, and the next attempt was an hour away. Now a file without one readable byte counts as unreachable, and any I/O error
+brings another attempt within a minute.
+
 ## Within a block
 
 Two copies that are damaged in different parts of one block differ exactly there. The differing bits are put into at most 8 groups, in four

@@ -56,7 +56,10 @@ final class Salvage {
                 SalvageBlobResponse.newBuilder()
                     .setCopy(context.self())
                     .setLostBytes(lostBytes)
-                    .setHasUnreachableSource(hasUnreachableSource)
+                    .setHasUnreachableSource(
+                        hasUnreachableSource
+                            || sources.stream().anyMatch(SalvageSource::isUnreadable))
+                    .setHasReadError(sources.stream().anyMatch(SalvageSource::hasReadError))
                     .build());
   }
 

@@ -35,6 +35,7 @@ final class SalvageSource {
   private long bufferEnd;
 
   private boolean hasReadError;
+  private boolean hasReadableByte;
 
   SalvageSource(BlobContext context, BlobKey key, String address, BlobFileKind fileKind) {
     this.context = context;
@@ -50,6 +51,11 @@ final class SalvageSource {
   /** Returns whether any read so far had an I/O error. */
   boolean hasReadError() {
     return hasReadError;
+  }
+
+  /** Returns whether all reads so far had nothing but I/O errors, as on a failed disk. */
+  boolean isUnreadable() {
+    return hasReadError && !hasReadableByte;
   }
 
   /** Fails with NOT_FOUND if the node has no such file. */
@@ -113,6 +119,7 @@ final class SalvageSource {
     buffer = response.getContent().asReadOnlyByteBuffer().slice();
     unreadableIndices = BitSet.valueOf(response.getUnreadableBitmap().asReadOnlyByteBuffer());
     hasReadError |= !unreadableIndices.isEmpty();
+    hasReadableByte |= unreadableIndices.cardinality() < buffer.limit();
     bufferStart = request.getOffset();
     bufferEnd = bufferStart + request.getLength();
   }

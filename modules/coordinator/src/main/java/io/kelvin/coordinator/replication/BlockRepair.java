@@ -224,12 +224,14 @@ public final class BlockRepair {
 
   private boolean isDue(long blobId, long verificationIntervalMillis) {
     Round round = rounds.get(blobId);
-    return round == null
-        || !round.isCurrent()
-        || term.getMillis() - round.endMillis
-            >= (round.failureCount == 0
-                ? verificationIntervalMillis
-                : Math.min(MAX_RETRY_DELAY_MILLIS, 1000L * round.failureCount));
+    if (round == null || !round.isCurrent()) {
+      return true;
+    }
+    long intervalMillis = round.hasReadError ? MAX_RETRY_DELAY_MILLIS : verificationIntervalMillis;
+    if (round.failureCount > 0) {
+      intervalMillis = Math.min(MAX_RETRY_DELAY_MILLIS, 1000L * round.failureCount);
+    }
+    return term.getMillis() - round.endMillis >= intervalMillis;
   }
 
   private Inputs getInputs(long blobId) {
@@ -258,6 +260,7 @@ public final class BlockRepair {
     /** Whether a source was unreachable, or the targets recovered different blocks. */
     private boolean isInconclusive;
 
+    private boolean hasReadError;
     private long endMillis;
 
     /** The number of consecutive rounds, up to this one, that have not done all their work. */
@@ -344,6 +347,7 @@ public final class BlockRepair {
         return replicaSets.addReplicas(response.getCopy(), List.of(tile.getBlobId()));
       }
       isInconclusive |= response.getHasUnreachableSource();
+      hasReadError |= response.getHasReadError();
       partialHolders.add(target);
       files.addFile(target, tile.getBlobId(), tile.getLength());
       inputs.holders().add(target);

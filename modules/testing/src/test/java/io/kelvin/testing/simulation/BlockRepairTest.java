@@ -9,6 +9,7 @@ import io.kelvin.coordinator.leader.LeaderServices;
 import io.kelvin.coordinator.membership.Node;
 import io.kelvin.coordinator.replication.BlockRepair;
 import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.proto.LocateTilesRequest;
 import io.kelvin.protocol.proto.TileRecord;
 import io.kelvin.storage.BlobKey;
 import java.nio.file.Path;
@@ -151,6 +152,21 @@ class BlockRepairTest {
     waitForPartialFiles();
     first.disk.removeReadError(key);
     waitForCleanup();
+  }
+
+  @Test
+  void diskThatFailsBrieflyDuringTheSalvageLosesNoBlock() {
+    BlockScenarios.corruptColumn(first, tile, "sst");
+    BlockScenarios.corruptColumn(second, tile, "flux");
+    first.blobs.verify(key);
+    second.blobs.verify(key);
+    cluster.clock.runUntil(() -> !second.disk.listQuarantinedTiles().isEmpty(), TIMEOUT_MILLIS);
+    second.disk.setFailed(true);
+    waitForPartialFiles();
+    LocateTilesRequest request = LocateTilesRequest.newBuilder().addBlobIds(key.id()).build();
+    assertFalse(getLeader().replication().locateTiles(request).getTiles(0).getIsLossConfirmed());
+    second.disk.setFailed(false);
+    cluster.clock.runUntil(() -> countIntactCopies() == 2, 10_000);
   }
 
   private void loseBlock() {
