@@ -33,7 +33,7 @@ def read_response(cluster: LocalCluster, path: str, slow_seconds: float) -> byte
 
 
 def test_slow_reader_gets_the_whole_response(distribution: Path, tmp_path: Path) -> None:
-    cluster = LocalCluster(distribution, tmp_path / "cluster")
+    cluster = LocalCluster(distribution / "bin/kelvin", tmp_path / "cluster")
     options = "--coordinators 1 --storage 2 --compute 1 --compute-memory 256MiB --set node.warmup_seconds=0"
     with cluster.run_nodes(*options.split()) as client:
         cluster.generate_tiles("swath", "0:1")
