@@ -137,10 +137,13 @@ final class VariableHistory {
   }
 
   private boolean hasLiveMixedLegacyUnits() {
-    if (legacyClasses.getTileCount() == 0) {
+    Set<Units> units = new HashSet<>(legacyClasses.getUnits());
+    if (legacyTileCount > 0 && hasOnlyUnitlessLegacyTiles) {
+      units.add(Units.parse(""));
+    }
+    if (units.isEmpty()) {
       return false;
     }
-    Set<Units> units = new HashSet<>(legacyClasses.getUnits());
     units.addAll(classes.getUnits());
     return LiveValueClasses.areMixed(units) || legacyClasses.getEpochs().size() > 1;
   }

@@ -5,6 +5,8 @@ import io.kelvin.consensus.ReplicatedLog;
 import io.kelvin.consensus.ReplicatedState;
 import io.kelvin.consensus.SnapshotStore;
 import io.kelvin.core.Bounds;
+import io.kelvin.protocol.proto.AddTile;
+import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.CommitTile;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -54,6 +56,7 @@ public final class CatalogBenchmark {
       }
       return;
     }
+    benchmark.measureDecisions();
     benchmark.measureQueries();
     benchmark.measureRepairScan();
     if (arguments.length > 2) {
@@ -67,7 +70,7 @@ public final class CatalogBenchmark {
       CommitTile.Builder commit =
           createCommit(isShuffled ? index * SHUFFLE_MULTIPLIER % tileCount : index);
       long start = System.nanoTime();
-      catalog.commitTile(commit);
+      catalog.apply(Command.newBuilder().setAddTile(AddTile.newBuilder().setTile(commit)));
       applyNanos += System.nanoTime() - start;
     }
     System.gc();
@@ -75,6 +78,23 @@ public final class CatalogBenchmark {
     System.out.printf(
         "commit: %.1f us per tile; heap: %.2f GB, %d bytes per tile%n",
         applyNanos / 1e3 / tileCount, heapBytes / 1e9, heapBytes / tileCount);
+  }
+
+  /** Times the leader's rules for a second sensor's granules, at random times. */
+  private void measureDecisions() {
+    double[] micros = new double[20_000];
+    for (int index = 0; index < micros.length; index++) {
+      CommitTile.Builder builder = createCommit(random.nextInt(tileCount)).setTileId("new");
+      builder.getMetadataBuilder().getCoordinatesBuilder(0).setHash(2);
+      CommitTile commit = builder.build();
+      long start = System.nanoTime();
+      catalog.state.getCommitPolicy().decideCommit(commit, List.of());
+      micros[index] = 1000 * getMillisSince(start);
+    }
+    Arrays.sort(micros);
+    System.out.printf(
+        "decision: median %.0f us, 99th percentile %.0f us%n",
+        micros[micros.length / 2], micros[micros.length * 99 / 100]);
   }
 
   private CommitTile.Builder createCommit(long granule) {
@@ -98,6 +118,11 @@ public final class CatalogBenchmark {
         .addCoordinatesBuilder()
         .setName(":platform")
         .setHash(1);
+    commit
+        .getMetadataBuilder()
+        .addCoordinatesBuilder()
+        .setName(":orbit")
+        .setHash(1 + granule / 200);
     for (int index = 0; index < 16; index++) {
       int row = index / 4;
       double left = west + 2 * (index % 4);

@@ -25,31 +25,31 @@ class MixedTilesTest {
 
   @Test
   void duplicateNeedsTheSameDatasetPositionsAndAVariable() {
-    catalog.commitTile(createCommit("a", 1, "K"));
+    catalog.replayCommit(createCommit("a", 1, "K"));
     assertConflict(createCommit("b", 1, "K"));
-    catalog.commitTile(createCommit("b", 2, "K"));
-    catalog.commitTile(createCommit("c", 1, "K").setDataset("other"));
-    catalog.commitTile(
+    catalog.replayCommit(createCommit("b", 2, "K"));
+    catalog.replayCommit(createCommit("c", 1, "K").setDataset("other"));
+    catalog.replayCommit(
         createCommit("d", 1, "K").setVariables(1, TestCatalog.createVariable("wind", 1)));
-    catalog.commitTile(createCommit("empty-1", 0, "K").clearSections());
-    catalog.commitTile(createCommit("empty-2", 0, "K").clearSections());
+    catalog.replayCommit(createCommit("empty-1", 0, "K").clearSections());
+    catalog.replayCommit(createCommit("empty-2", 0, "K").clearSections());
     catalog.deleteTile("a", "");
-    catalog.commitTile(createCommit("e", 1, "K"));
+    catalog.replayCommit(createCommit("e", 1, "K"));
     assertEquals(List.of("b", "d", "empty-1", "empty-2", "e"), listTileIds());
   }
 
   @Test
   void replaceEndsOneTileAtMost() throws IOException {
-    catalog.commitTile(createCommit("a", 1, "K"));
-    catalog.commitTile(createCommit("b", 1, "K").setKeepBoth(true).setReplace(true));
-    catalog.commitTile(createCommit("other", 2, "K"));
+    catalog.replayCommit(createCommit("a", 1, "K"));
+    catalog.replayCommit(createCommit("b", 1, "K").setKeepBoth(true).setReplace(true));
+    catalog.replayCommit(createCommit("other", 2, "K"));
     catalog.reloadState();
-    catalog.commitTile(createCommit("b", 1, "K").setContentHash("01").setReplace(true));
+    catalog.replayCommit(createCommit("b", 1, "K").setContentHash("01").setReplace(true));
     assertConflict(createCommit("b", 2, "K").setContentHash("02").setReplace(true));
     assertConflict(createCommit("c", 1, "K").setReplace(true));
     assertEquals(List.of("a", "other", "b"), listTileIds());
     catalog.deleteTile("a", "");
-    TileRecord last = catalog.commitTile(createCommit("c", 1, "K").setReplace(true));
+    TileRecord last = catalog.replayCommit(createCommit("c", 1, "K").setReplace(true));
     assertEquals(List.of("b"), last.getSupersededTileIdsList());
     assertEquals(2, catalog.listBlobIds(last.getVersion() - 1).size());
     assertEquals(List.of("other", "c"), listTileIds());
@@ -57,10 +57,10 @@ class MixedTilesTest {
 
   @Test
   void replacingALegacyTileKeepsItsDuplicates() {
-    catalog.commitTile(createCommit("a", 0, "K").clearPositionHash());
-    catalog.commitTile(createCommit("b", 0, "K").clearPositionHash());
+    catalog.replayCommit(createCommit("a", 0, "K").clearPositionHash());
+    catalog.replayCommit(createCommit("b", 0, "K").clearPositionHash());
     for (String tileId : List.of("b", "a")) {
-      catalog.commitTile(createCommit(tileId, 1, "K").setContentHash("01").setReplace(true));
+      catalog.replayCommit(createCommit(tileId, 1, "K").setContentHash("01").setReplace(true));
     }
     assertEquals(List.of("b", "a"), listTileIds());
   }
@@ -68,7 +68,7 @@ class MixedTilesTest {
   @Test
   void replaceLosesNoVariable() {
     VariableInfo wind = TestCatalog.createVariable("wind", 1);
-    catalog.commitTile(createCommit("a", 1, "K").addVariables(wind));
+    catalog.replayCommit(createCommit("a", 1, "K").addVariables(wind));
     assertConflict(createCommit("b", 1, "K").setReplace(true));
     assertConflict(
         createCommit("b", 1, "K").addVariables(wind.toBuilder().setName("rain")).setReplace(true));
@@ -78,8 +78,8 @@ class MixedTilesTest {
   @Test
   void sharedScalarCoordinateMakesNoDuplicate() {
     VariableInfo height = TestCatalog.createVariable("height", 2).toBuilder().setMin(2).build();
-    catalog.commitTile(createCommit("a", 1, "K").addVariables(height));
-    catalog.commitTile(
+    catalog.replayCommit(createCommit("a", 1, "K").addVariables(height));
+    catalog.replayCommit(
         createCommit("b", 1, "K")
             .setVariables(1, TestCatalog.createVariable("wind", 1))
             .addVariables(height)
@@ -91,113 +91,113 @@ class MixedTilesTest {
   @Test
   void anotherLevelIsNoDuplicate() throws IOException {
     for (int level : List.of(10, 100)) {
-      catalog.commitTile(createLevelCommit("level-" + level, level).setReplace(true));
+      catalog.replayCommit(createLevelCommit("level-" + level, level).setReplace(true));
     }
     assertEquals(List.of("level-10", "level-100"), listTileIds());
     catalog.reloadState();
     assertConflict(createLevelCommit("revised", 100));
-    catalog.commitTile(createLevelCommit("revised", 100).setReplace(true));
+    catalog.replayCommit(createLevelCommit("revised", 100).setReplace(true));
     assertEquals(List.of("level-10", "revised"), listTileIds());
-    catalog.commitTile(createLevelCommit("unmarked", 50).clearMetadata().setReplace(true));
+    catalog.replayCommit(createLevelCommit("unmarked", 50).clearMetadata().setReplace(true));
     assertEquals(List.of("level-10", "revised", "unmarked"), listTileIds());
   }
 
   @Test
   void levelOfATileWithoutCoordinateHashesIsRead() {
-    TileRecord old = catalog.commitTile(createLevelCommit("old", 10).clearMetadata());
+    TileRecord old = catalog.replayCommit(createLevelCommit("old", 10).clearMetadata());
     assertConflict(createLevelCommit("a", 100).setReplace(true));
     ComputedPositionHash.Builder computed = createComputedLevel(old, 10);
-    catalog.commitTile(createLevelCommit("a", 100).addComputedHashes(computed).setReplace(true));
+    catalog.replayCommit(createLevelCommit("a", 100).addComputedHashes(computed).setReplace(true));
     assertEquals(List.of("old", "a"), listTileIds());
-    catalog.commitTile(createLevelCommit("b", 10).addComputedHashes(computed).setReplace(true));
+    catalog.replayCommit(createLevelCommit("b", 10).addComputedHashes(computed).setReplace(true));
     assertEquals(List.of("a", "b"), listTileIds());
   }
 
   @Test
   void replacementWithTheLevelOfAnotherTileIsAConflict() {
-    catalog.commitTile(createLevelCommit("a", 2));
-    catalog.commitTile(createLevelCommit("b", 10));
+    catalog.replayCommit(createLevelCommit("a", 2));
+    catalog.replayCommit(createLevelCommit("b", 10));
     CommitTile.Builder commit = createLevelCommit("a", 10).setContentHash("01").setReplace(true);
     assertConflict(commit);
     assertConflict(createCommit("a", 1, "K").setContentHash("01").setReplace(true));
     assertConflict(commit.clone().setVariables(2, commit.getVariables(2).toBuilder().setMin(2)));
-    catalog.commitTile(commit.clearComparesReplacedLevel());
-    catalog.commitTile(createLevelCommit("a", 10).setContentHash("02").setReplace(true));
-    catalog.commitTile(createLevelCommit("b", 50).setContentHash("03").setReplace(true));
+    catalog.replayCommit(commit.clearComparesReplacedLevel());
+    catalog.replayCommit(createLevelCommit("a", 10).setContentHash("02").setReplace(true));
+    catalog.replayCommit(createLevelCommit("b", 50).setContentHash("03").setReplace(true));
     assertEquals(List.of("a", "b"), listTileIds());
   }
 
   @Test
   void replacementWithTheMemberOfAnotherTileIsAConflict() {
-    catalog.commitTile(addCoordinate(createCommit("a", 1, "K"), "member", 1));
-    catalog.commitTile(addCoordinate(createCommit("b", 1, "K"), "member", 2).setKeepBoth(true));
+    catalog.replayCommit(addCoordinate(createCommit("a", 1, "K"), "member", 1));
+    catalog.replayCommit(addCoordinate(createCommit("b", 1, "K"), "member", 2).setKeepBoth(true));
     CommitTile.Builder commit = createCommit("a", 1, "K").setContentHash("01").setReplace(true);
     assertConflict(addCoordinate(commit.clone(), "member", 2));
-    catalog.commitTile(addCoordinate(commit, "member", 1));
+    catalog.replayCommit(addCoordinate(commit, "member", 1));
   }
 
   @Test
   void replacementWithoutThePlatformIsAConflict() {
-    catalog.commitTile(addCoordinate(createSampledCommit("a", 10, 0), ":platform", 1));
-    catalog.commitTile(addCoordinate(createSampledCommit("b", 10.001f, 0), ":platform", 2));
+    catalog.replayCommit(addCoordinate(createSampledCommit("a", 10, 0), ":platform", 1));
+    catalog.replayCommit(addCoordinate(createSampledCommit("b", 10.001f, 0), ":platform", 2));
     CommitTile.Builder commit =
         createSampledCommit("a", 10.002f, 0).setContentHash("01").setReplace(true);
     assertConflict(commit);
-    catalog.commitTile(commit.clearComparesReplacedLevel());
+    catalog.replayCommit(commit.clearComparesReplacedLevel());
   }
 
   @Test
   void replacementThatMovesToThePositionsOfAnotherTileIsAConflict() {
-    catalog.commitTile(addCoordinate(createSampledCommit("a", 10, 0), ":platform", 1));
-    catalog.commitTile(createSampledCommit("b", 10.001f, 0).setKeepBoth(true));
+    catalog.replayCommit(addCoordinate(createSampledCommit("a", 10, 0), ":platform", 1));
+    catalog.replayCommit(createSampledCommit("b", 10.001f, 0).setKeepBoth(true));
     CommitTile.Builder commit =
         addCoordinate(createSampledCommit("a", 10.001f, 0), ":platform", 1)
             .setContentHash("01")
             .setReplace(true);
     assertConflict(commit);
-    catalog.commitTile(commit.clearComparesReplacedLevel());
+    catalog.replayCommit(commit.clearComparesReplacedLevel());
   }
 
   @Test
   void replacementWithoutTheLevelOfALegacyTileIsAConflict() {
     TileRecord first =
-        catalog.commitTile(createLevelCommit("a", 2).clearMetadata().clearPositionHash());
+        catalog.replayCommit(createLevelCommit("a", 2).clearMetadata().clearPositionHash());
     TileRecord second =
-        catalog.commitTile(createLevelCommit("b", 10).clearMetadata().clearPositionHash());
+        catalog.replayCommit(createLevelCommit("b", 10).clearMetadata().clearPositionHash());
     CommitTile.Builder commit =
         createCommit("a", 1, "K")
             .addComputedHashes(createComputedLevel(second, 10).clearCoordinates())
             .setContentHash("01")
             .setReplace(true);
     assertConflict(commit);
-    catalog.commitTile(
+    catalog.replayCommit(
         createLevelCommit("b", 10)
             .addComputedHashes(createComputedLevel(first, 2))
             .addComputedHashes(createComputedLevel(second, 10))
             .setContentHash("02")
             .setReplace(true));
-    catalog.commitTile(commit.clearComparesReplacedLevel());
+    catalog.replayCommit(commit.clearComparesReplacedLevel());
     assertEquals(List.of("b", "a"), listTileIds());
   }
 
   @Test
   void levelOfAReplacedTileWithoutCoordinateHashesIsRead() {
-    TileRecord old = catalog.commitTile(createLevelCommit("a", 10).clearMetadata());
-    catalog.commitTile(createLevelCommit("b", 10).setKeepBoth(true));
+    TileRecord old = catalog.replayCommit(createLevelCommit("a", 10).clearMetadata());
+    catalog.replayCommit(createLevelCommit("b", 10).setKeepBoth(true));
     CommitTile.Builder commit = createLevelCommit("a", 10).setContentHash("01").setReplace(true);
     assertConflict(commit);
     assertConflict(commit.clone().addComputedHashes(createComputedLevel(old, 2)));
-    catalog.commitTile(commit.addComputedHashes(createComputedLevel(old, 10)));
+    catalog.replayCommit(commit.addComputedHashes(createComputedLevel(old, 10)));
     assertEquals(List.of("b", "a"), listTileIds());
   }
 
   @Test
   void otherOrUnknownCoordinateThatIsNoVariableIsNeverSuperseded() {
-    catalog.commitTile(addCoordinate(createCommit("a", 1, "K"), "member", 1));
+    catalog.replayCommit(addCoordinate(createCommit("a", 1, "K"), "member", 1));
     assertConflict(addCoordinate(createCommit("b", 1, "K"), "member", 2).setReplace(true));
     assertConflict(createCommit("b", 1, "K").setReplace(true));
-    catalog.commitTile(addCoordinate(createCommit("b", 1, "K"), "member", 2).setKeepBoth(true));
-    catalog.commitTile(
+    catalog.replayCommit(addCoordinate(createCommit("b", 1, "K"), "member", 2).setKeepBoth(true));
+    catalog.replayCommit(
         addCoordinate(addCoordinate(createCommit("c", 1, "K"), "member", 2), ":platform", 5)
             .setReplace(true));
     assertEquals(List.of("a", "c"), listTileIds());
@@ -206,30 +206,30 @@ class MixedTilesTest {
   @Test
   void sharedMaskMakesNoDuplicate() {
     VariableInfo mask = TestCatalog.createVariable("mask", 1);
-    catalog.commitTile(createCommit("a", 1, "K").addVariables(mask));
+    catalog.replayCommit(createCommit("a", 1, "K").addVariables(mask));
     CommitTile.Builder commit =
         createCommit("b", 1, "K")
             .setVariables(1, TestCatalog.createVariable("wind", 1))
             .addVariables(mask);
     assertConflict(commit);
     commit.getMetadataBuilder().addAuxiliaryNames("mask");
-    catalog.commitTile(commit.setReplace(true));
+    catalog.replayCommit(commit.setReplace(true));
     assertEquals(List.of("a", "b"), listTileIds());
   }
 
   @Test
   void sourceKeepsItsNameWhileATileHasIt() throws IOException {
-    catalog.commitTile(createSourceCommit("a", "sst", "day/sst"));
-    catalog.commitTile(createSourceCommit("b", "night_sst", "night/sst"));
-    catalog.commitTile(createSourceCommit("flat", "sst", "sst"));
+    catalog.replayCommit(createSourceCommit("a", "sst", "day/sst"));
+    catalog.replayCommit(createSourceCommit("b", "night_sst", "night/sst"));
+    catalog.replayCommit(createSourceCommit("flat", "sst", "sst"));
     catalog.reloadState();
     assertConflict(createSourceCommit("c", "sst", "dusk/sst"));
     assertConflict(createSourceCommit("c", "other", "night/sst"));
-    catalog.commitTile(
+    catalog.replayCommit(
         createSourceCommit("b", "other", "night/sst").setContentHash("01").setReplace(true));
     assertConflict(createSourceCommit("c", "night_sst", "night/sst"));
     catalog.deleteTile("a", "");
-    catalog.commitTile(createSourceCommit("c", "sst", "dusk/sst"));
+    catalog.replayCommit(createSourceCommit("c", "sst", "dusk/sst"));
     assertEquals(
         List.of("other night/sst", "sst dusk/sst", "sst sst"),
         catalog.state.findDataset(TestCatalog.DATASET).orElseThrow().getSourcesList().stream()
@@ -239,8 +239,8 @@ class MixedTilesTest {
 
   @Test
   void legacyTileKeepsRecordedSourcesUntilItEnds() throws IOException {
-    TileRecord first = catalog.commitTile(createCommit("a", 1, "K").clearPositionHash());
-    TileRecord second = catalog.commitTile(createCommit("b", 2, "K").clearPositionHash());
+    TileRecord first = catalog.replayCommit(createCommit("a", 1, "K").clearPositionHash());
+    TileRecord second = catalog.replayCommit(createCommit("b", 2, "K").clearPositionHash());
     recordSource(first, "sst", "sst[500]");
     catalog.reloadState();
     catalog.assertRejected(ErrorCode.CONFLICT, () -> recordSource(second, "sst", "sst[850]"));
@@ -249,7 +249,7 @@ class MixedTilesTest {
     catalog.deleteTile("a", "");
     recordSource(first, "sst", "sst[500]");
     recordSource(second, "sst", "sst[850]");
-    catalog.commitTile(
+    catalog.replayCommit(
         createSourceCommit("b", "sst", "sst[250]")
             .setContentHash("01")
             .setReplace(true)
@@ -257,13 +257,13 @@ class MixedTilesTest {
     catalog.reloadState();
     assertConflict(createSourceCommit("c", "sst", "sst[850]"));
     catalog.deleteTile("b", "");
-    catalog.commitTile(createSourceCommit("c", "sst", "sst[100]"));
+    catalog.replayCommit(createSourceCommit("c", "sst", "sst[100]"));
   }
 
   @Test
   void everyRepeatedUploadRecordsItsSources() throws IOException {
-    recordSource(catalog.commitTile(createCommit("a", 1, "K")), "sst", "sst[500]");
-    recordSource(catalog.commitTile(createCommit("b", 2, "K")), "sst", "sst[500]");
+    recordSource(catalog.replayCommit(createCommit("a", 1, "K")), "sst", "sst[500]");
+    recordSource(catalog.replayCommit(createCommit("b", 2, "K")), "sst", "sst[500]");
     catalog.reloadState();
     assertConflict(
         createSourceCommit("a", "sst", "sst[850]")
@@ -273,94 +273,94 @@ class MixedTilesTest {
     catalog.deleteTile("a", "");
     assertConflict(createSourceCommit("c", "sst", "sst[850]"));
     catalog.deleteTile("b", "");
-    catalog.commitTile(createSourceCommit("c", "sst", "sst[850]"));
+    catalog.replayCommit(createSourceCommit("c", "sst", "sst[850]"));
   }
 
   @Test
   void repeatedUploadAddsDetailToLabelledSource() throws IOException {
     recordSource(
-        catalog.commitTile(createSourceCommit("a", "sst", "sst[19]")), "sst", "sst[19] {pol=V}");
+        catalog.replayCommit(createSourceCommit("a", "sst", "sst[19]")), "sst", "sst[19] {pol=V}");
     catalog.reloadState();
     assertConflict(createSourceCommit("b", "sst", "sst[19] {pol=H}"));
     assertConflict(createSourceCommit("b", "sst", "sst[37] {pol=V}"));
-    catalog.commitTile(createSourceCommit("b", "sst", "sst[19]"));
-    catalog.commitTile(createSourceCommit("c", "sst", "sst[19] {pol=V}"));
+    catalog.replayCommit(createSourceCommit("b", "sst", "sst[19]"));
+    catalog.replayCommit(createSourceCommit("c", "sst", "sst[19] {pol=V}"));
   }
 
   @Test
   void detailsAreComparedPerCoordinate() {
-    catalog.commitTile(createSourceCommit("a", "sst", "sst[19;V] {frequency=19;pol=V}"));
+    catalog.replayCommit(createSourceCommit("a", "sst", "sst[19;V] {frequency=19;pol=V}"));
     assertConflict(createSourceCommit("b", "sst", "sst[H] {pol=H}"));
     assertConflict(createSourceCommit("b", "sst", "sst[37] {pol=V}"));
     assertConflict(createSourceCommit("b", "sst", "sst[19;H]"));
-    catalog.commitTile(createSourceCommit("b", "sst", "sst[V] {pol=V}"));
-    catalog.commitTile(createSourceCommit("c", "sst", "sst[19] {pol=V}"));
-    catalog.commitTile(createSourceCommit("d", "sst", "sst[19;V]"));
+    catalog.replayCommit(createSourceCommit("b", "sst", "sst[V] {pol=V}"));
+    catalog.replayCommit(createSourceCommit("c", "sst", "sst[19] {pol=V}"));
+    catalog.replayCommit(createSourceCommit("d", "sst", "sst[19;V]"));
   }
 
   @Test
   void repeatedUploadAddsLabelsToUnlabelledSources() throws IOException {
-    recordSource(catalog.commitTile(createSourceCommit("a", "sst", "sst")), "sst", "sst[500]");
+    recordSource(catalog.replayCommit(createSourceCommit("a", "sst", "sst")), "sst", "sst[500]");
     catalog.reloadState();
     assertConflict(createSourceCommit("c", "sst", "sst[850]"));
     recordSource(
-        catalog.commitTile(createCommit("b", 2, "K").clearPositionHash()), "sst", "sst[500]");
+        catalog.replayCommit(createCommit("b", 2, "K").clearPositionHash()), "sst", "sst[500]");
     catalog.deleteTile("a", "");
     assertConflict(createSourceCommit("c", "sst", "sst[850]").setKeepBoth(true));
     catalog.deleteTile("b", "");
-    catalog.commitTile(createSourceCommit("c", "other", "sst"));
-    catalog.commitTile(createSourceCommit("d", "sst", "sst[850]"));
+    catalog.replayCommit(createSourceCommit("c", "other", "sst"));
+    catalog.replayCommit(createSourceCommit("d", "sst", "sst[850]"));
   }
 
   @Test
   void revisedPositionsOrTimesConflictAndAreNeverSuperseded() throws IOException {
-    catalog.commitTile(createSampledCommit("a", 179.999f, 63_000));
+    catalog.replayCommit(createSampledCommit("a", 179.999f, 63_000));
     catalog.reloadState();
     assertConflict(createSampledCommit("b", -179.999f, 63_000).setReplace(true));
     assertConflict(createSampledCommit("b", 179.999f, 65_000).setReplace(true));
-    catalog.commitTile(createSampledCommit("beside", 179.9f, 63_000));
-    catalog.commitTile(createSampledCommit("tandem", 179.999f, 93_000));
-    catalog.commitTile(addCoordinate(createSampledCommit("first", 10, 0), ":platform", 1));
-    catalog.commitTile(addCoordinate(createSampledCommit("second", 10, 1), ":platform", 2));
-    catalog.commitTile(createSampledCommit("kept", 179.999f, 64_000).setKeepBoth(true));
-    catalog.commitTile(
+    catalog.replayCommit(createSampledCommit("beside", 179.9f, 63_000));
+    catalog.replayCommit(createSampledCommit("tandem", 179.999f, 93_000));
+    catalog.replayCommit(addCoordinate(createSampledCommit("first", 10, 0), ":platform", 1));
+    catalog.replayCommit(addCoordinate(createSampledCommit("second", 10, 1), ":platform", 2));
+    catalog.replayCommit(createSampledCommit("kept", 179.999f, 64_000).setKeepBoth(true));
+    catalog.replayCommit(
         createSampledCommit("a", 179.998f, 63_000).setContentHash("01").setReplace(true));
     for (String tileId : List.of("a", "kept")) {
       catalog.deleteTile(tileId, "");
     }
-    catalog.commitTile(createSampledCommit("b", -179.999f, 63_000));
+    catalog.replayCommit(createSampledCommit("b", -179.999f, 63_000));
     assertEquals(List.of("beside", "tandem", "first", "second", "b"), listTileIds());
   }
 
   @Test
   void replacementWithEqualContentCorrectsAnAttribute() {
     TileRecord original =
-        catalog.commitTile(addCoordinate(createSampledCommit("a", 10, 63_000), ":platform", 1));
+        catalog.replayCommit(addCoordinate(createSampledCommit("a", 10, 63_000), ":platform", 1));
     CommitTile.Builder correction =
         addCoordinate(createSampledCommit("a", 10, 63_000), ":platform", 2)
             .clearRequestId()
             .setReplace(true);
     assertEquals(
         original.getVersion(),
-        catalog.commitTile(correction.setComparesReplacedLevel(false)).getVersion());
+        catalog.replayCommit(correction.setComparesReplacedLevel(false)).getVersion());
     correction.setComparesReplacedLevel(true);
     for (int attempt = 0; attempt < 2; attempt++) {
-      assertEquals(original.getVersion() + 1, catalog.commitTile(correction).getVersion());
+      assertEquals(original.getVersion() + 1, catalog.replayCommit(correction).getVersion());
     }
     assertConflict(addCoordinate(createSampledCommit("b", 10.001f, 63_000), ":platform", 2));
   }
 
   @Test
   void relabelledVariableCanBeQueriedOnceAllTilesAgree() throws IOException {
-    catalog.commitTile(createCommit("a", 0, "K").clearPositionHash().setReadingCount(7));
-    catalog.commitTile(createCommit("b", 2, "K"));
-    catalog.commitTile(createCommit("c", 3, "K"));
+    catalog.replayCommit(createCommit("a", 0, "K").clearPositionHash().setReadingCount(7));
+    catalog.replayCommit(createCommit("b", 2, "K"));
+    catalog.replayCommit(createCommit("c", 3, "K"));
     assertConflict(createCommit("c", 3, "degC").setContentHash("01").setReplace(true));
     assertConflict(createRelabellingCommit("d", 4).setKeepBoth(true));
-    catalog.commitTile(createRelabellingCommit("c", 3));
-    catalog.commitTile(createRelabellingCommit("b", 2));
+    catalog.replayCommit(createRelabellingCommit("c", 3));
+    catalog.replayCommit(createRelabellingCommit("b", 2));
     catalog.reloadState();
-    catalog.commitTile(createRelabellingCommit("a", 1));
+    catalog.replayCommit(createRelabellingCommit("a", 1));
     assertEquals(List.of("K", "degC"), List.of(getUnits(3), getUnits(6)));
     catalog.assertRejected(ErrorCode.INVALID_QUERY, () -> getUnits(4));
     catalog.assertRejected(ErrorCode.INVALID_QUERY, () -> getUnits(5));
@@ -370,9 +370,9 @@ class MixedTilesTest {
   void delayedRetryDoesNotUndoASupersession() {
     CommitTile.Builder committed = createCommit("a", 1, "K").setReplace(true);
     CommitTile.Builder neverCommitted = createCommit("z", 1, "K").setReplace(true);
-    catalog.commitTile(committed);
-    catalog.commitTile(createCommit("b", 1, "K").setReplace(true));
-    assertEquals(1, catalog.commitTile(committed).getVersion());
+    catalog.replayCommit(committed);
+    catalog.replayCommit(createCommit("b", 1, "K").setReplace(true));
+    assertEquals(1, catalog.replayCommit(committed).getVersion());
     assertConflict(neverCommitted);
     assertEquals(List.of("b"), listTileIds());
   }
@@ -380,22 +380,22 @@ class MixedTilesTest {
   @Test
   void duplicatesAreFoundAfterCompaction() {
     for (int index = 0; index < 100; index++) {
-      catalog.commitTile(createCommit("t" + index, index % 10, "K").setReplace(true));
+      catalog.replayCommit(createCommit("t" + index, index % 10, "K").setReplace(true));
     }
     assertEquals(90, catalog.expire(0).size());
     for (int index = 0; index < 10; index++) {
       assertEquals(
           List.of("t9" + index),
           catalog
-              .commitTile(createCommit("u" + index, index, "K").setReplace(true))
+              .replayCommit(createCommit("u" + index, index, "K").setReplace(true))
               .getSupersededTileIdsList());
     }
   }
 
   @Test
   void onlySpellingsOfTheLiveUnitsAreAccepted() {
-    catalog.commitTile(createCommit("a", 1, "K"));
-    catalog.commitTile(createCommit("b", 2, "kelvin"));
+    catalog.replayCommit(createCommit("a", 1, "K"));
+    catalog.replayCommit(createCommit("b", 2, "kelvin"));
     assertConflict(createCommit("c", 3, "degC").setKeepBoth(true));
     assertConflict(createCommit("c", 3, ""));
     assertConflict(createCommit("c", 2, "degC").setReplace(true));
@@ -404,8 +404,8 @@ class MixedTilesTest {
 
   @Test
   void earlierSnapshotsKeepTheirUnits() throws IOException {
-    catalog.commitTile(createCommit("a", 1, "K"));
-    catalog.commitTile(createCommit("b", 1, "degC").setReplace(true));
+    catalog.replayCommit(createCommit("a", 1, "K"));
+    catalog.replayCommit(createCommit("b", 1, "degC").setReplace(true));
     catalog.reloadState();
     assertEquals(List.of("K", "degC"), List.of(getUnits(1), getUnits(2)));
     assertConflict(createCommit("c", 2, "K"));
@@ -413,9 +413,9 @@ class MixedTilesTest {
 
   @Test
   void variableWithMixedEpochsCannotBeQueried() {
-    catalog.commitTile(createCommit("a", 1, "s since 2020-01-01"));
-    catalog.commitTile(createCommit("b", 2, "seconds since 2020-01-01 00:00:00"));
-    catalog.commitTile(createCommit("c", 3, "s since 2020-01-02"));
+    catalog.replayCommit(createCommit("a", 1, "s since 2020-01-01"));
+    catalog.replayCommit(createCommit("b", 2, "seconds since 2020-01-01 00:00:00"));
+    catalog.replayCommit(createCommit("c", 3, "s since 2020-01-02"));
     assertEquals("s since 2020-01-01", getUnits(2));
     catalog.assertRejected(ErrorCode.INVALID_QUERY, () -> getUnits(3));
     catalog.deleteTile("c", "");
@@ -425,7 +425,7 @@ class MixedTilesTest {
   @Test
   void oldLogEntriesAndOldSnapshotGiveTheSameState() throws IOException {
     for (String units : List.of("K", "degC")) {
-      catalog.commitTile(createCommit(units, 0, units).clearPositionHash());
+      catalog.replayCommit(createCommit(units, 0, units).clearPositionHash());
     }
     // Commit d6359ce wrote this snapshot after the same two commands.
     CatalogState restored = new CatalogState();
@@ -435,29 +435,29 @@ class MixedTilesTest {
     assertArrayEquals(
         TestCatalog.serializeSnapshot(restored.captureSnapshot()),
         TestCatalog.serializeSnapshot(catalog.state.captureSnapshot()));
-    catalog.commitTile(createCommit("c", 1, "K").setKeepBoth(true));
+    catalog.replayCommit(createCommit("c", 1, "K").setKeepBoth(true));
     assertConflict(createCommit("d", 2, "degC").setKeepBoth(true));
     assertEquals("", getUnits(3));
   }
 
   @Test
   void oldTileWithTheSameExtentIsADuplicateOnlyByComparison() throws IOException {
-    TileRecord old = catalog.commitTile(createCommit("old", 0, "K").clearPositionHash());
+    TileRecord old = catalog.replayCommit(createCommit("old", 0, "K").clearPositionHash());
     catalog.reloadState();
     assertConflict(createCommit("a", 1, "degC").setKeepBoth(true));
     assertConflict(createCommit("a", 1, "K").setReplace(true));
     ComputedPositionHash hash =
         ComputedPositionHash.newBuilder().setBlobId(old.getBlobId()).setPositionHash(2).build();
-    catalog.commitTile(createCommit("a", 1, "K").addComputedHashes(hash).setReplace(true));
+    catalog.replayCommit(createCommit("a", 1, "K").addComputedHashes(hash).setReplace(true));
     assertConflict(createCommit("b", 2, "K").addComputedHashes(hash));
-    catalog.commitTile(createCommit("b", 2, "K").addComputedHashes(hash).setReplace(true));
+    catalog.replayCommit(createCommit("b", 2, "K").addComputedHashes(hash).setReplace(true));
     assertEquals(List.of("a", "b"), listTileIds());
   }
 
   @Test
   void tileWithoutSampleIsNeverNear() {
-    catalog.commitTile(createSampledCommit("old", 10, 63_000).clearMetadata());
-    catalog.commitTile(createSampledCommit("revised", 10, 65_000));
+    catalog.replayCommit(createSampledCommit("old", 10, 63_000).clearMetadata());
+    catalog.replayCommit(createSampledCommit("revised", 10, 65_000));
     assertEquals(List.of("old", "revised"), listTileIds());
   }
 
@@ -534,7 +534,7 @@ class MixedTilesTest {
   }
 
   private void assertConflict(CommitTile.Builder commit) {
-    catalog.assertRejected(ErrorCode.CONFLICT, () -> catalog.commitTile(commit));
+    catalog.assertRejected(ErrorCode.CONFLICT, () -> catalog.replayCommit(commit));
   }
 
   private List<String> listTileIds() {

@@ -37,11 +37,11 @@ class SnapshotStatsTest {
             createCommit(tileId, createVariable(random))
                 .setPositionHash(step)
                 .setReadingCount(1 + random.nextLong(1L << 32));
-        catalog.commitTile(commit);
+        catalog.replayCommit(commit);
         liveTiles.put(tileId, commit);
       }
       TestCatalog fresh = new TestCatalog(2);
-      liveTiles.values().forEach(fresh::commitTile);
+      liveTiles.values().forEach(fresh::replayCommit);
       ResultTypes types = getTypes(fresh, liveTiles.size());
       for (CommitTile.Builder tile : liveTiles.values()) {
         assertTrue(types.variable().getMin() <= tile.getVariables(1).getMin());
@@ -65,10 +65,10 @@ class SnapshotStatsTest {
   void laterTilesDoNotChangeTheVersionsOfLegacyTiles() throws IOException {
     VariableInfo narrow =
         TestCatalog.createVariable("sst", 300).toBuilder().setIsFloat32(true).build();
-    catalog.commitTile(createCommit("legacy", narrow));
+    catalog.replayCommit(createCommit("legacy", narrow));
     VariableInfo wide =
         narrow.toBuilder().setUnits("kelvin").setMax(1e9).setIsFloat32(false).build();
-    catalog.commitTile(createCommit("later", wide).setPositionHash(1).setReadingCount(1L << 32));
+    catalog.replayCommit(createCommit("later", wide).setPositionHash(1).setReadingCount(1L << 32));
     catalog.deleteTile("later", "");
     catalog.reloadState();
     for (long version : List.of(1, 3)) {
@@ -85,7 +85,7 @@ class SnapshotStatsTest {
     VariableInfo wide = narrow.toBuilder().setUnits("degC").setIsFloat32(false).build();
     List<CommitTile.Builder> commits =
         List.of(createCommit("first", narrow), createCommit("second", wide));
-    commits.forEach(catalog::commitTile);
+    commits.forEach(catalog::replayCommit);
     ResultTypes released = getTypes(catalog, 2);
     catalog.assertRejected(ErrorCode.UNAVAILABLE, () -> checkNewQuery(2));
     for (CommitTile.Builder commit : commits) {
@@ -102,13 +102,13 @@ class SnapshotStatsTest {
     }
     assertEquals(List.of(), catalog.state.findUnclassifiedDatasets());
     catalog.assertRejected(ErrorCode.INVALID_QUERY, () -> checkNewQuery(2));
-    catalog.commitTile(createCommit("other", narrow).setDataset("other").setPositionHash(1));
+    catalog.replayCommit(createCommit("other", narrow).setDataset("other").setPositionHash(1));
     catalog.deleteTile("second", "");
     catalog.reloadState();
     assertEquals(released, getTypes(catalog, 2));
     assertEquals("", getTypes(catalog, 3).variable().getUnits());
     TestCatalog expected = new TestCatalog(2);
-    expected.commitTile(
+    expected.replayCommit(
         expected.createCommit("first", "00").setVariables(1, narrow).setPositionHash(1));
     assertEquals(getTypes(expected, 1), getTypes(catalog, 4));
     catalog.assertRejected(ErrorCode.INVALID_QUERY, () -> checkNewQuery(3));

@@ -23,6 +23,7 @@ import io.kelvin.protocol.proto.NodeRole;
 import io.kelvin.protocol.proto.QueryRecord;
 import io.kelvin.protocol.proto.QuerySpec;
 import io.kelvin.protocol.proto.RegisterNode;
+import io.kelvin.protocol.proto.TileComparison;
 import io.kelvin.protocol.proto.TilePage;
 import io.kelvin.protocol.proto.TileRecord;
 import io.kelvin.protocol.proto.TileSection;
@@ -107,7 +108,18 @@ final class TestCatalog {
         .addCopies(createCopy(2));
   }
 
-  TileRecord commitTile(CommitTile.Builder commit) {
+  /** Decides as the leader does, and applies the outcome. */
+  TileRecord commitTile(CommitTile.Builder commit, TileComparison... comparisons) {
+    return switch (state.getCommitPolicy().decideCommit(commit.build(), List.of(comparisons))) {
+      case CommitPolicy.KnownTile known -> known.tile();
+      case CommitPolicy.NewTile accepted ->
+          apply(Command.newBuilder().setAddTile(accepted.command())).getTile();
+      case CommitPolicy.MissingComparisons missing -> throw new AssertionError(missing);
+    };
+  }
+
+  /** Applies the log entry of an earlier release. */
+  TileRecord replayCommit(CommitTile.Builder commit) {
     return apply(Command.newBuilder().setCommitTile(commit)).getTile();
   }
 
