@@ -5,6 +5,7 @@ import io.kelvin.core.KelvinException;
 import io.kelvin.core.TileMetadata;
 import io.kelvin.format.TileData;
 import io.kelvin.ingest.cf.CfTilePlan;
+import io.kelvin.ingest.cf.LayoutResolver;
 import io.kelvin.ingest.geotiff.GeoTiffPlan;
 import io.kelvin.ingest.hdf5.Hdf5Reader;
 import io.kelvin.ingest.layout.FileTraits;
@@ -14,7 +15,6 @@ import io.kelvin.ingest.layout.Resolution;
 import io.kelvin.ingest.netcdf3.ClassicReader;
 import io.kelvin.ingest.source.Container;
 import io.kelvin.ingest.source.Failures;
-import io.kelvin.ingest.source.GdalSeries;
 import io.kelvin.ingest.source.InputFile;
 import io.kelvin.ingest.source.RepeatedMeridians;
 import io.kelvin.ingest.source.TilePlan;
@@ -69,6 +69,11 @@ public final class TileSource implements AutoCloseable {
   /** Returns the layout that the file is read by, with its granule key expanded. */
   public Layout getLayout() {
     return resolution.layout();
+  }
+
+  /** Returns the sources of the layout, in order of precedence. */
+  public List<String> getLayoutSources() {
+    return resolution.sources();
   }
 
   /** See {@link Resolution#layoutToSave}. */
@@ -152,18 +157,10 @@ public final class TileSource implements AutoCloseable {
             ? ClassicReader.parse(file, options.assumesComplete())
             : Hdf5Reader.parse(file)
                 .orElseThrow(() -> Failures.createInvalid(describeUnsupported(magic)));
-    CfTilePlan plan = new CfTilePlan(container, String.valueOf(path.getFileName()), options);
-    if (plan.usesStartAttribute()) {
-      GdalSeries.checkStart(
-          container.groupAttributes().getFirst().get(),
-          String.valueOf(path.getFileName()),
-          request);
-    }
-    FileTraits traits = FileTraits.fromContainer(container, String.valueOf(path.getFileName()));
-    Layout layout =
-        request.options().withDefaults(LayoutRequest.findProfileLayout(traits, _ -> true));
+    String fileName = String.valueOf(path.getFileName());
+    Resolution resolution = new LayoutResolver(container, fileName, request).resolve();
     return new ResolvedPlan(
-        plan, Resolution.create(layout, request.options(), Layout.NETCDF, List.of()));
+        new CfTilePlan(container, fileName, resolution.layout(), request), resolution);
   }
 
   private static ResolvedPlan createGeoTiffPlan(InputFile file, Path path, LayoutRequest request) {
@@ -176,7 +173,9 @@ public final class TileSource implements AutoCloseable {
           Layout layout = stated.withDefaults(profile);
           TilePlan plan = new GeoTiffPlan(file, path, layout, request);
           return new ResolvedPlan(
-              plan, Resolution.create(layout, stated, Layout.GEOTIFF, plan.getAlternatives()));
+              plan,
+              Resolution.create(layout, stated, Layout.GEOTIFF, plan.getAlternatives())
+                  .withSources(request.listSources(saved, traits, _ -> true)));
         };
     for (Layout saved : request.findSavedLayouts(traits)) {
       try {

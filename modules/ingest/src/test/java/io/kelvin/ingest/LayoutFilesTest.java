@@ -39,14 +39,18 @@ class LayoutFilesTest {
     assertArrayEquals(new double[] {0, 1, 2, 0, 1, 2}, decode(readSwath("fortran"), "per_ray"));
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"text_times.h5", "text_times.nc"})
-  void prefersTextTimeToAttribute(String fileName) {
-    assertEquals(EXPECTED_TIMES, formatTimes(readFixture(fileName)));
+  @Test
+  void readsTextNamedTime() {
+    assertEquals(EXPECTED_TIMES, formatTimes(readFixture("text_times.nc")));
+  }
+
+  @Test
+  void refusesUnlinkedTextThatContradictsStart() {
+    assertRefused(() -> readFixture("text_times.h5"), "/time_utc", "--time @start");
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"chunked", "characters", "variable_length"})
+  @ValueSource(strings = {"time_utc", "chunked", "characters", "variable_length"})
   void readsTextTimeFromFlag(String variable) {
     assertEquals(EXPECTED_TIMES, formatTimes(readFixture("text_times.h5", "--time", variable)));
   }

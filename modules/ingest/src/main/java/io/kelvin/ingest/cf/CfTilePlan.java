@@ -7,8 +7,11 @@ import io.kelvin.format.Shape;
 import io.kelvin.format.TileData;
 import io.kelvin.ingest.FileDescription;
 import io.kelvin.ingest.FileDescription.Skipped;
-import io.kelvin.ingest.IngestOptions;
 import io.kelvin.ingest.cf.VariableSelector.Selection;
+import io.kelvin.ingest.layout.Layout;
+import io.kelvin.ingest.layout.LayoutRequest;
+import io.kelvin.ingest.layout.TimeExpression;
+import io.kelvin.ingest.layout.TimeExpression.Role;
 import io.kelvin.ingest.source.Attributes;
 import io.kelvin.ingest.source.Container;
 import io.kelvin.ingest.source.Dimension;
@@ -17,7 +20,9 @@ import io.kelvin.ingest.source.Overrides;
 import io.kelvin.ingest.source.PlatformAttributes;
 import io.kelvin.ingest.source.SourceVariable;
 import io.kelvin.ingest.source.TilePlan;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -25,6 +30,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -36,119 +42,90 @@ public final class CfTilePlan implements TilePlan {
   private final TimeRule timeRule;
   private final List<Selection> selections;
   private final Map<SourceVariable, ColumnReader> readers = new LinkedHashMap<>();
+  private final Optional<GeographicDatum> datum;
   private final FileDescription description;
   private final ComponentLabels componentLabels;
+  private final Function<SourceVariable, double[]> decoder;
   private final Supplier<Map<String, Long>> coordinateHasher;
 
-  public CfTilePlan(Container container, String fileName, IngestOptions options) {
-    FileConventions conventions = new FileConventions(container.groupAttributes().getFirst().get());
-    VariableCatalog stored = new VariableCatalog(container);
+  /** Plans to read {@code container} by {@code layout}, a result of {@link LayoutResolver}. */
+  public CfTilePlan(Container container, String fileName, Layout layout, LayoutRequest request) {
+    CfFile file = new CfFile(container, fileName, layout.options());
+    VariableCatalog catalog = file.getCatalog();
+    FileConventions conventions = file.getConventions();
+    Overrides overrides = file.getOverrides();
+    decoder = file::decode;
     List<String> warnings = new ArrayList<>();
     List<Skipped> skipped = new ArrayList<>();
     container
         .unreadable()
         .forEach(object -> skipped.add(new Skipped(object.path(), object.reason())));
-    Overrides overrides = new Overrides(options, (flag, name) -> stored.resolve(flag, name).path());
-
-    Function<SourceVariable, double[]> decoder =
-        variable ->
-            ColumnReader.create(variable, 1, conventions, overrides, true).read().decodeValues();
-    VariableCatalog catalog =
-        new VariableCatalog(
-            RaggedArrays.expand(
-                TiePoints.interpolate(container, decoder),
-                resolveVariables(stored, options),
-                decoder));
-    List<SourceVariable> requested = resolveVariables(catalog, options);
-    GeolocationFinder finder = new GeolocationFinder(catalog);
-    Geolocation geolocation = finder.choose(options, requested, overrides);
-    ReadingSpace extended = ReadingSpace.create(geolocation, catalog);
-    extended.checkCoordinates();
-    boolean hasCoordinateFlag = options.lat() != null || options.lon() != null;
-    OtherGeolocations otherGeolocations =
-        new OtherGeolocations(catalog, geolocation, finder.findAll(), hasCoordinateFlag);
-    TimeFinder timeFinder =
-        new TimeFinder(container, catalog, extended, fileName, otherGeolocations, decoder);
-    Function<TimeRule, List<SourceVariable>> trialSelector =
-        rule ->
-            new VariableSelector(
-                    catalog,
-                    rule.extendSpace(extended),
-                    otherGeolocations,
-                    Map.of(),
-                    new ArrayList<>(),
-                    new ArrayList<>())
-                .select(requested, findCoordinates(geolocation, rule), hasCoordinateFlag).stream()
-                    .map(selection -> selection.binding().variable())
-                    .toList();
-    timeRule = timeFinder.find(options.time(), trialSelector);
-    space = timeRule.extendSpace(extended);
+    Geolocation geolocation = new PositionVariables(file).resolvePair(layout.options());
+    ReadingSpace positions = ReadingSpace.create(geolocation, catalog);
+    VariableOwners owners = new VariableOwners(file, positions);
+    TimeRules rules = new TimeRules(file, positions, layout.calendar());
+    String time = layout.options().time();
+    timeRule =
+        time == null
+            ? TimeRule.create("none, as there are no readings", List.of(), _ -> Double.NaN)
+            : rules.createRule(TimeExpression.parse(time));
+    space = timeRule.extendSpace(positions);
     shape = space.createShape();
-
-    // --time overrides the own time of requested variables, or of all if none has the named time.
-    Map<SourceVariable, SourceVariable> otherTimes =
-        options.time() != null && requested.isEmpty()
-            ? timeFinder.findOtherTimes(timeRule)
-            : Map.of();
-    if (!otherTimes.isEmpty()
-        && !timeFinder.hasOtherMeasurement(timeRule, trialSelector.apply(timeRule), otherTimes)) {
-      otherTimes = Map.of();
-    }
-    VariableSelector selector =
-        new VariableSelector(catalog, space, otherGeolocations, otherTimes, skipped, warnings);
     selections =
-        selector.select(requested, findCoordinates(geolocation, timeRule), hasCoordinateFlag);
-    if (hasCoordinateFlag && options.time() == null && geolocation.hasSinglePosition()) {
-      checkNoStepsAsComponents(catalog, selections, finder.findAll());
+        new VariableSelector(
+                catalog,
+                space,
+                owners,
+                TimeLinks.create(file, positions, owners).findOwnTimes(timeRule, rules),
+                skipped,
+                warnings)
+            .select(file.getRequested(), findCoordinates(geolocation, timeRule));
+    if (file.getRequested().isEmpty()) {
+      UnlocatedMeasurements.check(catalog, space, owners, warnings);
     }
-    if (requested.isEmpty()) {
-      List<SourceVariable> series =
-          hasCoordinateFlag ? otherGeolocations.findAmbiguousSeries() : List.of();
-      if (!series.isEmpty()) {
-        throw Failures.createInvalid(
-            "the file does not state whether %s locates %s; give --variables with the variables at that pair, and --time with their time"
-                .formatted(geolocation, Failures.formatList(series)));
-      }
-      UnlocatedMeasurements.check(catalog, space, otherGeolocations, warnings);
-    }
-
     List<SourceVariable> inputs = new ArrayList<>(List.of(geolocation.lat(), geolocation.lon()));
     inputs.addAll(timeRule.inputs());
-    inputs.forEach(
-        input -> readers.put(input, ColumnReader.create(input, 1, conventions, overrides, true)));
+    for (SourceVariable input : inputs) {
+      boolean isWholeTime =
+          time != null
+              && timeRule.inputs().indexOf(input) == 0
+              && (timeRule.inputs().size() == 1 || TimeExpression.parse(time).hasRole(Role.TIME));
+      SourceVariable decoded =
+          isWholeTime ? TimeBounds.centerTimes(input, catalog, decoder) : input;
+      readers.put(input, ColumnReader.create(decoded, 1, conventions, overrides, true));
+    }
+    datum =
+        GeographicDatum.find(
+            container,
+            geolocation,
+            selections.stream().map(selection -> selection.binding().variable()).toList(),
+            overrides);
     for (Selection selection : selections) {
       readers.computeIfAbsent(
           selection.binding().variable(),
           variable ->
               ColumnReader.create(
-                  JpssPacking.addAttributes(variable, catalog, overrides),
+                  CopiedPacking.addAttributes(
+                      JpssPacking.addAttributes(variable, catalog, overrides),
+                      catalog.getFileAttributes(),
+                      layout,
+                      overrides,
+                      request),
                   selection.names().size(),
                   conventions,
                   overrides,
                   false));
     }
 
-    List<SourceVariable> excluded = otherGeolocations.findSameShapeMeasurements();
-    if (requested.isEmpty()
-        && !otherGeolocations.getAll().isEmpty()
-        && (options.lat() == null || !excluded.isEmpty())) {
-      warnings.add(
-          "used "
-              + geolocation
-              + "; the file also has "
-              + Failures.formatList(otherGeolocations.getAll())
-              + (excluded.isEmpty()
-                  ? ""
-                  : "; skipped %s; give --variables to ingest them, and also %s if those are their positions"
-                      .formatted(Failures.formatList(excluded), geolocation)));
-    }
     addDimensionWarnings(warnings);
     description = createDescription(container.format(), skipped, warnings);
     componentLabels = new ComponentLabels(container, catalog, decoder);
     coordinateHasher =
         () -> {
           Attributes attributes = container.groupAttributes().getFirst().get();
-          Map<String, Long> hashes = PlatformAttributes.hashAttributes(attributes);
+          Map<String, Long> hashes =
+              PlatformAttributes.hashAttributes(
+                  attributes, layout.granuleKey(), geolocation.lat().getGroupPath());
           hashes.putAll(
               new ExtraCoordinates(space, selections, attributes)
                   .hashCoordinates(container, catalog, inputs, decoder));
@@ -165,27 +142,28 @@ public final class CfTilePlan implements TilePlan {
     return coordinates;
   }
 
-  /** Returns whether the times of the readings depend on a start time in an attribute. */
-  public boolean usesStartAttribute() {
-    return timeRule.usesStartAttribute();
-  }
-
-  /** Throws if the time steps of one of {@code pairs} would become components of a variable. */
-  private static void checkNoStepsAsComponents(
-      VariableCatalog catalog, List<Selection> selections, List<Geolocation> pairs) {
-    for (SourceVariable time : catalog.findAll(TimeUnits::isAbsolute)) {
-      if (time.getElementCount() <= 1
-          || pairs.stream().noneMatch(pair -> pair.lat().dimensions().equals(time.dimensions()))) {
-        continue;
-      }
-      for (Selection selection : selections) {
-        if (selection.binding().getExtraDimensions().containsAll(time.dimensions())) {
-          throw Failures.createInvalid(
-              "the time is ambiguous: %s varies along %s; give --time %2$s for a reading per step, or --time with a single time for a component per step"
-                  .formatted(selection.binding().variable(), time));
-        }
-      }
-    }
+  /** Returns the readings' count, ranges and variables, by which a user tells layouts apart. */
+  String describeEffect() {
+    ReadingValues values = new ReadingValues(decoder);
+    DoubleSummaryStatistics lats =
+        values.streamValid(space, TimeRule.ofValues(space.geolocation().lat())).summaryStatistics();
+    DoubleSummaryStatistics times = values.streamValid(space, timeRule).summaryStatistics();
+    return "%d readings, %s, %s; variables: %s"
+        .formatted(
+            shape.getReadingCount(),
+            times.getCount() == 0
+                ? "no valid time"
+                : "from %s to %s"
+                    .formatted(
+                        Instant.ofEpochMilli((long) times.getMin()),
+                        Instant.ofEpochMilli((long) times.getMax())),
+            lats.getCount() == 0
+                ? "no valid latitude"
+                : "at latitudes %s to %s".formatted((float) lats.getMin(), (float) lats.getMax()),
+            Failures.formatList(
+                selections.stream()
+                    .map(selection -> selection.binding().variable().getName())
+                    .toList()));
   }
 
   @Override
@@ -209,12 +187,14 @@ public final class CfTilePlan implements TilePlan {
     }
     PackedColumn lat = readView(space.bind(space.geolocation().lat()), 0, "lat", columns);
     PackedColumn lon = readView(space.bind(space.geolocation().lon()), 0, "lon", columns);
-    return new TileData(
-        shape,
-        lat,
-        LongitudeAxis.isAxis(space) ? LongitudeAxis.wrap(lon) : lon,
-        timeRule.evaluate(shape, timeInputs),
-        variables);
+    TileData tile =
+        new TileData(
+            shape,
+            lat,
+            LongitudeAxis.isAxis(space) ? LongitudeAxis.wrap(lon) : lon,
+            timeRule.evaluate(shape, timeInputs),
+            variables);
+    return datum.map(stated -> stated.shiftPositions(tile)).orElse(tile);
   }
 
   @Override
@@ -233,11 +213,6 @@ public final class CfTilePlan implements TilePlan {
   @Override
   public List<String> findUnlabelledVariables(Set<String> componentNames) {
     return new VariableRoles(selections).findUnlabelledVariables(componentNames, componentLabels);
-  }
-
-  private static List<SourceVariable> resolveVariables(
-      VariableCatalog catalog, IngestOptions options) {
-    return options.variables().stream().map(name -> catalog.resolve("--variables", name)).toList();
   }
 
   private PackedColumn readView(
@@ -295,7 +270,7 @@ public final class CfTilePlan implements TilePlan {
   }
 
   private long estimateHeapBytes() {
-    double arrayBytes = 0;
+    double arrayBytes = datum.map(stated -> stated.estimateHeapBytes(space)).orElse(0L);
     double bufferBytes = 0;
     for (ColumnReader reader : readers.values()) {
       SourceVariable variable = reader.variable();

@@ -1,11 +1,11 @@
 package io.kelvin.ingest.cf;
 
+import io.kelvin.core.ShellWords;
 import io.kelvin.ingest.source.Dimension;
 import io.kelvin.ingest.source.SourceVariable;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /**
  * A latitude variable and the longitude variable that goes with it.
@@ -14,35 +14,25 @@ import java.util.stream.Stream;
  *     that happens to have one element
  */
 record Geolocation(SourceVariable lat, SourceVariable lon, boolean isScalar) {
-  private static final Pattern SCENE_POSITION_WORD =
-      Pattern.compile("view|fov|scene|cent(er|re)|origin|extent");
-
-  /** Matches the concatenated words of "Sub-satellite latitude", but not those with "pixel". */
-  private static final Pattern SATELLITE_DESCRIPTION =
-      Pattern.compile(
-          "(?=.*(?:satellite|spacecraft))"
-              + "(?:satellite|spacecraft|sub|nadir|point|position|ground|track|geodetic|latitude|of|the){1,12}");
-
   /** Returns whether the names have no qualifier, unlike {@code satellite_latitude}. */
   boolean hasPlainNames() {
-    String name = VariableCatalog.getLowerCaseName(lat);
-    return name.equals("lat") || name.equals("latitude");
+    return Words.LATITUDE.contains(lat.getName());
+  }
+
+  /** Returns whether the names differ only in their words for latitude and longitude. */
+  boolean hasMatchingNames() {
+    return VariableCatalog.getLowerCaseName(lat)
+        .replaceAll("lat(itude)?", "*")
+        .equals(VariableCatalog.getLowerCaseName(lon).replaceAll("lon(g(itude)?)?", "*"));
   }
 
   /** Returns whether the names denote the position of the instrument instead of its readings. */
   boolean isPlatformPosition() {
-    return VariableCatalog.splitWords(lat.getName()).stream()
-        .anyMatch(
-            word ->
-                word.matches(
-                    "(sub)?(sat|satellite)|sc|spacecraft|platform|sensor|nadir|ssp|subpoint"));
+    return Words.PLATFORM.occursInName(lat);
   }
 
-  /** Returns whether the {@code long_name} of the latitude denotes the satellite's own position. */
-  boolean hasSatelliteDescription() {
-    return SATELLITE_DESCRIPTION
-        .matcher(String.join("", VariableCatalog.splitWords(lat.attributes().getText("long_name"))))
-        .matches();
+  boolean isExempt() {
+    return isPlatformPosition() || Words.POSITION_ANNOTATION.occursInName(lat);
   }
 
   /** Returns whether {@code other} differs at most in its group, as the beams of a lidar do. */
@@ -58,12 +48,6 @@ record Geolocation(SourceVariable lat, SourceVariable lon, boolean isScalar) {
                 !dimension.isAnonymous()
                     && (lat.dimensions().contains(dimension)
                         || lon.dimensions().contains(dimension)));
-  }
-
-  /** Returns whether the names denote a whole scene, as GLM's {@code lat_field_of_view} does. */
-  boolean isScenePosition() {
-    return VariableCatalog.splitWords(lat.getName()).stream()
-        .anyMatch(SCENE_POSITION_WORD.asMatchPredicate());
   }
 
   boolean hasSinglePosition() {
@@ -85,20 +69,17 @@ record Geolocation(SourceVariable lat, SourceVariable lon, boolean isScalar) {
 
   /** Returns whether lat or lon is the coordinate variable of a dimension of {@code variable}. */
   boolean isAxisOf(SourceVariable variable) {
-    return Stream.of(lat, lon)
-        .anyMatch(
-            axis ->
-                ProjectedGrid.isCoordinateVariable(axis)
-                    && variable.dimensions().containsAll(axis.dimensions()));
+    return VariableCatalog.isAxisOf(lat, variable) || VariableCatalog.isAxisOf(lon, variable);
+  }
+
+  /** Returns whether this pair is nearer to {@code variable} in the group hierarchy. */
+  boolean isNearer(SourceVariable variable, Geolocation other) {
+    return VariableCatalog.isNearer(variable, lat, other.lat);
   }
 
   /** Returns the flags that select this pair. */
   @Override
   public String toString() {
-    return "--lat " + quote(lat.path()) + " --lon " + quote(lon.path());
-  }
-
-  private static String quote(String path) {
-    return path.contains(" ") ? "'" + path + "'" : path;
+    return ShellWords.join(List.of("--lat", lat.path(), "--lon", lon.path()));
   }
 }

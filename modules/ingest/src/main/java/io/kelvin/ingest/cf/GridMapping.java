@@ -237,7 +237,7 @@ record GridMapping(String path, Attributes attributes) {
   private CoordinateSystem createFromProperties(SourceVariable x, SourceVariable y) {
     // The false origin is in the units of the axes, which for scan angles depend on the system.
     CoordinateSystem centered = createWithOffsetUnits(0, 0);
-    if (centered.method() == ProjectionMethod.GEOGRAPHIC && GeolocationFinder.isLongitude(x)) {
+    if (centered.method() == ProjectionMethod.GEOGRAPHIC && PositionVariables.isLongitude(x)) {
       return centered;
     }
     return createWithOffsetUnits(getAxisMeters(x, centered), getAxisMeters(y, centered));

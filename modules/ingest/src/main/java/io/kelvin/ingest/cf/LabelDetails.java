@@ -179,8 +179,8 @@ final class LabelDetails {
     return isCoordinateOf(binding, coordinate.path(), coordinate.dimensions(), false)
         && !catalog.isTime(coordinate)
         && !catalog.isBounds(coordinate)
-        && !GeolocationFinder.isLatitude(coordinate)
-        && !GeolocationFinder.isLongitude(coordinate);
+        && !PositionVariables.isLatitude(coordinate)
+        && !PositionVariables.isLongitude(coordinate);
   }
 
   /**

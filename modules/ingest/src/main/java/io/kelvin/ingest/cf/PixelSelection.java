@@ -78,7 +78,7 @@ record PixelSelection(SourceVariable x, SourceVariable y) {
   /** Returns whether {@code --lat} or {@code --lon} is given, and they name y and x. */
   boolean isNamedBy(IngestOptions options, VariableCatalog catalog) {
     return (options.lat() != null || options.lon() != null)
-        && !GeolocationFinder.isLongitude(x)
+        && !PositionVariables.isLongitude(x)
         && !x.getUnits().matches("(?i)deg.*")
         && (options.lat() == null || catalog.resolve("--lat", options.lat()).equals(y))
         && (options.lon() == null || catalog.resolve("--lon", options.lon()).equals(x));

@@ -63,7 +63,7 @@ record ReadingSpace(
     }
     List<SourceVariable> vectors =
         catalog.findAll(variable -> getVaryingDimensions(variable).equals(List.of(dimension)));
-    int gridRank = vectors.stream().anyMatch(TimeNames::isLikelyTime) ? 3 : 2;
+    int gridRank = vectors.stream().anyMatch(TimeVariables::isTime) ? 3 : 2;
     return vectors.size() <= MAX_GRID_VECTOR_COUNT
         && catalog.getAll().stream()
             .anyMatch(

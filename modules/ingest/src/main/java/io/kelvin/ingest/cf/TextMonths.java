@@ -10,7 +10,7 @@ import java.util.regex.Pattern;
 
 /** Presents an array of strings such as "Jul", "July" or "07" as the numbers of the months. */
 record TextMonths(TextArray text) implements ParsedText {
-  /** Neither a month nor a fill value, so {@link DayField} refuses it. */
+  /** Neither a month nor a fill value, so {@link CalendarFields} refuses it. */
   private static final double INVALID_MONTH = 13;
 
   private static final Pattern NUMBER = Pattern.compile("-?\\d+(\\.\\d*)?");
@@ -34,7 +34,7 @@ record TextMonths(TextArray text) implements ParsedText {
   }
 
   /** Returns NaN for a placeholder, and 13 for a text that is no number or English month. */
-  static double parseMonth(String value) {
+  private static double parseMonth(String value) {
     String name = value.strip().toUpperCase(Locale.ROOT);
     if (NUMBER.matcher(name).matches()) {
       return Double.parseDouble(name);

@@ -71,11 +71,48 @@ record TextTimes(TextArray text) implements ParsedText {
     return DATE_PREFIX.matcher(value).lookingAt() && Instants.parse(value).isPresent();
   }
 
-  /** Applies {@code parser} to each string of {@code variable}; a placeholder gives NaN. */
-  static double[] mapValues(SourceVariable variable, ToDoubleFunction<String> parser) {
-    return readStrings(variable)
-        .mapToDouble(value -> isPlaceholder(value) ? Double.NaN : parser.applyAsDouble(value))
-        .toArray();
+  /** Returns {@code variable} as milliseconds since midnight; reading throws for another text. */
+  static SourceVariable convertToClock(SourceVariable variable) {
+    return convert(
+        variable,
+        value -> {
+          double millis = parseClockMillis(value);
+          if (Double.isNaN(millis)) {
+            throw Failures.createInvalid(
+                "%s has the value '%.80s'; expected a time of day such as 15:26:47"
+                    .formatted(variable, value));
+          }
+          return millis;
+        });
+  }
+
+  /** Returns {@code variable} as a month or time of day if it is one, and else as a hash. */
+  static SourceVariable convertToComparable(SourceVariable variable) {
+    return TimeVariables.findFieldRole(variable).isPresent()
+        ? TextMonths.convertToNumbers(variable)
+        : convert(
+            variable,
+            value -> {
+              double millis = parseClockMillis(value);
+              return Double.isNaN(millis) ? value.hashCode() - 0x1p32 : millis;
+            });
+  }
+
+  private static SourceVariable convert(SourceVariable variable, ToDoubleFunction<String> parser) {
+    record Converted(TextArray text, ToDoubleFunction<String> parser) implements ParsedText {
+      @Override
+      public double parseValue(String value) {
+        return isPlaceholder(value) && Double.isNaN(parseClockMillis(value))
+            ? Double.NaN
+            : parser.applyAsDouble(value.strip());
+      }
+    }
+    return new SourceVariable(
+        variable.path(),
+        variable.type(),
+        variable.dimensions(),
+        new Attributes(Map.of()),
+        new Converted(((TextTimes) variable.storage()).text, parser));
   }
 
   /** Returns the milliseconds since midnight, or NaN if {@code value} is no time of day. */

@@ -124,7 +124,7 @@ final class TiePoints {
                         values,
                         stride,
                         readIndices(axis, decoder),
-                        GeolocationFinder.isLongitude(coordinate));
+                        PositionVariables.isLongitude(coordinate));
               }
               stride *= (int) shape[index];
             }

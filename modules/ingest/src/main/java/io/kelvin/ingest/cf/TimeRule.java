@@ -6,8 +6,8 @@ import io.kelvin.format.Strides;
 import io.kelvin.ingest.source.FileTime;
 import io.kelvin.ingest.source.Instants;
 import io.kelvin.ingest.source.SourceVariable;
-import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 
@@ -15,57 +15,52 @@ import java.util.stream.Stream;
  * How to compute the time of a reading.
  *
  * @param inputs the variables that it depends on
- * @param formula maps the decoded values of the inputs to whole Unix milliseconds, or to NaN
- * @param usedInputCount the number of leading inputs that affect the formula
- * @param usesStartAttribute whether the formula depends on a start time in an attribute
+ * @param formulaFactory gives the function from the inputs' decoded values to whole Unix
+ *     milliseconds, or to NaN. It may have state, and is applied to the readings in order
  */
 record TimeRule(
     String description,
     List<SourceVariable> inputs,
-    ToDoubleFunction<double[]> formula,
-    int usedInputCount,
-    boolean usesStartAttribute) {
+    Supplier<ToDoubleFunction<double[]>> formulaFactory) {
+  static final double MILLIS_PER_DAY = 86_400_000;
+
   /** The years 0000 to 9999. Times outside them come from undeclared fill values. */
   private static final double MIN_MILLIS = -62_167_219_200_000.0;
 
   private static final double MAX_MILLIS = 253_402_300_799_999.0;
 
-  TimeRule(String description, List<SourceVariable> inputs, ToDoubleFunction<double[]> formula) {
-    this(description, inputs, formula, inputs.size(), false);
-  }
-
-  List<SourceVariable> getUsedInputs() {
-    return inputs.subList(0, usedInputCount);
+  static TimeRule create(
+      String description, List<SourceVariable> inputs, ToDoubleFunction<double[]> formula) {
+    return new TimeRule(description, inputs, () -> formula);
   }
 
   static TimeRule ofConstant(FileTime time) {
     long millis = Instants.roundToMillis(time.instant());
-    return new TimeRule(time.toString(), List.of(), _ -> millis, 0, time.isStartAttribute());
+    return create(time.toString(), List.of(), _ -> millis);
+  }
+
+  /** Returns the rule that gives the decoded values of {@code variable} unchanged. */
+  static TimeRule ofValues(SourceVariable variable) {
+    return create(variable.path(), List.of(variable), values -> values[0]);
   }
 
   static boolean isInRange(double millis) {
     return millis >= MIN_MILLIS && millis <= MAX_MILLIS;
   }
 
-  /**
-   * Returns this rule with the inputs of one that it replaces. The tile then keeps its dimensions
-   * and variables.
-   */
-  TimeRule withFurtherInputs(List<SourceVariable> replaced) {
-    if (inputs.containsAll(replaced)) {
-      return this;
-    }
-    return new TimeRule(
-        description,
-        Stream.concat(inputs.stream(), replaced.stream()).distinct().toList(),
-        values -> formula.applyAsDouble(Arrays.copyOf(values, inputs.size())),
-        usedInputCount,
-        usesStartAttribute);
+  /** Returns a formula for one pass over the readings, which gives NaN for a time out of range. */
+  ToDoubleFunction<double[]> createFormula() {
+    ToDoubleFunction<double[]> formula = formulaFactory.get();
+    return values -> {
+      double millis = formula.applyAsDouble(values);
+      return isInRange(millis) ? millis : Double.NaN;
+    };
   }
 
-  /** Returns whether the inputs are a reference time and a duration. */
-  boolean hasOffset() {
-    return usedInputCount == 2 && TimeUnits.parseDuration(inputs.get(1).getUnits()).isPresent();
+  /** Returns this rule with an input that only adds its dimensions to the readings. */
+  TimeRule withFurtherInput(SourceVariable input) {
+    return new TimeRule(
+        description, Stream.concat(inputs.stream(), Stream.of(input)).toList(), formulaFactory);
   }
 
   ReadingSpace extendSpace(ReadingSpace space) {
@@ -93,6 +88,7 @@ record TimeRule(
     }
     long[] times = new long[layerCount * rowCount * columnCount];
     double[] values = new double[decoded.length];
+    ToDoubleFunction<double[]> formula = formulaFactory.get();
     int index = 0;
     for (int layer = 0; layer < layerCount; layer++) {
       for (int row = 0; row < rowCount; row++) {

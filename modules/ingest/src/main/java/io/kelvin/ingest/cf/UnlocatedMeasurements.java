@@ -23,10 +23,7 @@ final class UnlocatedMeasurements {
 
   /** Throws if the tile would lack such measurements; appends doubtful ones to {@code warnings}. */
   static void check(
-      VariableCatalog catalog,
-      ReadingSpace space,
-      OtherGeolocations otherGeolocations,
-      List<String> warnings) {
+      VariableCatalog catalog, ReadingSpace space, VariableOwners owners, List<String> warnings) {
     SourceVariable lat = space.geolocation().lat();
     List<Binding> bindings =
         catalog.getAll().stream()
@@ -38,7 +35,7 @@ final class UnlocatedMeasurements {
     for (Binding binding : bindings) {
       if (binding.hasAllAxes()
           && binding.isMatchedByOrder()
-          && otherGeolocations.findOwner(binding.variable()).isEmpty()) {
+          && owners.findOwner(binding.variable()).isEmpty()) {
         throw Failures.createInvalid(
             "the dimensions %s of %s have no names, and match the coordinates %s in several ways; give --variables to ingest only other variables"
                 .formatted(
@@ -51,7 +48,7 @@ final class UnlocatedMeasurements {
             .filter(
                 binding ->
                     isFiner(binding) || hasWord(binding.getExtraDimensions(), TIE_POINT_WORD))
-            .filter(binding -> otherGeolocations.findOwner(binding.variable()).isEmpty())
+            .filter(binding -> owners.findOwner(binding.variable()).isEmpty())
             .toList();
     if (unlocated.isEmpty() || space.isEmpty()) {
       return;

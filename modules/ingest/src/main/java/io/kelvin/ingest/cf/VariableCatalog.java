@@ -9,7 +9,6 @@ import io.kelvin.ingest.source.SourceVariable;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -19,6 +18,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -59,13 +59,6 @@ final class VariableCatalog {
       }
     }
     return Optional.empty();
-  }
-
-  /** Returns the numeric and text variables in the group of {@code neighbor}. */
-  List<SourceVariable> findSiblingsWithText(SourceVariable neighbor) {
-    return Stream.concat(getAll().stream(), TextTimes.createVariables(container).stream())
-        .filter(variable -> variable.getGroupPath().equals(neighbor.getGroupPath()))
-        .toList();
   }
 
   Attributes getFileAttributes() {
@@ -169,22 +162,10 @@ final class VariableCatalog {
 
   private Map<String, SourceVariable> getTimesByPath() {
     if (timesByPath == null) {
-      Map<String, SourceVariable> times = new HashMap<>();
-      for (SourceVariable variable : getAll()) {
-        if (TimeNames.isLikelyTime(variable)
-            || TimeUnits.isAbsolute(variable)
-            || TimeFinder.isTimeOfDay(variable)) {
-          times.put(variable.path(), variable);
-        }
-        if (getLowerCaseName(variable).equals("year")) {
-          CalendarFields.createRule(this, variable)
-              .ifPresent(rule -> rule.inputs().forEach(field -> times.put(field.path(), field)));
-        }
-      }
-      TextTimes.createVariables(container).stream()
-          .filter(TimeNames::isLikelyTime)
-          .forEach(text -> times.put(text.path(), text));
-      timesByPath = times;
+      timesByPath =
+          Stream.concat(getAll().stream(), TextTimes.createVariables(container).stream())
+              .filter(TimeVariables::isTime)
+              .collect(Collectors.toMap(SourceVariable::path, time -> time, (first, _) -> first));
     }
     return timesByPath;
   }
@@ -204,6 +185,22 @@ final class VariableCatalog {
                     entry.startsWith("/")
                         ? entry.equals(path)
                         : getLastSegment(entry).equals(name));
+  }
+
+  /** Returns whether {@code axis} is the coordinate variable of a dimension of {@code variable}. */
+  static boolean isAxisOf(SourceVariable axis, SourceVariable variable) {
+    return ProjectedGrid.isCoordinateVariable(axis)
+        && variable.dimensions().containsAll(axis.dimensions())
+        && variable.getGroupPath().startsWith(axis.getGroupPath());
+  }
+
+  /** A variable in a parent group is nearer than one in a sibling group, as in CF's search. */
+  static boolean isNearer(SourceVariable variable, SourceVariable first, SourceVariable second) {
+    int advantage = variable.countSharedGroups(first) - variable.countSharedGroups(second);
+    return advantage > 0
+        || (advantage == 0
+            && variable.getGroupPath().startsWith(first.getGroupPath())
+            && !variable.getGroupPath().startsWith(second.getGroupPath()));
   }
 
   boolean isListedAsCoordinate(SourceVariable coordinate) {

@@ -9,6 +9,7 @@ import io.kelvin.ingest.source.SourceVariable;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -33,10 +34,11 @@ final class VariableSelector {
 
   private final VariableCatalog catalog;
   private final ReadingSpace space;
-  private final OtherGeolocations otherGeolocations;
+  private final VariableOwners owners;
   private final Map<SourceVariable, SourceVariable> otherTimes;
   private final List<Skipped> skipped;
   private final List<String> warnings;
+  private final Map<Geolocation, List<SourceVariable>> variablesByOwner = new LinkedHashMap<>();
 
   /**
    * Appends to {@code skipped} and {@code warnings}.
@@ -46,25 +48,20 @@ final class VariableSelector {
   VariableSelector(
       VariableCatalog catalog,
       ReadingSpace space,
-      OtherGeolocations otherGeolocations,
+      VariableOwners owners,
       Map<SourceVariable, SourceVariable> otherTimes,
       List<Skipped> skipped,
       List<String> warnings) {
     this.catalog = catalog;
     this.space = space;
-    this.otherGeolocations = otherGeolocations;
+    this.owners = owners;
     this.otherTimes = otherTimes;
     this.skipped = skipped;
     this.warnings = warnings;
   }
 
-  /**
-   * Selects {@code requested}, or if there are none, all that fit except {@code coordinates}.
-   *
-   * @param hasCoordinateFlag whether the user gave {@code --lat} or {@code --lon}
-   */
-  List<Selection> select(
-      List<SourceVariable> requested, Set<SourceVariable> coordinates, boolean hasCoordinateFlag) {
+  /** Selects {@code requested}, or if there are none, all that fit except {@code coordinates}. */
+  List<Selection> select(List<SourceVariable> requested, Set<SourceVariable> coordinates) {
     List<Binding> bindings = new ArrayList<>();
     for (SourceVariable variable : catalog.getAll()) {
       boolean isRequested = requested.contains(variable);
@@ -74,12 +71,12 @@ final class VariableSelector {
       Binding binding = space.bind(variable);
       String reason = findMismatch(binding);
       if (reason == null && isRequested) {
-        // With both flags, the user may pair a variable with alternative coordinates, such as
+        // The user may pair a variable with alternative coordinates, such as
         // parallax-corrected ones, but not with those of another beam.
         reason =
-            otherGeolocations
+            owners
                 .findOwner(variable)
-                .filter(owner -> !hasCoordinateFlag || owner.hasSameNames(space.geolocation()))
+                .filter(owner -> owner.hasSameNames(space.geolocation()))
                 .map(owner -> "it belongs to " + owner + ", not to " + space.geolocation())
                 .orElse(null);
       }
@@ -97,10 +94,11 @@ final class VariableSelector {
         skipped.add(new Skipped(variable.path(), reason));
       }
     }
-    if (!otherGeolocations.findDisjointPairs().isEmpty()) {
-      new PlacementCheck(catalog, space, otherGeolocations, bindings)
-          .checkMeasurements(hasCoordinateFlag, !requested.isEmpty());
-    }
+    variablesByOwner.forEach(
+        (owner, variables) ->
+            warnings.add(
+                "used %s; skipped the variables of %s: %s"
+                    .formatted(space.geolocation(), owner, Failures.formatList(variables))));
     double columnCount = bindings.stream().mapToDouble(Binding::getComponentCount).sum();
     if (columnCount > TileData.MAX_VARIABLE_COUNT) {
       throw Failures.createTooLarge(
@@ -134,8 +132,9 @@ final class VariableSelector {
     SourceVariable variable = binding.variable();
     SourceVariable lat = space.geolocation().lat();
     boolean hasExtra = !binding.getExtraDimensions().isEmpty();
-    Optional<Geolocation> owner = otherGeolocations.findOwner(variable);
+    Optional<Geolocation> owner = owners.findOwner(binding);
     if (owner.isPresent()) {
+      variablesByOwner.computeIfAbsent(owner.get(), _ -> new ArrayList<>()).add(variable);
       return "it belongs to " + owner.get();
     }
     if (isReserved(variable.getName())) {

@@ -1,9 +1,11 @@
 package io.kelvin.ingest.layout;
 
+import io.kelvin.core.KelvinException;
 import io.kelvin.ingest.source.Attributes;
 import io.kelvin.ingest.source.Container;
 import io.kelvin.ingest.source.NumericArray;
 import io.kelvin.ingest.source.SourceVariable;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -34,11 +36,26 @@ public record FileTraits(
                 container.variables().stream().map(SourceVariable::path),
                 container.unreadable().stream().map(Container.Unreadable::path))
             .toList(),
-        container.groupAttributes());
+        container.groupAttributes().stream().map(FileTraits::memoize).toList());
+  }
+
+  /** The attributes of a group that cannot be parsed match no profile. */
+  private static Supplier<Attributes> memoize(Supplier<Attributes> parser) {
+    List<Attributes> cache = new ArrayList<>(1);
+    return () -> {
+      if (cache.isEmpty()) {
+        try {
+          cache.add(parser.get());
+        } catch (KelvinException _) {
+          cache.add(new Attributes(Map.of()));
+        }
+      }
+      return cache.getFirst();
+    };
   }
 
   boolean hasPath(String pattern) {
-    return paths.stream().anyMatch(path -> PathPattern.matches(pattern, path));
+    return paths.stream().anyMatch(PathPattern.compile(pattern));
   }
 
   /** Returns the text or the single number of the attribute {@code name} in the first group. */

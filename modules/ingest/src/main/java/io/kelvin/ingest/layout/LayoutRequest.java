@@ -5,6 +5,7 @@ import io.kelvin.core.ShellWords;
 import io.kelvin.ingest.IngestOptions;
 import io.kelvin.ingest.source.Failures;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -17,7 +18,7 @@ import java.util.function.Predicate;
  * @param commandWords the start of the command that a refusal prints, up to the file's path
  */
 public record LayoutRequest(Layout options, List<Layout> savedLayouts, List<String> commandWords) {
-  private static final int MAX_PRINTED_CANDIDATE_COUNT = 12;
+  public static final int MAX_PRINTED_CANDIDATE_COUNT = 12;
 
   public static LayoutRequest fromOptions(IngestOptions options) {
     return new LayoutRequest(
@@ -44,13 +45,34 @@ public record LayoutRequest(Layout options, List<Layout> savedLayouts, List<Stri
    * contributes its first layout whose variables the file has, and that meets {@code condition}.
    */
   public static Layout findProfileLayout(FileTraits file, Predicate<Layout> condition) {
-    return Profile.getBuiltIn().stream()
-        .flatMap(
-            profile ->
-                profile.findLayouts(file).stream()
-                    .filter(layout -> isApplicable(layout, file) && condition.test(layout))
-                    .limit(1))
+    return findProfileLayouts(file, condition).values().stream()
         .reduce(Layout.EMPTY, Layout::withDefaults);
+  }
+
+  private static Map<String, Layout> findProfileLayouts(
+      FileTraits file, Predicate<Layout> condition) {
+    Map<String, Layout> layoutsByName = new LinkedHashMap<>();
+    for (Profile profile : Profile.getBuiltIn()) {
+      profile.findLayouts(file).stream()
+          .filter(layout -> isApplicable(layout, file) && condition.test(layout))
+          .findFirst()
+          .ifPresent(layout -> layoutsByName.putIfAbsent(profile.name(), layout));
+    }
+    return layoutsByName;
+  }
+
+  /** Names what a layout is merged from: the options, {@code saved}, profiles and declarations. */
+  public List<String> listSources(Layout saved, FileTraits file, Predicate<Layout> condition) {
+    List<String> sources = new ArrayList<>();
+    if (!options.toJson().isEmpty()) {
+      sources.add("options");
+    }
+    if (!saved.equals(Layout.EMPTY)) {
+      sources.add("saved layout");
+    }
+    findProfileLayouts(file, condition).keySet().forEach(name -> sources.add("profile " + name));
+    sources.add("declarations");
+    return sources;
   }
 
   private static boolean isApplicable(Layout layout, FileTraits file) {
@@ -71,7 +93,7 @@ public record LayoutRequest(Layout options, List<Layout> savedLayouts, List<Stri
       message.append("\n    ").append(ShellWords.join(words));
     }
     if (candidates.size() > MAX_PRINTED_CANDIDATE_COUNT) {
-      message.append("\n  and %d more".formatted(candidates.size() - MAX_PRINTED_CANDIDATE_COUNT));
+      message.append("\n  and more");
     }
     return Failures.createInvalid(message.toString());
   }

@@ -1,6 +1,7 @@
 package io.kelvin.ingest.layout;
 
 import java.util.Arrays;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
@@ -9,12 +10,18 @@ final class PathPattern {
   private PathPattern() {}
 
   static boolean matches(String pattern, String path) {
+    return compile(pattern).test(path);
+  }
+
+  static Predicate<String> compile(String pattern) {
     if (!pattern.contains("*")) {
-      return path.equals(pattern) || path.endsWith("/" + pattern);
+      String suffix = "/" + pattern;
+      return path -> path.equals(pattern) || path.endsWith(suffix);
     }
-    return path.matches(
-        Arrays.stream(pattern.split("\\*", -1))
-            .map(Pattern::quote)
-            .collect(Collectors.joining(".*", "(.*/)?", "")));
+    return Pattern.compile(
+            Arrays.stream(pattern.split("\\*", -1))
+                .map(Pattern::quote)
+                .collect(Collectors.joining(".*", pattern.startsWith("*") ? "^" : "(?:^|/)", "$")))
+        .asPredicate();
   }
 }

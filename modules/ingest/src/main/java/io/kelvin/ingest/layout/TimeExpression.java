@@ -140,6 +140,19 @@ public record TimeExpression(Map<Role, String> operands) {
     return new TimeExpression(extended);
   }
 
+  /**
+   * Returns whether {@code path} names an offset, a calendar field or a time of day of this time.
+   */
+  public boolean hasPart(String path) {
+    return operands.entrySet().stream()
+        .filter(
+            entry ->
+                !Set.of(Role.TIME, Role.REFERENCE, Role.DATE, Role.ROLLOVER)
+                    .contains(entry.getKey()))
+        .map(Map.Entry::getValue)
+        .anyMatch(part -> PathPattern.matches(part, path) || PathPattern.matches(path, part));
+  }
+
   /** Returns whether an operand is a literal instant, which is true of one file only. */
   public boolean hasInstant() {
     return operands.values().stream().anyMatch(operand -> Instants.parse(operand).isPresent());

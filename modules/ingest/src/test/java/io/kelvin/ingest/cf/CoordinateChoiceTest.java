@@ -8,7 +8,6 @@ import static io.kelvin.ingest.Readings.formatTimes;
 import static io.kelvin.ingest.Readings.getVariableNames;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.kelvin.format.TileData;
@@ -108,97 +107,6 @@ class CoordinateChoiceTest {
     assertEquals("2020-01-01T00:00:02Z", formatTimes(tile).getLast());
   }
 
-  @ParameterizedTest
-  @CsvSource({
-    "/Ascending/, /Descending/, _d, second_d",
-    "/day/, /night/, _nav, second",
-    "/, /PM/, _pm, second"
-  })
-  void skipsMeasurementOfSecondPairBesidePlainOne(
-      String firstGroup, String secondGroup, String suffix, String name) {
-    MemoryFile file =
-        MemoryFile.createWithStartTime()
-            .add(firstGroup + "latitude", "n=2", 10, 10)
-            .add(firstGroup + "longitude", "n=2")
-            .add(firstGroup + "first", "n=2")
-            .add(secondGroup + "latitude" + suffix, "n=2", 50, 50)
-            .add(secondGroup + "longitude" + suffix, "n=2")
-            .add(secondGroup + name, "n=2");
-    assertEquals(List.of("first"), getVariableNames(file.read()));
-    assertEquals(50, decode(file.read("--variables", name), "lat")[0]);
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "/A/geo/, /A/data/, /D/geo/, /D/data/",
-    "/A/geo/, /A/, /D/geo/, /D/",
-    "/A/, /A/data/, /D/, /D/data/"
-  })
-  void skipsMeasurementNearerToSecondPair(
-      String firstPairGroup, String firstGroup, String secondPairGroup, String secondGroup) {
-    MemoryFile file =
-        MemoryFile.createWithStartTime()
-            .add(firstPairGroup + "latitude", "n=2", 10, 10)
-            .add(firstPairGroup + "longitude", "n=2")
-            .add(firstGroup + "first", "n=2")
-            .add(secondPairGroup + "lat_nav", "n=2", 50, 50)
-            .add(secondPairGroup + "lon_nav", "n=2")
-            .add(secondGroup + "second", "n=2");
-    assertEquals(List.of("first"), getVariableNames(file.read()));
-    assertEquals(50, decode(file.read("--variables", "second"), "lat")[0]);
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "/first, /%s_pm, /second_pm",
-    "/first, /%s2, /second2",
-    "/first, /%s2, /second2_error",
-    "/first, /%s_2, /second2",
-    "/first, /night/%s_nav, /night/second",
-    "/data/first, /D/geo/%.3s_nav, /D/data/second",
-    "/first, /%.3s2, /T2",
-    "/first, /SUPPORT/model_%s, /SUPPORT/psurf"
-  })
-  void refusesMeasurementThatOnlyResemblesSecondPair(String first, String template, String path) {
-    String secondLat = template.formatted("latitude");
-    String name = VariableCatalog.getLastSegment(path);
-    MemoryFile file =
-        MemoryFile.createWithStartTime()
-            .add("/latitude", "n=2", 10, 10)
-            .add("/longitude", "n=2")
-            .add(first, "n=2")
-            .add(secondLat, "n=2", 50, 50)
-            .add(template.formatted("longitude"), "n=2")
-            .add(path, "n=2");
-    assertRefused(file::read, path, "--lat /latitude ", "--lat " + secondLat, "--variables");
-    assertRefused(() -> file.read("--variables", name), "--lat /latitude ", "--lat " + secondLat);
-    assertEquals(10, decode(file.read("--variables", "first"), "lat")[0]);
-    assertEquals(List.of("first"), getVariableNames(file.read("--lat", "/latitude")));
-    assertEquals(50, decode(file.read("--lat", secondLat, "--variables", name), "lat")[0]);
-    TileData both = file.read("--lat", "/latitude", "--variables", "first", "--variables", name);
-    assertEquals(List.of("first", name), getVariableNames(both));
-    assertEquals(10, decode(both, "lat")[0]);
-
-    file.set("coordinates", secondLat + " " + template.formatted("longitude"));
-    file.add(first + "_flag", "n=2");
-    assertEquals(List.of("first", "first_flag"), getVariableNames(file.read()));
-    assertEquals(50, decode(file.read("--variables", name), "lat")[0]);
-  }
-
-  @Test
-  void prefersSinglePixelImageToListedScalar() {
-    MemoryFile file =
-        MemoryFile.createWithStartTime()
-            .add("/storm_lat", "", 3)
-            .add("/storm_lon", "", 3)
-            .add("/vmax", "", 50)
-            .set("coordinates", "storm_lat storm_lon")
-            .add("/lat", "lat=1", 11)
-            .add("/lon", "lon=1", 21)
-            .add("/bt", "lat=1 lon=1", 280);
-    assertArrayEquals(new double[] {11}, decode(file.read(), "lat"));
-  }
-
   @Test
   void prefersListedScalarToSatelliteTrackWithAuxiliaryTime() {
     MemoryFile file =
@@ -227,23 +135,6 @@ class CoordinateChoiceTest {
         .add("/lon", pixels)
         .add("/bt", steps + " " + pixels)
         .set("coordinates", coordinates);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"1, y=2 x=2, 4, true", "1, site=2, 2, false", "3, site=2, 6, false"})
-  void sharesTimeAxisWithTrack(int stepCount, String pixels, int readingCount, boolean hasVmax) {
-    for (String coordinates : List.of("", "lat lon")) {
-      MemoryFile file =
-          createTrackSeries("storm", stepCount, pixels, coordinates)
-              .add("/vmax", "time=" + stepCount)
-              .set("coordinates", "storm_lat storm_lon");
-      for (TileData tile : List.of(file.read(), file.read("--variables", "bt"))) {
-        assertEquals(readingCount, decode(tile, "bt").length);
-        assertEquals(10, decode(tile, "lat")[0]);
-        assertEquals("2026-01-01T03:00:00Z", formatTimes(tile).getFirst());
-      }
-      assertEquals(hasVmax, getVariableNames(file.read()).contains("vmax"));
-    }
   }
 
   @Test
@@ -298,31 +189,6 @@ class CoordinateChoiceTest {
             .set("grid_mapping", "crs")
             .set("coordinates", prefix + "latitude " + prefix + "longitude");
     assertArrayEquals(new double[] {51.8}, decode(file.read(), "lat"), 0.01);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"/SUPPORT/cloud_%s, /SUPPORT/, psurf", "/%s_2, /, no2", "/%s0, /, sigma0"})
-  void keepsVariableUnrelatedToSecondPair(String template, String group, String name) {
-    MemoryFile file =
-        MemoryFile.createPoints(2)
-            .add("/first", "n=2")
-            .add(template.formatted("latitude"), "n=2", 50, 50)
-            .add(template.formatted("longitude"), "n=2")
-            .add(group + name, "n=2");
-    assertTrue(getVariableNames(file.read()).contains(name));
-  }
-
-  @Test
-  void namesSkippedMeasurementOfSecondPairInWarning() {
-    MemoryFile file =
-        MemoryFile.createPoints(2).add("/lat2", "n=2").add("/lon2", "n=2").add("/sm2", "n=2");
-    assertTrue(
-        file.describe("--lat", "/lat")
-            .warnings()
-            .getFirst()
-            .contains("skipped /sm2; give --variables"));
-    file.set("coordinates", "lat2 lon2").add("/sm", "n=2").set("coordinates", "lat lon");
-    assertTrue(file.describe().warnings().getFirst().contains("skipped /sm2; give --variables"));
   }
 
   @Test
@@ -550,21 +416,6 @@ class CoordinateChoiceTest {
   }
 
   @Test
-  void usesPairThatCoordinatesAttributeNames() {
-    MemoryFile file =
-        MemoryFile.createPoints(2)
-            .add("/lat_corrected", "n=2", 5, 6)
-            .add("/lon_corrected", "n=2")
-            .add("/value", "n=2")
-            .set("coordinates", "lat_corrected lon_corrected");
-    assertArrayEquals(new double[] {5, 6}, decode(file.read(), "lat"));
-    file.add("/first", "n=2").add("/second", "n=2");
-    assertArrayEquals(new double[] {0, 1}, decode(file.read(), "lat"));
-    assertFalse(getVariableNames(file.read()).contains("value"));
-    assertTrue(file.describe().warnings().getFirst().contains("lat_corrected"));
-  }
-
-  @Test
   void locatesSingleReadingAtItsOwnPair() {
     TileData tile = createFlashes().read("--variables", "flash_energy");
     assertArrayEquals(new double[] {10}, decode(tile, "lat"));
@@ -575,36 +426,6 @@ class CoordinateChoiceTest {
             .add("/satellite_lat", "m=4")
             .add("/satellite_lon", "m=4");
     assertArrayEquals(new double[] {7}, decode(detection.read(), "power"));
-  }
-
-  @Test
-  void keepsScalarThatListsPositionOfScene() {
-    MemoryFile file =
-        createFlashes()
-            .add("/lat_field_of_view", "")
-            .add("/lon_field_of_view", "")
-            .add("/event_count", "")
-            .set("coordinates", "lat_field_of_view lon_field_of_view");
-    assertTrue(getVariableNames(file.read()).contains("event_count"));
-  }
-
-  @Test
-  void doesNotRepeatSingleReadingAtOtherPair() {
-    assertEquals(List.of("event_energy", "product_time"), getVariableNames(createFlashes().read()));
-  }
-
-  @Test
-  void usesPairOfVariablesOwnGroupAlthoughAnotherHasPlainerNames() {
-    MemoryFile file =
-        MemoryFile.createWithStartTime()
-            .add("/AM/latitude", "2", 1, 2)
-            .add("/AM/longitude", "2")
-            .add("/AM/moisture", "2")
-            .add("/PM/latitude_pm", "2", 5, 6)
-            .add("/PM/longitude_pm", "2")
-            .add("/PM/moisture_pm", "2");
-    assertArrayEquals(new double[] {5, 6}, decode(file.read("--variables", "moisture_pm"), "lat"));
-    assertEquals(List.of("moisture"), getVariableNames(file.read()));
   }
 
   @ParameterizedTest

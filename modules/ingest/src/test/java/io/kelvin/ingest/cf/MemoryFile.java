@@ -4,6 +4,8 @@ import io.kelvin.format.PackedType;
 import io.kelvin.format.TileData;
 import io.kelvin.ingest.FileDescription;
 import io.kelvin.ingest.Readings;
+import io.kelvin.ingest.layout.Layout;
+import io.kelvin.ingest.layout.LayoutRequest;
 import io.kelvin.ingest.source.ArrayStorage;
 import io.kelvin.ingest.source.Attributes;
 import io.kelvin.ingest.source.Container;
@@ -20,6 +22,8 @@ import java.util.Map;
 
 /** Builds the content of a NetCDF or HDF5 file in memory. */
 final class MemoryFile {
+  private static final String FILE_NAME = "memory.nc";
+
   private final List<SourceVariable> variables = new ArrayList<>();
   private final List<Container.Unreadable> textVariables = new ArrayList<>();
   private final Map<String, Object> globalAttributes = new HashMap<>();
@@ -109,17 +113,37 @@ final class MemoryFile {
   }
 
   TileData read(String... flags) {
-    return createPlan(flags).read();
+    return read(List.of(), flags);
   }
 
   FileDescription describe(String... flags) {
-    return createPlan(flags).getDescription();
+    return createPlan(List.of(), flags).getDescription();
   }
 
-  private CfTilePlan createPlan(String... flags) {
-    Container container =
-        new Container(
-            "memory", variables, textVariables, List.of(() -> new Attributes(globalAttributes)));
-    return new CfTilePlan(container, "memory.nc", Readings.parseOptions(flags));
+  /** Returns the layout that {@code --save-layout} would store. */
+  Layout createLayoutToSave(List<Layout> savedLayouts, String... flags) {
+    return new LayoutResolver(createContainer(), FILE_NAME, createRequest(savedLayouts, flags))
+        .resolve()
+        .layoutToSave();
+  }
+
+  TileData read(List<Layout> savedLayouts, String... flags) {
+    return createPlan(savedLayouts, flags).read();
+  }
+
+  private CfTilePlan createPlan(List<Layout> savedLayouts, String... flags) {
+    LayoutRequest request = createRequest(savedLayouts, flags);
+    Layout layout = new LayoutResolver(createContainer(), FILE_NAME, request).resolve().layout();
+    return new CfTilePlan(createContainer(), FILE_NAME, layout, request);
+  }
+
+  private static LayoutRequest createRequest(List<Layout> savedLayouts, String... flags) {
+    return new LayoutRequest(
+        Layout.fromOptions(Readings.parseOptions(flags)), savedLayouts, List.of("kelvin"));
+  }
+
+  private Container createContainer() {
+    return new Container(
+        "memory", variables, textVariables, List.of(() -> new Attributes(globalAttributes)));
   }
 }

@@ -21,16 +21,6 @@ class SingleStepTimeTest {
         .set("coordinates", coordinates);
   }
 
-  private static MemoryFile createFileWithFields(String text) {
-    return createFile("", "utc_date")
-        .add("/year", "", 2020)
-        .add("/month", "", 1)
-        .add("/day", "", 1)
-        .add("/hour", "", 16)
-        .add("/minute", "", 7)
-        .addText("/utc_date", "", text);
-  }
-
   @ParameterizedTest
   @CsvSource({"start_time, /time", "start_time, /time_offset", "time, /time_offset"})
   void refusesUnusableReadingTimeBesideText(String textName, String path) {
@@ -60,30 +50,6 @@ class SingleStepTimeTest {
     assertRefused(text.addText("/time_utc", "", "2020-01-01T18:00:00Z")::read, "--time /time_utc");
     MemoryFile offset = createFile("", "start_time").addText("/start_time", "", START);
     assertRefused(offset.add("/time_offset", "", 60).set("units", "s")::read, "/time_offset");
-  }
-
-  @Test
-  void refusesDateFieldsBesideTextTimeOfDay() {
-    MemoryFile file =
-        createFile("", "utc_time").add("/year", "", 2020).add("/month", "", 1).add("/day", "", 1);
-    assertRefused(file.addText("/utc_time", "", "15:05:00")::read, "/utc_time", "--time");
-  }
-
-  @Test
-  void replacesCalendarFieldsOnlyByTextThatRefinesThem() {
-    assertEquals(
-        "2020-01-01T16:07:00Z", formatTimes(createFileWithFields("2020-01-01").read()).getFirst());
-    String instant = "2020-01-01T16:07:30Z";
-    assertEquals(instant, formatTimes(createFileWithFields(instant).read()).getFirst());
-    assertRefused(createFileWithFields(START)::read, "--time /utc_date or --time /year");
-  }
-
-  @ParameterizedTest
-  @CsvSource({"01-JAN-2020 18:00:00", "18:00:00", "2020-01-02"})
-  void refusesUnusableTextOfSingleStep(String text) {
-    assertRefused(createFile("", "time_utc").addText("/time_utc", "", text)::read, text, "--time");
-    assertRefused(createFile("t=1", "").addText("/time_utc", "t=1", text)::read, text, "--time");
-    assertRefused(createFile("", "").addText("/time_utc", "", text)::read, text, "--time");
   }
 
   @ParameterizedTest

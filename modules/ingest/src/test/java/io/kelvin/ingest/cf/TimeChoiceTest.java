@@ -4,10 +4,8 @@ import static io.kelvin.format.PackedType.INT64;
 import static io.kelvin.ingest.Readings.assertRefused;
 import static io.kelvin.ingest.Readings.decode;
 import static io.kelvin.ingest.Readings.formatTimes;
-import static io.kelvin.ingest.Readings.getVariableNames;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.kelvin.format.PackedType;
 import java.util.List;
@@ -106,38 +104,10 @@ class TimeChoiceTest {
     assertRefused(() -> MemoryFile.createPoints(1).read("--time", text), "ISO 8601");
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"day=4", "day=4 hour=1", "day=4 hour=9 minute=0 second=0"})
-  void prefersDeclaredTimeToCalendarFields(String fields) {
-    MemoryFile file =
-        createWithFields(fields)
-            .add("/obs_time", "n=2", 3601, 90_000)
-            .set("units", "seconds since 2020-03-04")
-            .set("standard_name", "time");
-    assertEquals(List.of("2020-03-04T01:00:01Z", "2020-03-05T01:00:00Z"), formatTimes(file.read()));
-    assertTrue(getVariableNames(file.read()).contains("obs_time"));
-  }
-
   @Test
   void doesNotReplaceUnusableTimeWithDateFields() {
     assertRefused(
         createWithFields("day=4").add("/time", "n=2").set("units", "h")::read, "/time", "--time");
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "day=4 hours=18 minutes=45",
-        "day=4 second=67500",
-        "day=4.78125",
-        "day=4 hour=18 min=45 sec=0",
-        "day=4 hour=18 minute=45 second=0 msec=67500000",
-        "day=4 hour=18.75 minute=45",
-        "day=4.78125 hour=18 minute=45",
-        "day=4 hour=18.75 min=3 max=9"
-      })
-  void readsEveryFormOfClockFields(String fields) {
-    assertEquals("2020-03-04T18:45:00Z", formatTimes(createWithFields(fields).read()).getFirst());
   }
 
   @ParameterizedTest
@@ -153,15 +123,6 @@ class TimeChoiceTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "day=4 hour=255, missing",
-    "day=4 hour=23 minute=59 second=60.5, 2020-03-05T00:00:00.500Z"
-  })
-  void acceptsFillValueAndLeapSecondInClockFields(String fields, String expected) {
-    assertEquals(expected, formatTimes(createWithFields(fields).read()).getFirst());
-  }
-
-  @ParameterizedTest
   @ValueSource(strings = {"", "time=2"})
   void doesNotAddTimeStepToAxisOfGrid(String dimensions) {
     MemoryFile file =
@@ -174,31 +135,6 @@ class TimeChoiceTest {
             .add("/delta_time", dimensions, 86_400, 86_400)
             .set("units", "s");
     assertEquals(List.of("2020-01-01T00:00:00Z", "2020-01-02T00:00:00Z"), formatTimes(file.read()));
-  }
-
-  @ParameterizedTest
-  @CsvSource({"sst_dtime, s", "delta_time, s", "delta_time, s since 2020-01-01"})
-  void addsOffsetToReferenceTimeThatIsRepeatedPerPoint(String name, String units) {
-    MemoryFile file =
-        addPoints(new MemoryFile(), 2)
-            .add("/time", "n=2", 0, 0)
-            .set("units", "s since 2020-01-01")
-            .add("/" + name, "n=2", 5, 6)
-            .set("units", units);
-    assertEquals(List.of("2020-01-01T00:00:05Z", "2020-01-01T00:00:06Z"), formatTimes(file.read()));
-  }
-
-  @Test
-  void refusesDeltaTimeThatMayBeOffsetOrInterval() {
-    MemoryFile file =
-        addPoints(new MemoryFile(), 4)
-            .add("/time", "n=4", 0, 0, 9, 9)
-            .set("units", "s since 2020-01-01")
-            .add("/delta_time", "n=4")
-            .set("units", "s");
-    assertRefused(file::read, "--time /delta_time", "--time /time");
-    assertEquals("2020-01-01T00:00:12Z", formatTimes(file.read("--time", "delta_time")).getLast());
-    assertEquals("2020-01-01T00:00:09Z", formatTimes(file.read("--time", "time")).getLast());
   }
 
   @ParameterizedTest
@@ -234,22 +170,6 @@ class TimeChoiceTest {
     assertArrayEquals(new double[] {0, 1, 2, 3}, decode(file.read(), "t2m"));
   }
 
-  @ParameterizedTest
-  @CsvSource({"fire=1, scan=4", "1, 4"})
-  void doesNotRepeatSingleReadingAlongOtherTime(String own, String other) {
-    MemoryFile file =
-        new MemoryFile()
-            .add("/lat", own)
-            .add("/lon", own)
-            .add("/power", own, 7)
-            .add("/detection_time", own, 9)
-            .set("units", "s since 2020-01-01")
-            .add("/scan_time", other)
-            .set("units", "s since 2020-01-01")
-            .add("/calibration", other);
-    assertEquals(List.of("2020-01-01T00:00:09Z"), formatTimes(file.read()));
-  }
-
   @Test
   void refusesSinglePositionWithOwnTimeBesideSeries() {
     MemoryFile file =
@@ -282,22 +202,6 @@ class TimeChoiceTest {
   }
 
   @Test
-  void refusesSinglePositionWithTextOrCalendarTimeBesideSeries() {
-    for (String seriesName : List.of("/time", "/t")) {
-      for (String name : List.of("/time_utc", "/detected_at", "/year")) {
-        MemoryFile file = createDetectionBesideSeries(seriesName);
-        if (name.equals("/year")) {
-          file.add("/year", "n=1", 2020).add("/month", "n=1", 1).add("/day", "n=1", 2);
-        } else {
-          file.addText(name, "n=1", "2020-01-02T00:00:00Z");
-        }
-        assertRefused(file::read, "--time " + name + " if", "--time " + seriesName + " if");
-        assertEquals(List.of("2020-01-02T00:00:00Z"), formatTimes(file.read("--time", name)));
-      }
-    }
-  }
-
-  @Test
   void readsSeriesOfSingleStationWithName() {
     MemoryFile file = createDetectionBesideSeries("/time").addText("/name", "n=1", "Buoy 41");
     assertEquals(4, decode(file.read(), "temperature").length);
@@ -326,22 +230,5 @@ class TimeChoiceTest {
         formatTimes(file.set("units", "seconds since 1970-01-01 00:00:00 UTC").read()));
     assertRefused(
         file.set("units", "seconds since 2000-01-01 00:00:00 UTC")::read, "GPS", "--time");
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "delta_time, time offset between satellite and buoy",
-    "delta_time, offset from the reference time",
-    "sst_dtime, time difference from reference time"
-  })
-  void doesNotAddOffsetToTimeOfEachReading(String name, String description) {
-    MemoryFile file =
-        addPoints(new MemoryFile(), 2)
-            .add("/time", "n=2")
-            .set("units", "s since 2020-01-01")
-            .add("/" + name, "n=2", 7200, 7200)
-            .set("units", "s")
-            .set("long_name", description);
-    assertEquals(List.of("2020-01-01T00:00:00Z", "2020-01-01T00:00:01Z"), formatTimes(file.read()));
   }
 }

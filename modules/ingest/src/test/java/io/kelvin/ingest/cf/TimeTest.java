@@ -104,7 +104,7 @@ class TimeTest {
   }
 
   @Test
-  void prefersDeclaredTimePerLineToReferenceTime() {
+  void refusesUnlinkedTimePerLineBesideScalarTime() {
     MemoryFile file =
         createSwath()
             .add("/time", "")
@@ -112,6 +112,8 @@ class TimeTest {
             .add("/scan", "y=2", 5, 6)
             .set("units", "s since 2020-01-01")
             .set("standard_name", "time");
+    assertRefused(file::read, "--time /time", "--time /scan");
+    file.add("/bt", "y=2 x=1").set("coordinates", "scan");
     assertTimes(file, "2020-01-01T00:00:05Z", "2020-01-01T00:00:06Z");
   }
 
@@ -181,7 +183,10 @@ class TimeTest {
     MemoryFile file =
         createSwath().add("/time", "time=1", 86400).set("units", "seconds since 2010-01-01");
     assertTimes(
-        file.add("/delta_time", "time=1 y=2", 5, 6).set("units", units),
+        file.add("/delta_time", "time=1 y=2", 5, 6)
+            .set("units", units)
+            .add("/scanline", "y=2")
+            .add("/ground_pixel", "x=1"),
         "2010-01-02T00:00:00.005Z",
         "2010-01-02T00:00:00.006Z");
   }
@@ -189,10 +194,12 @@ class TimeTest {
   @Test
   void combinesCalendarFields() {
     MemoryFile oceanColour =
-        createSwath()
-            .add("/scan/year", "y=2", 2024, 2024)
-            .add("/scan/day", "y=2", 366, 400)
-            .add("/scan/msec", "y=2", 1500, 0);
+        new MemoryFile()
+            .add("/navigation_data/latitude", "y=2 x=1")
+            .add("/navigation_data/longitude", "y=2 x=1")
+            .add("/scan_line_attributes/year", "y=2", 2024, 2024)
+            .add("/scan_line_attributes/day", "y=2", 366, 400)
+            .add("/scan_line_attributes/msec", "y=2", 1500, 0);
     assertTimes(oceanColour, "2024-12-31T00:00:01.500Z", "missing");
     MemoryFile gpm =
         createSwath()
