@@ -1,5 +1,6 @@
 import dataclasses
 import shutil
+import subprocess
 
 import pytest
 import xarray as xr
@@ -77,3 +78,23 @@ def test_lost_replicas_and_packs_are_restored(cluster: LocalCluster, release_dat
         assert_stored_results(client, release_data)
         assert wait_until(lambda: all(path.exists() for path in tile_files), _REPAIR_TIMEOUT_SECONDS)
         assert_tiles(client, release_data)
+
+
+def test_rack_labels_move_tiles(cluster: LocalCluster, release_data: ReleaseData) -> None:
+    """The release's storage nodes get one label, and a node with another label then suffices to read every tile."""
+    command = [cluster.command, "node", cluster.directory / "nodes.conf", "node.id=other-rack", "node.role=storage"]
+    command += ["node.rack=b", f"node.data_directory={cluster.directory / 'other-rack'}"]
+
+    def are_tiles_moved() -> bool:
+        status = cluster.get_status()
+        racks = {node["rack"] for node in status["nodes"] if node["role"] == "storage"}
+        return racks == {"a", "b"} and status["misplaced_tile_count"] == status["under_replicated_tile_count"] == 0
+
+    with cluster.run_nodes("--set", "node.rack=a") as client, subprocess.Popen(command) as process:
+        try:
+            assert wait_until(are_tiles_moved, _REPAIR_TIMEOUT_SECONDS), cluster.get_status()
+            process_ids = cluster.list_process_ids()
+            cluster.kill_processes([process_ids[node_id] for node_id in cluster.list_node_ids("storage")])
+            assert_tiles(client, release_data)
+        finally:
+            process.kill()

@@ -18,6 +18,7 @@ import io.kelvin.protocol.proto.ReportLostTilesRequest;
 import io.kelvin.protocol.proto.SliceResult;
 import io.kelvin.protocol.proto.TileLocation;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
@@ -52,6 +53,7 @@ public final class Replication {
   private final ResultCollector resultCollector;
   private final CollectionSwitch collectionSwitch;
   private long checkedMembersVersion;
+  private int checkedReturningCount;
   private long nextCheckMillis = Long.MIN_VALUE;
 
   public Replication(LeaderTerm term, Membership membership) {
@@ -317,9 +319,15 @@ public final class Replication {
 
   /** Classifies the tiles, and runs the handler of each class, in order of urgency. */
   private void checkReplicas() {
-    if (term.getMillis() < nextCheckMillis && checkedMembersVersion == membership.getVersion()) {
+    // The end of a grace period changes no version.
+    List<Node> returningNodes =
+        membership.getNodes(node -> node.isStorage() && membership.isInRepairGrace(node));
+    if (term.getMillis() < nextCheckMillis
+        && checkedMembersVersion == membership.getVersion()
+        && checkedReturningCount == returningNodes.size()) {
       return;
     }
+    checkedReturningCount = returningNodes.size();
     ReplicaCensus census = replicaSets.takeCensus();
     checkedMembersVersion = membership.getVersion();
     nextCheckMillis = term.getMillis() + census.getSetCount() / CHECKED_SETS_PER_MILLI;
@@ -329,14 +337,8 @@ public final class Replication {
     relocator.checkReplicas(census, repair.isProgressing());
     if (repair.hasWork() || relocator.hasWork()) {
       rebalancer.stopPass();
-    } else if (!isTrimming && !hasReturningNodes()) {
+    } else if (!isTrimming && returningNodes.isEmpty()) {
       rebalancer.checkBalance(census.getClassifier());
     }
-  }
-
-  private boolean hasReturningNodes() {
-    return !membership
-        .getNodes(node -> node.isStorage() && membership.isInRepairGrace(node))
-        .isEmpty();
   }
 }
