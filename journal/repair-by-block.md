@@ -31,7 +31,9 @@ node, not only the known holders. Otherwise the unrecorded result of an interrup
 A run of 700 random simulation seeds, with the fault that flips bits changed to hit every replica, lost a tile in two of them. A disk had
 failed for three seconds during the salvage, too briefly for its node to count as dead. Its I/O errors were taken as final, queries were told that
 the block was lost, and the next attempt was an hour away. Now a file without one readable byte counts as unreachable, and any I/O error
-brings another attempt within a minute.
+brings another attempt within a minute. The next 2,000 seeds found one more: a node was dead while the sources were listed, and live again when the round
+ended, so its block was not looked for again. That trace also had a salvage wait 120 s for one lost message. A read now times out after 5 s,
+and is repeated with the long timeout, which bad sectors need, only if its node answers a ping.
 
 ## Within a block
 

@@ -1,10 +1,14 @@
 package io.kelvin.storage;
 
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.BlobHeader;
 import io.kelvin.protocol.BlobMethods;
 import io.kelvin.protocol.proto.BlobFileKind;
+import io.kelvin.protocol.proto.Empty;
 import io.kelvin.protocol.proto.ReadBlobFileRequest;
 import io.kelvin.protocol.proto.ReadBlobFileResponse;
+import io.kelvin.transport.Transport;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
@@ -12,10 +16,13 @@ import java.util.concurrent.CompletableFuture;
 /** One file of a blob on any node, read through a buffer, whatever its damage. Not thread-safe. */
 final class SalvageSource {
   static final int BUFFER_LENGTH = 256 << 10;
-  private static final long HEADER_TIMEOUT_MILLIS = 5_000;
+  private static final long READ_TIMEOUT_MILLIS = 5_000;
 
   /** A disk retries each bad sector for seconds. */
-  private static final long READ_TIMEOUT_MILLIS = 120_000;
+  private static final long SLOW_READ_TIMEOUT_MILLIS = 120_000;
+
+  /** Every node is asked for headers, so one hung disk delays each salvage by this much. */
+  private static final long SLOW_HEADER_TIMEOUT_MILLIS = 15_000;
 
   /** Receives readable bytes, which start at {@code index} of the requested range. */
   interface Visitor {
@@ -60,7 +67,7 @@ final class SalvageSource {
 
   /** Fails with NOT_FOUND if the node has no such file. */
   CompletableFuture<Void> loadHeader() {
-    return fillBuffer(BlobHeader.OFFSET, BlobHeader.LENGTH, HEADER_TIMEOUT_MILLIS)
+    return fillBuffer(BlobHeader.OFFSET, BlobHeader.LENGTH, SLOW_HEADER_TIMEOUT_MILLIS)
         .thenRun(() -> header.put(0, buffer, 0, buffer.limit()));
   }
 
@@ -80,7 +87,7 @@ final class SalvageSource {
           CompletableFuture<Void> fill =
               start >= bufferStart && end <= bufferEnd
                   ? CompletableFuture.completedFuture(null)
-                  : fillBuffer(start, BUFFER_LENGTH, READ_TIMEOUT_MILLIS);
+                  : fillBuffer(start, BUFFER_LENGTH, SLOW_READ_TIMEOUT_MILLIS);
           return fill.thenApply(
               _ -> {
                 visitBuffer(offset, start, end, visitor);
@@ -101,7 +108,7 @@ final class SalvageSource {
     }
   }
 
-  private CompletableFuture<Void> fillBuffer(long offset, int length, long timeoutMillis) {
+  private CompletableFuture<Void> fillBuffer(long offset, int length, long slowTimeoutMillis) {
     ReadBlobFileRequest request =
         ReadBlobFileRequest.newBuilder()
             .setBlob(key.toMessage())
@@ -111,8 +118,23 @@ final class SalvageSource {
             .build();
     return context
         .transport()
-        .call(address, BlobMethods.READ_BLOB_FILE, request, timeoutMillis)
+        .call(address, BlobMethods.READ_BLOB_FILE, request, READ_TIMEOUT_MILLIS)
+        .exceptionallyCompose(failure -> repeatSlowRead(request, failure, slowTimeoutMillis))
         .thenAcceptAsync(response -> setBuffer(request, response), context.tileExecutor());
+  }
+
+  /** Waits for long only if the node responds otherwise, because queries wait for the salvage. */
+  private CompletableFuture<ReadBlobFileResponse> repeatSlowRead(
+      ReadBlobFileRequest request, Throwable failure, long timeoutMillis) {
+    KelvinException error = KelvinException.from(failure);
+    if (error.getCode() != ErrorCode.TIMEOUT) {
+      throw error;
+    }
+    Transport transport = context.transport();
+    return transport
+        .call(address, BlobMethods.PING, Empty.getDefaultInstance(), READ_TIMEOUT_MILLIS)
+        .thenCompose(
+            _ -> transport.call(address, BlobMethods.READ_BLOB_FILE, request, timeoutMillis));
   }
 
   private void setBuffer(ReadBlobFileRequest request, ReadBlobFileResponse response) {

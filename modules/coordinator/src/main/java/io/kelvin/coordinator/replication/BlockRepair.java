@@ -257,7 +257,7 @@ public final class BlockRepair {
     private final List<Node> failedTargets = new ArrayList<>();
     private long lostBytes;
 
-    /** Whether a source was unreachable, or the targets recovered different blocks. */
+    /** Whether a source was unreachable or absent, or the targets recovered different blocks. */
     private boolean isInconclusive;
 
     private boolean hasReadError;
@@ -292,6 +292,9 @@ public final class BlockRepair {
       if (target == null) {
         return CompletableFuture.completedFuture(null);
       }
+      // A node that is absent now can be back, with the same inputs, when the round ends.
+      updateNodes();
+      isInconclusive |= !inputs.liveNodes().equals(liveNodes);
       return blobs
           .salvageTile(tile, listSources(target), target)
           .handle(

@@ -9,10 +9,14 @@ import io.kelvin.coordinator.leader.LeaderServices;
 import io.kelvin.coordinator.membership.Node;
 import io.kelvin.coordinator.replication.BlockRepair;
 import io.kelvin.core.KelvinException;
+import io.kelvin.fakes.FakeNetwork;
 import io.kelvin.protocol.proto.LocateTilesRequest;
+import io.kelvin.protocol.proto.ReadBlobFileRequest;
+import io.kelvin.protocol.proto.SalvageBlobRequest;
 import io.kelvin.protocol.proto.TileRecord;
 import io.kelvin.storage.BlobKey;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -167,6 +171,46 @@ class BlockRepairTest {
     assertFalse(getLeader().replication().locateTiles(request).getTiles(0).getIsLossConfirmed());
     second.disk.setFailed(false);
     cluster.clock.runUntil(() -> countIntactCopies() == 2, 10_000);
+  }
+
+  @Test
+  void nodeThatIsDeadOnlyDuringARoundLosesNoBlock() {
+    BlockScenarios.corruptColumn(first, tile, "sst");
+    BlockScenarios.corruptColumn(second, tile, "flux");
+    SimulatedNode target = cluster.getNode(dropNextRequest(SalvageBlobRequest.class).to());
+    target.process.pause();
+    cluster.clock.runUntil(
+        () -> cluster.storageNodes.stream().anyMatch(node -> node.disk.hasPartialFile(key)),
+        TIMEOUT_MILLIS);
+    target.process.resume();
+    cluster.clock.runUntil(() -> countIntactCopies() == 2, 20_000);
+  }
+
+  @Test
+  void lostReadDelaysTheSalvageForLessThanAQueryWaits() {
+    BlockScenarios.corruptColumn(first, tile, "sst");
+    BlockScenarios.corruptColumn(second, tile, "flux");
+    dropNextRequest(ReadBlobFileRequest.class);
+    cluster.clock.runUntil(() -> countIntactCopies() == 2, 20_000);
+  }
+
+  /** Returns the next request of a type, other than the read of a header, and drops it. */
+  private FakeNetwork.Call dropNextRequest(Class<?> type) {
+    var delayMillis = cluster.network.requestDelayMillis;
+    List<FakeNetwork.Call> calls = new ArrayList<>();
+    cluster.network.requestDelayMillis =
+        call -> {
+          boolean isHeaderRead =
+              call.request() instanceof ReadBlobFileRequest read && read.getOffset() < 0;
+          if (calls.isEmpty() && type.isInstance(call.request()) && !isHeaderRead) {
+            calls.add(call);
+            return -1;
+          }
+          return delayMillis.applyAsLong(call);
+        };
+    cluster.clock.runUntil(() -> !calls.isEmpty(), TIMEOUT_MILLIS);
+    cluster.network.requestDelayMillis = delayMillis;
+    return calls.getFirst();
   }
 
   private void loseBlock() {
