@@ -5,7 +5,7 @@
 - **Cause**, from the code. `TimeFinder.detectRule` considers text only if there is no absolute numeric time.
 - **Fix.** The order of preference only proposes a source. `TimeComparison` compares its values with those of every other source that fits the readings, and keeps it, replaces it or refuses the file. The checks of the separate branches are deleted. Sources with equal times leave the tile as it was.
 - **Failed attempts.** The first version did not examine a numeric `time` at midnight, an offset along another axis, or clock fields along a dimension of steps. The generated files showed these.
-- **Cost.** Ambiguous files that were accepted need `--time`; [the manual](../../docs/ingest.md#time) has the rules. `inspect` and ingest decode the times that they compare, and the texts that fit the readings; that time was not measured.
+- **Cost.** Ambiguous files that were accepted need `--time`; [the manual](../../docs/layouts.md#alternatives) has the rules. `inspect` and ingest decode the times that they compare, and the texts that fit the readings; that time was not measured.
 - **Tests.** `TimeComparisonTest.usesFinerSource`.
 - **Rerun.** The tester's case passes.
 

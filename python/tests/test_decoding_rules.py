@@ -1,4 +1,4 @@
-"""Files for which netCDF4 is no valid reference, compared with values that follow from docs/ingest.md."""
+"""Files for which netCDF4 is no valid reference, compared with values that follow from docs/decoding.md."""
 
 from pathlib import Path
 

@@ -1,4 +1,4 @@
-"""The rules of docs/ingest.md under which Kelvin's decoded values differ from a library's on purpose."""
+"""The rules of docs/decoding.md under which Kelvin's decoded values differ from a library's on purpose."""
 
 import re
 

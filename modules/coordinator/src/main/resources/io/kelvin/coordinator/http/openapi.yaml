@@ -263,7 +263,7 @@ paths:
       parameters: [$ref: "#/components/parameters/Name"]
       responses:
         "200":
-          description: The layouts in order of name, each with the user who saved it
+          description: The layouts, the oldest first, each with the user who saved it
           content:
             application/json:
               schema:
