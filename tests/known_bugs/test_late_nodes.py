@@ -31,10 +31,13 @@ def restart_in_stages(cluster: LocalCluster, late_node_ids: list[str], delay_sec
         assert {query.get_status()["state"] for query in queries} <= {"queued", "running"}
     finally:
         cluster.kill_processes(process_ids.values())
-    node_ids = [node_id for role in ("coordinator", "storage", "compute") for node_id in cluster.list_node_ids(role)]
-    cluster.start_nodes(node_id for node_id in node_ids if node_id not in late_node_ids)
-    time.sleep(delay_seconds)
-    cluster.start_nodes(late_node_ids)
+    if late_node_ids:
+        roles = ("coordinator", "compute", "storage")
+        node_ids = [node_id for role in roles for node_id in cluster.list_node_ids(role)]
+        cluster.start_nodes(node_id for node_id in node_ids if node_id not in late_node_ids)
+        time.sleep(delay_seconds)
+    # This starts the remaining nodes together. One by one, the last would be late on a busy machine.
+    cluster.run_command("cluster", "start")
     errors = []
     for query in queries:
         status = wait_for_query(query)

@@ -1,0 +1,62 @@
+# One queue for CI
+
+## Problem
+
+CI took 28 minutes on 32 cores. Lint, the demo and all Java tests ran in sequence, because each rewrote `modules/*/target`; three lanes of Python
+steps followed, and then the known bugs. It also could not fail in several ways: the scripts of known bugs passed, failed or skipped without
+effect, three steps printed "passed" without `../shared`, and a Java expected failure was an assumption, which also passes when the bug is gone.
+
+## Design
+
+`tests/runner` makes a job of each Java module, pytest file and fault scenario, and runs them longest first on pinned cores.
+
+| Choice | Instead of | Why |
+|---|---|---|
+| Pinned cores | A count of cores | The simulation and Error Prone take every core that they see, and would starve a cluster whose test has timeouts |
+| No job passes one that waits for cores | Backfilling | Simpler, and a wide job cannot starve. The price is idle cores before a wide job, so jobs are narrow |
+| Surefire per job, with `compile` made a no-op | JUnit's console launcher | The test JVM's options stay in `pom.xml` alone. Maven 3.8 resolves sibling modules only after their `compile` phase |
+| Lint on a copy of the tree | Lint before the tests | It deletes `target`, and takes 560 s of CPU |
+| The simulation as one job | Shards | It needs only 750 to 1,100 s of CPU, and "some seed reaches each path" needs no merge step |
+| A network namespace per job | Shared loopback ports | Tests stop a node and restart it on its port, which another job can take meanwhile. This is by reasoning; no collision was seen |
+| An environment variable marks a job's processes | A process group | `cluster start` puts nodes in their own sessions |
+| A pytest file per job | A test per job | Tests of a file share a cluster, whose start costs 70 s of CPU |
+
+## Measurements
+
+32 vCPUs of an AMD EPYC, 128 GB. The first two runs shared the machine with other builds and tests, so they test robustness more than speed.
+
+| Run | Load average | Time | Result |
+|---|---|---|---|
+| 1: no estimates, simulation on 12 cores | 50 to 130 | 1,349 s | 3,132 tests passed. Failures: two jobs of random queries, against a reference that was ahead of the engine; an unlisted skip; one timeout |
+| 2: estimates of run 1, upgrade tests split by release | 70 to 150 | Stopped after 655 s | 31 of 32 ended jobs passed; one found a real Error Prone warning |
+
+Run 1 used about 18,000 s of CPU, so 32 cores need over 9 minutes in any order. The largest shares:
+
+| Jobs | CPU seconds in run 1 |
+|---|---|
+| `scenarios` (40) | 5,791 |
+| `upgrade` (4) | 3,213 |
+| `java` (24) | 2,868 |
+| `operations` (10) | 1,995 |
+| `python` (12) | 1,191 |
+| `workloads` (1) | 897 |
+
+## Wrong guesses
+
+- The simulation was expected to be the longest job, and got 12 cores. In run 2 it waited for them for over 100 s, during which freed cores idled,
+  and then used 3 on average. It has 6 now.
+- The longest jobs were the upgrade tests: 562 s for one file, and a timeout at 780 s for another, which had been making progress. They start about 45
+  clusters, and each compute node warms up for up to 20 s. They are now split by release, and a timeout is at least 600 s.
+- `node.warmup_seconds=0` in the upgrade and client tests would save most of 70 s of CPU per cluster start. It was not applied, because it changes
+  the timing of those tests and they are the ones that run the default configuration.
+
+## What strictness found
+
+- `StarvedHostTest` showed K41 on one of its three seeds; the other two passed silently. It is one expected failure over all three now.
+- The script of K15 passed at its first strict run. The slow node had to receive only 160 kB, which took 4.2 s against a limit of 5.4 s. Two attempts
+  to require more received bytes failed, because the planner keeps most readings on their slices' owner. The test now requires 4 MB per node of both
+  input and result, one of which must cross the slow link.
+- The control of the late storage nodes failed in two of three runs under load. It started six nodes one by one, so its compute node was late, which is
+  the bug under test. It now starts them together.
+- `./kelvin test` in a fresh clone, without `../shared` and with an empty Maven repository, failed in a GDAL test: the Python environment has a GDAL
+  without NetCDF, which only one of two such tests checked for.
