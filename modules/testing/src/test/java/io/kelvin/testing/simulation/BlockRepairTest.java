@@ -19,7 +19,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,13 +36,7 @@ class BlockRepairTest {
 
   @BeforeEach
   void ingestTile() {
-    cluster =
-        LongStream.iterate(0, seed -> seed + 1)
-            .mapToObj(seed -> new SimulatedCluster(seed, Configuration::draw, directory, false))
-            .filter(
-                drawn -> drawn.storageNodes.size() == 4 && drawn.configuration.replicaCount() == 2)
-            .findFirst()
-            .orElseThrow();
+    cluster = DiskFailureTest.createFourNodeCluster(directory);
     WriteLoad writes = new WriteLoad(cluster, new Faults(cluster));
     cluster.start();
     cluster.clock.runFor(1_500);

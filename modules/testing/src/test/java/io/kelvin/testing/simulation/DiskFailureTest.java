@@ -28,15 +28,17 @@ class DiskFailureTest {
   private SimulatedCluster cluster;
   private SimulatedDataNode node;
 
+  static SimulatedCluster createFourNodeCluster(Path directory) {
+    return LongStream.iterate(0, seed -> seed + 1)
+        .mapToObj(seed -> new SimulatedCluster(seed, Configuration::draw, directory, false))
+        .filter(drawn -> drawn.storageNodes.size() == 4 && drawn.configuration.replicaCount() == 2)
+        .findFirst()
+        .orElseThrow();
+  }
+
   @BeforeEach
   void ingestTiles() {
-    cluster =
-        LongStream.iterate(0, seed -> seed + 1)
-            .mapToObj(seed -> new SimulatedCluster(seed, Configuration::draw, directory, false))
-            .filter(
-                drawn -> drawn.storageNodes.size() == 4 && drawn.configuration.replicaCount() == 2)
-            .findFirst()
-            .orElseThrow();
+    cluster = createFourNodeCluster(directory);
     node = cluster.storageNodes.getFirst();
     WriteLoad writes = new WriteLoad(cluster, new Faults(cluster));
     cluster.start();
