@@ -60,6 +60,7 @@ One file per design decision, with every option, its numbers and the wrong guess
 - [Storing blobs, and relaying them](blob-store.md)
 - [Keeping storage nodes busy](storage-bandwidth.md)
 - [Placement, repair and rebalancing](placement.md)
+- [Failure domains and capacity](failure-domains.md)
 - [Repair by block](repair-by-block.md)
 - [Scrub by period](scrub-period.md)
 - [Inventory and collection](collection.md)

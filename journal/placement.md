@@ -4,6 +4,7 @@
 
 A query is as slow as its busiest storage node, so the tiles of any region and period have to be spread evenly. The same
 choice decides which pairs of disks share tiles, and how many nodes take part in a repair.
+[Failure domains and capacity](failure-domains.md) has the later work on hosts, racks and unequal disks.
 
 ## Spread
 
@@ -33,7 +34,7 @@ With scatter width S (the nodes with which one node shares tiles) and two replic
 For independent failures the exposure is S times the repair time, which is constant, so copysets help only against
 simultaneous losses. They cost query time whenever one node is down, which is far more common. Full scatter was chosen.
 **Two replicas tolerate one lost disk or host at a time; two lost before repair ends lose tiles.** `replica_count=3`
-tolerates two. Hosts with several storage nodes have an exception, [K481](bugs/bug-K481-replicas-stay-on-one-host.md).
+tolerates two.
 
 ## Repair
 
@@ -57,4 +58,4 @@ of its tiles are copied twice. Repairing onto that node alone would copy them on
 one replica.
 
 Rebalancing samples the whole catalog at the rate that fills the deficit. The scan is in order of version, so taking the
-first tiles would give a new node only the oldest period. It balances tile counts, not bytes or capacity.
+first tiles would give a new node only the oldest period.

@@ -264,6 +264,7 @@ public final class LargeCatalogBenchmark {
               .setInfo(info)
               .setFreeDiskBytes(1L << 50)
               .setHasBeenLive(true)
+              .setLineage(catalog.getLineage())
               .build();
       transport.call(LEADER_ADDRESS, LeaderMethods.HEARTBEAT, heartbeat, HEARTBEAT_MILLIS);
       loop.schedule(HEARTBEAT_MILLIS, () -> sendHeartbeats(info, transport));

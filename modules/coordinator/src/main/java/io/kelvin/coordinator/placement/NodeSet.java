@@ -1,7 +1,6 @@
 package io.kelvin.coordinator.placement;
 
 import io.kelvin.coordinator.membership.Node;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 
@@ -35,9 +34,18 @@ public final class NodeSet {
 
   /** Returns the {@code replicas} that are in this set; the same array if all are. */
   int[] selectReplicas(int[] replicas) {
-    return countReplicas(replicas) == replicas.length
-        ? replicas
-        : Arrays.stream(replicas).filter(numbers::get).toArray();
+    int count = countReplicas(replicas);
+    if (count == replicas.length) {
+      return replicas;
+    }
+    int[] selected = new int[count];
+    int index = 0;
+    for (int nodeNumber : replicas) {
+      if (numbers.get(nodeNumber)) {
+        selected[index++] = nodeNumber;
+      }
+    }
+    return selected;
   }
 
   /** Returns the ids of the domains of this set's nodes. */
