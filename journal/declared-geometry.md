@@ -22,6 +22,10 @@ A constraint on every fix: a file whose readings do not change must keep its til
 PROJ reaches WGS 84 from Greek, Vientiane 1982 and Lao 1993 through a second datum, and the built-in table has no shift for them. They are now refused.
 Two more were wrong with user-defined GeoTIFF keys (78 m and 4 m), because only datum codes of the form 6xxx were resolved.
 
+**Wrong guess.** IMERG was assumed to be the only product that declares `julian` for Gregorian dates. Comparing tile hashes with 4cb9b28 on about 2,000 third-party files
+found three more: NCEI's templates, Argo-format seal profiles and NOAA's UFS. Each has a profile now. Since others will exist, `JulianTimes` refuses a file whose start
+attribute fits the Gregorian reading; a mislabelled file without a start attribute is read as it declares.
+
 **Not covered.** A GeoTIFF that GDAL made from NetCDF has no time bounds. The fold of a tripolar grid repeats a row, not a meridian, and counts twice.
 
 **Tests.** `DeclaredGeometryTest`, `python/tests/test_declared_geometry.py`.

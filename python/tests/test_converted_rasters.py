@@ -120,7 +120,8 @@ def test_direction_counts_whatever_the_name_and_length(
     client.ingest(dataset, write_track(tmp_path, 2, row_count, dimension, name, [4, 25, 40]))
     descending = write_track(tmp_path, 3, row_count, dimension, name, [61, 33, 8])
     adopt_candidate(client, dataset, descending, "order=descending", "--label-alias")
-    assert query_sum(client, dataset, "signal_0") == 6 * row_count
+    client.ingest(dataset, write_track(tmp_path, 4, row_count, dimension, name, [60, 30, 9]))
+    assert query_sum(client, dataset, "signal_0") == 10 * row_count
 
 
 def test_labels_that_differ_in_their_fifth_digit_are_a_conflict(client: kelvin.Client, tmp_path: Path) -> None:

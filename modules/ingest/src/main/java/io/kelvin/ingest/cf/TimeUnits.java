@@ -45,7 +45,6 @@ record TimeUnits(
   private static final Pattern TAI58 =
       Pattern.compile("(?<![a-z])TAI[ _-]?58", Pattern.CASE_INSENSITIVE);
 
-  private static final Set<String> MIXED_CALENDARS = Set.of("", "standard", "gregorian");
   private static final List<String> CALENDARS =
       List.of("standard", "gregorian", "proleptic_gregorian", "julian", "utc", "tai");
 
@@ -56,9 +55,6 @@ record TimeUnits(
   /** The UTC epochs of GPS itself, and of ICESat-2 and GEDI. */
   private static final Set<Instant> GPS_EPOCHS =
       Set.of(Instant.parse("1980-01-06T00:00:00Z"), Instant.parse("2018-01-01T00:00:00Z"));
-
-  /** From this date until 2100, the Julian and the Gregorian calendar have the same leap days. */
-  private static final Instant MIN_JULIAN_EPOCH = Instant.parse("1900-03-01T00:00:00Z");
 
   /** Returns whether {@code variable} claims to count time from an epoch. */
   static boolean isAbsolute(SourceVariable variable) {
@@ -73,14 +69,8 @@ record TimeUnits(
     Matcher match = SINCE.matcher(variable.getUnits());
     if (match.matches()) {
       OptionalDouble millisPerUnit = parseDuration(match.group("unit"));
-      Instant epoch =
-          Instants.parse(match.group("epoch"), MIXED_CALENDARS.contains(calendar)).orElse(null);
+      Instant epoch = parseEpoch(variable, match.group("epoch"), calendar).orElse(null);
       if (millisPerUnit.isPresent() && epoch != null) {
-        if (calendar.equals("julian") && epoch.isBefore(MIN_JULIAN_EPOCH)) {
-          throw createFailure(
-              variable,
-              "has the calendar 'julian' and an epoch before 1900-03-01, so its dates differ from Gregorian ones");
-        }
         TimeScale scale = calendar.equals("tai") ? TimeScale.TAI : getScale(variable, epoch);
         return new TimeUnits(
             variable.getUnits() + (scale == TimeScale.UTC ? "" : ", converted from " + scale),
@@ -97,6 +87,27 @@ record TimeUnits(
       }
     }
     return findImplicitUnits(variable).orElseThrow(() -> createUnitsFailure(variable));
+  }
+
+  /** Throws if {@code text} is a date that only the proleptic Gregorian calendar has. */
+  private static Optional<Instant> parseEpoch(
+      SourceVariable variable, String text, String calendar) {
+    Optional<Instant> epoch =
+        Instants.parse(
+            text,
+            switch (calendar) {
+              case "", "standard", "gregorian" -> Instants.Calendar.STANDARD;
+              case "julian" -> Instants.Calendar.JULIAN;
+              default -> Instants.Calendar.PROLEPTIC_GREGORIAN;
+            });
+    if (epoch.isEmpty()
+        && Instants.parse(text, Instants.Calendar.PROLEPTIC_GREGORIAN).isPresent()) {
+      throw createFailure(
+          variable,
+          "counts from '%s', which only the calendar proleptic_gregorian has, not '%s'"
+              .formatted(text, calendar.isEmpty() ? "standard" : calendar));
+    }
+    return epoch;
   }
 
   /** Parses the {@code units} of {@code --time PATH=UNITS}, which replace all descriptions. */

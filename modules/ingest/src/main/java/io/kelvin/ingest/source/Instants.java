@@ -6,6 +6,7 @@ import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalTime;
+import java.time.Month;
 import java.time.ZoneOffset;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -28,7 +29,16 @@ public final class Instants {
           Pattern.COMMENTS | Pattern.CASE_INSENSITIVE);
 
   private static final Pattern FULL_YEAR = Pattern.compile("\\s*[+-]?\\d{4}");
+  private static final int LAST_JULIAN_DATE = 1582_10_04;
   private static final int GREGORIAN_REFORM_DATE = 1582_10_15;
+
+  /** The real-world calendars of CF. Only the proleptic one has a year 0. */
+  public enum Calendar {
+    PROLEPTIC_GREGORIAN,
+    /** Julian before 15 October 1582, and Gregorian from then on. */
+    STANDARD,
+    JULIAN
+  }
 
   private Instants() {}
 
@@ -37,15 +47,13 @@ public final class Instants {
    * 10:11:12 and 03/04/20 are no dates of the first century.
    */
   public static Optional<Instant> parse(String text) {
-    return FULL_YEAR.matcher(text).lookingAt() ? parse(text, false) : Optional.empty();
+    return FULL_YEAR.matcher(text).lookingAt()
+        ? parse(text, Calendar.PROLEPTIC_GREGORIAN)
+        : Optional.empty();
   }
 
-  /**
-   * Parses {@code text}.
-   *
-   * @param isMixedCalendar whether dates before 15 October 1582 are Julian
-   */
-  public static Optional<Instant> parse(String text, boolean isMixedCalendar) {
+  /** Returns nothing unless {@code text} is a time on a date of {@code calendar}. */
+  public static Optional<Instant> parse(String text, Calendar calendar) {
     Matcher match = DATE_TIME.matcher(text.strip());
     if (!match.matches()) {
       return Optional.empty();
@@ -63,7 +71,7 @@ public final class Instants {
       if (second.intValue() > 60) {
         return Optional.empty();
       }
-      Instant start = parseDate(match, isMixedCalendar).atTime(minute).toInstant(zone);
+      Instant start = parseDate(match, calendar).atTime(minute).toInstant(zone);
       return Optional.of(start.plusNanos(second.movePointRight(9).longValue()));
     } catch (DateTimeException _) {
       return Optional.empty();
@@ -96,19 +104,33 @@ public final class Instants {
         .longValueExact();
   }
 
-  private static LocalDate parseDate(Matcher match, boolean isMixedCalendar) {
+  private static LocalDate parseDate(Matcher match, Calendar calendar) {
     if (match.group("ordinalYear") != null) {
-      return LocalDate.ofYearDay(getInt(match, "ordinalYear"), getInt(match, "dayOfYear"));
+      int year = getInt(match, "ordinalYear");
+      int dayOfYear = LocalDate.ofYearDay(year, getInt(match, "dayOfYear")).getDayOfYear();
+      return convertDate(year, 1, 1, calendar).plusDays(dayOfYear - 1L);
     }
-    int year = getInt(match, "year", "compactYear");
-    int month = getInt(match, "month", "compactMonth");
-    int day = getInt(match, "day", "compactDay");
-    if (!isMixedCalendar || year * 10_000 + month * 100 + day >= GREGORIAN_REFORM_DATE) {
+    return convertDate(
+        getInt(match, "year", "compactYear"),
+        getInt(match, "month", "compactMonth"),
+        getInt(match, "day", "compactDay"),
+        calendar);
+  }
+
+  private static LocalDate convertDate(int year, int month, int day, Calendar calendar) {
+    int digits = year * 10_000 + month * 100 + day;
+    if (calendar == Calendar.PROLEPTIC_GREGORIAN
+        || (calendar == Calendar.STANDARD && digits >= GREGORIAN_REFORM_DATE)) {
       return LocalDate.of(year, month, day);
     }
-    // The mixed calendar has no year 0. The Julian leap days that the Gregorian calendar omits
-    // shift the date.
     int astronomicalYear = year < 0 ? year + 1 : year;
+    if (year == 0
+        || (calendar == Calendar.STANDARD && digits > LAST_JULIAN_DATE)
+        || day < 1
+        || day > Month.of(month).length(astronomicalYear % 4 == 0)) {
+      throw new DateTimeException("the calendar %s has no date %d".formatted(calendar, digits));
+    }
+    // The Julian leap days that the Gregorian calendar omits shift the date.
     int century = Math.floorDiv(month > 2 ? astronomicalYear : astronomicalYear - 1, 100);
     return LocalDate.of(astronomicalYear, month, 1)
         .plusDays(day - 1L + century - Math.floorDiv(century, 4) - 2);

@@ -67,7 +67,7 @@ class TimeTest {
     "2000-01-01, comment, An attribute has TAI time minus UTC, 536544000, 2017-01-01T00:00:00Z",
     "2000-01-01, calendar, tai, 536544037, 2017-01-01T00:00:00Z",
     "2000-01-01, calendar, utc, 536544005, 2017-01-01T00:00:00Z",
-    "1970-01-01 00:00:00 UTC, calendar, julian, 1630222200, 2021-08-29T07:30:00Z"
+    "1970-01-01 00:00:00 UTC, calendar, julian, 1630222200, 2021-09-11T07:30:00Z"
   })
   void convertsDeclaredTimeScale(
       String epoch, String attribute, String text, double value, String expected) {
@@ -80,7 +80,6 @@ class TimeTest {
     "s since 2000-01-01, long_name, GPS time, s since 2000-01-01 GPS, 1999-12-31T23:59:47Z",
     "s since 2000-01-01, long_name, GPS time, GPS s since 2000-01-01 UTC, 2000-01-01T00:00:00Z",
     "s since 1980-01-06, long_name, GPS time in UTC, s since 1980-01-06, 1980-01-06T00:00:00Z",
-    "days since 1800-01-01, calendar, julian, days since 1800-01-01, 1800-01-01T00:00:00Z",
     "MJD, standard_name, time, days since 1858-11-17, 1858-11-17T00:00:00Z",
     "s, axis, T, s since 2020-01-01, 2020-01-01T00:00:00Z",
     "s, long_name, Time of observation, s since 2020-01-01, 2020-01-01T00:00:00Z",
