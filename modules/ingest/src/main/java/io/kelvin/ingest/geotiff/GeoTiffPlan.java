@@ -57,6 +57,7 @@ public final class GeoTiffPlan implements TilePlan {
 
   private record Plane(NumericArray array, BitSet omitted) {}
 
+  private final @Nullable String granuleKey;
   private final TiffRaster raster;
   private final PixelMasks masks;
   private final PixelTransform transform;
@@ -71,6 +72,7 @@ public final class GeoTiffPlan implements TilePlan {
 
   public GeoTiffPlan(InputFile file, Path path, Layout layout, LayoutRequest request) {
     IngestOptions options = layout.options();
+    granuleKey = layout.granuleKey();
     if (options.lat() != null || options.lon() != null) {
       throw Failures.createInvalid(
           "--lat and --lon do not apply to GeoTIFF, whose tags give the coordinates");
@@ -319,7 +321,8 @@ public final class GeoTiffPlan implements TilePlan {
 
   @Override
   public TileMetadata readMetadata(TileData data) {
-    Map<String, Long> hashes = PlatformAttributes.hashAttributes(metadata.getFileAttributes());
+    Map<String, Long> hashes =
+        PlatformAttributes.hashAttributes(metadata.getFileAttributes(), granuleKey, "/");
     List<Integer> selectedBands = bands.stream().map(Band::index).toList();
     hashes.putAll(metadata.hashBandCoordinates(selectedBands));
     BandSources bandSources = new BandSources(metadata, raster.bandCount);

@@ -47,11 +47,6 @@ public final class PlatformAttributes {
 
   private PlatformAttributes() {}
 
-  /** For a file without groups, whose layout defines no granule key. */
-  public static Map<String, Long> hashAttributes(Attributes attributes) {
-    return hashAttributes(attributes, null, "/");
-  }
-
   /**
    * Leaves out a list, such as the inputs of an analysis, which a reprocessing often extends.
    *
