@@ -43,3 +43,10 @@ An independent tester (a model): On 6ef95f9, `--replace` ended a tile that share
 An independent tester (a model): On c430205, the fix held in one simple case.
 
 An independent tester (a model): On 8b9869ab, all 10 revisions of tiles from d6359ce were conflicts, and 200 small rasters between 200 such neighbours were accepted. Replacements of such tiles showed K462 and K463.
+
+## Resolution
+
+A granule with another shape, geolocation or instant is a conflict by its key, its platform and instrument, or its readings ([design](../duplicate-readings.md)).
+`kelvin dataset check` lists the duplicates that were accepted earlier, and a query of mixed legacy units is invalid. What remains has the bytes of an
+ordinary file: a retimed image without a key, and a moved track without a platform. Tests: `python/tests/test_duplicates.py`, and
+`test_revised_time_of_a_single_image_is_a_conflict`, whose file now states its orbit.

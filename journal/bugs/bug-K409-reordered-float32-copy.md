@@ -19,3 +19,8 @@
 ## Retest
 
 An independent tester (a model): On 8b9869ab, eight kinds of copy were conflicts in both orders, and 13 unusual shapes gave no new refusal.
+
+## Resolution
+
+The catalog's search trees find the tiles that overlap an upload, so no second index entry was needed, and a compute node compares their readings
+in any order ([design](../duplicate-readings.md)). `RasterOrder` is deleted, and `test_sorted_float32_copy_of_points_is_a_conflict` passes.

@@ -14,3 +14,8 @@
 ## Retest
 
 An independent tester (a model): On c5b43c87, the script passed. The fix caused K507 and K508.
+
+## Resolution
+
+A replacement may share readings only with its group: the tiles that shared readings with the replaced one, now or at an earlier replacement
+([design](../duplicate-readings.md)). So ensemble members can be corrected one after another, and `test_legacy_tile_cannot_move_onto_replaced_neighbour` passes.

@@ -204,3 +204,16 @@ def test_check_lists_duplicates_and_deletes_nothing(archive: Archive, cluster: L
         ("moved", "original", "same_granule"),
     ]
     assert [tile["tile_id"] for tile in archive.client.list_tiles(archive.dataset)] == list(tiles)
+
+
+def test_beams_in_different_groups_are_accepted(archive: Archive) -> None:
+    def ingest_beam(tile_id: str, group: str, lon_shift: float) -> None:
+        path = archive.directory / tile_id
+        xr.Dataset(attrs=ORBIT).to_netcdf(path)
+        create_swath(0, lon_shift).to_netcdf(path, "a", group=group)
+        archive.client.ingest(archive.dataset, path)
+
+    ingest_beam("left", "gt1l", 0)
+    ingest_beam("right", "gt1r", 0.013)
+    with pytest.raises(kelvin.IngestError, match=r'"left".*same orbit'):
+        ingest_beam("revised_left", "gt1l", 0.026)

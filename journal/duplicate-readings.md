@@ -1,0 +1,55 @@
+# Duplicates by granule identity and coinciding readings
+
+## Problem
+
+A position hash and two sampled positions missed subsets, reordered float32 copies (K409) and granules with another shape (K23). They also took
+two halves of one scene for duplicates, and the suggested `--replace` ended the first half. The new Python tests showed each on 4cb9b28.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Overlap of boxes and times alone | 24 of the reference dataset's 444 regional granules would conflict |
+| A MinHash per tile | Not built. A few bytes cannot show that a small subset is contained, and rounding changes hashes |
+| An exact join of two tiles | Not built. Its memory grows with the tile, up to 2^30 readings |
+| The leader calls a compute node during the commit | A long comparison outlasts the commit's timeout, and the retry starts again under a new blob id |
+| The leader's reply names pairs, and the relay compares samples (chosen) | Three passes over two stored tiles in a few MiB. The same code serves uploads, legacy tiles and `dataset check` |
+
+## Decisions
+
+- **The key is in the coordinate hashes**, as `:orbit`, `:scene`, `:granule` and `:group`. The record's format is unchanged, and a part costs 8 bytes only where a file states it.
+  One hash of all parts would differ as soon as a revision adds an attribute, so each part is compared only if both tiles have it.
+- **A key needs a common footprint.** By key and overlap alone, the left and right halves of a diagonal swath conflict, and so do the day and night grids of
+  one sensor. The first draft's footprint had no time, which leaves the second case.
+- **An instant has no overlap with a corrected instant**, so images with the same orbit are candidates within 40 s. A scene is not enough: GOES repeats `CONUS`.
+- **Disjoint means no shared valid reading.** With "under half", a reprocessed granule with another cloud mask would be accepted beside the old one. Between none and half, the file is a conflict
+  that `--replace` does not settle. A tile without values is disjoint from all, so it stays a duplicate. In an image of 1 m pixels the next pixel is within 0.00005°,
+  so the tolerance for valid partners shrinks to a quarter of the spacing.
+- **Groups are recorded at the first replacement**, for new tiles as for old ones. Recording them at `--keep-both` gives the same members, but makes that option read
+  every coinciding tile and wait for the commits in flight. Only the first replacement in an ensemble reads its members.
+- **A replacement is exempt if the replaced tile was as close a duplicate.** The first version required a group for equal positions even of another platform,
+  which refused a correction that 4cb9b28 accepts; `test_revised_granule_is_a_conflict_unlike_its_neighbours` found that.
+- **`--replace` under the tile's own id may drop variables.** The documented contract is that later snapshots see only the new content, and the user has named the tile.
+- **At most 32 tiles that merely overlap are read.** Otherwise 1,000 files of points from one day need 500,000 comparisons. A copy has the most similar bounds; a small subset among more
+  than 32 overlapping tiles can be missed.
+- The samples of reordered rasters are deleted, since the comparison covers any order.
+
+Two fixtures of the upgrade tests were duplicates by the new rule: a "neighbour" with two of three readings in common, and a raster shifted by exactly one column.
+
+## Cost
+
+On 8 cores of a machine with a load average of 45 to 185, which dominates the differences. Seconds for `kelvin ingest` into a new local cluster, in the order of the runs:
+
+| Archive | Tiles | New | 4cb9b28 | New | 4cb9b28 |
+|---|---|---|---|---|---|
+| Reference swaths of 128 × 128 | 4,476 | 35.9 | 14.4 | 15.4 | 44.7 |
+| Events | 363 | 11.2 | 3.8 | 4.4 | 17.8 |
+| Scenes | 227 | 4.2 | 2.8 | 3.1 | 17.5 |
+| Swaths | 520 | 6.1 | 3.8 | 5.3 | 25.6 |
+| Tracks | 243 | 7.7 | 3.2 | 6.1 | 16.0 |
+
+Only the middle two runs had a similar load. The tracks share their boxes and times, so they are read: `dataset check` takes 3 to 4 s for them, and about 1 s or less for
+each other archive. No file was a conflict, and the check listed none.
+
+`CatalogBenchmark 10000000` needs 521 bytes per tile with an orbit, against the 514 recorded without. A decision takes a median of 69 µs (99th percentile 0.7 ms) if the tiles were
+ingested in time order, and 2.3 ms (20 ms) if shuffled, since each of the 611 segments then spans all times. That limits such a dataset to about 430 commits a second.
