@@ -72,3 +72,10 @@ Two storage nodes on one busy machine, one run each.
 
 Only one copy of a block is in memory, with the differences from a second. Two copies of the largest index would not fit the heap of 40 MiB,
 and neither would `TileIndex`, which copies it and needs the Vector API; hence `TileChecksums`.
+
+## Independent test
+
+An independent tester, a model, found that `remove-node` forgot its guard at each election. The catalog does not record damaged files, and a new
+leader cannot list those of a dead node. A node with the last copy of a block was then removed without force, after which the manual lets its disk be
+erased. While any tile is unavailable, a node without a current listing now needs force too. Recording the files in the catalog would be exact, at the
+cost of a second kind of replica in every command that changes one.

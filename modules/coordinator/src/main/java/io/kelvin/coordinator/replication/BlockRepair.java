@@ -164,7 +164,7 @@ public final class BlockRepair {
                 .formatted(count));
   }
 
-  /** Throws CONFLICT if a dead node has a damaged file of a tile that has no live replica. */
+  /** Throws CONFLICT if a dead node can have a damaged file of a tile that has no live replica. */
   void checkRemovable(Node node) {
     long count =
         streamNeededTiles(node)
@@ -175,6 +175,16 @@ public final class BlockRepair {
           ErrorCode.CONFLICT,
           "%d damaged files of node %s can have the last copy of a block; start it, or pass force=true"
               .formatted(count, node.getId()));
+    }
+    // A node that died in an earlier term, or just after a loss, has files that are unknown here.
+    if (node.isStorage()
+        && !files.hasCurrentListing(node)
+        && replicaSets.takeCensus().getUnavailableCount() > 0) {
+      throw new KelvinException(
+          ErrorCode.CONFLICT,
+          ("some tiles have no live replica, and a damaged file of node %s can have the last copy"
+                  + " of a block; start it, ingest those tiles again, or pass force=true")
+              .formatted(node.getId()));
     }
   }
 

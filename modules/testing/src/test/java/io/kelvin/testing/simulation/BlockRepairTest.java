@@ -10,6 +10,7 @@ import io.kelvin.coordinator.membership.Node;
 import io.kelvin.coordinator.replication.BlockRepair;
 import io.kelvin.core.KelvinException;
 import io.kelvin.fakes.FakeNetwork;
+import io.kelvin.protocol.BlobMethods;
 import io.kelvin.protocol.proto.LocateTilesRequest;
 import io.kelvin.protocol.proto.ReadBlobFileRequest;
 import io.kelvin.protocol.proto.SalvageBlobRequest;
@@ -127,6 +128,26 @@ class BlockRepairTest {
             KelvinException.class,
             () -> getLeader().replication().removeNode(getMember(first), false));
     assertTrue(error.getMessage().contains("last copy of a block"), error.getMessage());
+  }
+
+  @Test
+  void newLeaderKeepsADeadNodeWhoseDamagedFilesItCannotList() {
+    BlockScenarios.corruptColumn(first, tile, "sst");
+    BlockScenarios.corruptColumn(second, tile, "flux");
+    cluster.conditions.rejectedMethodIds.add(BlobMethods.SALVAGE_BLOB.id());
+    cluster.clock.runUntil(
+        () -> cluster.getReplicas(cluster.getRetainedTiles().getFirst()).isEmpty(), TIMEOUT_MILLIS);
+    second.kill();
+    cluster.conditions.rejectedMethodIds.clear();
+    cluster.deposeLeader();
+    cluster.clock.runFor(60_000);
+    KelvinException error =
+        assertThrows(
+            KelvinException.class,
+            () -> getLeader().replication().removeNode(getMember(second), false));
+    assertTrue(error.getMessage().contains("last copy of a block"), error.getMessage());
+    second.start();
+    waitForCleanup();
   }
 
   @Test
