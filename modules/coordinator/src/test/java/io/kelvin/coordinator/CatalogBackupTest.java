@@ -156,6 +156,33 @@ class CatalogBackupTest {
     assertTrue(reason.contains("end at version 1, and lack the changes after it up to version 2"));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void oneSlowBackupDelaysNoAcknowledgement(int replicaCount) {
+    startCluster(new TestCluster(3, 1, replicaCount, 1), BUFFER_BYTES);
+    String slowNodeId = getStatus().nodeIds().getFirst();
+    cluster.network.requestDelayMillis =
+        call -> isWrite(call) && call.to().startsWith(slowNodeId) ? 20_000 : 1;
+    long startMillis = cluster.loop.getMillis();
+    cluster.ingestTiles(1);
+    long elapsedMillis = cluster.loop.getMillis() - startMillis;
+    assertTrue(elapsedMillis < 500, elapsedMillis + " ms");
+  }
+
+  @Test
+  void changeWithOneCopyIsNotSilentlyLost() throws IOException {
+    startCluster(2, 1, BUFFER_BYTES);
+    cluster.ingestTiles(1);
+    cluster.storageNodes.getLast().kill();
+    cluster.loop.runFor(60_000);
+    LayoutRecord.Builder layout = LayoutRecord.newBuilder().setDataset("dataset").setName("layout");
+    cluster.await(cluster.getLeader().term().submit(Command.newBuilder().setPutLayout(layout)));
+    cluster.await(cluster.getLeader().backups().awaitBackup());
+    RebuiltCatalog rebuilt = rebuildWithout(List.of(cluster.storageNodes.getFirst()));
+    assertTrue(rebuilt.catalog().getCommandCount() < cluster.catalog.getCommandCount());
+    assertTrue(rebuilt.findIncompleteness().orElseThrow().contains("[storage-0]"));
+  }
+
   @Test
   void twoAbsentNodesMakeARestoreUncertain() throws IOException {
     startCluster(4, 1, BUFFER_BYTES);
@@ -233,7 +260,11 @@ class CatalogBackupTest {
   }
 
   private void startCluster(int storageCount, long seed, long bufferBytes) {
-    cluster = new TestCluster(storageCount, 1, 2, seed);
+    startCluster(new TestCluster(storageCount, 1, 2, seed), bufferBytes);
+  }
+
+  private void startCluster(TestCluster created, long bufferBytes) {
+    cluster = created;
     cluster.storageNodes.forEach(this::startNode);
     cluster.loop.runFor(1_000);
     restartCoordinators(bufferBytes);

@@ -5,6 +5,7 @@ import io.kelvin.coordinator.membership.Node;
 import io.kelvin.coordinator.placement.PlacementPolicy;
 import io.kelvin.coordinator.term.LeaderOptions;
 import io.kelvin.coordinator.term.LeaderTerm;
+import io.kelvin.protocol.Separation;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -65,10 +66,8 @@ final class BackupHolders {
    * failure domains, as far as the cluster has them now.
    */
   boolean isDurable(List<BackupHolder> savedHolders) {
-    List<Node> nodes = getNodes(savedHolders);
-    return nodes.size() >= Math.max(1, requiredCount)
-        && getSnapshotTargets().stream()
-            .noneMatch(holder -> policy.addsFailureDomain(holder.getNode(), nodes));
+    return savedHolders.size() >= Math.max(1, requiredCount)
+        && getSeparation(savedHolders).compareTo(getSeparation(getSnapshotTargets())) >= 0;
   }
 
   void updateHolders() {
@@ -140,6 +139,10 @@ final class BackupHolders {
 
   static List<Node> getNodes(List<BackupHolder> holders) {
     return holders.stream().map(BackupHolder::getNode).toList();
+  }
+
+  private static Separation getSeparation(List<BackupHolder> holders) {
+    return Separation.getWidest(getNodes(holders).stream().map(Node::getInfo).toList());
   }
 
   private boolean addsNoFailureDomain(BackupHolder holder) {

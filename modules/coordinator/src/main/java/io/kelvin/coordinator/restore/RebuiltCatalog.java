@@ -2,6 +2,7 @@ package io.kelvin.coordinator.restore;
 
 import io.kelvin.catalog.CatalogState;
 import io.kelvin.coordinator.term.LeaderOptions;
+import io.kelvin.protocol.proto.NodeRole;
 import java.util.List;
 import java.util.Optional;
 
@@ -31,7 +32,14 @@ public record RebuiltCatalog(
                   absence,
                   damagedFiles.isEmpty() ? "" : "; damaged: " + damagedFiles));
     }
-    return absentNodeIds.size() < LeaderOptions.MIN_REPLICA_COUNT
+    long storageCount =
+        catalog.getNodes().stream()
+            .filter(node -> node.getInfo().getRole() == NodeRole.NODE_ROLE_STORAGE)
+            .count();
+    // One of two nodes takes the changes alone whenever the other is down.
+    int copyCount =
+        storageCount > LeaderOptions.MIN_REPLICA_COUNT ? LeaderOptions.MIN_REPLICA_COUNT : 1;
+    return absentNodeIds.size() < copyCount
         ? Optional.empty()
         : Optional.of(
             "the backups end at version %d, but later changes may exist%s"
