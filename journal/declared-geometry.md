@@ -26,6 +26,10 @@ Two more were wrong with user-defined GeoTIFF keys (78 m and 4 m), because only 
 found three more: NCEI's templates, Argo-format seal profiles and NOAA's UFS. Each has a profile now. Since others will exist, `JulianTimes` refuses a file whose start
 attribute fits the Gregorian reading; a mislabelled file without a start attribute is read as it declares.
 
+An independent tester (a model) then found two faults in the bounds rule. Bounds that xarray had broadcast were ignored; they are now bound by dimension.
+And `cdo ymonmean` stamps each month at the end of bounds that span years, so January moved to a July. Times now stay if consecutive intervals overlap by over half,
+as do totals since a forecast's start, or if the history names such an operator. One step cut from such totals has no trace of the overlap, and gets its midpoint.
+
 **Not covered.** A GeoTIFF that GDAL made from NetCDF has no time bounds. The fold of a tripolar grid repeats a row, not a meridian, and counts twice.
 
 **Tests.** `DeclaredGeometryTest`, `python/tests/test_declared_geometry.py`.

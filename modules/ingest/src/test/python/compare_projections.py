@@ -1,4 +1,4 @@
-"""Compare the positions that ingest computes with PROJ's, for every projected and geographic EPSG system.
+"""Compare the positions that ingest computes with PROJ's, for every projected or geographic EPSG system.
 
 Each system is written as a 2 x 2 grid in every encoding of ENCODINGS, and read by the build in build/current. The exit
 status is 1 if any position is wrong. Requires `./kelvin build`, and a JDK 25 in JAVA_HOME.
@@ -264,15 +264,17 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("definitions", nargs="*", help="EPSG:CODE or PROJ strings; default: all systems")
     parser.add_argument("--stride", type=int, default=1, help="compare only every Nth EPSG system")
+    parser.add_argument("--geographic", action="store_true", help="compare the geographic systems instead")
     parser.add_argument("--processes", type=int, default=3)
     parser.add_argument("--library-directory", type=Path, default=LIBRARY_DIRECTORY, help="the JAR files to test")
     parser.add_argument("--output", type=Path, help="write every result to this file as JSON lines")
     arguments = parser.parse_args()
-    kinds = ("PROJECTED_CRS", "GEOGRAPHIC_2D_CRS")
-    codes = sorted((code for kind in kinds for code in get_codes("EPSG", kind)), key=int)[:: arguments.stride]
+    kind = "GEOGRAPHIC_2D_CRS" if arguments.geographic else "PROJECTED_CRS"
+    codes = sorted(get_codes("EPSG", kind), key=int)[:: arguments.stride]
+    projections = () if arguments.geographic else CUSTOM_PROJECTIONS
     definitions = arguments.definitions or [
         *(f"EPSG:{code}" for code in codes),
-        *(f"+proj={projection} {ellipsoid}" for projection in CUSTOM_PROJECTIONS for ellipsoid in ELLIPSOIDS),
+        *(f"+proj={projection} {ellipsoid}" for projection in projections for ellipsoid in ELLIPSOIDS),
     ]
     batches = [definitions[index :: arguments.processes] for index in range(arguments.processes)]
     with ProcessPoolExecutor(arguments.processes) as executor:

@@ -3,15 +3,21 @@ package io.kelvin.ingest.cf;
 import io.kelvin.format.PackedType;
 import io.kelvin.ingest.source.ArrayStorage;
 import io.kelvin.ingest.source.Attributes;
+import io.kelvin.ingest.source.Dimension;
 import io.kelvin.ingest.source.NumericArray;
 import io.kelvin.ingest.source.SourceVariable;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.Function;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /**
  * Replaces a time at the upper end of its CF bounds with their midpoint. Time steps are half-open,
@@ -36,6 +42,19 @@ final class TimeBounds {
     }
   }
 
+  /** In the units of the time; both are NaN unless the bounds have at most two distinct values. */
+  private record Interval(double start, double end) {}
+
+  /** CDO's multi-year statistics, which have the attribute bounds where CF has climatology. */
+  private static final Pattern CLIMATOLOGY_OPERATOR =
+      Pattern.compile("\\by(mon|day|drun|seas|hour)(mean|avg|min|max|sum|std|var|range|pctl)");
+
+  /** A step of a climatology of two years spans at least one. */
+  private static final double MIN_CLIMATOLOGY_MILLIS = 365 * 86_400_000.0;
+
+  /** NumPy's "not a time", which has no declaration in bounds without units. */
+  private static final double NOT_A_TIME = -0x1p63;
+
   private TimeBounds() {}
 
   /**
@@ -49,21 +68,17 @@ final class TimeBounds {
       return time;
     }
     double[] times = decoder.apply(time);
-    double[] ends = decoder.apply(bounds);
-    DoubleUnaryOperator toTimeUnits = createConverter(bounds, time);
+    Interval[] intervals = readIntervals(time, bounds, decoder.apply(bounds));
+    if (haveOverlap(intervals) || isCdoClimatology(time, intervals, catalog)) {
+      return time;
+    }
     boolean isFloat32 = time.type() == PackedType.FLOAT32 || bounds.type() == PackedType.FLOAT32;
-    // CF puts the vertices in the last dimension; a transposed file has them in the first.
-    boolean isTransposed =
-        times.length > 1
-            && !bounds.dimensions().subList(0, time.dimensions().size()).equals(time.dimensions());
     boolean isChanged = false;
     for (int index = 0; index < times.length; index++) {
-      double first = toTimeUnits.applyAsDouble(ends[isTransposed ? index : 2 * index]);
-      double second =
-          toTimeUnits.applyAsDouble(ends[isTransposed ? times.length + index : 2 * index + 1]);
-      if (areEqual(times[index], Math.max(first, second), isFloat32)
-          && !areEqual(times[index], Math.min(first, second), isFloat32)) {
-        times[index] = (first + second) / 2;
+      Interval interval = intervals[index];
+      if (areEqual(times[index], interval.end, isFloat32)
+          && !areEqual(times[index], interval.start, isFloat32)) {
+        times[index] = (interval.start + interval.end) / 2;
         isChanged = true;
       }
     }
@@ -77,6 +92,86 @@ final class TimeBounds {
         : time;
   }
 
+  private static List<Dimension> listVaryingDimensions(SourceVariable variable) {
+    return variable.dimensions().stream().filter(dimension -> dimension.length() != 1).toList();
+  }
+
+  /** xarray transposes bounds, and broadcasts them along other dimensions, in part as missing. */
+  private static Interval[] readIntervals(
+      SourceVariable time, SourceVariable bounds, double[] vertices) {
+    List<Dimension> dimensions = bounds.dimensions();
+    List<Dimension> timeDimensions = listVaryingDimensions(time);
+    long[] strides = new long[timeDimensions.size()];
+    List<Dimension> unmatched = new ArrayList<>(dimensions);
+    for (int axis = 0; axis < strides.length; axis++) {
+      // Dimensions without names can be equal, and match in their order.
+      int boundsAxis = Math.max(0, unmatched.indexOf(timeDimensions.get(axis)));
+      unmatched.set(boundsAxis, new Dimension("", 1));
+      strides[axis] =
+          CoordinateTable.countElements(dimensions.subList(boundsAxis + 1, dimensions.size()));
+    }
+    double[] starts = new double[(int) time.getElementCount()];
+    double[] ends = new double[starts.length];
+    Arrays.fill(starts, Double.POSITIVE_INFINITY);
+    Arrays.fill(ends, Double.NEGATIVE_INFINITY);
+    BitSet invalid = new BitSet();
+    for (int element = 0; element < vertices.length; element++) {
+      double vertex = vertices[element];
+      if (Double.isFinite(vertex) && vertex != NOT_A_TIME) {
+        int index = 0;
+        for (int axis = 0; axis < strides.length; axis++) {
+          long length = timeDimensions.get(axis).length();
+          index = (int) (index * length + element / strides[axis] % length);
+        }
+        if (starts[index] < ends[index] && vertex != starts[index] && vertex != ends[index]) {
+          invalid.set(index);
+        }
+        starts[index] = Math.min(starts[index], vertex);
+        ends[index] = Math.max(ends[index], vertex);
+      }
+    }
+    DoubleUnaryOperator toTimeUnits = createConverter(bounds, time);
+    return IntStream.range(0, starts.length)
+        .mapToObj(
+            index ->
+                invalid.get(index) || starts[index] > ends[index]
+                    ? new Interval(Double.NaN, Double.NaN)
+                    : new Interval(
+                        toTimeUnits.applyAsDouble(starts[index]),
+                        toTimeUnits.applyAsDouble(ends[index])))
+        .toArray(Interval[]::new);
+  }
+
+  /**
+   * Returns whether two different, consecutive intervals share over half of the shorter one. Those
+   * of a climatology or of a total since a forecast's start do, and only their times tell them
+   * apart.
+   */
+  private static boolean haveOverlap(Interval[] intervals) {
+    return IntStream.range(1, intervals.length)
+        .anyMatch(
+            index -> {
+              Interval first = intervals[index - 1];
+              Interval second = intervals[index];
+              double shared = Math.min(first.end, second.end) - Math.max(first.start, second.start);
+              return !first.equals(second)
+                  && shared > Math.min(first.end - first.start, second.end - second.start) / 2;
+            });
+  }
+
+  /** One step of a climatology overlaps no other, so only the file's history identifies it. */
+  private static boolean isCdoClimatology(
+      SourceVariable time, Interval[] intervals, VariableCatalog catalog) {
+    if (!TimeUnits.isAbsolute(time)
+        || !CLIMATOLOGY_OPERATOR.matcher(catalog.getFileAttributes().getText("history")).find()) {
+      return false;
+    }
+    double millisPerUnit = TimeUnits.parse(time).millisPerUnit();
+    return Arrays.stream(intervals)
+        .anyMatch(
+            interval -> (interval.end - interval.start) * millisPerUnit >= MIN_CLIMATOLOGY_MILLIS);
+  }
+
   /** A subset may keep the attribute without the variable, or select a step of only one. */
   private static Optional<SourceVariable> findBounds(SourceVariable time, VariableCatalog catalog) {
     String name = VariableCatalog.getLastSegment(time.attributes().getText("bounds"));
@@ -84,9 +179,8 @@ final class TimeBounds {
         .filter(
             variable ->
                 variable.getName().equals(name)
-                    && variable.getElementCount() == 2 * time.getElementCount()
-                    && (time.getElementCount() == 1
-                        || variable.dimensions().containsAll(time.dimensions())))
+                    && variable.getElementCount() >= 2 * time.getElementCount()
+                    && variable.dimensions().containsAll(listVaryingDimensions(time)))
         .max(
             Comparator.comparingInt(time::countSharedGroups)
                 .thenComparingInt(variable -> -variable.path().length()));

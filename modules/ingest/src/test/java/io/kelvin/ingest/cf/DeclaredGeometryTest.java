@@ -46,6 +46,10 @@ class DeclaredGeometryTest {
     "0 31, time=2 vertex=2, 0 31 31 59, 01-01T00:00 02-01T00:00",
     "10 59, time=2 vertex=2, 0 31 31 59, 01-11T00:00 02-15T00:00",
     "31 59, time=2 vertex=2, 31 31 NaN 59, 02-01T00:00 03-01T00:00",
+    "31 59, time=2 vertex=2 y=2, NaN 0 NaN 31 NaN 31 NaN 59, 01-16T12:00 02-15T00:00",
+    "31 59, member=2 time=2 vertex=2, 0 31 31 59 0 31 31 59, 01-16T12:00 02-15T00:00",
+    "1 2, time=2 vertex=2, 0 1 0 2, 01-02T00:00 01-03T00:00",
+    "59, step=2 vertex=2, 0 31 31 59, 03-01T00:00",
     "31, vertex=2, 0 31, 01-16T12:00"
   })
   void centersTimeAtUpperBound(String days, String dimensions, String bounds, String expected) {
@@ -64,6 +68,20 @@ class DeclaredGeometryTest {
             .add("/edges", "time=2 vertex=2", PackedType.INT32, 24, 25, 25, 26)
             .set("units", "hours since 2025-12-31");
     assertEquals(List.of("2026-01-01T00:30:00Z", "2026-01-01T01:30:00Z"), formatTimes(file.read()));
+  }
+
+  @Test
+  void keepsStepOfClimatologyThatCdoWrote() {
+    MemoryFile file =
+        new MemoryFile()
+            .set("history", "cdo selmon,1 -ymonmean in.nc out.nc")
+            .add("/lat", "", 10)
+            .add("/lon", "", 20)
+            .add("/edges", "time=1 vertex=2", -3288, 0)
+            .add("/time", "time=1", 0)
+            .set("units", "days since 2009-01-01")
+            .set("bounds", "edges");
+    assertEquals(List.of("2009-01-01T00:00:00Z"), formatTimes(file.read()));
   }
 
   @Test
