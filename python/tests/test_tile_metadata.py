@@ -125,7 +125,9 @@ def test_level_keeps_its_name_however_files_state_it(client: kelvin.Client, tmp_
             "units": {"level": ("level", np.multiply(levels, scale), {"units": units})},
         }
         factors = xr.DataArray(levels, dims="level", coords=coordinates_by_kind[kind])
-        client.ingest(f"levels_{kind}", write_file(create_grid(day, t=1) * factors, tmp_path / f"{day}.nc"))
+        path = write_file(create_grid(day, t=1) * factors, tmp_path / f"{day}.nc")
+        # The coordinate "acquired" is a second time.
+        client.ingest(f"levels_{kind}", path, time="time" if kind == "per_file" else None)
     sums = [query_sum(client, f"levels_{kind}", f"t_{index}").item() for index in range(3)]
     assert sums == [12 * 500, 12 * 850, 12 * 1000]
 

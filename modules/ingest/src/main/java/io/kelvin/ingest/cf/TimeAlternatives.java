@@ -293,6 +293,13 @@ final class TimeAlternatives {
         isDeclared
             && (links.isOwnTime(other, chosen)
                 || (!other.dimensions().isEmpty() && links.isLinked(other)));
+    // A marked scalar that is listed remains an alternative to a time that is only listed.
+    isOtherLinked |=
+        isMarked(other)
+            && links.isLinked(other)
+            && !isStatedLink
+            && chosen.inputs().stream()
+                .noneMatch(input -> isMarked(input) || ProjectedGrid.isCoordinateVariable(input));
     boolean isScalar = chosen.inputs().stream().allMatch(input -> input.dimensions().isEmpty());
     if (!isOtherLinked
         && !(chosen.extendSpace(space).timeRank() > 0 && links.isTimeOfSingleReading(other))) {

@@ -296,6 +296,20 @@ class AmbiguousFilesTest {
   }
 
   @Test
+  void refusesListedTimePerLevelBesideScalarTime() {
+    MemoryFile file =
+        addDate(new MemoryFile())
+            .add("/lat", "lat=2")
+            .add("/lon", "lon=2")
+            .add("/acquired", "level=2", 1, 2)
+            .set("units", HOURS)
+            .add("/t", "level=2 lat=2 lon=2")
+            .set("coordinates", "time acquired");
+    assertCandidate(file, "/time", "2020-07-14T00:00:00Z");
+    assertCandidate(file, "/acquired", "2020-01-01T02:00:00Z");
+  }
+
+  @Test
   void readsGridWithoutSteps() {
     MemoryFile file =
         MemoryFile.createWithStartTime()
