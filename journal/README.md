@@ -47,6 +47,7 @@ One file per design decision, with every option, its numbers and the wrong guess
 ## Ingest
 
 - [Choosing coordinates, time and variables without flags](file-detection.md)
+- [Ingest by layout, which replaced that choice](ingest-layouts.md)
 - [Parsing NetCDF, HDF5 and TIFF directly](file-readers.md)
 - [Packing outside CF, masks and sidecars](packing-conventions.md)
 - [Which map projections to trust](map-projections.md)

@@ -53,6 +53,7 @@ Two differential runs against release 4cb9b28 drove the work. Both found faults 
   time. Neither is dismissed now.
 - **A word list cuts both ways.** `lst` exempted local solar time, and with it `lst_dtime`, an offset of land surface temperature. Quality flags named
   `latitude_qc` formed a second pair. A measurement named `second` is still taken for a calendar field, which causes a refusal.
+  `local_time` exempted a grid's only time axis, so that the start attribute applied; an axis is now never exempt.
 - **A scalar's link means nothing in one direction only.** Ignoring it let `acquired(level)` replace a listed scalar `time`. A marked scalar now
   remains an alternative to a time that is only listed.
 - **Comparing broadcast arrays ran out of heap**: 1.2 million times against 366 days of a climatology. An axis of components is now dismissed by its shape,

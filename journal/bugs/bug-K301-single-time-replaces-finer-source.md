@@ -18,3 +18,4 @@
 An independent tester (a model): On e23543c9, each reading got its `obs_time` beside a scalar `time`.
 
 An independent tester (a model): On 16ad2224, `inspect` refused a conflicting `obs_time` per position.
+- **Resolution.** [Layouts](../ingest-layouts.md) replaced the heuristics. Refused: the time per pixel is an alternative that varies where the chosen time does not. `AmbiguousFilesTest` replaces the script.

@@ -1,4 +1,4 @@
-# K307: a record without a time is repeated at the times of a track (open)
+# K307: a record without a time is repeated at the times of a track (fixed)
 
 - **Found by** a developer (a model), with the generator of [K244](bug-K244-unlisted-image-beside-track.md).
 - **How it shows.** With `--lat` alone, a scalar `ssh` at a scalar `lat` is counted once per step of `gain(time)` and `sc_lat(time)`, if that is the file's only time.
@@ -14,3 +14,4 @@
 ## Retest
 
 An independent tester (a model): On 16ad2224, `inspect` refused the layout with `roll`.
+- **Resolution.** [Layouts](../ingest-layouts.md) replaced the heuristics. Refused: the record and the series are two candidates. `AmbiguousFilesTest` replaces the script.

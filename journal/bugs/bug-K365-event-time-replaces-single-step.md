@@ -18,3 +18,4 @@
 An independent tester (a model): On d1b6e85c, the fix held in `inspect` of 480 layouts. On a projected grid, a declared `time_of_max` without gaps still applies, so the days of one product can differ.
 
 An independent tester (a model): On 16ad2224, an event's time in an image was ignored. That caused K488 and K491.
+- **Resolution.** [Layouts](../ingest-layouts.md) replaced the heuristics. Refused: both times are declared, and a scalar dismisses nothing. `AmbiguousFilesTest` replaces the script.

@@ -1,4 +1,4 @@
-# K431: a plain track wins if nothing marks it as the satellite's (open)
+# K431: a plain track wins if nothing marks it as the satellite's (fixed)
 
 - **Found by** a developer (a model), with the generator of [K430](bug-K430-plain-track-outranks-measurements.md).
 - **How it shows.** `bt(t)`, which lists neither pair or both, is stored at `latitude(t)` although `nav_lat(t)` or a single position locates it: 5,059 of 201,600 reads.
@@ -14,3 +14,4 @@
 
 - **Fix.** None: a refusal would also refuse these. K430 records the attempt for the third.
 - **Test.** `tests/known_bugs/scripts/k431_undescribed_plain_track.py`, expected to fail.
+- **Resolution.** [Layouts](../ingest-layouts.md) replaced the heuristics. Refused: two pairs that no measurement links to. `AmbiguousFilesTest` replaces the script.

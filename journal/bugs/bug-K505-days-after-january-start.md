@@ -11,3 +11,4 @@
 ## Retest
 
 An independent tester (a model): On be5af27e, the script passed; nothing else was tried.
+- **Resolution.** [Layouts](../ingest-layouts.md) replaced the heuristics. Refused: `day` has no role until a layout gives it one. `AmbiguousFilesTest` replaces the script.

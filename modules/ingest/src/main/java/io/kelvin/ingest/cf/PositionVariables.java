@@ -202,14 +202,12 @@ final class PositionVariables {
       partners.forEach(lon -> pairs.add(new Geolocation(lat, lon, isScalar(lat, lon))));
     }
     // A longitude that has a latitude of matching name is not also the partner of another.
-    pairs.removeAll(
-        pairs.stream()
-            .filter(
-                pair ->
-                    pairs.stream()
-                        .anyMatch(other -> other.lon().equals(pair.lon()) && isCloser(other, pair)))
-            .toList());
-    return pairs;
+    return pairs.stream()
+        .filter(
+            pair ->
+                pairs.stream()
+                    .noneMatch(other -> other.lon().equals(pair.lon()) && isCloser(other, pair)))
+        .toList();
   }
 
   private static boolean isCloser(Geolocation pair, Geolocation other) {

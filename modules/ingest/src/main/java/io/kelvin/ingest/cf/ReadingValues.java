@@ -8,7 +8,6 @@ import io.kelvin.ingest.source.TilePlan;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.DoubleStream;
@@ -50,7 +49,7 @@ final class ReadingValues {
   }
 
   private final Function<SourceVariable, double[]> decoder;
-  private final Map<ArrayStorage, double[]> decodedInputs = new IdentityHashMap<>();
+  private final IdentityHashMap<ArrayStorage, double[]> decodedInputs = new IdentityHashMap<>();
 
   ReadingValues(Function<SourceVariable, double[]> decoder) {
     this.decoder = decoder;

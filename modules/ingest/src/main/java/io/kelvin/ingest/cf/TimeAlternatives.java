@@ -28,6 +28,9 @@ import java.util.stream.Stream;
 final class TimeAlternatives {
   private static final TimeExpression START = TimeExpression.parse(TimeExpression.START);
 
+  /** A reference time that changes more often is not that of concatenated granules. */
+  private static final int MIN_GRANULE_LINE_COUNT = 20;
+
   private final CfFile file;
   private final ReadingSpace space;
   private final Layout layout;
@@ -171,16 +174,17 @@ final class TimeAlternatives {
       return false;
     }
     SourceVariable reference = rules.resolve(sum.getOperand(Role.REFERENCE));
-    return space.bind(reference).hasAnyAxis()
-        && reference.getElementCount()
-            >= rules.resolve(sum.getOperand(Role.OFFSET)).getElementCount()
-        && equality
-                .values()
-                .streamValid(space, TimeRule.ofValues(reference))
-                .distinct()
-                .limit(2)
-                .count()
-            > 1;
+    if (!space.bind(reference).hasAnyAxis()) {
+      return false;
+    }
+    long distinctCount =
+        equality.values().streamValid(space, TimeRule.ofValues(reference)).distinct().count();
+    boolean isPerGranule =
+        reference.getElementCount() < rules.resolve(sum.getOperand(Role.OFFSET)).getElementCount()
+            && (ProjectedGrid.isCoordinateVariable(reference)
+                ? space.dimensions().size() > 2
+                : distinctCount * MIN_GRANULE_LINE_COUNT <= reference.getElementCount());
+    return distinctCount > 1 && !isPerGranule;
   }
 
   /** Returns the declared time that leaves no alternative, or else all candidates. */
@@ -232,7 +236,7 @@ final class TimeAlternatives {
   private List<SourceVariable> orderEqualTimes(List<SourceVariable> times) {
     return times.stream()
         .sorted(
-            Comparator.comparing((SourceVariable time) -> TextTimes.isText(time))
+            Comparator.comparing(TextTimes::isText)
                 .thenComparing(time -> -time.countSharedGroups(space.geolocation().lat()))
                 .thenComparing(time -> !isNamedTime(time))
                 .thenComparing(time -> !file.getCatalog().isListedAsCoordinate(time))
@@ -285,6 +289,9 @@ final class TimeAlternatives {
   }
 
   private boolean isDismissed(SourceVariable other, TimeRule chosen, boolean isStatedLink) {
+    if (isPropertyOfPosition(other, chosen)) {
+      return true;
+    }
     boolean isDeclared = declared.contains(other);
     boolean isLinked = isStatedLink || chosen.inputs().stream().anyMatch(links::isLinked);
     boolean isChosenMarked = isLinked || chosen.inputs().stream().anyMatch(TimeVariables::isMarked);
@@ -364,6 +371,17 @@ final class TimeAlternatives {
     return hasHorizontalAxis
         ? (isChosenMarked && !isNamedTime(other)) || (!declared.contains(other) && !isMarked(other))
         : isSeries(chosen) && !TimeVariables.hasOffsetHint(other) && !isNamedTime(other);
+  }
+
+  /** Returns whether {@code other} lacks the time axis of a series, as a station's start does. */
+  private boolean isPropertyOfPosition(SourceVariable other, TimeRule chosen) {
+    return isSeries(chosen)
+        && chosen.extendSpace(space).timeRank() > 0
+        && !isMarked(other)
+        && !TimeVariables.hasPartHint(other)
+        && space.bind(other).hasAnyAxis()
+        && space.bind(other).getExtraDimensions().isEmpty()
+        && !links.isOwnTime(other, chosen);
   }
 
   private boolean isPerCell(SourceVariable time) {

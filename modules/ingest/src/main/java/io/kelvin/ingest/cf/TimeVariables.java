@@ -67,7 +67,7 @@ final class TimeVariables {
     if (!TextTimes.isText(variable)) {
       return TimeUnits.isAbsolute(variable);
     }
-    return isMarked(variable) || hasTimeWord(variable)
+    return (isMarked(variable) || hasTimeWord(variable))
         ? Instants.parse(TextTimes.readFirstValue(variable)).isPresent()
         : TextTimes.startsWithDate(variable);
   }
@@ -78,7 +78,8 @@ final class TimeVariables {
 
   /** Returns whether {@code variable} may hold the readings' time or a part of it. */
   static boolean isAlternative(SourceVariable variable) {
-    if (isMarked(variable)) {
+    if (isMarked(variable)
+        || (ProjectedGrid.isCoordinateVariable(variable) && isDeclared(variable))) {
       return true;
     } else if (Words.UNRELATED_TIME.occursInNameOrLongName(variable)
         || variable.getName().matches("(?i)(utc|gmt)_?offset")) {
@@ -91,7 +92,10 @@ final class TimeVariables {
     boolean isPart = hasPartHint(variable);
     if (VariableRoles.isFlagOrStaticField(variable)
         || Words.QUALITY.occursInName(variable)
-        || (!standardName.isEmpty() && !Words.TIME.occursIn(standardName) && !isPart)
+        || (!standardName.isEmpty()
+            && !Words.TIME.occursIn(standardName)
+            && !Words.OFFSET.occursIn(standardName)
+            && !isPart)
         || (isPart
             ? Words.QUANTITY.occursInName(variable)
             : Words.QUANTITY.occursInNameOrLongName(variable))) {

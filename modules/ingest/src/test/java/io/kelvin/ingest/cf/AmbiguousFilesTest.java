@@ -310,6 +310,63 @@ class AmbiguousFilesTest {
   }
 
   @Test
+  void readsOnlyDeclaredTimeDespiteExemptingWord() {
+    for (String name : List.of("local_time", "processing_time")) {
+      MemoryFile file =
+          MemoryFile.createWithStartTime()
+              .add("/lat", "lat=2")
+              .add("/lon", "lon=2")
+              .add("/" + name, name + "=2")
+              .set("units", HOURS)
+              .add("/v", name + "=2 lat=2 lon=2");
+      assertEquals("2020-01-01T01:00:00Z", formatTimes(file.read()).getLast());
+    }
+    MemoryFile step =
+        MemoryFile.createPoints(2)
+            .add("/local_time", "", 30)
+            .set("units", HOURS)
+            .add("/v", "n=2")
+            .set("coordinates", "local_time");
+    assertEquals("2020-01-02T06:00:00Z", formatTimes(step.read()).getLast());
+  }
+
+  @Test
+  void refusesProfileOffsetBesideTimePerLine() {
+    MemoryFile file =
+        createSwath()
+            .add("/time", "line=2")
+            .set("units", HOURS)
+            .add("/sst_dtime", "line=2 pixel=2")
+            .set("units", "hours");
+    assertCandidate(file, "/time", "2020-01-01T01:00:00Z");
+  }
+
+  @Test
+  void refusesOffsetWithUnofficialStandardName() {
+    MemoryFile file =
+        addDate(createSwath())
+            .add("/dt", "line=2 pixel=2")
+            .set("units", "second")
+            .set("standard_name", "dtime");
+    assertRefused(file::read, "/dt");
+  }
+
+  @Test
+  void readsSeriesOfStationsThatListTheirStart() {
+    MemoryFile file =
+        new MemoryFile()
+            .add("/lat", "station=2")
+            .add("/lon", "station=2")
+            .add("/time", "time=3")
+            .set("units", HOURS)
+            .add("/start_date", "station=2", -9, -8)
+            .set("units", HOURS)
+            .add("/v", "station=2 time=3")
+            .set("coordinates", "lat lon start_date");
+    assertEquals("2020-01-01T02:00:00Z", formatTimes(file.read()).getLast());
+  }
+
+  @Test
   void readsGridWithoutSteps() {
     MemoryFile file =
         MemoryFile.createWithStartTime()
