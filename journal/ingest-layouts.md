@@ -60,6 +60,8 @@ Two differential runs against release 4cb9b28 drove the work. Both found faults 
   and a comparison has at most 2^25 values.
 - **Equal times still need an order.** XIOS writes `time_instant` and `time_counter` with equal values. The one that is not the time becomes a variable,
   so the other order changes the tile's bytes and makes a rerun a conflict.
+- **A saved layout replaced what later files declare.** A saved `--scale` rescaled a file with its own packing, and saved time units replaced a CF epoch.
+  The layout now records the packing, units and links that it replaces, and does not apply to a file with others.
 
 ## Cost
 

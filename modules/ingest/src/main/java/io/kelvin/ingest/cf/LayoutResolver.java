@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
@@ -39,7 +40,7 @@ public final class LayoutResolver {
   public Resolution resolve() {
     KelvinException firstRefusal = null;
     for (Layout saved : request.findSavedLayouts(traits)) {
-      if (suits(saved, request.options())) {
+      if (suits(saved, request.options()) && hasSameDeclarations(saved)) {
         try {
           return resolve(saved);
         } catch (KelvinException refusal) {
@@ -51,6 +52,26 @@ public final class LayoutResolver {
       throw firstRefusal;
     }
     return resolve(Layout.EMPTY);
+  }
+
+  /** Returns whether {@code saved} replaces only declarations that it was saved for. */
+  private boolean hasSameDeclarations(Layout saved) {
+    IngestOptions flags = request.options().options();
+    IngestOptions options = flags.withDefaults(saved.options());
+    try {
+      CfFile file = new CfFile(container, fileName, options);
+      Set<String> replaced = ReplacedDeclarations.listDeclarations(file, options);
+      replaced.removeAll(ReplacedDeclarations.listDeclarations(file, flags));
+      boolean needsStart =
+          options.time() != null
+              && TimeExpression.parse(options.time())
+                  .operands()
+                  .containsValue(TimeExpression.START);
+      return replaced.stream().allMatch(saved::isOverridden)
+          && (!needsStart || file.findUsableStart().isPresent());
+    } catch (KelvinException _) {
+      return false;
+    }
   }
 
   private Resolution resolve(Layout saved) {
@@ -214,7 +235,8 @@ public final class LayoutResolver {
 
     /** Returns the alternatives that the position and the time of {@code stated} override. */
     List<String> listAlternatives(Layout stated) {
-      List<String> paths = new ArrayList<>();
+      List<String> paths =
+          new ArrayList<>(ReplacedDeclarations.listDeclarations(file, stated.options()));
       if (stated.options().hasPosition()) {
         new PositionVariables(file).findAll().forEach(pair -> paths.add(pair.lat().path()));
         paths.remove(space.geolocation().lat().path());

@@ -7,6 +7,7 @@ import static io.kelvin.ingest.Readings.getVariableNames;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import io.kelvin.format.PackedType;
 import io.kelvin.ingest.layout.Layout;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -364,6 +365,59 @@ class AmbiguousFilesTest {
             .add("/v", "station=2 time=3")
             .set("coordinates", "lat lon start_date");
     assertEquals("2020-01-01T02:00:00Z", formatTimes(file.read()).getLast());
+  }
+
+  private static MemoryFile createValues(PackedType type) {
+    return MemoryFile.createPoints(1).add("/v", "n=1", type, 100);
+  }
+
+  @Test
+  void savedScaleDoesNotReplaceOtherPacking() {
+    for (String scale : List.of("v=0.5", "0.5")) {
+      List<Layout> saved =
+          List.of(createValues(PackedType.INT16).createLayoutToSave(List.of(), "--scale", scale));
+      assertArrayEquals(new double[] {50}, decode(createValues(PackedType.INT16).read(saved), "v"));
+      assertArrayEquals(
+          new double[] {100}, decode(createValues(PackedType.FLOAT64).read(saved), "v"));
+      MemoryFile packed = createValues(PackedType.INT16).set("scale_factor", PackedType.FLOAT64, 2);
+      assertArrayEquals(new double[] {200}, decode(packed.read(saved), "v"));
+    }
+  }
+
+  private static MemoryFile createTime(String units) {
+    return createSwath().add("/time", "", 1).set("units", units);
+  }
+
+  @Test
+  void savedUnitsDoNotReplaceOtherUnits() {
+    List<Layout> saved =
+        List.of(
+            createTime("days")
+                .createLayoutToSave(List.of(), "--time", "time=days since 2020-01-01"));
+    assertEquals("2020-01-02T00:00:00Z", formatTimes(createTime("days").read(saved)).getLast());
+    assertEquals(
+        "2021-06-02T00:00:00Z",
+        formatTimes(createTime("days since 2021-06-01").read(saved)).getLast());
+    assertRefused(() -> createTime("hours").read(saved), "'hours'");
+  }
+
+  @Test
+  void savedPairDoesNotReplaceNewLink() {
+    MemoryFile file =
+        MemoryFile.createPoints(2)
+            .add("/nav_lat", "n=2", 40, 41)
+            .add("/nav_lon", "n=2")
+            .add("/bt", "n=2");
+    List<Layout> saved = List.of(file.createLayoutToSave(List.of(), "--lat", "nav_lat"));
+    assertArrayEquals(
+        new double[] {0, 1}, decode(file.set("coordinates", "lat lon").read(saved), "lat"));
+  }
+
+  @Test
+  void savedStartDoesNotApplyWithoutStart() {
+    List<Layout> saved =
+        List.of(MemoryFile.createPoints(2).createLayoutToSave(List.of(), "--time", "@start"));
+    assertEquals("2020-01-01T01:00:00Z", formatTimes(createTime(HOURS).read(saved)).getLast());
   }
 
   @Test

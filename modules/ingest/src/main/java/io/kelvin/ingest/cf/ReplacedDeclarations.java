@@ -1,0 +1,96 @@
+package io.kelvin.ingest.cf;
+
+import io.kelvin.format.PackedType;
+import io.kelvin.ingest.IngestOptions;
+import io.kelvin.ingest.layout.TimeExpression;
+import io.kelvin.ingest.source.Attributes;
+import io.kelvin.ingest.source.NumericArray;
+import io.kelvin.ingest.source.SourceVariable;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+
+/**
+ * Names what a file declares that options replace, such as {@code units of /time: days}. A saved
+ * layout lists these among its overrides, and does not apply to a file that declares otherwise.
+ */
+final class ReplacedDeclarations {
+  private static final List<String> SCALING_ATTRIBUTES = List.of("scale_factor", "add_offset");
+  private static final List<String> RANGE_ATTRIBUTES =
+      List.of("valid_range", "valid_min", "valid_max");
+
+  private ReplacedDeclarations() {}
+
+  static Set<String> listDeclarations(CfFile file, IngestOptions options) {
+    Set<String> declarations = new TreeSet<>();
+    addPacking(file, options.fillValues().keySet(), "type", List.of(), declarations);
+    addPacking(file, options.scales().keySet(), "scaling", SCALING_ATTRIBUTES, declarations);
+    addPacking(file, options.validRanges().keySet(), "range", RANGE_ATTRIBUTES, declarations);
+    VariableCatalog catalog = file.getCatalog();
+    if (options.hasPosition()) {
+      catalog
+          .findAll(lat -> PositionVariables.isLatitude(lat) && catalog.isListedAsCoordinate(lat))
+          .stream()
+          .filter(
+              lat -> options.lat() == null || !lat.equals(catalog.resolve("--lat", options.lat())))
+          .forEach(lat -> declarations.add("link to " + lat));
+    }
+    if (options.time() != null) {
+      for (String operand : TimeExpression.parse(options.time()).operands().values()) {
+        if (TimeExpression.findUnits(operand) != null) {
+          String path = TimeExpression.getPath(operand);
+          catalog
+              .findAll(time -> time.path().equals(path) || time.path().endsWith("/" + path))
+              .forEach(
+                  time -> declarations.add("units of %s: %s".formatted(time, time.getUnits())));
+        }
+      }
+    }
+    return declarations;
+  }
+
+  private static void addPacking(
+      CfFile file,
+      Set<String> keys,
+      String property,
+      List<String> attributeNames,
+      Set<String> declarations) {
+    for (String key : keys) {
+      List<SourceVariable> variables =
+          key.equals(IngestOptions.ALL_VARIABLES)
+              ? (file.getRequested().isEmpty() ? file.findMeasurements() : file.getRequested())
+              : List.of(file.getCatalog().resolve("a layout's variable", key));
+      for (SourceVariable variable : variables) {
+        boolean isFloat =
+            variable.type() == PackedType.FLOAT32 || variable.type() == PackedType.FLOAT64;
+        declarations.add(
+            "%s of %s: %s%s"
+                .formatted(
+                    property,
+                    key.equals(IngestOptions.ALL_VARIABLES) ? "a variable" : variable,
+                    isFloat ? "floating point" : "integer",
+                    formatAttributes(variable.attributes(), attributeNames)));
+      }
+    }
+  }
+
+  private static String formatAttributes(Attributes attributes, List<String> names) {
+    StringBuilder text = new StringBuilder();
+    for (String name : names) {
+      if (attributes.contains(name)) {
+        NumericArray numbers = attributes.getNumbers(name);
+        text.append(", ")
+            .append(name)
+            .append(' ')
+            .append(
+                numbers == null
+                    ? attributes.getText(name)
+                    : IntStream.range(0, numbers.getLength())
+                        .mapToObj(numbers::getNumber)
+                        .toList());
+      }
+    }
+    return text.toString();
+  }
+}
