@@ -98,7 +98,9 @@ def read_chunk_after_failure(*responses: bytes) -> bytes | None:
     """Read a chunk whose first request gets `unavailable`. The next response is the query's status."""
     failure = create_json_response(503, {"error": {"code": "unavailable", "message": "no copy is readable"}})
     with serve_responses([[failure, *responses]]) as (transport, _):
-        chunk = asyncio.run(ResultStore(transport, "/v1/queries/1", {}).get("a/c.0.0", default_buffer_prototype()))
+        chunk = asyncio.run(
+            ResultStore(transport, "/v1/queries/1", {}, "result-token").get("a/c.0.0", default_buffer_prototype())
+        )
     return None if chunk is None else chunk.to_bytes()
 
 
@@ -126,7 +128,9 @@ def test_chunk_of_an_unknown_query_is_not_taken_for_empty() -> None:
 
 def read_chunk(transport: Transport) -> bytes | None:
     transport.retry_timeout_seconds = 30
-    chunk = asyncio.run(ResultStore(transport, "/v1/queries/1", {}).get("a/c.0.0", default_buffer_prototype()))
+    chunk = asyncio.run(
+        ResultStore(transport, "/v1/queries/1", {}, "result-token").get("a/c.0.0", default_buffer_prototype())
+    )
     return None if chunk is None else chunk.to_bytes()
 
 

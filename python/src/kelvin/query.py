@@ -117,7 +117,8 @@ class RemoteQuery:
     def _open_store(self, result: ResultArrays) -> xr.Dataset:
         from kelvin.store import ResultStore  # importing zarr takes longer than a small query
 
-        store = ResultStore(self._transport, self._path, result.metadata_objects)
+        result_token = self._transport.request_json("GET", f"{self._path}/result-token")["token"]
+        store = ResultStore(self._transport, self._path, result.metadata_objects, result_token)
         dataset: xr.Dataset = xr.open_zarr(store, chunks=None, zarr_format=3, consolidated=True, decode_timedelta=False)
         return dataset
 

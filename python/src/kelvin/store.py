@@ -28,12 +28,14 @@ class ResultStore(Store):
     supports_listing = False
     supports_partial_writes = False
 
-    def __init__(self, transport: Transport, query_path: str, metadata_objects: Mapping[str, bytes]) -> None:
+    def __init__(
+        self, transport: Transport, query_path: str, metadata_objects: Mapping[str, bytes], result_token: str
+    ) -> None:
         super().__init__(read_only=True)
         self._transport = transport
         self._query_path = query_path
         self._metadata_objects = dict(metadata_objects)
-        self._result_token: str = transport.request_json("GET", f"{query_path}/result-token")["token"]
+        self._result_token = result_token
 
     def __getstate__(self) -> dict[str, object]:
         """Replace the user's token with one that reads only this result."""

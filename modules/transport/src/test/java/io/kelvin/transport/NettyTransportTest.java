@@ -164,7 +164,7 @@ class NettyTransportTest {
   void closesAConnectionThatReturnsTheServersOwnProof() throws Exception {
     HostPort address = HostPort.parse(start(SECRET, null, 0).getAddress());
     try (Socket socket = new Socket(address.host(), address.port())) {
-      socket.getOutputStream().write("KLVN\4\0sixteen bytes...".getBytes(StandardCharsets.UTF_8));
+      socket.getOutputStream().write("KLVN\5\0sixteen bytes...".getBytes(StandardCharsets.UTF_8));
       byte[] challenge = socket.getInputStream().readNBytes(48);
       assertFalse(new String(challenge, StandardCharsets.ISO_8859_1).contains(SECRET));
       socket.getOutputStream().write(challenge, 16, 32);
