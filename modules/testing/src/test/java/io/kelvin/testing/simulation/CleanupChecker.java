@@ -56,6 +56,9 @@ record CleanupChecker(SimulatedCluster cluster, boolean areLostTilesExpected) {
         problems.add(
             "P2: %s is on %s, and recorded on %s".formatted(tile.getTileId(), holders, replicas));
       }
+      if (!holders.isEmpty() && !new DomainChecker(cluster).isFullySpread(holders)) {
+        problems.add("%s is on too few hosts or racks: %s".formatted(tile.getTileId(), holders));
+      }
       if (tile.getEndVersion() != 0) {
         problems.add(tile.getTileId() + " has been replaced or deleted, and is not purged");
       }

@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 
 /** One seed: builds a cluster, puts it under load and faults, and checks the promises. */
@@ -58,6 +59,11 @@ final class Simulation {
     writes = new WriteLoad(cluster, faults);
     pathObserver = new PathObserver(cluster);
     cluster.raft.addCommitListener(this::checkResultCopies);
+    DomainChecker domainChecker = new DomainChecker(cluster);
+    if (directedScenario == null) {
+      domainChecker.drawLayout(new SplittableRandom(~seed));
+    }
+    cluster.raft.addCommitListener(domainChecker::checkCommit);
     if (configuration.scenario() == Scenario.HEALTHY
         || configuration.scenario() == Scenario.NODE_LOSS) {
       cluster.network.addObserver(new RedoChecker(cluster));
