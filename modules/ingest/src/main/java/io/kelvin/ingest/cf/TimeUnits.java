@@ -48,6 +48,13 @@ record TimeUnits(
   private static final List<String> CALENDARS =
       List.of("standard", "gregorian", "proleptic_gregorian", "julian", "utc", "tai");
 
+  /**
+   * The epochs of Unix and GPS time, in UTC, are Gregorian dates. IMERG labels them julian, and a
+   * subset may have lost the attributes that its profile matches.
+   */
+  private static final Set<String> SYSTEM_TIME_UNITS =
+      Set.of("seconds since 1970-01-01 00:00:00 UTC", "seconds since 1980-01-06 00:00:00 UTC");
+
   private static final Instant TAI_EPOCH = Instant.parse("1958-01-01T00:00:00Z");
   private static final Instant TAI93_EPOCH = Instant.parse("1993-01-01T00:00:00Z");
   private static final long TAI_MINUS_GPS_MILLIS = 19_000;
@@ -97,7 +104,10 @@ record TimeUnits(
             text,
             switch (calendar) {
               case "", "standard", "gregorian" -> Instants.Calendar.STANDARD;
-              case "julian" -> Instants.Calendar.JULIAN;
+              case "julian" ->
+                  SYSTEM_TIME_UNITS.contains(variable.getUnits())
+                      ? Instants.Calendar.STANDARD
+                      : Instants.Calendar.JULIAN;
               default -> Instants.Calendar.PROLEPTIC_GREGORIAN;
             });
     if (epoch.isEmpty()
