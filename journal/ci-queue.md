@@ -23,12 +23,13 @@ effect, three steps printed "passed" without `../shared`, and a Java expected fa
 
 ## Measurements
 
-32 vCPUs of an AMD EPYC, 128 GB. The first two runs shared the machine with other builds and tests, so they test robustness more than speed.
+32 vCPUs of an AMD EPYC, 128 GB. All runs shared the machine with other builds and tests, so they test robustness more than speed.
 
 | Run | Load average | Time | Result |
 |---|---|---|---|
 | 1: no estimates, simulation on 12 cores | 50 to 130 | 1,349 s | 3,132 tests passed. Failures: two jobs of random queries, against a reference that was ahead of the engine; an unlisted skip; one timeout |
 | 2: estimates of run 1, upgrade tests split by release | 70 to 150 | Stopped after 655 s | 31 of 32 ended jobs passed; one found a real Error Prone warning |
+| 3: 125 jobs, simulation on 6 cores, scenarios on 3 cores of their own | 75 to 110 | 1,080 s for all but one failing job | Four jobs failed, each deterministically and from a change to the product |
 
 Run 1 used about 18,000 s of CPU, so 32 cores need over 9 minutes in any order. The largest shares:
 
@@ -40,6 +41,14 @@ Run 1 used about 18,000 s of CPU, so 32 cores need over 9 minutes in any order. 
 | `operations` (10) | 1,995 |
 | `python` (12) | 1,191 |
 | `workloads` (1) | 897 |
+
+In run 3 the jobs reserved 32,900 core-seconds and used 16,200 s of CPU; the 43 scenarios reserved 11,400 and used 5,500. Two scenarios therefore now
+share four cores, which reserves a third less and leaves each at least the two cores of the smallest supported machine. Four scenarios that use much CPU
+passed that way on eight busy cores, in 114 to 223 s. At their times in run 3, the saving is about 120 s. No full run
+has been timed on an idle machine, or with shared cores.
+
+On two cores the jobs run one by one. A part was checked there, from a fresh clone: the build, three Java modules and a cluster test took 312 s.
+The CPU time alone puts a full run there at over two hours.
 
 ## Wrong guesses
 

@@ -23,6 +23,8 @@ class Job:
     name: str
     command: Sequence[str]
     core_count: int = 1
+    core_share: float = 1
+    """The reserved fraction of each of the job's cores. It is below 1 for a job that mostly waits."""
     memory_gib: int = 1
     estimated_seconds: float = 60
     dependency: str = ""

@@ -1,4 +1,4 @@
-"""Runs jobs longest first, each on cores and memory that no other job has."""
+"""Runs jobs longest first, each on reserved cores and memory."""
 
 import shutil
 import textwrap
@@ -68,8 +68,13 @@ class Scheduler:
 
     def _find_free_cores(self, job: Job) -> Sequence[int]:
         """Return the cores for job, or none if it does not fit beside the running jobs."""
-        reserved_cores = {core for process in self._processes for core in process.cores}
-        free_cores = [core for core in self._cores if core not in reserved_cores]
+        reserved_shares = {
+            core: sum(process.job.core_share for process in self._processes if core in process.cores)
+            for core in self._cores
+        }
+        free_cores = [core for core, share in reserved_shares.items() if share + job.core_share <= 1]
+        # Partly reserved cores go first, so that whole ones remain for other jobs.
+        free_cores.sort(key=reserved_shares.__getitem__, reverse=True)
         free_memory_gib = self._memory_gib - sum(process.job.memory_gib for process in self._processes)
         if self._processes and (len(free_cores) < job.core_count or free_memory_gib < job.memory_gib):
             return []

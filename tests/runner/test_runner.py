@@ -1,5 +1,6 @@
 """The queue must be able to fail, and must leave no process behind."""
 
+import itertools
 import json
 import os
 import sys
@@ -116,6 +117,13 @@ def test_jobs_get_distinct_cores() -> None:
     run_jobs(*(Job(name=str(core), command=command) for core in CORES), memory_gib=len(CORES))
     logs = [(jobs.get_output_directory(str(core)) / "output.log").read_text() for core in CORES]
     assert sorted(map(json.loads, logs)) == [[core] for core in CORES]
+
+
+def test_at_most_two_jobs_share_a_core(tmp_path: Path) -> None:
+    log_file = tmp_path / "events"
+    command = ["sh", "-c", 'echo 1 >>"$0"; sleep 3; echo -1 >>"$0"', str(log_file)]
+    run_jobs(*(Job(name=name, command=command, core_count=len(CORES), core_share=0.5) for name in "abc"))
+    assert max(itertools.accumulate(map(int, log_file.read_text().split()))) == 2
 
 
 def test_every_java_test_class_is_in_one_job() -> None:
