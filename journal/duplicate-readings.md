@@ -32,6 +32,9 @@ two halves of one scene for duplicates, and the suggested `--replace` ended the 
 - **`--replace` under the tile's own id may drop variables.** The documented contract is that later snapshots see only the new content, and the user has named the tile.
 - **At most 32 tiles that merely overlap are read.** Otherwise 1,000 files of points from one day need 500,000 comparisons. A copy has the most similar bounds; a small subset among more
   than 32 overlapping tiles can be missed.
+- **Another platform does not excuse shared readings.** The first version skipped such candidates, and an independent tester (a model) had a subset counted twice by spelling
+  `Aqua` as `EOS-Aqua`. The measurements below precede that change, which reads the overlapping tiles of other platforms too.
+- **Open:** that tester's drifters with one `platform` value, and a grid's 00 UTC and 12 UTC series, are false conflicts by `same_instrument`. They need a footprint with a time axis.
 - The samples of reordered rasters are deleted, since the comparison covers any order.
 
 Two fixtures of the upgrade tests were duplicates by the new rule: a "neighbour" with two of three readings in common, and a raster shifted by exactly one column.

@@ -82,7 +82,9 @@ def test_granule_with_another_shape_and_geolocation_is_a_conflict(
 
 def test_subset_or_superset_is_a_conflict(archive: Archive) -> None:
     swath = create_swath()
-    archive.ingest_tiles({"part": swath.isel(y=slice(20, 200))})
+    archive.ingest_tiles({"part": swath.isel(y=slice(20, 200)).assign_attrs(platform="Aqua")})
+    respelled = swath.isel(y=slice(30, 90)).assign_attrs(platform="EOS-Aqua")
+    archive.assert_conflict({"other": respelled}, '"part".*over half of the smaller tile')
     for readings in (swath, swath.isel(y=slice(50, 60), x=slice(0, 3)), swath.isel(y=slice(100, 260))):
         archive.assert_conflict({"other": readings}, '"part".*over half of the smaller tile', replace=True)
     archive.ingest_tiles({"next": swath.isel(y=slice(190, 300))})

@@ -63,12 +63,9 @@ final class DuplicateJudge {
 
   /** Returns false if the tiles are distinct whatever their readings are. */
   boolean mayBeDuplicates(TileProfile first, TileProfile second) {
-    if (!first.mayCoincide(second) || listCommonVariables(first, second).isEmpty()) {
-      return false;
-    }
-    Relation level = levels.compareLevels(first, second).relation();
-    return level != Relation.SELECTABLE
-        && (level != Relation.DIFFERENT || first.mayHaveEqualPositions(second));
+    return first.mayCoincide(second)
+        && !listCommonVariables(first, second).isEmpty()
+        && levels.compareLevels(first, second).relation() != Relation.SELECTABLE;
   }
 
   /** Only {@code first} can be an upload. */
@@ -112,11 +109,11 @@ final class DuplicateJudge {
         == second.positionHash().orElse(secondSide.getPositionHash())) {
       return Optional.of(DuplicateMatch.SAME_POSITIONS).filter(_ -> !areComplements);
     }
-    if (levels.compareLevels(first, second).relation() == Relation.DIFFERENT) {
-      return Optional.empty();
-    }
     if (Math.max(firstSide.getPartnerShare(), secondSide.getPartnerShare()) > MAJORITY_SHARE) {
       return Optional.of(DuplicateMatch.SHARED_READINGS).filter(_ -> !areComplements);
+    }
+    if (levels.compareLevels(first, second).relation() == Relation.DIFFERENT) {
+      return Optional.empty();
     }
     boolean shareFootprint =
         Math.max(firstSide.getFootprintShare(), secondSide.getFootprintShare()) > MAJORITY_SHARE;
