@@ -2,13 +2,14 @@
 
 import json
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 import pytest
 from clusters.local import LocalCluster
-from product_samples import FIRST_TIME, SAMPLES
+from product_samples import FIRST_TIME, SAMPLES, create_time
 
 PROFILES_FILE = Path(__file__).parents[2] / "modules/ingest/src/main/resources/io/kelvin/ingest/layout/profiles.json"
 
@@ -51,3 +52,11 @@ def test_profiles_give_the_time_of_the_readings(cluster: LocalCluster, sample_pa
     with ThreadPoolExecutor(3) as threads:
         first_times = dict(zip(SAMPLES, threads.map(get_first_time, SAMPLES), strict=True))
     assert first_times == dict.fromkeys(SAMPLES, FIRST_TIME + ".000")
+
+
+def test_profile_does_not_override_a_time_that_its_product_lacks(cluster: LocalCluster, tmp_path: Path) -> None:
+    sample = SAMPLES["cygnss"]
+    matchup_time = create_time("y x", 72_000)
+    path = replace(sample, variables={**sample.variables, "/time": matchup_time}).write_file(tmp_path)
+    (refusal,) = cluster.run_command("inspect", path, status=2)
+    assert "--time /time " in refusal["error"]["message"]
