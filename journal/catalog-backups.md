@@ -44,13 +44,15 @@ day's replacements, deletions and revoked tokens.
 - The restore first ignored absent nodes that the catalog had dropped. After a restart of the whole cluster with only those nodes, they alone have the
   later commands, and the restore would have called itself complete.
 
-An independent tester, a model, found two more by reading the code, and reproduced both in `CatalogBackupTest`.
+An independent tester, a model, found three more by reading the code, and reproduced each in `CatalogBackupTest`.
 
 - With `replica_count=3` an acknowledgement waited for all three nodes, since the placement policy counts failure domains up to the replica count.
   One slow backup then held each acknowledgement until its timeout. The wait now ends once the saved copies are as far apart as any two of the three nodes.
 - In a cluster of two storage nodes, one takes the changes alone while the other is down. If that one was then lost with the coordinators, `fetch-backup`
   called the other's files complete, and a change without a version, such as a revocation, was silently undone. It now needs `--allow-incomplete`.
   A larger cluster has the same hole if all its surviving nodes were down from the change until the loss; their files cannot show that.
+- Coordinators that start with empty disks form a new cluster, which erased storage nodes join. Those nodes then counted as present in a restore of the
+  original, and the choice between the two generations showed only their ids. They are now absent, and each id comes with its version and nodes.
 
 ## Measurements
 

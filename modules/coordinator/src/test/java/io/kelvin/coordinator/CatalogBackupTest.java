@@ -184,6 +184,28 @@ class CatalogBackupTest {
   }
 
   @Test
+  void erasedNodesThatJoinedEmptyCoordinatorsAreAbsent() throws IOException {
+    startCluster(3, 1, BUFFER_BYTES);
+    cluster.ingestTiles(3);
+    cluster.loop.runFor(INTERVAL_MILLIS);
+    long generationId = cluster.catalog.getGenerationId();
+    List<BackupSource> sources = openSourcesWithout(cluster.storageNodes.subList(0, 2));
+    directory = directory.resolve("erased");
+    startCluster(2, 2, BUFFER_BYTES);
+    sources.addAll(openSourcesWithout(List.of()));
+
+    RebuiltCatalog rebuilt =
+        CatalogRebuilder.rebuildCatalog(sources, OptionalLong.of(generationId));
+    assertEquals(List.of("storage-0", "storage-1"), rebuilt.absentNodeIds());
+    KelvinException error =
+        assertThrows(
+            KelvinException.class,
+            () -> CatalogRebuilder.rebuildCatalog(sources, OptionalLong.empty()));
+    String expected = "%016x (version 3 or later, on [storage-2])".formatted(generationId);
+    assertTrue(error.getMessage().contains(expected), error.getMessage());
+  }
+
+  @Test
   void twoAbsentNodesMakeARestoreUncertain() throws IOException {
     startCluster(4, 1, BUFFER_BYTES);
     cluster.ingestTiles(1);
@@ -294,6 +316,10 @@ class CatalogBackupTest {
   }
 
   private RebuiltCatalog rebuildWithout(List<FakeNode> lostNodes) throws IOException {
+    return CatalogRebuilder.rebuildCatalog(openSourcesWithout(lostNodes), OptionalLong.empty());
+  }
+
+  private List<BackupSource> openSourcesWithout(List<FakeNode> lostNodes) throws IOException {
     List<BackupSource> sources = new ArrayList<>();
     for (FakeNode node : cluster.storageNodes) {
       if (!lostNodes.contains(node)) {
@@ -303,7 +329,7 @@ class CatalogBackupTest {
         sources.add(new BackupSource(node.id, listing.build(), files.reader()));
       }
     }
-    return CatalogRebuilder.rebuildCatalog(sources, OptionalLong.empty());
+    return sources;
   }
 
   /** Returns the files in the order of their command counts. */

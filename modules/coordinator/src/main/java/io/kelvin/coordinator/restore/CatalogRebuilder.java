@@ -14,7 +14,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -80,9 +79,24 @@ public final class CatalogRebuilder {
           ErrorCode.CONFLICT,
           ("the storage nodes have backups of the generations %s, of which none is known to be the"
                   + " latest; select one with --generation")
-              .formatted(generationIds.stream().map(HexFormat.of()::toHexDigits).toList()));
+              .formatted(
+                  generationIds.stream().map(id -> describeGeneration(sources, id)).toList()));
     }
     return latestIds.iterator().next();
+  }
+
+  private static String describeGeneration(List<BackupSource> sources, long generationId) {
+    Set<String> nodeIds = new TreeSet<>();
+    long version = 0;
+    for (BackupSource source : sources) {
+      for (BackupFileName file : source.getFiles()) {
+        if (file.generationId() == generationId) {
+          nodeIds.add(source.nodeId());
+          version = Math.max(version, file.version());
+        }
+      }
+    }
+    return "%016x (version %d or later, on %s)".formatted(generationId, version, nodeIds);
   }
 
   private RebuiltCatalog rebuild(boolean isGenerationExplicit) throws IOException {
@@ -193,12 +207,14 @@ public final class CatalogRebuilder {
   }
 
   /**
-   * A dropped node can have returned after the backup; one with an empty disk has lost its files.
+   * A dropped node can have returned after the backup; one with an empty disk has lost its files,
+   * even if it has since joined the cluster that coordinators with empty disks form.
    */
   private List<String> findAbsentNodes(CatalogState catalog) {
+    long clusterId = catalog.getLineage().getClusterId();
     Set<String> presentIds =
         sources.stream()
-            .filter(source -> source.listing().getLineage().getClusterId() != 0)
+            .filter(source -> source.listing().getLineage().getClusterId() == clusterId)
             .map(BackupSource::nodeId)
             .filter(nodeId -> !failedNodeIds.contains(nodeId))
             .collect(Collectors.toSet());
