@@ -46,8 +46,13 @@ One file per design decision, with every option, its numbers and the wrong guess
 
 ## Ingest
 
+- [Ingest by layout](ingest-layouts.md)
+- [Saved layouts](saved-layouts.md)
+- [Time bounds, repeated meridians, calendars and geographic datums](declared-geometry.md)
+- [Stale metadata in converted files](converted-files.md)
+- [Matching components exactly](component-labels.md)
+- [Duplicates by granule identity and coinciding readings](duplicate-readings.md)
 - [Choosing coordinates, time and variables without flags](file-detection.md)
-- [Ingest by layout, which replaced that choice](ingest-layouts.md)
 - [Parsing NetCDF, HDF5 and TIFF directly](file-readers.md)
 - [Packing outside CF, masks and sidecars](packing-conventions.md)
 - [Which map projections to trust](map-projections.md)
@@ -69,6 +74,7 @@ One file per design decision, with every option, its numbers and the wrong guess
 ## The catalog
 
 - [The catalog's layout in memory](catalog-layout.md)
+- [The leader decides on a commit, and the log holds the outcome](commit-decisions.md)
 - [Raft's transport, commit latency and timeouts](raft-latency.md)
 - [Linearizable reads](raft-reads.md)
 - [Restarting a Raft member whose disk may be empty or old](raft-restart.md)
@@ -94,3 +100,4 @@ One file per design decision, with every option, its numbers and the wrong guess
 - [Bottlenecks beyond 30 nodes](scaling.md)
 - [What the correctness fixes cost](fix-costs.md)
 - [The first complete version against release 0.2.0](first-version.md)
+- [One queue for CI](ci-queue.md)
