@@ -210,11 +210,11 @@ final class PositionVariables {
         .toList();
   }
 
-  private static boolean isCloser(Geolocation pair, Geolocation other) {
-    return pair.hasMatchingNames()
-        && (!other.hasMatchingNames()
-            || (pair.lat().getGroupPath().equals(pair.lon().getGroupPath())
-                && !other.lat().getGroupPath().equals(other.lon().getGroupPath())));
+  private static boolean isCloser(Geolocation first, Geolocation second) {
+    return first.hasMatchingNames()
+        && (!second.hasMatchingNames()
+            || (first.lat().getGroupPath().equals(first.lon().getGroupPath())
+                && !second.lat().getGroupPath().equals(second.lon().getGroupPath())));
   }
 
   /** Beside other pairs, one element on a named dimension is a list that has one reading. */

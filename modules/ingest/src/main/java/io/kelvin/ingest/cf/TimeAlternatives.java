@@ -237,7 +237,7 @@ final class TimeAlternatives {
     return times.stream()
         .sorted(
             Comparator.comparing(TextTimes::isText)
-                .thenComparing(time -> -time.countSharedGroups(space.geolocation().lat()))
+                .thenComparingInt(time -> -time.countSharedGroups(space.geolocation().lat()))
                 .thenComparing(time -> !isNamedTime(time))
                 .thenComparing(time -> !file.getCatalog().isListedAsCoordinate(time))
                 .thenComparing(time -> !isMarked(time)))

@@ -82,12 +82,6 @@ public record FileTime(Instant instant, String origin, boolean isStartAttribute)
     this(instant, origin, false);
   }
 
-  /** Returns whether the origin is an attribute that can hold the time of the processing. */
-  public boolean isGenericAttribute() {
-    return GENERIC_NAMES.stream()
-        .anyMatch(name -> origin.matches("attribute " + name + "( and .*)?"));
-  }
-
   /** Returns the value of {@code --time} if it is an instant. */
   public static Optional<FileTime> parseFlag(String text) {
     return Instants.parse(text).map(instant -> new FileTime(instant, "--time"));

@@ -78,24 +78,6 @@ public final class Instants {
     }
   }
 
-  /** Returns whether {@code text} is a date without a time of day. */
-  public static boolean isDateOnly(String text) {
-    return getResolutionMillis(text) == 86_400_000;
-  }
-
-  /** Returns the unit of the last field of {@code text}, or 0 if it is no instant. */
-  public static int getResolutionMillis(String text) {
-    Matcher match = DATE_TIME.matcher(text.strip());
-    if (parse(text).isEmpty() || !match.matches()) {
-      return 0;
-    } else if (match.group("second") != null || match.group("compactSecond") != null) {
-      return 1000;
-    } else if (match.group("minute") != null || match.group("compactMinute") != null) {
-      return 60_000;
-    }
-    return match.group("hour") != null ? 3_600_000 : 86_400_000;
-  }
-
   /** Returns {@code instant} in Unix milliseconds, rounded half-even. */
   public static long roundToMillis(Instant instant) {
     return BigDecimal.valueOf(instant.getEpochSecond(), -3)
