@@ -26,6 +26,8 @@ Two more were wrong with user-defined GeoTIFF keys (78 m and 4 m), because only 
 found three more: NCEI's templates, Argo-format seal profiles and NOAA's UFS. Each has a profile now. Since others will exist, `JulianTimes` refuses a file whose start
 attribute fits the Gregorian reading; a mislabelled file without a start attribute is read as it declares. An acceptance case then failed that has
 IMERG's time variable without its global attributes, as a subset can. The Unix and the GPS epoch, stated in UTC as IMERG and NCEI do, therefore stay Gregorian.
+A tester (a model) showed that xarray rewrites those units, so `LongName` counts too, and any other `julian` time from these epochs is refused. A subset of UFS or Argo without
+its global attributes can still be 13 days late; only refusing every `julian` file would prevent that.
 
 An independent tester (a model) then found two faults in the bounds rule. Bounds that xarray had broadcast were ignored; they are now bound by dimension.
 And `cdo ymonmean` stamps each month at the end of bounds that span years, so January moved to a July. Times now stay if consecutive intervals overlap by over half,

@@ -105,7 +105,7 @@ record TimeUnits(
             switch (calendar) {
               case "", "standard", "gregorian" -> Instants.Calendar.STANDARD;
               case "julian" ->
-                  SYSTEM_TIME_UNITS.contains(variable.getUnits())
+                  isDescribedAsSystemTime(variable)
                       ? Instants.Calendar.STANDARD
                       : Instants.Calendar.JULIAN;
               default -> Instants.Calendar.PROLEPTIC_GREGORIAN;
@@ -118,6 +118,12 @@ record TimeUnits(
               .formatted(text, calendar.isEmpty() ? "standard" : calendar));
     }
     return epoch;
+  }
+
+  /** xarray rewrites the units, but keeps IMERG's LongName, which repeats them. */
+  private static boolean isDescribedAsSystemTime(SourceVariable variable) {
+    String description = variable.getUnits() + " " + variable.attributes().getText("LongName");
+    return SYSTEM_TIME_UNITS.stream().anyMatch(description::contains);
   }
 
   /** Parses the {@code units} of {@code --time PATH=UNITS}, which replace all descriptions. */

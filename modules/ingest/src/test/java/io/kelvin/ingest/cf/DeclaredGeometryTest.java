@@ -123,6 +123,14 @@ class DeclaredGeometryTest {
   }
 
   @Test
+  void readsSubsetOfImergByItsLongNameOrRefusesIt() {
+    MemoryFile file = createJulianFile("title", "subset").set("units", "seconds since 1980-01-06");
+    assertRefused(file::read, "julian", "GPS");
+    file.set("LongName", "Representative time of data in seconds since 1980-01-06 00:00:00 UTC.");
+    assertEquals(List.of("1980-01-06T00:00:10Z"), formatTimes(file.read()));
+  }
+
+  @Test
   void refusesJulianCalendarThatStartContradicts() {
     MemoryFile file = createJulianFile("time_coverage_start", "2000-01-11");
     assertRefused(file::read, "julian", "--time '/time=days since 2000-01-01' --save-layout");
