@@ -3,11 +3,10 @@
 
 import argparse
 import json
-import math
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 
-from harness import JsonObject, print_measurement
+from harness import JsonObject, compute_percentile, print_measurement
 
 SIZE_CLASSES = ("small", "medium", "large")
 MODES = ("alone", "closed", "failure", "open", "burst")
@@ -16,12 +15,6 @@ MODES = ("alone", "closed", "failure", "open", "burst")
 def read_records(work_directories: Iterable[Path], mode: str) -> list[JsonObject]:
     paths = (directory / f"{mode}.json" for directory in work_directories)
     return [record for path in paths if path.exists() for record in json.loads(path.read_text())]
-
-
-def compute_percentile(values: Iterable[float], percent: float) -> float:
-    """Return the nearest-rank percentile."""
-    ordered = sorted(values)
-    return round(ordered[math.ceil(len(ordered) * percent / 100) - 1], 3)
 
 
 def compute_throughput(records: Sequence[JsonObject]) -> float:

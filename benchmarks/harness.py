@@ -3,6 +3,7 @@
 import contextlib
 import hashlib
 import json
+import math
 import os
 import resource
 import shutil
@@ -10,7 +11,7 @@ import statistics
 import subprocess
 import time
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -134,6 +135,12 @@ def hash_result(path: Path) -> str:
         digest.update(name.encode())
         digest.update(np.ascontiguousarray(array[...], np.float64).data)
     return digest.hexdigest()
+
+
+def compute_percentile(values: Iterable[float], percent: float) -> float:
+    """Return the nearest-rank percentile."""
+    ordered = sorted(values)
+    return round(ordered[math.ceil(len(ordered) * percent / 100) - 1], 3)
 
 
 def summarize_seconds(seconds: Sequence[float]) -> JsonObject:

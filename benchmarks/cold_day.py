@@ -1,0 +1,168 @@
+#!/usr/bin/env python3
+"""Replay a day of queries on a local cluster whose storage nodes each have one emulated hard disk.
+
+The first run in work_directory ingests the workload; later runs reuse its tiles, with new processes and empty caches.
+Run it as root in its own namespaces: unshare --mount --net cold_day.py KELVIN WORKLOAD /dev/shm/WORK
+"""
+
+import argparse
+import hashlib
+import json
+import math
+import shutil
+import subprocess
+import sys
+import time
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from contextlib import ExitStack
+from functools import partial
+from pathlib import Path
+
+from hard_disks import Disk, mount_disk, run_command, throttle_disks
+from harness import Cluster, JsonObject, compute_percentile, hash_result, read_cpu_seconds, read_peak_memory_mib
+
+IN_FLIGHT_COUNT = 12
+HASH_PROCESS_COUNT = 6
+
+
+def create_cluster(cluster: Cluster, options: argparse.Namespace, stack: ExitStack) -> list[Disk]:
+    """Create the cluster if it is absent, and mount each storage node's disk."""
+    if not cluster.directory.exists():
+        sizes = ("--storage", options.storage, "--compute", options.compute, "--compute-memory", options.memory)
+        try:
+            cluster.run_command("cluster", "start", *sizes, "--set", "node.warmup_seconds=0")
+        finally:
+            cluster.run_command("cluster", "stop")
+    disks, staging_directory = [], options.work_directory / "staging"
+    for directory in sorted(cluster.directory.glob("data/storage-*")):
+        image_path = options.work_directory / f"{directory.name}.img"
+        if is_new := not image_path.exists():
+            directory.rename(staging_directory)
+        disks.append(stack.enter_context(mount_disk(image_path, directory)))
+        if is_new:
+            shutil.copytree(staging_directory, directory, dirs_exist_ok=True)
+            shutil.rmtree(staging_directory)
+    return disks
+
+
+def ingest_workload(cluster: Cluster, workload_directory: Path) -> None:
+    cluster.run_command("cluster", "start")
+    for directory in sorted((workload_directory / "tiles").iterdir()):
+        cluster.run_command("ingest", directory.name, directory)
+    cluster.run_command("cluster", "stop")
+
+
+def start_with_empty_caches(cluster: Cluster, settings: list[str]) -> None:
+    for directory in cluster.directory.glob("data/compute-*"):
+        shutil.rmtree(directory)
+    flags = (word for setting in ("node.warmup_seconds=30", *settings) for word in ("--set", setting))
+    cluster.run_command("cluster", "start", *flags)
+
+
+def limit_links(nodes: list[JsonObject], rate: str) -> None:
+    commands = ["qdisc add dev lo root handle 1: htb"]
+    for number, port in enumerate((node["address"].rpartition(":")[2] for node in nodes), 1):
+        commands += [
+            f"class add dev lo parent 1: classid 1:{number} htb rate {rate} burst 256k cburst 256k quantum 65536",
+            f"qdisc add dev lo parent 1:{number} pfifo limit 1000",
+            f"filter add dev lo parent 1: protocol ip u32 match ip sport {port} 0xffff flowid 1:{number}",
+        ]
+    subprocess.run(["tc", "-batch", "-"], input="\n".join(commands), text=True, check=True)
+
+
+def time_query(cluster: Cluster, query_path: Path, output_path: Path) -> JsonObject:
+    """Return the command's reply with its wait, which is infinite if the query failed."""
+    start = time.monotonic()
+    command = cluster.create_command("query", query_path, "--output", output_path)
+    process = subprocess.run(command, capture_output=True, text=True)
+    wait = math.inf if process.returncode else time.monotonic() - start
+    reply = json.loads(process.stdout) if process.stdout.strip() else {"error": process.stderr[-200:]}
+    return reply | {"name": query_path.stem, "start": start, "wait": wait}
+
+
+def compute_digest(output_path: Path) -> str:
+    return hash_result(output_path)[:16] if output_path.exists() else ""
+
+
+def summarize_records(records: list[JsonObject]) -> JsonObject:
+    waits = [record["wait"] for record in records]
+    percents = {"p50": 50, "p95": 95, "max": 100}
+    return {
+        "query_count": len(records),
+        "failure_count": waits.count(math.inf),
+        **{name: round(compute_percentile(waits, percent), 2) for name, percent in percents.items()},
+        "digest": hashlib.sha256("".join(record["digest"] for record in records).encode()).hexdigest()[:12],
+        "sent_gigabytes": round(sum(record.get("stats", {}).get("bytes_read", 0) for record in records) / 1e9, 1),
+    }
+
+
+def replay_day(cluster: Cluster, options: argparse.Namespace, disks: list[Disk]) -> JsonObject:
+    schedule = json.loads((options.workload_directory / "schedule.json").read_text())[: options.query_count]
+    query_paths = [options.workload_directory / entry["query_file"] for entry in schedule]
+    output_directory = options.work_directory / "results"
+    shutil.rmtree(output_directory, ignore_errors=True)
+    output_directory.mkdir()
+    output_paths = [output_directory / f"{path.stem}.zarr" for path in query_paths]
+    nodes = cluster.list_nodes()
+    if options.link_rate:
+        limit_links([node for node in nodes if node["role"] == "storage"], options.link_rate)
+    with ExitStack() as stack, ThreadPoolExecutor(IN_FLIGHT_COUNT) as threads:
+        if not options.warm:
+            stack.enter_context(throttle_disks(disks))
+        initial_counters = [disk.read_counters() for disk in disks]
+        initial_cpu_seconds, start = read_cpu_seconds(nodes), time.monotonic()
+        records = list(threads.map(partial(time_query, cluster), query_paths, output_paths))
+        seconds = time.monotonic() - start
+        counters = [disk.read_counters().subtract(first) for disk, first in zip(disks, initial_counters, strict=True)]
+    cpu_seconds = read_cpu_seconds(nodes) - initial_cpu_seconds
+    with ProcessPoolExecutor(HASH_PROCESS_COUNT) as processes:
+        for record, digest in zip(records, processes.map(compute_digest, output_paths), strict=True):
+            record["digest"] = digest
+    shutil.rmtree(output_directory)
+    (options.work_directory / "records.jsonl").write_text("".join(json.dumps(record) + "\n" for record in records))
+    return summarize_records(records) | {
+        "seconds": round(seconds, 1),
+        "disk_gigabytes": round(sum(counter.read_bytes for counter in counters) / 1e9, 1),
+        "disk_request_count": sum(counter.read_count for counter in counters),
+        "stored_gigabytes": round(sum(shutil.disk_usage(disk.mount_directory).used for disk in disks) / 1e9, 1),
+        "cpu_seconds": {role: round(cpu_seconds[role]) for role in ("storage", "compute")},
+        "storage_peak_mib": read_peak_memory_mib(nodes)["storage"],  # counts mapped pages, which are never evicted
+    }
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("kelvin", type=Path, help="bin/kelvin of a build")
+    parser.add_argument("workload_directory", type=Path, help="the output of generate_archive.py")
+    parser.add_argument("work_directory", type=Path, help="holds the cluster and its disk images; preferably on tmpfs")
+    parser.add_argument("--storage", type=int, default=8, help="storage nodes")
+    parser.add_argument("--compute", type=int, default=40, help="compute nodes")
+    parser.add_argument("--memory", default="256MiB", help="each compute node's budget")
+    parser.add_argument("--query-count", type=int, help="run only the first queries; 0 only ingests")
+    parser.add_argument("--warm", action="store_true", help="leave the disks and their page cache unlimited")
+    parser.add_argument("--link-rate", help="caps what each storage node sends, such as 400mbit")
+    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="as in `kelvin cluster start`")
+    return parser.parse_args()
+
+
+def main() -> None:
+    options = parse_options()
+    options.work_directory.mkdir(parents=True, exist_ok=True)
+    cluster = Cluster(options.work_directory / "cluster", kelvin=options.kelvin.absolute())
+    run_command("ip", "link", "set", "lo", "up")
+    with ExitStack() as stack:
+        disks = create_cluster(cluster, options, stack)
+        stack.callback(cluster.run_command, "cluster", "stop")
+        if not (marker_path := options.work_directory / "ingested").exists():
+            ingest_workload(cluster, options.workload_directory)
+            marker_path.touch()
+        if options.query_count == 0:
+            return
+        start_with_empty_caches(cluster, options.set)
+        summary = replay_day(cluster, options, disks)
+    print(json.dumps(summary))
+    sys.exit(1 if summary["failure_count"] else 0)
+
+
+if __name__ == "__main__":
+    main()
