@@ -24,7 +24,7 @@ final class ReplacedDeclarations {
 
   static Set<String> listDeclarations(CfFile file, IngestOptions options) {
     Set<String> declarations = new TreeSet<>();
-    addPacking(file, options.fillValues().keySet(), "type", List.of(), declarations);
+
     addPacking(file, options.scales().keySet(), "scaling", SCALING_ATTRIBUTES, declarations);
     addPacking(file, options.validRanges().keySet(), "range", RANGE_ATTRIBUTES, declarations);
     VariableCatalog catalog = file.getCatalog();

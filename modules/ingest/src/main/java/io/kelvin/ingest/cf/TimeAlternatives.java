@@ -333,7 +333,7 @@ final class TimeAlternatives {
       }
       boolean isSubordinate =
           isMarked(other)
-              ? isStatedLink
+              ? (isStatedLink && !isNamedTime(other))
                   || (isLinked
                       && (links.isLinkedByAll(chosen) || (isSeries(chosen) && !isNamedTime(other))))
               : isLinked || (isChosenMarked && (!isDeclared || other.getElementCount() == 1));

@@ -73,6 +73,13 @@ record TimeEquality(ReadingSpace space, ReadingValues values) {
               time -> time.getYear() * 1e4 + time.getMonthValue() * 100 + time.getDayOfMonth()),
           Encoding.ofFields(
               1000, time -> time.getHour() * 1e4 + time.getMinute() * 100 + time.getSecond()),
+          Encoding.ofFields(
+              3_600_000,
+              time ->
+                  time.getYear() * 1e6
+                      + time.getMonthValue() * 1e4
+                      + time.getDayOfMonth() * 100
+                      + time.getHour()),
           Encoding.ofFields(60_000, time -> time.getHour() * 100 + time.getMinute()));
 
   /** These are small numbers even at midnight, so only a field of that name is tested for them. */

@@ -33,6 +33,10 @@ final class TimeVariables {
       Pattern.compile(
           "(?i)(?:utc )?(\\w+) (?:(?:of|in) (?:the )?day|(?:since|after|from) midnight)(?: \\(?utc\\)?)?");
 
+  /** Counts from an event that has no date, as in "seconds since start of granule". */
+  private static final Pattern ELAPSED_UNITS =
+      Pattern.compile("(?i)(\\w+) (?:since|after|from) \\D+");
+
   /** Units that state nothing, or that may be those of a time; unlike "K" or "m/s". */
   private static final Pattern POSSIBLE_TIME_UNITS =
       Pattern.compile(
@@ -131,7 +135,10 @@ final class TimeVariables {
   }
 
   static boolean hasOffsetHint(SourceVariable variable) {
-    return Words.OFFSET.occursInName(variable);
+    return Words.OFFSET.occursInName(variable)
+        || (!hasTimeOfDayUnits(variable)
+            && !TimeUnits.isAbsolute(variable)
+            && ELAPSED_UNITS.matcher(variable.getUnits()).matches());
   }
 
   static boolean hasClockHint(SourceVariable variable) {
@@ -179,6 +186,9 @@ final class TimeVariables {
 
   static OptionalDouble findMillisPerUnit(String units) {
     Matcher match = TIME_OF_DAY_UNITS.matcher(units);
+    if (!match.matches()) {
+      match = ELAPSED_UNITS.matcher(units);
+    }
     return TimeUnits.parseDuration(
         match.matches() ? match.group(1) : units.replaceFirst("(?i)^utc | \\(?utc\\)?$", ""));
   }

@@ -54,7 +54,7 @@ public record FileTraits(
     };
   }
 
-  boolean hasPath(String pattern) {
+  public boolean hasPath(String pattern) {
     return paths.stream().anyMatch(PathPattern.compile(pattern));
   }
 

@@ -421,6 +421,38 @@ class AmbiguousFilesTest {
   }
 
   @Test
+  void refusesFileThatSavedPackingFitsOnlyInPart() {
+    MemoryFile single = createValues(PackedType.INT16);
+    MemoryFile both = createValues(PackedType.INT16).add("/u", "n=1");
+    List<Layout> scale = List.of(single.createLayoutToSave(List.of(), "--scale", "0.5"));
+    assertRefused(() -> both.read(scale), "saved layout has --scale 0.5");
+    assertArrayEquals(new double[] {50}, decode(both.read(scale, "--scale", "v=0.5"), "v"));
+    List<Layout> fills =
+        List.of(both.createLayoutToSave(List.of(), "--fill", "v=100", "--fill", "u=1"));
+    assertRefused(() -> single.read(fills), "saved layout has --fill v=100.0");
+    MemoryFile floats = createValues(PackedType.FLOAT32).add("/u", "n=1");
+    assertArrayEquals(new double[] {Double.NaN}, decode(floats.read(fills), "v"));
+  }
+
+  @Test
+  void refusesOffsetFromUndatedStart() {
+    MemoryFile file =
+        createTime(HOURS).add("/dt", "line=2").set("units", "seconds since start of granule");
+    assertCandidate(file, "reference:/time,offset:/dt", "2020-01-01T01:00:01Z");
+  }
+
+  @Test
+  void refusesVariableNamedTimeBesideTimeOfProfile() {
+    MemoryFile file =
+        addTrack(new MemoryFile())
+            .add("/obs_time_tai93", "n=4")
+            .set("units", "seconds since 1993-01-01")
+            .add("/time", "n=4")
+            .set("units", HOURS);
+    assertCandidate(file, "/time", "2020-01-01T03:00:00Z");
+  }
+
+  @Test
   void readsGridWithoutSteps() {
     MemoryFile file =
         MemoryFile.createWithStartTime()
