@@ -187,7 +187,11 @@ public final class TileSource implements AutoCloseable {
         // The layout is for other files. A fault of this file recurs without it.
       }
     }
-    return planner.apply(Layout.EMPTY);
+    ResolvedPlan resolved = planner.apply(Layout.EMPTY);
+    for (Layout saved : request.findSavedLayouts(traits)) {
+      ((GeoTiffPlan) resolved.plan()).checkNoPackingIsLost(saved, request);
+    }
+    return resolved;
   }
 
   private static String describeUnsupported(String magic) {

@@ -1,5 +1,6 @@
 package io.kelvin.ingest.geotiff;
 
+import io.kelvin.core.ShellWords;
 import io.kelvin.core.TileMetadata;
 import io.kelvin.format.PackedColumn;
 import io.kelvin.format.PackedType;
@@ -227,8 +228,55 @@ public final class GeoTiffPlan implements TilePlan {
     } else if (hasStatedScale && (copied != null || metadata.hasOwnScaling(index))) {
       // The numbers of a saved --scale are not those of a file that states others.
       alternatives.add(copied != null ? copied.toString() : metadata.formatOwnScaling(index));
+    } else if (hasStatedScale && raster.type.isFloatingPoint()) {
+      alternatives.add("floating_point");
     }
     return band;
+  }
+
+  /**
+   * Throws if {@code saved}, a layout that does not apply to this file, has a fill value, a valid
+   * range or a scale for one of its bands, and the options of {@code request} have none instead.
+   */
+  public void checkNoPackingIsLost(Layout saved, LayoutRequest request) {
+    IngestOptions flags = request.options().options();
+    List<Band> unscaledBands =
+        bands.stream()
+            .filter(
+                band ->
+                    !metadata.hasOwnScaling(band.index)
+                        && ScalingItems.find(metadata, band.index).isEmpty())
+            .toList();
+    IngestOptions packing =
+        new IngestOptions(
+            null,
+            null,
+            null,
+            List.of(),
+            selectOmitted(saved.options().fillValues(), flags.fillValues(), bands),
+            selectOmitted(saved.options().validRanges(), flags.validRanges(), bands),
+            selectOmitted(saved.options().scales(), flags.scales(), unscaledBands),
+            false);
+    if (!packing.formatFlags().isEmpty()) {
+      throw request.createRefusal(
+          "a saved layout of the dataset has %s, but was saved for another data type or other metadata; if these values do not apply to this file, give its own, such as --scale 1"
+              .formatted(ShellWords.join(packing.formatFlags())),
+          List.of(new Candidate(Layout.fromOptions(packing), "the saved values apply")));
+    }
+  }
+
+  /** Returns the entries of {@code saved} for {@code targets}, unless {@code stated} has any. */
+  private static <T> Map<String, T> selectOmitted(
+      Map<String, T> saved, Map<String, T> stated, List<Band> targets) {
+    Map<String, T> omitted = new HashMap<>(stated.isEmpty() ? saved : Map.of());
+    omitted
+        .keySet()
+        .removeIf(
+            key ->
+                targets.stream()
+                    .noneMatch(
+                        band -> key.equals(IngestOptions.ALL_VARIABLES) || key.equals(band.name)));
+    return omitted;
   }
 
   @Override

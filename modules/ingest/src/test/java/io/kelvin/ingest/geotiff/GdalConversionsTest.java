@@ -145,6 +145,31 @@ class GdalConversionsTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"plain, fractional, 7.5", "fractional, plain, 7"})
+  void savedScaleIsRefusedForOtherTypeOfValues(String savedEncoding, String encoding, double stored)
+      throws IOException {
+    Layout scale = Layout.fromOptions(parseOptions("--scale", "2"));
+    Layout saved = saveLayout(createImage(savedEncoding, START), scale);
+    Path path = createImage(encoding, START);
+    assertRefused(() -> readValue(path, Layout.EMPTY, saved), "--scale 2.0:0.0 --save-layout");
+    assertEquals(2 * stored, readValue(path, Layout.EMPTY, saved, saveLayout(path, scale)));
+    Layout identity = saveLayout(path, Layout.fromOptions(parseOptions("--scale", "1")));
+    assertEquals(stored, readValue(path, Layout.EMPTY, saved, identity));
+    Path scaled = createImage(encoding, START, "SCALE=3", "SCALE=3");
+    assertEquals(3 * stored, readValue(scaled, Layout.EMPTY, saved));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"--fill, band_1=7", "--valid-range, 8:9"})
+  void refusesToOmitMissingValuesOfSavedLayout(String flag, String value) throws IOException {
+    Layout options = Layout.fromOptions(parseOptions(flag, value));
+    Layout saved = saveLayout(createImage("plain", START), options);
+    Path path = createImage("plain", START, "scale_factor=2");
+    assertRefused(() -> readValue(path, APPLY, saved), flag, "--copied-scaling apply");
+    assertEquals(Double.NaN, readValue(path, APPLY.withDefaults(options), saved));
+  }
+
+  @ParameterizedTest
   @ValueSource(
       strings = {
         START + "NC_GLOBAL#time_coverage_end=2020-03-03T00:00:00Z",
