@@ -462,6 +462,16 @@ SAMPLES = {
             "survey_time": create_time("surveys", 7),
         },
     ),
+    "gfdl_step": Sample(
+        ("GFDL time averages",),
+        {
+            **create_track(),
+            "time": create_time(""),
+            "average_T1": create_time("", 7),
+            "average_T2": create_time("", 193),
+            "average_DT": Variable("", "seconds", 186),
+        },
+    ),
     "fvcom": Sample(
         ("FVCOM",),
         {**create_track(), **create_track("latc", "u", "elements"), "time": create_time("")},

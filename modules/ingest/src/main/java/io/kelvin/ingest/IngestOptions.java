@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -136,6 +137,29 @@ public record IngestOptions(
         validRanges.isEmpty() ? defaults.validRanges : validRanges,
         scales.isEmpty() ? defaults.scales : scales,
         assumesComplete || defaults.assumesComplete);
+  }
+
+  /**
+   * Returns only the fill values, valid ranges and scales that {@code flags} lacks altogether, and
+   * whose key, a variable or {@link #ALL_VARIABLES}, meets {@code isPresent}.
+   */
+  public IngestOptions selectOmittedPacking(IngestOptions flags, Predicate<String> isPresent) {
+    return new IngestOptions(
+        null,
+        null,
+        null,
+        List.of(),
+        selectOmitted(fillValues, flags.fillValues, isPresent),
+        selectOmitted(validRanges, flags.validRanges, isPresent),
+        selectOmitted(scales, flags.scales, isPresent),
+        false);
+  }
+
+  private static <T> Map<String, T> selectOmitted(
+      Map<String, T> values, Map<String, T> flagValues, Predicate<String> isPresent) {
+    Map<String, T> omitted = new TreeMap<>(flagValues.isEmpty() ? values : Map.of());
+    omitted.keySet().removeIf(isPresent.negate());
+    return omitted;
   }
 
   /** Returns the words of a command line that has these options. */

@@ -1,7 +1,6 @@
 package io.kelvin.ingest.cf;
 
 import io.kelvin.core.KelvinException;
-import io.kelvin.core.ShellWords;
 import io.kelvin.ingest.IngestOptions;
 import io.kelvin.ingest.layout.Candidate;
 import io.kelvin.ingest.layout.FileTraits;
@@ -11,7 +10,6 @@ import io.kelvin.ingest.layout.Resolution;
 import io.kelvin.ingest.layout.TimeExpression;
 import io.kelvin.ingest.source.Container;
 import io.kelvin.ingest.source.CopiedScaling;
-import io.kelvin.ingest.source.Failures;
 import io.kelvin.ingest.source.GdalSeries;
 import io.kelvin.ingest.source.SourceVariable;
 import java.util.ArrayList;
@@ -19,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
@@ -64,34 +61,20 @@ public final class LayoutResolver {
   private void checkNoPackingIsLost(Layout saved) {
     IngestOptions flags = request.options().options();
     IngestOptions packing =
-        new IngestOptions(
-            null,
-            null,
-            null,
-            List.of(),
-            selectPresent(saved.options().fillValues(), flags.fillValues()),
-            selectPresent(saved.options().validRanges(), flags.validRanges()),
-            selectPresent(saved.options().scales(), flags.scales()),
-            false);
-    if (!packing.fillValues().isEmpty()
-        || (!packing.formatFlags().isEmpty()
-            && ReplacedDeclarations.listDeclarations(
-                    new CfFile(container, fileName, flags), packing)
-                .stream()
-                .anyMatch(saved::isOverridden))) {
-      throw Failures.createInvalid(
-          "the dataset's saved layout has %s, but was saved for other variables or declarations than this file's; give this file's own values of these options, with --save-layout"
-              .formatted(ShellWords.join(packing.formatFlags())));
+        saved
+            .options()
+            .selectOmittedPacking(
+                flags, key -> key.equals(IngestOptions.ALL_VARIABLES) || traits.hasPath(key));
+    if (packing.formatFlags().isEmpty()) {
+      return;
     }
-  }
-
-  /** Returns the {@code saved} values for this file's variables, unless {@code flags} has any. */
-  private <T> Map<String, T> selectPresent(Map<String, T> saved, Map<String, T> flags) {
-    Map<String, T> present = new TreeMap<>(flags.isEmpty() ? saved : Map.of());
-    present
-        .keySet()
-        .removeIf(key -> !key.equals(IngestOptions.ALL_VARIABLES) && !traits.hasPath(key));
-    return present;
+    CfFile file = new CfFile(container, fileName, flags);
+    if (!packing.fillValues().isEmpty()
+        || ReplacedDeclarations.hasUndeclaredScaling(file, packing)
+        || ReplacedDeclarations.listDeclarations(file, packing).stream()
+            .anyMatch(saved::isOverridden)) {
+      throw request.createPackingRefusal(packing);
+    }
   }
 
   /** Returns whether {@code saved} replaces only declarations that it was saved for. */

@@ -50,6 +50,20 @@ final class ReplacedDeclarations {
     return declarations;
   }
 
+  /** Returns whether a scale of {@code options} is for a variable that declares none. */
+  static boolean hasUndeclaredScaling(CfFile file, IngestOptions options) {
+    return options.scales().keySet().stream()
+        .flatMap(key -> findVariables(file, key).stream())
+        .anyMatch(
+            variable -> SCALING_ATTRIBUTES.stream().noneMatch(variable.attributes()::contains));
+  }
+
+  private static List<SourceVariable> findVariables(CfFile file, String key) {
+    return key.equals(IngestOptions.ALL_VARIABLES)
+        ? (file.getRequested().isEmpty() ? file.findMeasurements() : file.getRequested())
+        : List.of(file.getCatalog().resolve("a layout's variable", key));
+  }
+
   private static void addPacking(
       CfFile file,
       Set<String> keys,
@@ -57,11 +71,7 @@ final class ReplacedDeclarations {
       List<String> attributeNames,
       Set<String> declarations) {
     for (String key : keys) {
-      List<SourceVariable> variables =
-          key.equals(IngestOptions.ALL_VARIABLES)
-              ? (file.getRequested().isEmpty() ? file.findMeasurements() : file.getRequested())
-              : List.of(file.getCatalog().resolve("a layout's variable", key));
-      for (SourceVariable variable : variables) {
+      for (SourceVariable variable : findVariables(file, key)) {
         boolean isFloat =
             variable.type() == PackedType.FLOAT32 || variable.type() == PackedType.FLOAT64;
         declarations.add(

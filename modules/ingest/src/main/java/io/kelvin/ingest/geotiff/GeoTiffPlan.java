@@ -1,6 +1,5 @@
 package io.kelvin.ingest.geotiff;
 
-import io.kelvin.core.ShellWords;
 import io.kelvin.core.TileMetadata;
 import io.kelvin.format.PackedColumn;
 import io.kelvin.format.PackedType;
@@ -239,44 +238,26 @@ public final class GeoTiffPlan implements TilePlan {
    * range or a scale for one of its bands, and the options of {@code request} have none instead.
    */
   public void checkNoPackingIsLost(Layout saved, LayoutRequest request) {
-    IngestOptions flags = request.options().options();
-    List<Band> unscaledBands =
-        bands.stream()
-            .filter(
-                band ->
-                    !metadata.hasOwnScaling(band.index)
-                        && ScalingItems.find(metadata, band.index).isEmpty())
-            .toList();
     IngestOptions packing =
-        new IngestOptions(
-            null,
-            null,
-            null,
-            List.of(),
-            selectOmitted(saved.options().fillValues(), flags.fillValues(), bands),
-            selectOmitted(saved.options().validRanges(), flags.validRanges(), bands),
-            selectOmitted(saved.options().scales(), flags.scales(), unscaledBands),
-            false);
-    if (!packing.formatFlags().isEmpty()) {
-      throw request.createRefusal(
-          "a saved layout of the dataset has %s, but was saved for another data type or other metadata; if these values do not apply to this file, give its own, such as --scale 1"
-              .formatted(ShellWords.join(packing.formatFlags())),
-          List.of(new Candidate(Layout.fromOptions(packing), "the saved values apply")));
+        saved
+            .options()
+            .selectOmittedPacking(request.options().options(), key -> !findBands(key).isEmpty());
+    Map<String, IngestOptions.Scale> scales = new HashMap<>(packing.scales());
+    scales.keySet().removeIf(key -> findBands(key).stream().allMatch(this::declaresScaling));
+    if (!packing.withScales(scales).formatFlags().isEmpty()) {
+      throw request.createPackingRefusal(packing.withScales(scales));
     }
   }
 
-  /** Returns the entries of {@code saved} for {@code targets}, unless {@code stated} has any. */
-  private static <T> Map<String, T> selectOmitted(
-      Map<String, T> saved, Map<String, T> stated, List<Band> targets) {
-    Map<String, T> omitted = new HashMap<>(stated.isEmpty() ? saved : Map.of());
-    omitted
-        .keySet()
-        .removeIf(
-            key ->
-                targets.stream()
-                    .noneMatch(
-                        band -> key.equals(IngestOptions.ALL_VARIABLES) || key.equals(band.name)));
-    return omitted;
+  private List<Band> findBands(String key) {
+    return bands.stream()
+        .filter(band -> key.equals(IngestOptions.ALL_VARIABLES) || key.equals(band.name))
+        .toList();
+  }
+
+  private boolean declaresScaling(Band band) {
+    return metadata.hasOwnScaling(band.index)
+        || ScalingItems.find(metadata, band.index).isPresent();
   }
 
   @Override

@@ -81,6 +81,14 @@ public record LayoutRequest(Layout options, List<Layout> savedLayouts, List<Stri
             || layout.listRequiredPaths().stream().allMatch(file::hasPath));
   }
 
+  /** Returns the error for the {@code packing} of a saved layout that does not fit the file. */
+  public KelvinException createPackingRefusal(IngestOptions packing) {
+    return createRefusal(
+        "the dataset's saved layout has %s, but was saved for other variables, data types or metadata; if these values are not this file's, give its own, such as --scale 1"
+            .formatted(ShellWords.join(packing.formatFlags())),
+        List.of(new Candidate(Layout.fromOptions(packing), "the saved values apply")));
+  }
+
   /** Returns the error that states {@code problem}, and each candidate's effect and command. */
   public KelvinException createRefusal(String problem, List<Candidate> candidates) {
     StringBuilder message = new StringBuilder(problem);

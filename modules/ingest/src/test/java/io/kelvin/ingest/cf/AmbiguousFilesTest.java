@@ -377,8 +377,10 @@ class AmbiguousFilesTest {
       List<Layout> saved =
           List.of(createValues(PackedType.INT16).createLayoutToSave(List.of(), "--scale", scale));
       assertArrayEquals(new double[] {50}, decode(createValues(PackedType.INT16).read(saved), "v"));
-      assertArrayEquals(
-          new double[] {100}, decode(createValues(PackedType.FLOAT64).read(saved), "v"));
+      // Masking with xarray converts packed integers to floating point without unpacking them.
+      MemoryFile floats = createValues(PackedType.FLOAT64);
+      assertRefused(() -> floats.read(saved), "saved layout has --scale", "--save-layout");
+      assertArrayEquals(new double[] {100}, decode(floats.read(saved, "--scale", "v=1"), "v"));
       MemoryFile packed = createValues(PackedType.INT16).set("scale_factor", PackedType.FLOAT64, 2);
       assertArrayEquals(new double[] {200}, decode(packed.read(saved), "v"));
     }
