@@ -36,3 +36,9 @@ as do totals since a forecast's start, or if the history names such an operator.
 **Not covered.** A GeoTIFF that GDAL made from NetCDF has no time bounds. The fold of a tripolar grid repeats a row, not a meridian, and counts twice.
 
 **Tests.** `DeclaredGeometryTest`, `python/tests/test_declared_geometry.py`.
+
+## The calendar `julian` needs a layout
+
+The first version read `julian` as declared, unless a profile, the start attribute or the epoch contradicted it. But every real file that we inspected meant
+Gregorian dates, and a copy that had lost those traits, as IMERG does in xarray's `resample`, became 13 days late without a message. The two meanings are
+now two candidates like any others. `--calendar` replaces only the value `julian`: a saved layout must not move the dataset's other files, or admit `360_day`.

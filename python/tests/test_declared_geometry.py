@@ -20,10 +20,12 @@ def client(cluster_directory: Path) -> kelvin.Client:
     return kelvin.connect(cluster_directory)
 
 
-def aggregate_file(client: kelvin.Client, path: Path, op: str, *values: str, **query: Any) -> list[float]:
+def aggregate_file(
+    client: kelvin.Client, path: Path, op: str, *values: str, calendar: Any = None, **query: Any
+) -> list[float]:
     """Ingest `path` into a dataset of its own, and return the aggregate of each of `values` per time step."""
     dataset = f"{path.parent.name}_{path.suffix[1:]}"
-    client.ingest(dataset, path)
+    client.ingest(dataset, path, calendar=calendar)
     aggregates = {f"v{index}": {"op": op, "value": value} for index, value in enumerate(values)}
     defaults = {"dataset": dataset, "bbox": [-180, -90, 180, 90], "grid": {"width": 1, "height": 1}}
     result = client.query({**defaults, "aggregates": aggregates, **query})
@@ -101,7 +103,9 @@ def test_calendar_agrees_with_cftime(client: kelvin.Client, tmp_path: Path, cale
     time = ((), float(cftime.date2num(instant, units, calendar)), {"units": units, "calendar": calendar})
     grid = xr.Dataset({"rain": (("lat", "lon"), [[1.0]])}, {"time": time, "lat": [1], "lon": [2]})
     grid.to_netcdf(tmp_path / "a.nc")
-    assert aggregate_file(client, tmp_path / "a.nc", "max", "time") == [np.datetime64("2000-01-24", "s").astype(int)]
+    assert aggregate_file(client, tmp_path / "a.nc", "max", "time", calendar="julian") == [
+        np.datetime64("2000-01-24", "s").astype(int)
+    ]
 
 
 def test_band_time_of_imerg_is_gregorian(client: kelvin.Client, tmp_path: Path) -> None:
@@ -112,4 +116,21 @@ def test_band_time_of_imerg_is_gregorian(client: kelvin.Client, tmp_path: Path) 
         with rasterio.open(path, "r+") as image:
             image.update_tags(**items, **{"NC_GLOBAL#FileHeader": header})
             image.update_tags(1, NETCDF_DIM_time=10)
+        if name == "model":
+            with pytest.raises(kelvin.IngestError, match="--calendar julian --save-layout"):
+                client.ingest("model_tif", path)
+            client.ingest("model_tif", path, calendar="julian", save_layout=True)
         assert aggregate_file(client, path, "max", "time") == [np.datetime64(expected, "s").astype(int)]
+
+
+def test_saved_calendar_settles_later_files(client: kelvin.Client, tmp_path: Path) -> None:
+    for day in (10, 11):
+        time = ((), day, {"units": "days since 2000-01-01", "calendar": "julian"})
+        grid = xr.Dataset({"rain": (("lat", "lon"), [[1.0]])}, {"time": time, "lat": [1], "lon": [2]})
+        grid.to_netcdf(tmp_path / f"{day}.nc")
+    dataset = f"{tmp_path.name}_nc"
+    with pytest.raises(kelvin.IngestError, match="--calendar standard --save-layout"):
+        client.ingest(dataset, tmp_path / "10.nc")
+    [first] = client.ingest(dataset, tmp_path / "10.nc", calendar="standard", save_layout=True)
+    assert client.ingest(dataset, tmp_path / "10.nc")[0].version == first.version
+    assert aggregate_file(client, tmp_path / "11.nc", "max", "time") == [np.datetime64("2000-01-12", "s").astype(int)]

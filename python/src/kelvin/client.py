@@ -75,6 +75,7 @@ class Client:
         valid_ranges: Mapping[str, tuple[float, float]] | None = None,
         units: Mapping[str, str] | None = None,
         scales: Mapping[str, tuple[float, float]] | None = None,
+        calendar: Literal["standard", "julian"] | None = None,
         copied_scaling: Literal["apply", "ignore"] | None = None,
         label_aliases: Mapping[str, str] | None = None,
         match_by_index: bool = False,
@@ -89,7 +90,8 @@ class Client:
             IngestError: after all other files are saved, if some file failed.
         """
         variable_list = variables if isinstance(variables, str) else ",".join(variables)
-        values = {"lat": lat, "lon": lon, "time": time, "variables": variable_list, "copied-scaling": copied_scaling}
+        values = {"lat": lat, "lon": lon, "time": time, "variables": variable_list}
+        values |= {"calendar": calendar, "copied-scaling": copied_scaling}
         flags = [f"--{name}={value}" for name, value in values.items() if value is not None and str(value)]
         for name, fills in (fill_values or {}).items():
             flags += [f"--fill={name}={fill}" for fill in np.array(fills, object).ravel()]

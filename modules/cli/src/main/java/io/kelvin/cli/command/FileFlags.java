@@ -30,6 +30,8 @@ final class FileFlags {
   private static final Flag SCALE =
       new Flag(
           "scale", "[VARIABLE=]FACTOR[:OFFSET]", "Unpack as packed * FACTOR + OFFSET; repeats");
+  private static final Flag CALENDAR =
+      new Flag("calendar", "standard|julian", "What a time's calendar julian means");
   private static final Flag COPIED_SCALING =
       new Flag("copied-scaling", "apply|ignore", "What to do with a scaling that GDAL has copied");
   private static final Flag LABEL_ALIAS =
@@ -52,6 +54,7 @@ final class FileFlags {
           FILL,
           VALID_RANGE,
           SCALE,
+          CALENDAR,
           COPIED_SCALING,
           LABEL_ALIAS,
           MATCH_BY_INDEX,
@@ -92,6 +95,7 @@ final class FileFlags {
             arguments.getAll(VALID_RANGE),
             arguments.getAll(SCALE));
     return Layout.fromOptions(options.withAssumedCompleteness(arguments.has(ASSUME_COMPLETE)))
+        .withCalendar(arguments.getOptional(CALENDAR))
         .withCopiedScaling(arguments.getOptional(COPIED_SCALING))
         .withLabels(parseAliases(arguments), arguments.has(MATCH_BY_INDEX));
   }

@@ -90,8 +90,8 @@ public final class CfTilePlan implements TilePlan {
           time != null
               && timeRule.inputs().indexOf(input) == 0
               && (timeRule.inputs().size() == 1 || TimeExpression.parse(time).hasRole(Role.TIME));
-      if (time != null && isWholeTime && layout.calendar() == null && !time.contains("=")) {
-        JulianTimes.checkStart(input, catalog, decoder, request);
+      if (time != null && layout.calendar() == null && !time.contains("=")) {
+        JulianTimes.checkVariable(input, request);
       }
       SourceVariable decoded =
           isWholeTime ? TimeBounds.centerTimes(input, catalog, decoder) : input;

@@ -1,65 +1,88 @@
 package io.kelvin.ingest.cf;
 
-import io.kelvin.ingest.IngestOptions;
+import io.kelvin.core.KelvinException;
 import io.kelvin.ingest.layout.Candidate;
 import io.kelvin.ingest.layout.Layout;
 import io.kelvin.ingest.layout.LayoutRequest;
-import io.kelvin.ingest.source.FileTime;
+import io.kelvin.ingest.source.Attributes;
 import io.kelvin.ingest.source.SourceVariable;
-import java.time.Instant;
-import java.util.Arrays;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Optional;
-import java.util.function.Function;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
-/** Detects a file that declares the calendar julian, as several do for Gregorian dates. */
-final class JulianTimes {
-  private static final List<Instant> SYSTEM_EPOCHS =
-      List.of(Instant.EPOCH, Instant.parse("1980-01-06T00:00:00Z"));
+/**
+ * The calendar {@code julian}, which most products declare for Gregorian dates. A profile or the
+ * user states which of the two it means (journal/declared-geometry.md).
+ */
+public final class JulianTimes {
+  private static final String JULIAN = "julian";
+  private static final String STANDARD = "standard";
 
   private JulianTimes() {}
 
+  /** Returns {@code attributes} with a layout's {@code calendar} in place of {@code julian}. */
+  public static Attributes applyCalendar(Attributes attributes, @Nullable String calendar) {
+    if (calendar == null || !isJulian(attributes)) {
+      return attributes;
+    }
+    Map<String, Object> values = new HashMap<>(attributes.values());
+    values.put("calendar", calendar);
+    return new Attributes(values);
+  }
+
+  static SourceVariable applyCalendar(SourceVariable time, @Nullable String calendar) {
+    return calendar == null || !isJulian(time.attributes())
+        ? time
+        : new SourceVariable(
+            time.path(),
+            time.type(),
+            time.dimensions(),
+            applyCalendar(time.attributes(), calendar),
+            time.storage());
+  }
+
+  /** Throws if the two meanings of {@code julian} give {@code time} different epochs. */
+  static void checkVariable(SourceVariable time, LayoutRequest request) {
+    if (isJulian(time.attributes()) && TimeUnits.isAbsolute(time)) {
+      checkCalendar(
+          "time variable " + time,
+          calendar -> TimeUnits.parse(applyCalendar(time, calendar)).epoch().toEpochMilli(),
+          request);
+    }
+  }
+
   /**
-   * Throws if {@code time} is Julian, but its epoch or the file's start fits its Gregorian reading.
+   * Throws if the two meanings of {@code julian} give different times.
+   *
+   * @param computeMillis returns a time of {@code subject} under a layout's calendar
    */
-  static void checkStart(
-      SourceVariable time,
-      VariableCatalog catalog,
-      Function<SourceVariable, double[]> decoder,
-      LayoutRequest request) {
-    if (!time.attributes().getText("calendar").equalsIgnoreCase("julian")
-        || !TimeUnits.isAbsolute(time)) {
+  public static void checkCalendar(
+      String subject, ToLongFunction<String> computeMillis, LayoutRequest request) {
+    long julianMillis = computeMillis.applyAsLong(JULIAN);
+    long standardMillis;
+    try {
+      standardMillis = computeMillis.applyAsLong(STANDARD);
+    } catch (KelvinException noSuchDate) {
+      // An epoch such as 1900-02-29 is Julian.
       return;
     }
-    Optional<FileTime> start = FileTime.findInAttributes(catalog.getFileAttributes());
-    double first =
-        Arrays.stream(decoder.apply(time)).filter(Double::isFinite).min().orElse(Double.NaN);
-    if (Double.isNaN(first)) {
-      return;
-    }
-    TimeUnits standard = TimeUnits.parseOverride(time, time.getUnits());
-    double julianMillis = TimeUnits.parse(time).toUnixMillis(first, 0);
-    double standardMillis = standard.toUnixMillis(first, 0);
-    Optional<String> evidence =
-        start
-            .filter(
-                stated ->
-                    2 * Math.abs(standardMillis - stated.instant().toEpochMilli())
-                        < Math.abs(julianMillis - standardMillis))
-            .map(stated -> "the file starts at " + stated)
-            .or(
-                () ->
-                    Optional.of("its epoch is that of Unix or GPS time")
-                        .filter(_ -> SYSTEM_EPOCHS.contains(standard.epoch())));
-    if (evidence.isPresent() && julianMillis != standardMillis) {
-      String standardTime = time.path() + "=" + time.getUnits();
+    if (julianMillis != standardMillis) {
       throw request.createRefusal(
-          "time variable %s has the calendar julian, by which it starts at %s, but %s; if its dates are Julian, give --layout with a file that holds {\"calendar\": \"julian\"}"
-              .formatted(time, Instant.ofEpochMilli((long) julianMillis), evidence.get()),
+          subject + " has the calendar julian, which many products declare for Gregorian dates",
           List.of(
               new Candidate(
-                  Layout.fromOptions(IngestOptions.DEFAULTS.withTime(standardTime)),
-                  "its dates are Gregorian, from " + Instant.ofEpochMilli((long) standardMillis))));
+                  Layout.EMPTY.withCalendar(STANDARD), "its dates are Gregorian, as written"),
+              new Candidate(
+                  Layout.EMPTY.withCalendar(JULIAN),
+                  "its dates are Julian, which moves each time by %+d days"
+                      .formatted(Duration.ofMillis(julianMillis - standardMillis).toDays()))));
     }
+  }
+
+  private static boolean isJulian(Attributes attributes) {
+    return attributes.getText("calendar").equalsIgnoreCase(JULIAN);
   }
 }

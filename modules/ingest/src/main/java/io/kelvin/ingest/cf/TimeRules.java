@@ -6,7 +6,6 @@ import io.kelvin.core.KelvinException;
 import io.kelvin.ingest.layout.TimeExpression;
 import io.kelvin.ingest.layout.TimeExpression.Role;
 import io.kelvin.ingest.layout.TimeExpression.Rollover;
-import io.kelvin.ingest.source.Attributes;
 import io.kelvin.ingest.source.Dimension;
 import io.kelvin.ingest.source.Failures;
 import io.kelvin.ingest.source.FileTime;
@@ -14,7 +13,6 @@ import io.kelvin.ingest.source.SourceVariable;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.EnumSet;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -29,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * Turns a complete {@link TimeExpression} into the rule that computes the readings' times.
  *
  * @param space the space of the positions
- * @param calendar replaces that of the variables
+ * @param calendar replaces the calendar julian
  */
 record TimeRules(CfFile file, ReadingSpace space, @Nullable String calendar) {
   /** A start attribute may be rounded, or omit the first scans. */
@@ -267,13 +265,8 @@ record TimeRules(CfFile file, ReadingSpace space, @Nullable String calendar) {
       throw Failures.createInvalid(
           "--time %s has the dimensions %s, but the coordinates have %s"
               .formatted(time, time.dimensions(), space.dimensions()));
-    } else if (calendar == null) {
-      return time;
     }
-    Map<String, Object> attributes = new HashMap<>(time.attributes().values());
-    attributes.put("calendar", calendar);
-    return new SourceVariable(
-        time.path(), time.type(), time.dimensions(), new Attributes(attributes), time.storage());
+    return JulianTimes.applyCalendar(time, calendar);
   }
 
   /** VIIRS and MODIS record several lines in one scan. Any other {@code time} is returned as is. */

@@ -1,5 +1,6 @@
 package io.kelvin.ingest.geotiff;
 
+import io.kelvin.ingest.cf.JulianTimes;
 import io.kelvin.ingest.cf.TimeValue;
 import io.kelvin.ingest.source.Attributes;
 import io.kelvin.ingest.source.Failures;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The times of bands in the NetCDF or GRIB series that GDAL took them from.
  *
- * @param calendar replaces the calendar that the items state
+ * @param calendar replaces the calendar julian in the items
  */
 record BandTimes(GdalMetadata metadata, int bandCount, @Nullable String calendar) {
   /** NetCDF's default fill values of short, int, ushort and uint, by their type codes. */
@@ -135,14 +136,11 @@ record BandTimes(GdalMetadata metadata, int bandCount, @Nullable String calendar
                 attributes.put(name.substring(dimension.length() + 1), value);
               }
             });
-    if (calendar != null) {
-      attributes.put("calendar", calendar);
-    }
     double value =
         packed.get() * findAttribute(dimension, "scale_factor").orElse(1.0)
             + findAttribute(dimension, "add_offset").orElse(0.0);
     return new TimeValue(value)
-        .findInstant(dimension, new Attributes(attributes))
+        .findInstant(dimension, JulianTimes.applyCalendar(new Attributes(attributes), calendar))
         .filter(BandTimes::hasFourDigitYear);
   }
 

@@ -118,6 +118,7 @@ public final class GeoTiffPlan implements TilePlan {
             String.valueOf(path.getFileName()),
             layout);
     time = times.resolveTime(warnings::add);
+    times.checkCalendar(request);
     checkAmbiguities(times, layout, request);
     alternatives.addAll(times.listAlternatives(time));
     if (directories.stream().anyMatch(TiffDirectory::isOverview)) {

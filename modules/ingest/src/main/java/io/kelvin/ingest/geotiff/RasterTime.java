@@ -2,6 +2,7 @@ package io.kelvin.ingest.geotiff;
 
 import io.kelvin.core.KelvinException;
 import io.kelvin.ingest.IngestOptions;
+import io.kelvin.ingest.cf.JulianTimes;
 import io.kelvin.ingest.layout.FileTraits;
 import io.kelvin.ingest.layout.Layout;
 import io.kelvin.ingest.layout.LayoutRequest;
@@ -66,6 +67,20 @@ final class RasterTime {
     FileTime named = FileTime.findInProductName(fileName).orElseThrow(this::createMissingTimeError);
     warnings.accept("all readings get the time " + named + "; give --time to change that");
     return named;
+  }
+
+  /** Throws if the bands' time depends on what the calendar julian means. */
+  void checkCalendar(LayoutRequest request) {
+    if (statedTime == null && bandTimes.calendar() == null && !bands.isEmpty()) {
+      JulianTimes.checkCalendar(
+          "the bands' time",
+          calendar ->
+              new BandTimes(metadata, bandTimes.bandCount(), calendar)
+                  .findTime(bands.getFirst())
+                  .map(time -> time.instant().toEpochMilli())
+                  .orElse(0L),
+          request);
+    }
   }
 
   private FileTime resolveStatedTime(String text) {

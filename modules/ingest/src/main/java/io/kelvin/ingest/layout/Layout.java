@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param options the position, time, variables and packing, as the flags state them
  * @param format {@link #GEOTIFF} or {@link #NETCDF}, if the layout applies to only that format
- * @param calendar replaces the attribute {@code calendar} of the time variables
+ * @param calendar "standard" or "julian": the meaning of a time's attribute {@code calendar =
+ *     julian}
  * @param copiedScaling "apply" or "ignore", for scaling items that a conversion has copied
  * @param labelAliases maps a component's label in the file to its label in the dataset
  * @param matchesByIndex whether components match the dataset's by index, whatever their labels
@@ -66,6 +67,10 @@ public record Layout(
     if (format != null && !format.equals(GEOTIFF) && !format.equals(NETCDF)) {
       throw Failures.createInvalid(
           "the layout's format is '%s'; expected %s or %s".formatted(format, NETCDF, GEOTIFF));
+    }
+    if (calendar != null && !calendar.matches("standard|julian")) {
+      throw Failures.createInvalid(
+          "--calendar is '%s'; expected standard or julian".formatted(calendar));
     }
     if (copiedScaling != null && !copiedScaling.matches("apply|ignore")) {
       throw Failures.createInvalid(
@@ -180,6 +185,18 @@ public record Layout(
         overrides);
   }
 
+  public Layout withCalendar(@Nullable String replacement) {
+    return new Layout(
+        options,
+        format,
+        replacement,
+        copiedScaling,
+        labelAliases,
+        matchesByIndex,
+        granuleKey,
+        overrides);
+  }
+
   public Layout withCopiedScaling(@Nullable String replacement) {
     return new Layout(
         options,
@@ -223,6 +240,9 @@ public record Layout(
   /** Returns the words of a command line that states this layout. */
   public List<String> formatFlags() {
     List<String> words = new ArrayList<>(options.formatFlags());
+    if (calendar != null) {
+      words.addAll(List.of("--calendar", calendar));
+    }
     if (copiedScaling != null) {
       words.addAll(List.of("--copied-scaling", copiedScaling));
     }

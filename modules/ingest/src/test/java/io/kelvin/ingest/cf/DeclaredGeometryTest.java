@@ -111,13 +111,8 @@ class DeclaredGeometryTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "title, model, 2000-01-24",
-    "time_coverage_start, 2000-01-24, 2000-01-24",
-    "title, GPM IMERG Final, 2000-01-11",
-    "source, FV3GFS, 2000-01-11"
-  })
-  void readsJulianCalendarUnlessProfileOverridesIt(String name, String text, String expected) {
+  @CsvSource({"title, GPM IMERG Final, 2000-01-11", "source, FV3GFS, 2000-01-11"})
+  void profileSettlesJulianCalendar(String name, String text, String expected) {
     assertEquals(
         List.of(expected + "T00:00:00Z"), formatTimes(createJulianFile(name, text).read()));
   }
@@ -125,18 +120,27 @@ class DeclaredGeometryTest {
   @Test
   void readsSubsetOfImergByItsLongNameOrRefusesIt() {
     MemoryFile file = createJulianFile("title", "subset").set("units", "seconds since 1980-01-06");
-    assertRefused(file::read, "julian", "GPS");
+    assertRefused(file::read, "--calendar standard");
     file.set("LongName", "Representative time of data in seconds since 1980-01-06 00:00:00 UTC.");
     assertEquals(List.of("1980-01-06T00:00:10Z"), formatTimes(file.read()));
   }
 
   @Test
-  void refusesJulianCalendarThatStartContradicts() {
-    MemoryFile file = createJulianFile("time_coverage_start", "2000-01-11");
-    assertRefused(file::read, "julian", "--time '/time=days since 2000-01-01' --save-layout");
-    assertEquals(
-        List.of("2000-01-11T00:00:00Z"),
-        formatTimes(file.read("--time", "/time=days since 2000-01-01")));
+  void julianCalendarNeedsLayoutThatLeavesOtherCalendarsAlone() {
+    MemoryFile file = createJulianFile("title", "model");
+    assertRefused(
+        file::read,
+        "--calendar standard --save-layout",
+        "+13 days",
+        "--calendar julian --save-layout");
+    List<Layout> julian = List.of(Layout.EMPTY.withFormat(Layout.NETCDF).withCalendar("julian"));
+    List<Layout> standard = List.of(julian.getFirst().withCalendar("standard"));
+    assertEquals(List.of("2000-01-24T00:00:00Z"), formatTimes(file.read(julian)));
+    assertEquals(List.of("2000-01-11T00:00:00Z"), formatTimes(file.read(standard)));
+    file.set("calendar", "gregorian");
+    assertEquals(List.of("2000-01-11T00:00:00Z"), formatTimes(file.read(julian)));
+    file.set("calendar", "360_day");
+    assertRefused(() -> file.read(standard), "360_day");
   }
 
   @Test

@@ -67,8 +67,7 @@ class TimeTest {
     "2000-01-01, comment, An attribute has TAI time minus UTC, 536544000, 2017-01-01T00:00:00Z",
     "2000-01-01, calendar, tai, 536544037, 2017-01-01T00:00:00Z",
     "2000-01-01, calendar, utc, 536544005, 2017-01-01T00:00:00Z",
-    "1970-01-01 00:00:00 UTC, calendar, julian, 1630222200, 2021-08-29T07:30:00Z",
-    "2000-01-01, calendar, julian, 0, 2000-01-14T00:00:00Z"
+    "1970-01-01 00:00:00 UTC, calendar, julian, 1630222200, 2021-08-29T07:30:00Z"
   })
   void convertsDeclaredTimeScale(
       String epoch, String attribute, String text, double value, String expected) {
