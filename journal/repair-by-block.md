@@ -79,3 +79,11 @@ An independent tester, a model, found that `remove-node` forgot its guard at eac
 leader cannot list those of a dead node. A node with the last copy of a block was then removed without force, after which the manual lets its disk be
 erased. While any tile is unavailable, a node without a current listing now needs force too. Recording the files in the catalog would be exact, at the
 cost of a second kind of replica in every command that changes one.
+
+The tester also damaged 24 tiles continuously on five real storage nodes, each node in blocks of its own, including quarantined files. Three runs (two and
+three racks, two and three replicas) had 1,855 rounds of damage to a file, and 47 kills, pauses, rack outages, elections, drains with an erased disk and
+restores of the catalog. Every tile ended byte for byte, and all 111 results were exact. Another 11 queries failed, all in the run with two racks: 10 while a node
+with the needed block was down or starting, and one because a restore had lost its record.
+
+Left open: once a node has been down for 15 s, such a query says "damaged on every replica" and asks for an ingest, although the node's return suffices.
+With every disk full, a lost block gives the generic error after 30 s and is not in `damaged_tiles`, since no partial file fits.
