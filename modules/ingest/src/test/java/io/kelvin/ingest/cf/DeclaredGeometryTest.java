@@ -14,7 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
-import java.util.stream.DoubleStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -210,7 +210,7 @@ class DeclaredGeometryTest {
             .add(
                 "/flux",
                 "lat=2 lon=" + row.length,
-                DoubleStream.concat(Arrays.stream(row), Arrays.stream(row)).toArray());
+                Stream.of(row, row).flatMapToDouble(Arrays::stream).toArray());
     assertEquals(2 * expectedRowSum, sumValues(file));
     assertEquals(expectedWarningCount, warnings.size());
   }
