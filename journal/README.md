@@ -48,6 +48,7 @@ One file per design decision, with every option, its numbers and the wrong guess
 
 - [Ingest by layout](ingest-layouts.md)
 - [Saved layouts](saved-layouts.md)
+- [Product profiles](product-profiles.md)
 - [Time bounds, repeated meridians, calendars and geographic datums](declared-geometry.md)
 - [Stale metadata in converted files](converted-files.md)
 - [Matching components exactly](component-labels.md)
