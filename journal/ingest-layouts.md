@@ -63,6 +63,20 @@ Two differential runs against release 4cb9b28 drove the work. Both found faults 
 - **A saved layout replaced what later files declare.** A saved `--scale` rescaled a file with its own packing, and saved time units replaced a CF epoch.
   The layout now records the packing, units and links that it replaces, and does not apply to a file with others.
 
+## Independent test
+
+An independent tester (a model) wrote about 690 files with xarray, CDO and GDAL, and compared their readings with xarray's or rasterio's and with those of 4cb9b28. It also compared
+the two versions on 608 subsets of real files, and on 1,984 sample files. The comparison with the release found the most, since it needs no expected value.
+
+| Finding | Outcome |
+|---|---|
+| An exempting word removed a file's only time axis, and the start attribute applied | Fixed |
+| An offset was ignored for its `standard_name`, or for units such as `seconds since start of granule` | Refused |
+| That fix refused single steps of HYCOM, whose `tau` is in `hours since analysis`. One step of GFDL's averages was refused too | A profile each |
+| One variable of IMERG, saved by xarray, lost the attributes that its profile matched, and was 13 days late | `julian` needs a profile or `--calendar` |
+| An offset that the user has added to `time` was added again | Refused per line. A single row or pixel cannot be told from the product's |
+| A scalar step beside a duration per station, or beside a second time without attributes, is refused; the release read it | Open: the printed command settles it |
+
 ## Cost
 
 A file with calendar fields or an offset, and without a profile, needs its printed command once per dataset. A file with both calendar fields and a CF time

@@ -37,3 +37,16 @@ find the identical tile. A real conflict costs those further uploads.
 ## Layout files as users save them
 
 Of 25 variants of one layout file (encodings, line ends, comments, misspelt values), 13 gave the same result, 11 were refused with their cause, and one lacked a key on purpose.
+
+## Later files that a layout does not fit
+
+An independent tester (a model) saved a layout for one file, and then ingested variants of it. Each of these gave a wrong value with exit status 0:
+
+| Version | Later file | Result |
+|---|---|---|
+| A layout applies to any file with its variables | Has its own packing, or its own epoch | A mean of 52.5 for 280.5; June 2021 read as January 2020 |
+| It is skipped if the declarations differ | Lacks one of two variables with a saved fill value, or has a further variable | -999 was counted; 2,805 was stored for 280.5 |
+| The same, in a GeoTIFF | Is float32, after a scale was saved for uint16 | 10 for 100 |
+
+The first fix only moved the error: skipping a layout is as much a guess as applying it. A file that would lose a saved fill value, or a saved scale without
+declaring its own, is now refused. That includes floating-point values after a scale was saved for integers, since masking with xarray changes the type without unpacking.

@@ -472,6 +472,11 @@ SAMPLES = {
             "average_DT": Variable("", "seconds", 186),
         },
     ),
+    "hycom": Sample(
+        ("HYCOM",),
+        {**create_track(), "time": create_time("time"), "tau": Variable("time", "hours since analysis", 3)},
+        {"source": "HYCOM archive file"},
+    ),
     "fvcom": Sample(
         ("FVCOM",),
         {**create_track(), **create_track("latc", "u", "elements"), "time": create_time("")},
