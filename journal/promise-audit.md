@@ -1,5 +1,113 @@
 # Promise audit
 
+## The audit of e37eccf7
+
+**Commit checked: `e37eccf7`. No run had a wrong grid, a lost tile, a doubled duplicate or a failure under tolerated faults.** The checker
+reported 31 violations, all after restores of the catalog, which are beyond the tolerance; see [the finding](#finding-a-restore-lacks-the-last-second-of-queries).
+The check was made by a model that wrote none of the engine.
+
+### What the history checker omits
+
+`tests/faults/checker.py` tests P1 to P5, repeated requests and the release of resources. Its load uploads with `keep_both`, never reuses a key
+for another query, and reads no GeoTIFF or range. Scenarios lose racks and damage blocks, but with fixed seeds and no second fault. No history
+spans a restore from the storage nodes. So a temporary driver on the same harness, which is not in the repository, added these clients to the load:
+
+| Client | Requirement |
+|---|---|
+| Three simultaneous uploads to a new dataset, under three ids, each drawn from an original, other values, reversed rows and a subset | One is acknowledged on two nodes, two are a `conflict`, and after all faults the dataset has only that tile and version |
+| Two different queries with one `Idempotency-Key`, simultaneously, and both again 0.3 s later | One is accepted, the other is a `conflict`, and the repetitions get the same replies |
+| A GeoTIFF and a Zarr chunk in random ranges, each from a random coordinator, with `If-Match` or `If-Range` | 206 with one `ETag`; the GeoTIFF has NumPy's bits, and the chunk equals its whole download |
+
+### Counts
+
+Seven clusters ran at the same time, once each, for 360 s (restores: 330 s), on 4 or 5 of 32 cores each, at a load average of about 125.
+
+| Seed | Faults | Fault steps | Requests | Results checked | Tile commits | Violations |
+|---|---|---|---|---|---|---|
+| 9201 | Random | 216 | 32,126 | 497 | 968 | 0 |
+| 9207 | Random, with `--tls --replicas 3`, without the added clients | 197 | 29,832 | 472 | 815 | 0 |
+| 9202 | One of three racks is killed, paused, cut off, wiped or rolled back | 33 | 39,190 | 613 | 1,149 | 0 |
+| 9206 | The same for a host of two storage nodes | 44 | 84,566 | 1,719 | 1,300 | 0 |
+| 9203 | Both replicas of tiles are damaged while a storage node fails; random faults of the other roles | 161 | 41,910 | 679 | 1,093 | 0 |
+| 9204 | The leader is killed, paused, cut off or wiped | 59 | 53,092 | 868 | 1,166 | 0 |
+| 9205 | All coordinators are killed and wiped, then `fetch-backup` and `restore` | 16 | 34,842 | 545 | 511 | 31 |
+| **Total** | | **726** | **315,558** | **5,393** | **7,002** | **31** |
+
+The commits exclude those of the duplicate uploads. Of the results, 386 had lost a node and 244 their driver, 620 ran in passes, and 156 were seen
+being recomputed. The longest wait for a result was 78 s.
+
+### Verdicts
+
+| Promise | Verdict | Evidence |
+|---|---|---|
+| P1 | Holds | 5,393 results have NumPy's bits, as do 1,098 later reads |
+| P2 | Holds | Every acknowledgement of a new tile names two replicas, and every final catalog equals the acknowledged writes |
+| P3 | Holds | Versions are linearizable, also across restores, and each grid has its snapshot's tiles |
+| P4 | Holds under tolerated faults | No failed query, and no output of an unfinished one. These runs lost no tile and never all compute nodes, so the errors for those are left to the scenarios |
+| P5 | Holds | 193 refusals with sizes, 2,746 queries queued with a reason, and no node exited for memory |
+| Hosts and racks | Holds | 77 losses of a domain, 31 of them with wiped or older disks |
+| Repair by block | Holds | 218 times both files of a tile were damaged, in six ways; each tile regained two files with the original bytes |
+| Restore from the storage nodes | Holds for tiles and deletions, not for the last second of queries | 16 restores under load, all reported complete. In 9 a storage node with backups was wiped at the same instant, and 2 followed a leader's death by 1 to 3 s |
+| One of concurrent duplicates commits | Holds | 2,583 races, 162 of them in flight when the leader failed in seed 9204 |
+| A key belongs to one query | Holds, but for one key that a restore lost | 1,514 races |
+| GeoTIFF and ranges | Holds | 528 GeoTIFFs and 528 chunks, in 5,971 ranges |
+| Delayed retries; release of memory and files | Holds | 1,842 retries; every final state |
+
+### Finding: a restore lacks the last second of queries
+
+The guarantees said that the storage nodes' backup "has every acknowledged change". The [catalog's page](../docs/catalog.md#backups) was right: commands of
+queries "follow within a second". The guarantees now say so too; the engine is unchanged.
+
+The 31 violations concern 13 queries. In each case the reply that the restore contradicted had arrived less than 0.7 s before `fetch-backup` began.
+
+| Queries | After the restore |
+|---|---|
+| 8 accepted | `not_found`; one's key then started a new query |
+| 3 succeeded | Queued or running again |
+| 2 cancelled | Ran, and succeeded |
+
+Lost releases also retained results, with the tiles of their snapshots. The driver released those again before the final state.
+
+### Rehearsals
+
+| Commit | Runs | Fault steps | Requests | Results | Violations |
+|---|---|---|---|---|---|
+| 78a46603 | 3 | 80 | 19,826 | 192 | 17 were my driver's: it asked for the chunk `c/0/0` instead of `c.0.0`. 2 were the finding |
+| 0382c510 | 7 | 238 | 80,892 | 989 | 8, all the finding |
+
+One of those 8 looked like a leak: two minutes after the last query, the storage nodes had four times as many tile files as replicas. Two results
+had been released 0.42 and 0.49 s before a `fetch-backup`, and were back with their snapshots. On that history `Checker.count_events` also raised a
+`TypeError`, because a query that ran again had no `ended_at`. No scenario of the repository produces such a history.
+
+### Second review of changed tests, against 4cb9b28
+
+The review read the diffs and compared the tests' names. It ran none of these tests.
+
+| Change | Verdict |
+|---|---|
+| K15's script became `test_slow_link.py` | Stricter. The link (1 Mbit/s) and the limit (5 s) are the same. The workload grew from 16 to 96 tiles and from 1° to 0.1°, and forces `partitioned`, so the slow node always has work. A set-up error was a skip and a failed query counted as the bug; both now fail. The run without a fault, which CI never made, is gone |
+| `StarvedHostTest` is one expected failure | As strict. Seeds, pauses and the simulation's checks are the same. Before, no seed could fail for K41; now its absence fails. Neither version asserts that seeds 0 and 1 have no false death, and a failure of one seed now hides the later ones |
+| The harnesses became `tests/clusters` | As strict: the same timeouts, polling interval, sizes and checks of exit statuses |
+| `corrupt_both_replicas` | Stricter: the same damage, one error code instead of two, and checks of the partial files |
+| `DiskFailureTest` | Two tests reject salvages, so that they still need the listing under test. Their limits are the same |
+| The simulation | Random seeds also draw hosts and racks, from a separate generator, and have more checks. Its scrub period is 1,000 times the default |
+| Other fault tests | No limit, duration, workload or seed changed. Two scenarios now share four cores, where each had about six |
+| `test_legacy_tiles.py` | The accepted neighbours moved (from 0.01° to 0.009°, and to other positions), since their shared readings are now a `conflict` by design |
+| Type checks | **Weaker:** mypy no longer checks `python/tests`, `tests` or `.ci` |
+
+Of 1,539 test names, 132 are gone, and there are 1,647 now. None was a scenario or a test of the simulation. 121 tested the choice of positions, times and
+scaling, whose cases [moved or were dropped](ingest-layouts.md) with the heuristics. 9 tested duplicates and band order under the earlier rules, and 2 ran the scripts of open
+bugs, whose eleven ingest cases are in `AmbiguousFilesTest`. I did not compare the 130 with their successors case by case.
+
+### Not covered
+
+- Power loss and torn writes: every disk was a tmpfs on one machine. Clock skew, full-size data, and more than 13 nodes.
+- A restore while a whole rack is down or a backup is damaged, and the users, layouts and retention periods in a backup.
+- I/O errors and blocks that are lost everywhere, which only the scenarios test; the scrub's period.
+- Duplicates by granule key or near positions, `--replace` of a duplicate, and races of uploads that carry metadata.
+- GDAL as the HTTP client, GeoTIFFs of several bands, result tokens, and shared scans of large datasets.
+- File parsing, layouts, exports, upgrades, access control and speed.
+
 ## Checks of the correctness fixes
 
 Independent testers (models) recorded clients' requests under faults, and compared the results with NumPy. The machine's load average was 30 to over 200 on 32 cores.
@@ -51,7 +159,7 @@ The check was made by a model that wrote none of the engine, from its contract a
 [testing](../docs/testing.md) describe the tools and have the commands. The audit of release 0.1.0 is this file at `20aa34f`. Its two open
 findings, results lost in a power loss of all nodes and in `block_incoming_connections`, no longer occur.
 
-## What is promised, and what checks it
+### What is promised, and what checks it
 
 "History" is a rule of `tests/faults/checker.py`, applied to every request and reply of 12 query clients and 4 writers while nodes fail. A
 name in code font is a directed scenario.
@@ -75,7 +183,7 @@ name in code font is a directed scenario.
 | Changelog | Tiles, results, accepted queries and clients of 0.1.0 carry over | The upgrade, below |
 | README | Its commands work in a clean clone | Followed, below |
 
-## Counts at `2cc840d`
+### Counts at `2cc840d`
 
 Each run was made once, with every optimization at its default. A local cluster had 4 vCPUs of a shared machine, and compute nodes of 16 MiB;
 the 21 scenarios without background load ran two at a time. On virtual machines, each node had one core, and compute nodes 32 MiB.
@@ -111,7 +219,7 @@ recomputed, and 37 shared scans. 1,126 queries were seen queued with a reason.
 The first attempt at the upgrade timed out in `cluster start`. The nodes of an aborted earlier check were still running on its directory, in
 another network namespace. It was repeated once they were stopped.
 
-## Findings on earlier commits
+### Findings on earlier commits
 
 | | Run | Symptom | Cause | Fix |
 |---|---|---|---|---|
@@ -129,7 +237,7 @@ query redoes its work can delay it without bound.
 I first took finding 2 for a race between threads, because I read the stack trace against sources that already had the fix. For finding 4, I
 first blamed the order in which slices are recomputed; one recomputation had evicted no node while several were killed, so it probably held none.
 
-## Changes to the tests
+### Changes to the tests
 
 The workload gained regional, filtered and small queries, bursts, and the two larger datasets. Two new tests were changed after they had
 failed, and a second model checked both changes:
@@ -138,7 +246,7 @@ failed, and a second model checked both changes:
   box, and still checks every result (`71a0b99`).
 - The random queries permitted no refusal under `auto`. A chunk that exceeds the buffers is a documented one (`6ab9752`).
 
-## Not checked
+### Not checked
 
 - Speed, scaling and fairness between users: every query came from one user.
 - Faults on more than 12 nodes, with compute nodes above 32 MiB, or during queries of more than a few minutes; clock skew; two writers of one tile.
