@@ -44,8 +44,8 @@ Run 1 used about 18,000 s of CPU, so 32 cores need over 9 minutes in any order. 
 
 In run 3 the jobs reserved 32,900 core-seconds and used 16,200 s of CPU; the 43 scenarios reserved 11,400 and used 5,500. Two scenarios therefore now
 share four cores, which reserves a third less and leaves each at least the two cores of the smallest supported machine. Four scenarios that use much CPU
-passed that way on eight busy cores, in 114 to 223 s. At their times in run 3, the saving is about 120 s. No full run
-has been timed on an idle machine, or with shared cores.
+passed that way on eight busy cores, in 114 to 223 s. At their times in run 3, the saving is about 120 s. With shared cores, a full
+run of e6ed561a took 970 s beside other work, at a load average of about 90.
 
 On two cores the jobs run one by one. A part was checked there, from a fresh clone: the build, three Java modules and a cluster test took 312 s.
 The CPU time alone puts a full run there at over two hours.
