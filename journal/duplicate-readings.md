@@ -34,10 +34,28 @@ two halves of one scene for duplicates, and the suggested `--replace` ended the 
   than 32 overlapping tiles can be missed.
 - **Another platform does not excuse shared readings.** The first version skipped such candidates, and an independent tester (a model) had a subset counted twice by spelling
   `Aqua` as `EOS-Aqua`. The measurements below precede that change, which reads the overlapping tiles of other platforms too.
-- **Open:** that tester's drifters with one `platform` value, and a grid's 00 UTC and 12 UTC series, are false conflicts by `same_instrument`. They need a footprint with a time axis.
+- **`same_instrument` needs simultaneous readings.** That tester's drifters with one `platform` value, and a grid's 00 UTC and 12 UTC series, were false conflicts, since a
+  footprint has only the first and last time of a cell. A time axis in the footprint would grow with the steps, so the bins around the 4,096 sampled readings are probed instead.
+  One tolerance does not do: 40 s in a cell misses a swath whose clock moved by minutes, and minutes merge interleaved series. So a swath needs any reading within 40 s and a near one
+  within 15 minutes. A key keeps the looser footprint.
 - The samples of reordered rasters are deleted, since the comparison covers any order.
 
 Two fixtures of the upgrade tests were duplicates by the new rule: a "neighbour" with two of three readings in common, and a raster shifted by exactly one column.
+
+## Overlaps of half or less
+
+These were counted twice without a word, and so was a copy with another scalar coordinate.
+
+| Option | Verdict |
+|---|---|
+| A conflict for any shared reading | Consecutive AVHRR GAC files repeat scan lines (pygac-fdr's README), and tiled rasters have common margins. Each would need `--keep-both` |
+| Drop the shared readings | A tile would depend on the order of ingest, and deleting its neighbour would leave a hole |
+| A lower threshold | Ground stations' dumps overlap by any amount, and two downloads can share 1% |
+| By structure, with a report for the rest (chosen) | Equal values at several common steps of a fixed position, in different periods, come from overlapping downloads: a conflict. Scan lines, margins, one boundary step and forecasts are a product's own: a warning with the count |
+
+A uniform sample of a tile misses one repeated line, so `SharedReadingCounter` samples only within the other tile's bounds. Values must vary among the partners, or two dry days would be
+copies. Levels and members are exempt by name, since an ensemble's members can start equal. For other scalar coordinates, tiles of one size whose ranges differ are not read,
+which keeps 50 runs of one grid from costing 32 scans each.
 
 ## Cost
 

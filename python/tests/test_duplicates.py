@@ -99,6 +99,30 @@ def create_daily_grid(local_hour: int) -> xr.Dataset:
     return xr.Dataset({"sst": (("lat", "lon"), seconds)}, coordinates, MODIS)
 
 
+def create_series(hours: range, first_column: int = 0, **attributes: Any) -> xr.Dataset:
+    """A grid whose values depend only on the position and time."""
+    steps, rows, columns = np.meshgrid(hours, range(30), range(first_column, first_column + 40), indexing="ij")
+    coordinates = {"time": TIME + np.array(hours, "m8[h]"), "lat": 0.5 * rows[0, :, 0], "lon": 0.5 * columns[0, 0]}
+    return xr.Dataset({"sst": (("time", "lat", "lon"), 280 + steps + rows / 7 + columns / 11)}, coordinates, attributes)
+
+
+def create_drifter(lat_shift: float, delay_hours: int = 0, step_count: int = 1000) -> xr.Dataset:
+    steps = np.arange(step_count)
+    coordinates = {
+        "time": TIME + (steps + delay_hours).astype("m8[h]"),
+        "lat": ("time", 10 + lat_shift + 0.2 * np.sin(steps / 100)),
+        "lon": ("time", 0.005 * steps),
+    }
+    return xr.Dataset({"sst": ("time", 280 + steps / 100)}, coordinates, {"platform": "drifter", "instrument": "SVP"})
+
+
+def create_daily_series(local_hour: int) -> xr.Dataset:
+    days = [create_daily_grid(local_hour) for _ in range(3)]
+    for index, day in enumerate(days):
+        day["time"] = day.time.copy(data=day.time.values + 86400 * index)
+    return xr.concat(days, "day", data_vars="all", coords=["time"], compat="equals", join="exact")
+
+
 ORBIT = MODIS | {"orbit": 7293}
 DISTINCT_TILES = {
     "consecutive_granules": [create_swath(300 * index, **ORBIT) for index in range(4)],
@@ -115,6 +139,14 @@ DISTINCT_TILES = {
         for index in range(3)
     ],
     "day_and_night_grids": [create_daily_grid(1), create_daily_grid(13).isel(lon=slice(0, 179))],
+    "day_and_night_series": [create_daily_series(1), create_daily_series(13).isel(lon=slice(0, 179))],
+    "interleaved_series": [create_series(range(hour, 240, 24), **MODIS) for hour in (0, 12)],
+    "step_within_series": [create_series(hours, **MODIS) for hours in (range(0, 240, 24), range(108, 109))],
+    "parallel_drifters": [create_drifter(0.05 * index) for index in range(3)],
+    "following_drifters": [create_drifter(0.001 * index, 24 * index) for index in range(3)],
+    "levels_with_equal_values": [create_scene().assign_coords(pressure=pressure) for pressure in (500, 850)],
+    "runs": [(create_scene() + run).assign_coords(run=run) for run in range(3)],
+    "runs_with_equal_ranges": [create_scene().roll(lon=run).assign_coords(run=run) for run in range(3)],
 }
 
 
@@ -124,6 +156,73 @@ def test_distinct_tiles_are_accepted(archive: Archive, kind: str) -> None:
     archive.ingest_tiles({f"tile_{index}": tile for index, tile in enumerate(tiles)})
     assert archive.count_values() == sum(tile.sst.size for tile in tiles)
     assert list(archive.client.list_duplicates(archive.dataset)) == []
+
+
+@pytest.mark.parametrize(
+    ("original", "revised"),
+    [
+        (create_drifter(0), create_drifter(0.003, step_count=900)),
+        (create_series(range(0, 240, 24), **MODIS), create_series(range(0, 240, 24), **MODIS).coarsen(lon=2).mean()),
+        (create_swath(**MODIS), create_swath(**MODIS).assign_coords(time=TIME)),
+        (
+            create_swath(**MODIS),
+            create_swath(**MODIS).assign_coords(time=lambda swath: swath.time + np.timedelta64(37, "s")),
+        ),
+    ],
+    ids=["track", "series", "instant", "clock"],
+)
+def test_revision_of_one_instrument_is_a_conflict(archive: Archive, original: xr.Dataset, revised: xr.Dataset) -> None:
+    archive.ingest_tiles({"v1": original})
+    archive.assert_conflict({"v2": revised}, '"v1".*same platform and instrument')
+
+
+@pytest.mark.parametrize("first_hour", [60, 98])
+def test_repeated_time_steps_are_a_conflict(archive: Archive, cluster: LocalCluster, first_hour: int) -> None:
+    archive.ingest_tiles({"first": create_series(range(100))})
+    second = create_series(range(first_hour, 200))
+    second["sst"] = second.sst.astype("f4")
+    pattern = f'"first".*same time steps.*remove the {(100 - first_hour) * 1200} readings.*--keep-both'
+    archive.assert_conflict({"second": second}, pattern, replace=True)
+    archive.ingest_tiles({"second": second}, keep_both=True)
+    assert [entry["match"] for entry in cluster.run_command("dataset", "check", archive.dataset)] == ["repeated_steps"]
+    second["sst"][-1] += 1
+    archive.ingest_tiles({"second": second}, replace=True)
+
+
+OVERLAPPING_TILES = {
+    "scan_lines": (create_swath(**MODIS), create_swath(280, **MODIS), 20 * 100),
+    "one_scan_line": (create_swath(), create_swath(299), 100),
+    "raster_margin": (create_scene(), create_scene(first_column=182), 18 * 200),
+    "series_margin": (create_series(range(10)), create_series(range(10), 37), 10 * 30 * 3),
+    "boundary_step": (create_series(range(25)), create_series(range(24, 49)), 1200),
+    "forecasts": (create_series(range(10)), create_series(range(7, 17)) + 1, 3 * 1200),
+}
+
+
+@pytest.mark.parametrize("kind", OVERLAPPING_TILES)
+def test_overlap_of_a_product_is_reported(archive: Archive, kind: str) -> None:
+    first, second, shared_count = OVERLAPPING_TILES[kind]
+    assert archive.ingest_tiles({"first": first})[0].overlaps == {}
+    with pytest.warns(UserWarning, match=f'second: the live tile "first" has about {shared_count} of its readings'):
+        assert archive.ingest_tiles({"second": second})[0].overlaps == {"first": shared_count}
+    assert archive.count_values() == first.sst.size + second.sst.size
+
+
+def test_adjacent_tiles_report_no_overlap(archive: Archive) -> None:
+    tiles = {"west": create_scene(), "east": create_scene(first_column=200), "other_grid": create_scene(0.0101, 180)}
+    tiles["other_grid"]["lat"] = tiles["other_grid"].lat + 0.00333
+    tiles["other_grid"] = tiles["other_grid"].isel(lat=slice(0, 30), lon=slice(0, 19))
+    assert [tile.overlaps for tile in archive.ingest_tiles(tiles)] == [{}] * 3
+
+
+@pytest.mark.parametrize("rows", [slice(None), slice(None, None, -1), slice(20, 90)])
+def test_copy_with_another_scalar_coordinate_is_a_conflict(archive: Archive, rows: slice) -> None:
+    scene = select_rows(create_scene(), 0, 60)
+    archive.ingest_tiles({"original": scene.assign_coords(expver=1)})
+    copy = scene.isel(lat=rows).assign_coords(expver=5)
+    archive.assert_conflict({"copy": copy}, '"original".*same positions, times and values.*--keep-both', replace=True)
+    archive.ingest_tiles({"copy": copy}, keep_both=True)
+    assert [entry["match"] for entry in archive.client.list_duplicates(archive.dataset)] == ["same_values"]
 
 
 def test_one_of_many_concurrent_copies_commits(archive: Archive) -> None:

@@ -15,3 +15,5 @@ class Acknowledgement:
     removed_by_range_counts: dict[str, int]
     superseded_tile_ids: list[str] = field(default_factory=list, compare=False)
     """The duplicates that this upload ended; a repeated upload ends none."""
+    overlaps: dict[str, int] = field(default_factory=dict, compare=False)
+    """By id, the live tiles that have some of these readings too, and about how many; empty for a repeated upload."""

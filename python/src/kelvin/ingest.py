@@ -83,6 +83,7 @@ def run_ingest(
                     failures.append((reply["tile_id"], parse_error(reply["error"])))
                 else:
                     reply.setdefault("superseded_tile_ids", [])
+                    reply["overlaps"] = {tile["tile_id"]: tile["reading_count"] for tile in reply.get("overlaps", [])}
                     acknowledgements.append(Acknowledgement(*(reply[f.name] for f in fields(Acknowledgement))))
         except BaseException:
             process.terminate()

@@ -22,10 +22,11 @@ record CandidateSearch(TileTable tiles, Dataset dataset, DuplicateJudge judge) {
   /** Bounds the records that one search decodes on the event loop. */
   private static final int MAX_DECODED_COUNT = 1024;
 
-  private record RankedTile(double similarity, Tile tile) {}
+  private record RankedTile(boolean isMajorOverlap, double similarity, Tile tile) {}
 
   private static final Comparator<RankedTile> SIMILARITY_ORDER =
-      Comparator.comparingDouble(RankedTile::similarity)
+      Comparator.comparing(RankedTile::isMajorOverlap)
+          .thenComparingDouble(RankedTile::similarity)
           .thenComparingLong(ranked -> ranked.tile().getVersion());
 
   List<TileProfile> findForUpload(TileProfile upload, CommitTile commit) {
@@ -69,10 +70,12 @@ record CandidateSearch(TileTable tiles, Dataset dataset, DuplicateJudge judge) {
               bounds,
               (other, row) -> {
                 if (owner.segment().getVersion(row) < endVersion
-                    && Overlap.isMajor(bounds, other)) {
+                    && Overlap.intersects(bounds, other)) {
                   mostSimilar.add(
                       new RankedTile(
-                          Overlap.computeSimilarity(bounds, other), new Tile(owner, row)));
+                          Overlap.isMajor(bounds, other),
+                          Overlap.computeSimilarity(bounds, other),
+                          new Tile(owner, row)));
                   if (mostSimilar.size() > MAX_DECODED_COUNT) {
                     mostSimilar.remove();
                   }
@@ -86,6 +89,15 @@ record CandidateSearch(TileTable tiles, Dataset dataset, DuplicateJudge judge) {
       TileProfile tile, List<Tile> indexedTiles, List<Tile> overlappingTiles) {
     Map<Long, TileProfile> candidatesByVersion = new TreeMap<>();
     indexedTiles.forEach(other -> addCandidate(tile, other, candidatesByVersion));
+    // Likewise, only the newest of the tiles that a coordinate tells from this one are read.
+    List<Long> selectableVersions =
+        candidatesByVersion.values().stream()
+            .filter(other -> judge.areSelectable(tile, other))
+            .map(other -> other.record().getVersion())
+            .toList();
+    selectableVersions.reversed().stream()
+        .skip(MAX_OVERLAPPING_COUNT)
+        .forEach(candidatesByVersion::remove);
     int maxCount = candidatesByVersion.size() + MAX_OVERLAPPING_COUNT;
     for (Tile other : overlappingTiles) {
       if (candidatesByVersion.size() < maxCount) {

@@ -47,7 +47,7 @@ public final class CommitDependencies {
     return !commit.getKeepBoth()
         && profile != null
         && other != null
-        && profile.mayCoincide(other)
+        && profile.mayShareReadings(other)
         && profile.variableNames().stream().anyMatch(other.variableNames()::contains);
   }
 

@@ -7,6 +7,7 @@ import io.kelvin.protocol.proto.CommitTile;
 import io.kelvin.protocol.proto.CompareTilesRequest;
 import io.kelvin.protocol.proto.RecordSources;
 import io.kelvin.protocol.proto.TileComparison;
+import io.kelvin.protocol.proto.TileOverlap;
 import io.kelvin.protocol.proto.TileRecord;
 import java.util.List;
 import java.util.Objects;
@@ -28,7 +29,7 @@ public final class CommitPolicy {
   public record KnownTile(TileRecord tile) implements CommitDecision {}
 
   /** Is valid if no command that {@link CommitDependencies} relates to it is in flight. */
-  public record NewTile(AddTile command) implements CommitDecision {}
+  public record NewTile(AddTile command, List<TileOverlap> overlaps) implements CommitDecision {}
 
   /** The call is to be repeated with these results too. The requests lack replica addresses. */
   public record MissingComparisons(List<CompareTilesRequest> requests)
@@ -60,16 +61,18 @@ public final class CommitPolicy {
     AddTile.Builder outcome = AddTile.newBuilder().setTile(commit);
     Dataset dataset = tiles.getDatasets().get(commit.getDataset());
     if (dataset == null) {
-      return new NewTile(outcome.build());
+      return new NewTile(outcome.build(), List.of());
     }
     // Even a replacement must not give the names of the tile that it ends to other sources.
     dataset.summary().checkSources(commit, List.of());
+    List<TileOverlap> overlaps = List.of();
     if (bounds != null && commit.hasPositionHash() && !commit.getKeepBoth()) {
       DuplicateRules rules = new DuplicateRules(tiles, dataset, commit, bounds, comparisons);
       if (!rules.getMissingComparisons().isEmpty()) {
         return new MissingComparisons(rules.getMissingComparisons());
       }
       rules.addOutcome(outcome);
+      overlaps = rules.getOverlaps();
     }
     Tile replaced = tiles.findLive(commit.getDataset(), commit.getTileId());
     if (replaced != null) {
@@ -83,7 +86,7 @@ public final class CommitPolicy {
       dataset.summary().checkUnits(commit, endedTiles);
       dataset.summary().checkUnitlessLegacyTiles(commit, endedTiles);
     }
-    return new NewTile(outcome.build());
+    return new NewTile(outcome.build(), overlaps);
   }
 
   /**

@@ -4,7 +4,9 @@ import io.kelvin.catalog.CoordinateComparator.Relation;
 import io.kelvin.core.GranuleKey;
 import io.kelvin.core.PositionSample;
 import io.kelvin.protocol.proto.CompareTilesRequest;
+import io.kelvin.protocol.proto.CompareTilesRequest.Scope;
 import io.kelvin.protocol.proto.TileComparison;
+import io.kelvin.protocol.proto.TileComparison.SharedReadings;
 import io.kelvin.protocol.proto.VariableInfo;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -29,15 +31,15 @@ final class DuplicateJudge {
    */
   record Duplicate(TileProfile tile, DuplicateMatch match, boolean isCovered) {}
 
-  private record BlobPair(long firstBlobId, long secondBlobId) {}
+  private record ComparisonKey(long firstBlobId, long secondBlobId, boolean isOfSharedReadings) {}
 
   private static final double MAJORITY_SHARE = 0.5;
 
   private final DatasetSummary dataset;
   private final Set<String> auxiliaryNames;
   private final LevelComparator levels;
-  private final Map<BlobPair, TileComparison> comparisons = new HashMap<>();
-  private final Map<BlobPair, CompareTilesRequest> missingComparisons = new LinkedHashMap<>();
+  private final Map<ComparisonKey, TileComparison> comparisons = new HashMap<>();
+  private final Map<ComparisonKey, CompareTilesRequest> missingComparisons = new LinkedHashMap<>();
 
   DuplicateJudge(
       DatasetSummary dataset,
@@ -49,7 +51,11 @@ final class DuplicateJudge {
     levels = new LevelComparator(upload, results);
     for (TileComparison result : results) {
       comparisons.put(
-          new BlobPair(result.getFirst().getBlobId(), result.getSecond().getBlobId()), result);
+          new ComparisonKey(
+              result.getFirst().getBlobId(),
+              result.getSecond().getBlobId(),
+              result.hasSharedReadings()),
+          result);
     }
   }
 
@@ -63,9 +69,25 @@ final class DuplicateJudge {
 
   /** Returns false if the tiles are distinct whatever their readings are. */
   boolean mayBeDuplicates(TileProfile first, TileProfile second) {
-    return first.mayCoincide(second)
+    return (areSelectable(first, second)
+            ? first.mayCoincide(second)
+            : first.mayShareReadings(second))
         && !listCommonVariables(first, second).isEmpty()
-        && levels.compareLevels(first, second).relation() != Relation.SELECTABLE;
+        && !levels.haveDifferentLevels(first, second);
+  }
+
+  /** Returns whether a query can select the readings of either tile by a coordinate. */
+  boolean areSelectable(TileProfile first, TileProfile second) {
+    return levels.compareLevels(first, second).relation() == Relation.SELECTABLE;
+  }
+
+  /** Returns the number of readings that {@link #findDuplicate} found in both tiles. */
+  long countSharedReadings(TileProfile first, TileProfile second) {
+    TileComparison result =
+        comparisons.get(new ComparisonKey(first.getBlobId(), second.getBlobId(), true));
+    return result == null || areSelectable(first, second)
+        ? 0
+        : result.getSharedReadings().getReadingCount();
   }
 
   /** Only {@code first} can be an upload. */
@@ -73,17 +95,53 @@ final class DuplicateJudge {
     if (!mayBeDuplicates(first, second)) {
       return Optional.empty();
     }
+    if (areSelectable(first, second) || !first.mayCoincide(second)) {
+      return findRepetition(first, second);
+    }
     if (first.isLost() || second.isLost()) {
       boolean isEqual = first.hasEqualPositionHash(second);
       return Optional.of(
           new Duplicate(
               second, isEqual ? DuplicateMatch.SAME_POSITIONS : DuplicateMatch.UNREADABLE, true));
     }
-    return findComparison(first, second)
+    return findComparison(first, second, Scope.POSITIONS)
         .flatMap(
             result ->
                 findMatch(first, second, result)
-                    .map(match -> new Duplicate(second, match, isCovered(result.getSecond()))));
+                    .map(match -> new Duplicate(second, match, isCovered(result.getSecond())))
+                    .or(
+                        () ->
+                            hasValidPartner(result)
+                                ? findRepetition(first, second)
+                                : Optional.empty()));
+  }
+
+  private static boolean hasValidPartner(TileComparison result) {
+    return result.getFirst().getValidPartnerShare() + result.getSecond().getValidPartnerShare() > 0;
+  }
+
+  /**
+   * Compares the values of tiles whose positions and coordinates alone make them no duplicates.
+   * Products repeat scan lines, a margin or one boundary step, so those remain no duplicates.
+   */
+  private Optional<Duplicate> findRepetition(TileProfile first, TileProfile second) {
+    if (first.isLost() || second.isLost()) {
+      return Optional.empty();
+    }
+    boolean isSelectable = areSelectable(first, second);
+    return findComparison(
+            first, second, isSelectable ? Scope.COPIED_READINGS : Scope.SHARED_READINGS)
+        .map(TileComparison::getSharedReadings)
+        .filter(SharedReadings::getHasEqualValues)
+        .filter(
+            shared ->
+                isSelectable || (shared.getHasSeveralSteps() && !first.hasEqualTimeRange(second)))
+        .map(
+            _ ->
+                new Duplicate(
+                    second,
+                    isSelectable ? DuplicateMatch.SAME_VALUES : DuplicateMatch.REPEATED_STEPS,
+                    false));
   }
 
   /** Returns whether {@code upload} has the positions and times of {@code tile}, or nearly. */
@@ -92,7 +150,9 @@ final class DuplicateJudge {
         || upload.hasNearSample(tile)
         || (upload.mayBeNearUnsampled(tile)
             && !tile.isLost()
-            && findComparison(upload, tile).filter(TileComparison::getIsNear).isPresent());
+            && findComparison(upload, tile, Scope.POSITIONS)
+                .filter(TileComparison::getIsNear)
+                .isPresent());
   }
 
   private Optional<DuplicateMatch> findMatch(
@@ -102,9 +162,7 @@ final class DuplicateJudge {
     boolean haveValidReadings =
         firstSide.hasValidPartnerShare() && secondSide.hasValidPartnerShare();
     boolean areComplements =
-        haveValidReadings
-            && !result.getHasCompleteVariable()
-            && firstSide.getValidPartnerShare() + secondSide.getValidPartnerShare() == 0;
+        haveValidReadings && !result.getHasCompleteVariable() && !hasValidPartner(result);
     if (first.positionHash().orElse(firstSide.getPositionHash())
         == second.positionHash().orElse(secondSide.getPositionHash())) {
       return Optional.of(DuplicateMatch.SAME_POSITIONS).filter(_ -> !areComplements);
@@ -121,7 +179,12 @@ final class DuplicateJudge {
       return Optional.of(DuplicateMatch.NEAR_POSITIONS)
           .filter(_ -> shareFootprint || !haveValidReadings);
     }
-    return compareIdentities(first, second).filter(_ -> shareFootprint && first.overlaps(second));
+    boolean areSimultaneous =
+        Math.max(firstSide.getSimultaneousShare(), secondSide.getSimultaneousShare())
+            > MAJORITY_SHARE;
+    return compareIdentities(first, second)
+        .filter(_ -> shareFootprint && first.overlaps(second))
+        .filter(match -> match != DuplicateMatch.SAME_INSTRUMENT || areSimultaneous);
   }
 
   private static boolean isCovered(TileComparison.Side side) {
@@ -180,17 +243,23 @@ final class DuplicateJudge {
     return info == null ? dataset.isConstant(name) : dataset.isConstantWith(info);
   }
 
-  private Optional<TileComparison> findComparison(TileProfile first, TileProfile second) {
-    BlobPair pair = new BlobPair(first.getBlobId(), second.getBlobId());
-    if (!comparisons.containsKey(pair)) {
-      missingComparisons.computeIfAbsent(pair, _ -> createRequest(first, second));
+  private Optional<TileComparison> findComparison(
+      TileProfile first, TileProfile second, Scope scope) {
+    ComparisonKey key =
+        new ComparisonKey(first.getBlobId(), second.getBlobId(), scope != Scope.POSITIONS);
+    if (!comparisons.containsKey(key)) {
+      missingComparisons.computeIfAbsent(key, _ -> createRequest(first, second, scope));
     }
-    return Optional.ofNullable(comparisons.get(pair));
+    return Optional.ofNullable(comparisons.get(key));
   }
 
-  private CompareTilesRequest createRequest(TileProfile first, TileProfile second) {
+  private CompareTilesRequest createRequest(TileProfile first, TileProfile second, Scope scope) {
     CompareTilesRequest.Builder request =
         CompareTilesRequest.newBuilder()
+            .setScope(scope)
+            .setNeedsSimultaneousShare(
+                compareIdentities(first, second)
+                    .equals(Optional.of(DuplicateMatch.SAME_INSTRUMENT)))
             .setFirst(first.toComparedTile())
             .setSecond(second.toComparedTile())
             .addAllVariableNames(listCommonMeasurements(first, second))

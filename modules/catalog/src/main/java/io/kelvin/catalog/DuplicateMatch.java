@@ -7,6 +7,9 @@ public enum DuplicateMatch {
   SAME_INSTRUMENT("is from the same platform and instrument, and covers the same area and time"),
   SAME_GRANULE("states the same orbit or scene, and covers the same area and time"),
   NEAR_POSITIONS("has the same shape and nearly the same positions and times"),
+  REPEATED_STEPS("has several of the same time steps, with the same positions and values"),
+  SAME_VALUES(
+      "has the same positions, times and values, and differs only in a coordinate that is no level"),
   SHARED_READINGS("has nearly the same positions and times in over half of the smaller tile"),
   SAME_POSITIONS("has the same positions and times");
 
@@ -22,6 +25,6 @@ public enum DuplicateMatch {
   }
 
   boolean hasCoincidingReadings() {
-    return this == SHARED_READINGS || this == SAME_POSITIONS;
+    return this == REPEATED_STEPS || this == SHARED_READINGS || this == SAME_POSITIONS;
   }
 }

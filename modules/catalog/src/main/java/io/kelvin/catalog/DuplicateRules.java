@@ -12,6 +12,7 @@ import io.kelvin.protocol.proto.AddTile;
 import io.kelvin.protocol.proto.CommitTile;
 import io.kelvin.protocol.proto.CompareTilesRequest;
 import io.kelvin.protocol.proto.TileComparison;
+import io.kelvin.protocol.proto.TileOverlap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -39,6 +40,7 @@ final class DuplicateRules {
   /** The other duplicates, except those that were kept. */
   private final List<Duplicate> duplicates = new ArrayList<>();
 
+  private final List<TileOverlap> overlaps = new ArrayList<>();
   private final Set<String> newGroupTileIds = new TreeSet<>();
   private long groupId;
 
@@ -70,6 +72,14 @@ final class DuplicateRules {
             .findDuplicate(upload, tile)
             .filter(duplicate -> replaced == null || !wasKept(replaced, duplicate))
             .ifPresent(duplicates::add);
+        long sharedCount = judge.countSharedReadings(upload, tile);
+        if (sharedCount > 0) {
+          overlaps.add(
+              TileOverlap.newBuilder()
+                  .setTileId(tile.getTileId())
+                  .setReadingCount(sharedCount)
+                  .build());
+        }
       }
     }
     rivals = findRivals();
@@ -82,6 +92,11 @@ final class DuplicateRules {
   /** The other methods require that this is empty. */
   List<CompareTilesRequest> getMissingComparisons() {
     return judge.getMissingComparisons();
+  }
+
+  /** Returns the tiles that stay live, and have some of the upload's valid readings too. */
+  List<TileOverlap> getOverlaps() {
+    return overlaps;
   }
 
   /** Adds the superseded tile and the group to {@code outcome}, or fails with CONFLICT. */
@@ -225,9 +240,13 @@ final class DuplicateRules {
         duplicate.tile().record().getVersion(),
         duplicate.match().getDescription(),
         describeCommonVariable(duplicate.tile()),
-        duplicate.match() == DuplicateMatch.UNREADABLE
-            ? "restore or delete it"
-            : EXPLICIT_REPLACEMENT);
+        switch (duplicate.match()) {
+          case UNREADABLE -> "restore or delete it";
+          case REPEATED_STEPS ->
+              "remove the %d readings that both have from this file"
+                  .formatted(judge.countSharedReadings(upload, duplicate.tile()));
+          default -> EXPLICIT_REPLACEMENT;
+        });
   }
 
   private String describeCommonVariable(TileProfile tile) {

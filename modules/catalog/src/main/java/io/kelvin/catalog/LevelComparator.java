@@ -53,6 +53,13 @@ final class LevelComparator {
         .orElse(new Comparison(Relation.EQUAL, ""));
   }
 
+  /** Returns whether a query can tell the tiles apart by a height, a member or a wavelength. */
+  boolean haveDifferentLevels(TileProfile first, TileProfile second) {
+    return listCoordinateNames(first, second).stream()
+        .filter(CoordinateHashes::isLevelName)
+        .anyMatch(name -> compareCoordinate(first, second, name) == Relation.SELECTABLE);
+  }
+
   private Relation compareCoordinate(TileProfile first, TileProfile second, String name) {
     VariableInfo info = upload == null ? null : upload.variableInfos().get(name);
     return CoordinateComparator.compareHashes(

@@ -143,6 +143,16 @@ record TileProfile(
         || overlaps(other);
   }
 
+  /** Returns false if the positions and times alone show that the tiles share no reading. */
+  boolean mayShareReadings(TileProfile other) {
+    return mayCoincide(other) || Overlap.intersects(bounds, other.bounds);
+  }
+
+  boolean hasEqualTimeRange(TileProfile other) {
+    return bounds.minTimeMillis() == other.bounds.minTimeMillis()
+        && bounds.maxTimeMillis() == other.bounds.maxTimeMillis();
+  }
+
   boolean hasEqualPositionHash(TileProfile other) {
     return positionHash.isPresent() && positionHash.equals(other.positionHash);
   }

@@ -8,6 +8,7 @@ import io.kelvin.core.ErrorCode;
 import io.kelvin.protocol.proto.AddTile;
 import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.CommitTile;
+import io.kelvin.protocol.proto.CompareTilesRequest.Scope;
 import io.kelvin.protocol.proto.TileComparison;
 import io.kelvin.protocol.proto.TileRecord;
 import java.io.IOException;
@@ -49,10 +50,12 @@ class CommitPolicyTest {
       addTile(
           createCommit("day-" + day, 100 + day, new Bounds(179, 0, 181, 1, start, start + 899)));
     }
-    assertEquals(List.of("east"), listComparedTileIds(createCommit("new", 0, BOUNDS)));
+    CommitTile.Builder commit = createCommit("new", 0, BOUNDS);
+    assertEquals(List.of("east"), listComparedTileIds(commit, Scope.POSITIONS));
     catalog.reloadState();
-    assertEquals(List.of("east"), listComparedTileIds(createCommit("new", 0, BOUNDS)));
-    catalog.deleteTile("east", "");
+    assertEquals(List.of("east"), listComparedTileIds(commit, Scope.POSITIONS));
+    assertEquals(List.of("edge", "day-1"), listComparedTileIds(commit, Scope.SHARED_READINGS));
+    List.of("east", "edge", "day-1").forEach(tileId -> catalog.deleteTile(tileId, ""));
     catalog.commitTile(createCommit("new", 0, BOUNDS));
   }
 
@@ -61,7 +64,7 @@ class CommitPolicyTest {
     for (int index = 0; index < 100; index++) {
       addTile(createCommit("tile-" + index, 1 + index, new Bounds(179, 0, 181, 1, index, 1000)));
     }
-    List<String> tileIds = listComparedTileIds(createCommit("new", 100, BOUNDS));
+    List<String> tileIds = listComparedTileIds(createCommit("new", 100, BOUNDS), Scope.POSITIONS);
     assertEquals(CandidateSearch.MAX_OVERLAPPING_COUNT + 1, tileIds.size());
     assertEquals(List.of("tile-0", "tile-99"), List.of(tileIds.getFirst(), tileIds.getLast()));
   }
@@ -132,12 +135,13 @@ class CommitPolicyTest {
     return catalog.apply(Command.newBuilder().setAddTile(outcome)).getTile();
   }
 
-  private List<String> listComparedTileIds(CommitTile.Builder commit) {
+  private List<String> listComparedTileIds(CommitTile.Builder commit, Scope scope) {
     return assertInstanceOf(
             CommitPolicy.MissingComparisons.class,
             catalog.state.getCommitPolicy().decideCommit(commit.build(), List.of()))
         .requests()
         .stream()
+        .filter(request -> request.getScope() == scope)
         .map(request -> request.getSecond().getTileId())
         .toList();
   }

@@ -98,6 +98,19 @@ record DataRoutes(
     if (acknowledgement.getSupersededTileIdsCount() > 0) {
       body.put("superseded_tile_ids", acknowledgement.getSupersededTileIdsList());
     }
+    if (acknowledgement.getOverlapsCount() > 0) {
+      body.put(
+          "overlaps",
+          acknowledgement.getOverlapsList().stream()
+              .map(
+                  overlap ->
+                      Json.createObject(
+                          "tile_id",
+                          overlap.getTileId(),
+                          "reading_count",
+                          overlap.getReadingCount()))
+              .toList());
+    }
     return HttpResponse.json(200, body);
   }
 }

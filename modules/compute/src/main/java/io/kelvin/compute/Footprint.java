@@ -31,6 +31,10 @@ final class Footprint {
     return Math.max(box.east() - box.west(), box.north() - box.south());
   }
 
+  double getCellDegrees() {
+    return cellDegrees;
+  }
+
   void addReading(double lat, double lon, double timeMillis) {
     int cell = findCell(getRow(lat), getColumn(lon));
     if (cell >= 0) {

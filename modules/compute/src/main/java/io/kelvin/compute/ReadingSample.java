@@ -14,7 +14,13 @@ import java.util.function.Predicate;
  * readings of another. All readings are added, then it is sealed, and then it is probed.
  */
 final class ReadingSample {
-  record Reading(double lat, double lon, double timeMillis) {}
+  /** {@code valueHash} is 0 if the values were not read. */
+  record Reading(double lat, double lon, double timeMillis, long valueHash) {
+    boolean hasPosition(double otherLat, double otherLon, double toleranceDegrees) {
+      return Math.abs(lat - otherLat) <= toleranceDegrees
+          && PositionSample.computeDistance(lon, otherLon) <= toleranceDegrees;
+    }
+  }
 
   /** An overlap of 0.1% of the readings is missed in 1.7% of the samples. */
   static final int CAPACITY = 4096;
@@ -37,20 +43,23 @@ final class ReadingSample {
   /** Has a bit for each key of {@link #readingsByCell}; most probes end here. */
   private final BitSet cellFilter = new BitSet(1 << FILTER_BITS_LOG2);
 
+  /** For each sampled reading that has a partner, whether one of them has its values. */
+  private final Map<Reading, Boolean> valueEqualities = new HashMap<>();
+
   private int matchedCount;
 
   ReadingSample(double toleranceDegrees) {
     this.toleranceDegrees = toleranceDegrees;
   }
 
-  void addReading(double lat, double lon, double timeMillis) {
+  void addReading(double lat, double lon, double timeMillis, long valueHash) {
     if (addedCount++ < CAPACITY) {
-      readings.add(new Reading(lat, lon, timeMillis));
+      readings.add(new Reading(lat, lon, timeMillis, valueHash));
       return;
     }
     long index = (long) (random.nextDouble() * addedCount);
     if (index < CAPACITY) {
-      readings.set((int) index, new Reading(lat, lon, timeMillis));
+      readings.set((int) index, new Reading(lat, lon, timeMillis, valueHash));
     }
   }
 
@@ -75,15 +84,14 @@ final class ReadingSample {
   }
 
   /** Marks the sampled readings whose partner this reading is. */
-  void probeReading(double lat, double lon, double timeMillis) {
+  void probeReading(double lat, double lon, double timeMillis, long valueHash) {
     long cell = hashCell(lat, lon, timeMillis);
     if (!cellFilter.get(getFilterBit(cell))) {
       return;
     }
     for (Reading reading : readingsByCell.getOrDefault(cell, List.of())) {
-      if (reading.timeMillis() == timeMillis
-          && Math.abs(reading.lat() - lat) <= toleranceDegrees
-          && PositionSample.computeDistance(reading.lon(), lon) <= toleranceDegrees) {
+      if (reading.timeMillis() == timeMillis && reading.hasPosition(lat, lon, toleranceDegrees)) {
+        valueEqualities.merge(reading, reading.valueHash() == valueHash, Boolean::logicalOr);
         Integer count = unmatchedCounts.remove(reading);
         matchedCount += count == null ? 0 : count;
       }
@@ -92,6 +100,21 @@ final class ReadingSample {
 
   boolean isEmpty() {
     return readings.isEmpty();
+  }
+
+  List<Reading> getReadings() {
+    return readings;
+  }
+
+  /** Returns an estimate of how many of all added readings have a partner. */
+  long estimatePartnerCount() {
+    return Math.ceilDiv(addedCount * matchedCount, Math.max(1, readings.size()));
+  }
+
+  /** Returns whether the readings with a partner all have its values, and these vary. */
+  boolean hasEqualValues() {
+    return !valueEqualities.containsValue(false)
+        && valueEqualities.keySet().stream().mapToLong(Reading::valueHash).distinct().count() > 1;
   }
 
   float getPartnerShare() {

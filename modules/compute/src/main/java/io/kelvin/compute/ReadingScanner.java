@@ -8,12 +8,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** One pass over the readings of a stored tile that have valid coordinates, a chunk at a time. */
 final class ReadingScanner {
   interface Visitor {
-    void visitReading(double lat, double lon, double timeMillis, boolean isValid);
+    void visitReading(double lat, double lon, double timeMillis, boolean isValid, long valueHash);
   }
 
   private final StoredTileReader reader;
@@ -26,7 +27,10 @@ final class ReadingScanner {
   private final double[][] coordinates =
       new double[TileIndex.TIME_COLUMN + 1][TileIndex.MAX_CHUNK_READINGS];
   private final boolean[] isValid = new boolean[TileIndex.MAX_CHUNK_READINGS];
+  private final long[] valueHashes = new long[TileIndex.MAX_CHUNK_READINGS];
   private final CompletableFuture<Void> completion = new CompletableFuture<>();
+  private IntPredicate chunkFilter = _ -> true;
+  private boolean hashesValues;
 
   /**
    * A reading is valid if one of {@code variableColumns} has a value, or if there are none. The
@@ -50,19 +54,35 @@ final class ReadingScanner {
     return completion;
   }
 
-  private void scanChunk(int chunk) {
+  /** Scans only the chunks that pass {@code filter}, and hashes the variables' values too. */
+  CompletableFuture<Void> scanValues(IntPredicate filter) {
+    chunkFilter = filter;
+    hashesValues = true;
+    return scanTile();
+  }
+
+  private void scanChunk(int firstChunk) {
+    int chunk = firstChunk;
+    while (chunk < index.getChunkCount() && !chunkFilter.test(chunk)) {
+      chunk++;
+    }
     if (chunk == index.getChunkCount()) {
       completion.complete(null);
-      return;
+    } else {
+      readChunk(chunk);
     }
+  }
+
+  private void readChunk(int chunk) {
     boolean areAllValid =
         variableColumns.isEmpty()
             || variableColumns.stream()
                 .anyMatch(column -> index.getMissingCount(chunk, column) == 0);
     Arrays.fill(isValid, areAllValid);
+    Arrays.fill(valueHashes, 0);
     List<Integer> columns =
         new ArrayList<>(List.of(TileIndex.LAT_COLUMN, TileIndex.LON_COLUMN, TileIndex.TIME_COLUMN));
-    if (!areAllValid) {
+    if (!areAllValid || hashesValues) {
       variableColumns.stream()
           .filter(column -> index.getMissingCount(chunk, column) < index.getReadingCount(chunk))
           .forEach(columns::add);
@@ -99,13 +119,19 @@ final class ReadingScanner {
       hasher.addColumnChunk(bytes);
     }
     decoder.open(index, chunk, column, bytes);
+    long multiplier = 0x9e3779b97f4a7c15L * (2 * variableColumns.indexOf(column) + 1);
     int start = 0;
     for (int length = decoder.read(page); length > 0; length = decoder.read(page)) {
       if (isCoordinate) {
         System.arraycopy(page, 0, coordinates[column], start, length);
       } else {
         for (int i = 0; i < length; i++) {
-          isValid[start + i] |= !Double.isNaN(page[i]);
+          if (!Double.isNaN(page[i])) {
+            isValid[start + i] = true;
+            // A copy may store the values as float32.
+            valueHashes[start + i] +=
+                hashesValues ? (Float.floatToIntBits((float) page[i]) + 1L) * multiplier : 0;
+          }
         }
       }
       start += length;
@@ -118,7 +144,7 @@ final class ReadingScanner {
     double[] times = coordinates[TileIndex.TIME_COLUMN];
     for (int i = 0, count = index.getReadingCount(chunk); i < count; i++) {
       if (!Double.isNaN(lats[i] + lons[i] + times[i])) {
-        visitor.visitReading(lats[i], lons[i], times[i], isValid[i]);
+        visitor.visitReading(lats[i], lons[i], times[i], isValid[i], valueHashes[i]);
       }
     }
   }

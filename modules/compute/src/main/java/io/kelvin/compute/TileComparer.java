@@ -14,8 +14,8 @@ import java.util.concurrent.CompletableFuture;
  * Compares the readings of stored tiles for the leader, in memory that their size does not affect.
  */
 final class TileComparer {
-  /** Four samples, two footprints and the buffers of a chunk. */
-  private static final long BYTES_PER_COMPARISON = 8 << 20;
+  /** Four samples, two footprints, the keys of four bin grids and the buffers of a chunk. */
+  private static final long BYTES_PER_COMPARISON = 12 << 20;
 
   private static final long BYTES_PER_INDEX_BYTE = 2;
 
@@ -61,8 +61,14 @@ final class TileComparer {
                     .readIndex()
                     .thenCompose(
                         secondIndex ->
-                            new TilePair(request, first, firstIndex, second, secondIndex)
-                                .compareReadings()))
+                            request.getScope() == CompareTilesRequest.Scope.POSITIONS
+                                ? new TilePair(request, first, firstIndex, second, secondIndex)
+                                    .compareReadings()
+                                : new SharedReadingCounter(
+                                        request,
+                                        TileOutline.of(firstIndex),
+                                        TileOutline.of(secondIndex))
+                                    .countReadings(first, second)))
         .whenComplete((_, _) -> budget.release(bytes));
   }
 }

@@ -1,21 +1,15 @@
 package io.kelvin.compute;
 
-import io.kelvin.core.Bounds;
 import io.kelvin.core.CoordinateHashes;
 import io.kelvin.core.VariableStats;
 import io.kelvin.format.PositionHasher;
 import io.kelvin.format.SampleMatcher;
 import io.kelvin.format.TileIndex;
-import io.kelvin.format.TileSummary;
 import io.kelvin.protocol.SampleMessages;
 import io.kelvin.protocol.proto.CompareTilesRequest;
 import io.kelvin.protocol.proto.TileComparison;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,69 +17,20 @@ import org.jspecify.annotations.Nullable;
  * of the first, and reads the first again to probe the sample of the second.
  */
 final class TilePair {
-  /** Exceeds the spacing of float32 values at 360. */
-  private static final double TOLERANCE_DEGREES = 5e-5;
-
-  /** In an image of a few metres, the next pixel must not count as a valid partner. */
-  private static final double MAX_TOLERANCE_PER_SPACING = 0.25;
-
   /** Separates the day and night grids of one date, but no corrected clock. */
   private static final double TIME_TOLERANCE_PER_DURATION = 0.25;
-
-  /** What the index of a tile shows. */
-  private record Outline(TileIndex index, Bounds bounds, Map<String, VariableStats> variables) {
-    static Outline of(TileIndex index) {
-      TileSummary summary = index.getSummary();
-      Map<String, VariableStats> variables = new HashMap<>();
-      summary.variables().forEach(stats -> variables.put(stats.name(), stats));
-      Bounds bounds =
-          summary.sections().stream()
-              .map(TileSummary.Section::bounds)
-              .reduce(Bounds::union)
-              .orElseThrow();
-      return new Outline(index, bounds, variables);
-    }
-
-    boolean isComplete(String name) {
-      int column = index.getColumnIndex(name);
-      return IntStream.range(0, index.getChunkCount())
-          .allMatch(
-              chunk ->
-                  index.getMissingCount(chunk, column)
-                      <= index.getMissingCount(chunk, TileIndex.TIME_COLUMN));
-    }
-
-    /** Is positive if the variable has several values, and negative if it has none. */
-    double getRange(String name) {
-      VariableStats stats = Objects.requireNonNull(variables.get(name));
-      return stats.max() - stats.min();
-    }
-
-    double getExtentDegrees() {
-      return Footprint.getExtentDegrees(bounds);
-    }
-
-    /** Returns the spacing of a square raster with this extent and reading count. */
-    double estimateSpacingDegrees() {
-      int count = IntStream.range(0, index.getChunkCount()).map(index::getReadingCount).sum();
-      return getExtentDegrees() / Math.sqrt(count);
-    }
-
-    double getDurationMillis() {
-      return (double) (bounds.maxTimeMillis() - bounds.minTimeMillis());
-    }
-  }
 
   /** What the passes learn of one tile. */
   private final class Side {
     final StoredTileReader reader;
-    final Outline outline;
+    final TileOutline outline;
     final @Nullable PositionHasher hasher;
-    final ReadingSample allReadings = new ReadingSample(TOLERANCE_DEGREES);
+    final ReadingSample allReadings = new ReadingSample(TileOutline.TOLERANCE_DEGREES);
     final ReadingSample validReadings;
     final Footprint footprint;
+    @Nullable Simultaneity simultaneity;
 
-    Side(StoredTileReader reader, Outline outline, PositionHasher.PositionVisitor visitor) {
+    Side(StoredTileReader reader, TileOutline outline, PositionHasher.PositionVisitor visitor) {
       this.reader = reader;
       this.outline = outline;
       hasher =
@@ -94,11 +39,7 @@ final class TilePair {
               : null;
       double spacingDegrees =
           Math.max(firstOutline.estimateSpacingDegrees(), secondOutline.estimateSpacingDegrees());
-      validReadings =
-          new ReadingSample(
-              spacingDegrees == 0
-                  ? TOLERANCE_DEGREES
-                  : Math.min(TOLERANCE_DEGREES, MAX_TOLERANCE_PER_SPACING * spacingDegrees));
+      validReadings = new ReadingSample(firstOutline.computeValidToleranceDegrees(secondOutline));
       footprint = createFootprint(spacingDegrees);
     }
 
@@ -108,10 +49,10 @@ final class TilePair {
       return new ReadingScanner(reader, outline.index(), columns, passHasher, visitor).scanTile();
     }
 
-    void addReading(double lat, double lon, double timeMillis, boolean isValid) {
-      allReadings.addReading(lat, lon, timeMillis);
+    void addReading(double lat, double lon, double timeMillis, boolean isValid, long valueHash) {
+      allReadings.addReading(lat, lon, timeMillis, valueHash);
       if (isValid) {
-        validReadings.addReading(lat, lon, timeMillis);
+        validReadings.addReading(lat, lon, timeMillis, valueHash);
       }
       if (isValid || hasCompleteVariable) {
         footprint.addReading(lat, lon, timeMillis);
@@ -121,12 +62,27 @@ final class TilePair {
     void seal() {
       allReadings.seal();
       validReadings.seal();
+      if (request.getNeedsSimultaneousShare()) {
+        simultaneity =
+            new Simultaneity(
+                getFootprintSample().getReadings(),
+                outline,
+                this == first ? secondOutline : firstOutline,
+                footprint.getCellDegrees());
+      }
     }
 
-    void probeReading(double lat, double lon, double timeMillis, boolean isValid) {
-      allReadings.probeReading(lat, lon, timeMillis);
+    ReadingSample getFootprintSample() {
+      return hasCompleteVariable ? allReadings : validReadings;
+    }
+
+    void probeReading(double lat, double lon, double timeMillis, boolean isValid, long valueHash) {
+      allReadings.probeReading(lat, lon, timeMillis, valueHash);
       if (isValid) {
-        validReadings.probeReading(lat, lon, timeMillis);
+        validReadings.probeReading(lat, lon, timeMillis, valueHash);
+      }
+      if (simultaneity != null && (isValid || hasCompleteVariable)) {
+        simultaneity.probeReading(lat, lon, timeMillis);
       }
     }
 
@@ -135,9 +91,10 @@ final class TilePair {
           TileComparison.Side.newBuilder()
               .setBlobId(reader.tile().getBlobId())
               .setPartnerShare(allReadings.getPartnerShare())
-              .setFootprintShare(
-                  (hasCompleteVariable ? allReadings : validReadings)
-                      .computeShare(other.footprint::covers));
+              .setFootprintShare(getFootprintSample().computeShare(other.footprint::covers));
+      if (simultaneity != null) {
+        side.setSimultaneousShare(getFootprintSample().computeShare(simultaneity::hasNeighbor));
+      }
       if (!validReadings.isEmpty()) {
         side.setValidPartnerShare(validReadings.getPartnerShare());
       }
@@ -157,8 +114,8 @@ final class TilePair {
   }
 
   private final CompareTilesRequest request;
-  private final Outline firstOutline;
-  private final Outline secondOutline;
+  private final TileOutline firstOutline;
+  private final TileOutline secondOutline;
 
   /** The variables that have a value in one of the tiles, and a missing value in one. */
   private final List<String> partialNames;
@@ -175,8 +132,8 @@ final class TilePair {
       StoredTileReader secondReader,
       TileIndex secondIndex) {
     this.request = request;
-    firstOutline = Outline.of(firstIndex);
-    secondOutline = Outline.of(secondIndex);
+    firstOutline = TileOutline.of(firstIndex);
+    secondOutline = TileOutline.of(secondIndex);
     List<String> names = request.getVariableNamesList();
     partialNames = names.stream().filter(name -> !isComplete(name) && getRange(name) >= 0).toList();
     // A scalar of the file is repeated at every reading, and says nothing about their validity.
@@ -196,9 +153,9 @@ final class TilePair {
             _ ->
                 second.scanTile(
                     second.hasher,
-                    (lat, lon, timeMillis, isValid) -> {
-                      second.addReading(lat, lon, timeMillis, isValid);
-                      first.probeReading(lat, lon, timeMillis, isValid);
+                    (lat, lon, timeMillis, isValid, valueHash) -> {
+                      second.addReading(lat, lon, timeMillis, isValid, valueHash);
+                      first.probeReading(lat, lon, timeMillis, isValid, valueHash);
                     }))
         .thenRun(second::seal)
         .thenCompose(_ -> first.scanTile(null, second::probeReading))
@@ -222,14 +179,14 @@ final class TilePair {
 
   /** A tile of one instant has no time per reading, so it is near any time of the other. */
   private Footprint createFootprint(double spacingDegrees) {
-    Outline smaller =
+    TileOutline smaller =
         firstOutline.getExtentDegrees() < secondOutline.getExtentDegrees()
             ? firstOutline
             : secondOutline;
     double firstMillis = firstOutline.getDurationMillis();
     double secondMillis = secondOutline.getDurationMillis();
     double toleranceDegrees =
-        Math.max(TOLERANCE_DEGREES, request.getFirstSample().getToleranceDegrees());
+        Math.max(TileOutline.TOLERANCE_DEGREES, request.getFirstSample().getToleranceDegrees());
     return new Footprint(
         smaller.bounds(),
         Math.max(spacingDegrees, toleranceDegrees),

@@ -4,6 +4,8 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.Locale;
+import java.util.regex.Pattern;
 
 /**
  * Hashes the values of coordinates other than position and time, such as a level, an ensemble
@@ -16,7 +18,19 @@ public final class CoordinateHashes {
   /** Starts the name of a file attribute, which is compared only if both files state it. */
   public static final String ATTRIBUTE_PREFIX = ":";
 
+  /** Matches a whole name or standard name, in lower case. */
+  private static final Pattern LEVEL_NAME =
+      Pattern.compile(
+          "z|alt|altitude|height\\d*|depth|p?lev|(pressure_|model_)?levels?|model_level_number"
+              + "|(air_)?pressure|realization|(ensemble_)?member(_id)?|ensemble|ens|number"
+              + "|(radiation_|band_)?(wavelength|frequency)|band(_id)?|channel");
+
   private CoordinateHashes() {}
+
+  /** Returns whether {@code name} denotes a vertical level, an ensemble member or a band. */
+  public static boolean isLevelName(String name) {
+    return LEVEL_NAME.matcher(name.toLowerCase(Locale.ROOT)).matches();
+  }
 
   /** Hashes a coordinate that is a variable of a tile, or that could be one. */
   public static long hashRange(double min, double max, String units) {

@@ -2,6 +2,7 @@ package io.kelvin.cli.ingest;
 
 import io.kelvin.cli.console.ByteSize;
 import io.kelvin.cli.console.Terminal;
+import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
 import io.kelvin.format.EncodedTile;
 import java.util.ArrayList;
@@ -32,6 +33,7 @@ final class IngestReport {
   private int failedCount;
   private long readingCount;
   private long invalidCoordinateCount;
+  private long sharedReadingCount;
   private long byteCount;
   private int exitStatus;
 
@@ -55,7 +57,24 @@ final class IngestReport {
     } else if (acknowledgement.get("superseded_tile_ids") instanceof List<?> tileIds) {
       terminal.printNote(acknowledgement.get("tile_id") + " supersedes " + tileIds);
     }
+    if (acknowledgement.containsKey("overlaps")) {
+      addOverlaps(
+          Json.getString(acknowledgement, "tile_id"), Json.getList(acknowledgement, "overlaps"));
+    }
     showProgress();
+  }
+
+  private void addOverlaps(String tileId, List<?> overlaps) {
+    for (Object element : overlaps) {
+      Map<String, Object> overlap = Json.asObject(element, "an overlap");
+      long count = Json.getLong(overlap, "reading_count");
+      sharedReadingCount += count;
+      addWarning(
+          tileId,
+          "overlaps",
+          "the live tile %s has about %d of its readings too, at the same positions and times; queries count both"
+              .formatted(Json.describe(overlap.get("tile_id")), count));
+    }
   }
 
   synchronized void addFailure(String tileId, KelvinException failure) {
@@ -74,8 +93,11 @@ final class IngestReport {
 
   /** Prints a warning for the first tile that has it, since files of one product share theirs. */
   synchronized void addWarning(String tileId, String warning) {
-    WarningKind kind =
-        warningKinds.computeIfAbsent(warning.replaceAll("[\\d.]+", "0"), _ -> new WarningKind());
+    addWarning(tileId, warning.replaceAll("[\\d.]+", "0"), warning);
+  }
+
+  private void addWarning(String tileId, String kindKey, String warning) {
+    WarningKind kind = warningKinds.computeIfAbsent(kindKey, _ -> new WarningKind());
     if (kind.printedTexts.size() < MAX_WARNING_COUNT_PER_KIND && kind.printedTexts.add(warning)) {
       terminal.printNote("warning: " + tileId + ": " + warning);
     } else {
@@ -111,6 +133,9 @@ final class IngestReport {
             (System.nanoTime() - startNanos) / 1e9));
     if (invalidCoordinateCount > 0) {
       lines.add(invalidCoordinateCount + " reading(s) have no valid lat, lon or time");
+    }
+    if (sharedReadingCount > 0) {
+      lines.add("About " + sharedReadingCount + " reading(s) are in an overlapping tile too");
     }
     removedByRangeCounts.forEach(
         (name, count) ->

@@ -11,6 +11,7 @@ import io.kelvin.protocol.proto.CommitTile;
 import io.kelvin.protocol.proto.CompareTilesRequest;
 import io.kelvin.protocol.proto.RecordSources;
 import io.kelvin.protocol.proto.TileComparison;
+import io.kelvin.protocol.proto.TileOverlap;
 import io.kelvin.protocol.proto.TileRecord;
 import io.kelvin.protocol.proto.VariableSource;
 import java.util.LinkedHashMap;
@@ -27,7 +28,7 @@ import java.util.function.Supplier;
 final class TileCommitter {
   sealed interface Outcome {}
 
-  record Added(TileRecord tile) implements Outcome {}
+  record Added(TileRecord tile, List<TileOverlap> overlaps) implements Outcome {}
 
   /** An earlier request has committed the tile, possibly as another blob. */
   record Known(TileRecord tile) implements Outcome {}
@@ -54,7 +55,8 @@ final class TileCommitter {
                   CompletableFuture.completedFuture(new Undecided(missing.requests()));
               case CommitPolicy.NewTile accepted ->
                   submitCommand(dependencies, Command.newBuilder().setAddTile(accepted.command()))
-                      .<Outcome>thenApply(result -> new Added(result.getTile()))
+                      .<Outcome>thenApply(
+                          result -> new Added(result.getTile(), accepted.overlaps()))
                       // Another command has ended a tile that this one ends.
                       .exceptionallyCompose(
                           failure ->

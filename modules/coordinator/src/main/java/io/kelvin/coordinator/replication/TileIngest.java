@@ -283,8 +283,11 @@ public final class TileIngest {
         .thenCompose(
             outcome ->
                 switch (outcome) {
-                  case TileCommitter.Added(TileRecord tile) ->
-                      CompletableFuture.completedFuture(toAcknowledgement(tile));
+                  case TileCommitter.Added added ->
+                      CompletableFuture.completedFuture(
+                          toAcknowledgement(added.tile()).toBuilder()
+                              .addAllOverlaps(added.overlaps())
+                              .build());
                   case TileCommitter.Known(TileRecord tile) ->
                       acknowledgeKnownTile(request.getUpload(), tile);
                   case TileCommitter.Undecided(List<CompareTilesRequest> comparisons) ->

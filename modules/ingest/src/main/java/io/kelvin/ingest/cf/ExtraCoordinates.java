@@ -15,24 +15,15 @@ import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Finds the coordinates of a tile's variables other than position and time, such as a level. */
 final class ExtraCoordinates {
-  /** Matches a whole name or standard name, in lower case. */
-  private static final Pattern COORDINATE_NAME =
-      Pattern.compile(
-          "z|alt|altitude|height\\d*|depth|p?lev|(pressure_|model_)?levels?|model_level_number"
-              + "|(air_)?pressure|realization|(ensemble_)?member(_id)?|ensemble|ens|number"
-              + "|(radiation_|band_)?(wavelength|frequency)|band(_id)?|channel");
-
   private static final long MAX_TEXT_BYTES = 1 << 20;
 
   private final ReadingSpace space;
@@ -114,8 +105,8 @@ final class ExtraCoordinates {
     boolean isVerticalAxis = attributes.getText("axis").equalsIgnoreCase("Z");
     boolean resemblesCoordinate =
         attributes.contains("positive")
-            || COORDINATE_NAME.matcher(name.toLowerCase(Locale.ROOT)).matches()
-            || COORDINATE_NAME.matcher(attributes.getText("standard_name")).matches();
+            || CoordinateHashes.isLevelName(name)
+            || CoordinateHashes.isLevelName(attributes.getText("standard_name"));
     if (hasAxis) {
       // Other coordinates of the readings, such as scan angles, follow from their positions.
       return isVerticalAxis || (isListed && resemblesCoordinate);
