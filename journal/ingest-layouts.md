@@ -74,7 +74,7 @@ the two versions on 608 subsets of real files, and on 1,984 sample files. The co
 | An offset was ignored for its `standard_name`, or for units such as `seconds since start of granule` | Refused |
 | That fix refused single steps of HYCOM, whose `tau` is in `hours since analysis`. One step of GFDL's averages was refused too | A profile each |
 | One variable of IMERG, saved by xarray, lost the attributes that its profile matched, and was 13 days late | `julian` needs a profile or `--calendar` |
-| An offset that the user has added to `time` was added again | Refused per line. A single row or pixel cannot be told from the product's |
+| An offset that the user has added to `time` was added again | Refused per line. A single row or pixel of GHRSST cannot be told from the product's. TROPOMI's reference is a midnight, which its profile states, so a time that is its offset after one is read alone, and any other is refused |
 | A scalar step beside a duration per station, or beside a second time without attributes, is refused; the release read it | Open: the printed command settles it |
 
 ## Cost

@@ -6,6 +6,7 @@ import io.kelvin.ingest.layout.Candidate;
 import io.kelvin.ingest.layout.FileTraits;
 import io.kelvin.ingest.layout.Layout;
 import io.kelvin.ingest.layout.LayoutRequest;
+import io.kelvin.ingest.layout.Profile;
 import io.kelvin.ingest.layout.Resolution;
 import io.kelvin.ingest.layout.TimeExpression;
 import io.kelvin.ingest.source.Container;
@@ -108,7 +109,7 @@ public final class LayoutResolver {
     // A profile's time applies only if it fits the pair.
     Layout positioned = positions.candidates().getFirst().withDefaults(stated);
     Layout located = addProfile(positioned);
-    Readings readings = new Readings(file, located);
+    Readings readings = new Readings(file, located, Profile.hasMidnightReference(traits));
     Choice<Layout> times = readings.chooseTime(stated, request.options());
     if (!times.isSettled()) {
       throw createRefusal(stated, times);
@@ -144,7 +145,9 @@ public final class LayoutResolver {
       ReadingSpace space = ReadingSpace.create(pair, file.getCatalog());
       if (layout.options().time() != null && stated.options().time() == null) {
         TimeRules rules = new TimeRules(file, space, null);
-        TimeExpression.parse(layout.options().time()).listPaths().forEach(rules::resolve);
+        TimeExpression.parse(layout.options().time())
+            .listVariableOperands()
+            .forEach(rules::resolve);
       }
       if (!layout.options().hasPosition()) {
         return true;
@@ -187,8 +190,10 @@ public final class LayoutResolver {
     private final ReadingSpace space;
     private final VariableOwners owners;
     private final TimeAlternatives times;
+    private final boolean hasMidnightReference;
 
-    Readings(CfFile file, Layout layout) {
+    Readings(CfFile file, Layout layout, boolean hasMidnightReference) {
+      this.hasMidnightReference = hasMidnightReference;
       this.file = file;
       this.layout = layout;
       space =
@@ -211,7 +216,11 @@ public final class LayoutResolver {
           && time != null
           && options.options().time() == null
           && !space.isEmpty()) {
-        choice = times.checkStated(choice.candidates().getFirst(), stated.options().time() == null);
+        boolean isFromProfile = stated.options().time() == null;
+        choice = times.checkStated(choice.candidates().getFirst(), isFromProfile);
+        if (choice.isSettled() && isFromProfile && hasMidnightReference) {
+          choice = times.checkMidnightReference(choice.candidates().getFirst());
+        }
       }
       return choice.isSettled() && time == null
           ? checkRecord(choice.candidates().getFirst())
@@ -293,7 +302,7 @@ public final class LayoutResolver {
             addProfile(choosePosition(file, layout).candidates().getFirst().withDefaults(extended));
       }
       Choice<Layout> times =
-          new Readings(file, layout)
+          new Readings(file, layout, Profile.hasMidnightReference(traits))
               .chooseTime(extended, selection.withDefaults(request.options()));
       if (times.isSettled()) {
         Layout complete = times.candidates().getFirst().withDefaults(layout);

@@ -5,6 +5,7 @@ import static io.kelvin.ingest.cf.TimeVariables.isForecastReference;
 import static io.kelvin.ingest.cf.TimeVariables.isMarked;
 import static io.kelvin.ingest.cf.TimeVariables.isNamedTime;
 import static io.kelvin.ingest.cf.VariableCatalog.prefer;
+import static io.kelvin.ingest.layout.TimeExpression.formatOperand;
 
 import io.kelvin.core.KelvinException;
 import io.kelvin.ingest.layout.Layout;
@@ -133,7 +134,8 @@ final class TimeAlternatives {
     List<TimeExpression> expressions = compositions.listRollovers(stated);
     boolean hasUndeclaredRole = false;
     if (stated.operands().keySet().equals(Set.of(Role.TIME))
-        && stated.listPaths().contains(stated.toString())) {
+        && !stated.listPaths().isEmpty()
+        && TimeExpression.findUnits(stated.toString()) == null) {
       SourceVariable part = rules.resolve(stated.toString());
       if (!TimeVariables.isDeclared(part)) {
         List<TimeExpression> composed = compositions.listExpressions(part);
@@ -161,11 +163,41 @@ final class TimeAlternatives {
    */
   Choice<TimeExpression> checkStated(TimeExpression stated, boolean isLinked) {
     List<SourceVariable> rivals = new ArrayList<>(findRivals(rules.createRule(stated), isLinked));
-    stated.listPaths().forEach(path -> rivals.remove(rules.resolve(path)));
+    stated.listVariableOperands().forEach(operand -> rivals.remove(rules.resolve(operand)));
     if (isLinked && mayIncludeOffset(stated)) {
       rivals.add(rules.resolve(stated.getOperand(Role.REFERENCE)));
     }
     return rivals.isEmpty() ? Choice.of(stated) : createAmbiguity(List.of(stated), rivals);
+  }
+
+  /**
+   * Checks {@code sum} against a product whose reference is a midnight. A reference that is its
+   * offset after a midnight already includes that offset, and is the whole time.
+   */
+  Choice<TimeExpression> checkMidnightReference(TimeExpression sum) {
+    TimeRule sumRule = rules.createRule(sum);
+    if (!sum.hasRole(Role.OFFSET) || sumRule.inputs().size() < 2) {
+      return Choice.of(sum);
+    }
+    TimeRule referenceRule = rules.createAbsolute(sum.getOperand(Role.REFERENCE));
+    if (equality.isAtMidnight(referenceRule)) {
+      return Choice.of(sum);
+    }
+    SourceVariable reference = sumRule.inputs().getFirst();
+    ReadingValues.Pairs pairs = equality.values().pair(space, referenceRule, sumRule);
+    if (pairs.allMatch((time, total) -> Double.isNaN(total) || includesOffset(time, total))) {
+      return Choice.of(createExpression(reference));
+    }
+    boolean isPerGranule =
+        reference.getElementCount() < sumRule.inputs().getLast().getElementCount()
+            && pairs.allMatch((time, total) -> !includesOffset(time, total));
+    return isPerGranule ? Choice.of(sum) : createAmbiguity(List.of(sum), List.of(reference));
+  }
+
+  /** The reference may have been rounded to seconds. */
+  private static boolean includesOffset(double referenceMillis, double sumMillis) {
+    double offsetMillis = sumMillis - referenceMillis;
+    return Math.abs(Math.IEEEremainder(referenceMillis - offsetMillis, MILLIS_PER_DAY)) < 1000;
   }
 
   /** A program may have added a product's offset to its reference time, which then varies. */
@@ -260,10 +292,14 @@ final class TimeAlternatives {
                 .formatted(time, Failures.formatList(periods)));
       } else if (periods.size() == 1) {
         return new TimeExpression(
-            Map.of(Role.REFERENCE, time.path(), Role.OFFSET, periods.getFirst().path()));
+            Map.of(
+                Role.REFERENCE,
+                formatOperand(time.path()),
+                Role.OFFSET,
+                formatOperand(periods.getFirst().path())));
       }
     }
-    TimeExpression expression = new TimeExpression(Map.of(Role.TIME, time.path()));
+    TimeExpression expression = new TimeExpression(Map.of(Role.TIME, formatOperand(time.path())));
     return catalog
         .findSibling(time, "time")
         .filter(
@@ -271,7 +307,7 @@ final class TimeAlternatives {
                 !reference.equals(time)
                     && isForecastReference(reference)
                     && rules.isFitting(reference))
-        .map(reference -> expression.withOperand(Role.REFERENCE, reference.path()))
+        .map(reference -> expression.withOperand(Role.REFERENCE, formatOperand(reference.path())))
         .orElse(expression);
   }
 

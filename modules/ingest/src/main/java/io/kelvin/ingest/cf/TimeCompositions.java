@@ -1,6 +1,7 @@
 package io.kelvin.ingest.cf;
 
 import static io.kelvin.ingest.cf.TimeRule.MILLIS_PER_DAY;
+import static io.kelvin.ingest.layout.TimeExpression.formatOperand;
 
 import io.kelvin.ingest.layout.TimeExpression;
 import io.kelvin.ingest.layout.TimeExpression.Role;
@@ -41,14 +42,18 @@ record TimeCompositions(TimeRules rules, TimeEquality equality, List<SourceVaria
         boolean hasTimeOfDay = reference != null && hasTimeOfDay(reference);
         if (hasTimeOfDay && !TextTimes.isText(part) && !TimeVariables.hasTimeOfDayUnits(part)) {
           results.add(
-              Map.of(Role.REFERENCE, Objects.requireNonNull(reference), Role.OFFSET, part.path()));
+              Map.of(
+                  Role.REFERENCE,
+                  Objects.requireNonNull(reference),
+                  Role.OFFSET,
+                  formatOperand(part.path())));
         }
         if (!hasTimeOfDay || isClock || TimeExpression.START.equals(reference)) {
-          results.add(merge(date, Map.of(Role.TIME_OF_DAY, part.path())));
+          results.add(merge(date, Map.of(Role.TIME_OF_DAY, formatOperand(part.path()))));
         }
       }
     } else if (isDigitsDate(part)) {
-      results.add(Map.of(Role.DATE, part.path()));
+      results.add(Map.of(Role.DATE, formatOperand(part.path())));
     }
     return results.stream()
         .map(TimeExpression::new)
@@ -109,9 +114,9 @@ record TimeCompositions(TimeRules rules, TimeEquality equality, List<SourceVaria
           TimeVariables.isDeclared(date)
               && (date.getElementCount() == 1
                   || TimeVariables.isNamedTime(date)
-                  || !hasTimeOfDay(date.path()));
+                  || !hasTimeOfDay(formatOperand(date.path())));
       if (!date.equals(part) && (isReference || isDigitsDate(date))) {
-        dates.add(Map.of(Role.DATE, date.path()));
+        dates.add(Map.of(Role.DATE, formatOperand(date.path())));
       }
     }
     if (dates.isEmpty() && rules.file().findUsableStart().isPresent()) {
@@ -149,7 +154,7 @@ record TimeCompositions(TimeRules rules, TimeEquality equality, List<SourceVaria
           .file()
           .getCatalog()
           .findSibling(neighbor, "min")
-          .ifPresent(minute -> fields.putIfAbsent(Role.MINUTE, minute.path()));
+          .ifPresent(minute -> fields.putIfAbsent(Role.MINUTE, formatOperand(minute.path())));
     }
     return fields;
   }
@@ -160,7 +165,7 @@ record TimeCompositions(TimeRules rules, TimeEquality equality, List<SourceVaria
       TimeVariables.findFieldRole(field)
           .filter(
               role -> roles.contains(role) && field.getGroupPath().equals(neighbor.getGroupPath()))
-          .ifPresent(role -> fields.putIfAbsent(role, field.path()));
+          .ifPresent(role -> fields.putIfAbsent(role, formatOperand(field.path())));
     }
     return fields;
   }

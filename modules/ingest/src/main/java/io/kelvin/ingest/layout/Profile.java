@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param variables {@link PathPattern}s that each must match a variable
  * @param attributes regular expressions that each must match the whole of that attribute
  * @param fileName a regular expression that must match the whole name
+ * @param hasMidnightReference whether the product defines the reference of its time as a midnight
  * @param layouts the product's layouts; the first that suits the file and the options applies
  */
 public record Profile(
@@ -28,11 +29,19 @@ public record Profile(
     List<String> variables,
     Map<String, Pattern> attributes,
     @Nullable Pattern fileName,
+    boolean hasMidnightReference,
     List<Layout> layouts) {
   private static final List<Profile> BUILT_IN = loadResource("profiles.json");
 
   public static List<Profile> getBuiltIn() {
     return BUILT_IN;
+  }
+
+  /** Returns whether a built-in profile of {@code file} has a midnight as its reference time. */
+  public static boolean hasMidnightReference(FileTraits file) {
+    return BUILT_IN.stream()
+        .anyMatch(
+            profile -> profile.hasMidnightReference() && !profile.findLayouts(file).isEmpty());
   }
 
   private static List<Profile> loadResource(String name) {
@@ -47,7 +56,8 @@ public record Profile(
 
   static Profile fromJson(Map<String, Object> json) {
     // The source, which documents the product, is for the reader of the resource.
-    new JsonMembers(json, "profile", Set.of("name", "source", "match", "layouts"))
+    new JsonMembers(
+            json, "profile", Set.of("name", "source", "match", "midnight_reference", "layouts"))
         .findString("source");
     String name = Json.getString(json, "name");
     Map<String, Object> conditions = Json.getObject(json, "match");
@@ -66,6 +76,7 @@ public record Profile(
         match.getStrings("variables"),
         attributes,
         fileName == null ? null : Pattern.compile(fileName),
+        Json.getBoolean(json, "midnight_reference", false),
         Json.getList(json, "layouts").stream()
             .map(layout -> Layout.fromJson(Json.asObject(layout, "a layout")))
             .toList());

@@ -160,13 +160,22 @@ public record TimeExpression(Map<Role, String> operands) {
 
   /** Returns the variables among the operands, without their units. */
   public List<String> listPaths() {
+    return listVariableOperands().stream().map(TimeExpression::getPath).toList();
+  }
+
+  /** Returns the operands of the form {@code PATH[=UNITS]}. */
+  public List<String> listVariableOperands() {
     return operands.entrySet().stream()
         .filter(entry -> entry.getKey() != Role.ROLLOVER)
         .map(Map.Entry::getValue)
         .filter(operand -> !operand.equals(START) && Instants.parse(operand).isEmpty())
         .filter(operand -> !operand.equals(IngestOptions.DATE_TIME_TAG_NAME))
-        .map(TimeExpression::getPath)
         .toList();
+  }
+
+  /** Returns the operand for {@code path}. The last = precedes the units, which may be empty. */
+  public static String formatOperand(String path) {
+    return path.contains("=") ? path + "=" : path;
   }
 
   /** Returns the PATH of the operand {@code PATH[=UNITS]}. */
@@ -178,7 +187,8 @@ public record TimeExpression(Map<Role, String> operands) {
   /** Returns the UNITS of the operand {@code PATH[=UNITS]}. */
   public static @Nullable String findUnits(String operand) {
     int separator = operand.lastIndexOf('=');
-    return separator < 0 ? null : operand.substring(separator + 1).strip();
+    String units = separator < 0 ? "" : operand.substring(separator + 1).strip();
+    return units.isEmpty() ? null : units;
   }
 
   @Override

@@ -190,6 +190,67 @@ class TimeTest {
         "2010-01-02T00:00:00.006Z");
   }
 
+  private static MemoryFile createTropomiRows(double seconds, double... offsetMillis) {
+    String rows = "y=" + offsetMillis.length;
+    return new MemoryFile()
+        .add("/lat", rows + " x=1")
+        .add("/lon", rows + " x=1")
+        .add("/scanline", rows)
+        .add("/ground_pixel", "x=1")
+        .add("/time", "time=1", seconds)
+        .set("units", "seconds since 2010-01-01")
+        .add("/delta_time", "time=1 " + rows, offsetMillis)
+        .set("units", "milliseconds");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "86400, 3600250, 2010-01-02T01:00:00.250Z",
+    "90000.25, 3600250, 2010-01-02T01:00:00.250Z",
+    "90000, 3600250, 2010-01-02T01:00:00Z",
+    "86400, 90000000, 2010-01-03T01:00:00Z",
+    "176400, 90000000, 2010-01-03T01:00:00Z"
+  })
+  void addsTropomiOffsetOnlyOnce(double seconds, double offsetMillis, String expected) {
+    assertTimes(createTropomiRows(seconds, offsetMillis), expected);
+  }
+
+  @Test
+  void refusesTropomiReferenceThatMayIncludeOffset() {
+    for (MemoryFile file :
+        List.of(
+            createTropomiRows(90_000, 60_000), createTropomiRows(90_000, 3_600_000, 3_660_000))) {
+      assertRefused(file::read, "--time reference:time,offset:delta_time");
+      assertEquals("2010-01-02T01:00:00Z", formatTimes(file.read("--time", "/time")).getFirst());
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"/time=0", "/time=s", "/time="})
+  void readsTimeWhoseNameHasEqualsSign(String path) {
+    MemoryFile file = createSwath().add(path, "y=2", 1, 2).set("units", "s since 2020-01-01");
+    assertTimes(file, "2020-01-01T00:00:01Z", "2020-01-01T00:00:02Z");
+    file.add("/receive_time", "y=2", 7200, 7300).set("units", "s since 2020-01-01");
+    assertRefused(file::read, path + "=");
+    assertEquals("2020-01-01T00:00:01Z", formatTimes(file.read("--time", path + "=")).getFirst());
+    assertEquals(
+        "2021-01-01T00:00:01Z",
+        formatTimes(file.read("--time", path + "=s since 2021-01-01")).getFirst());
+  }
+
+  @Test
+  void printsCompositeTimeWhoseNamesHaveEqualsSigns() {
+    MemoryFile file =
+        createSwath()
+            .add("/time=0", "", 3600)
+            .set("units", "s since 2020-01-01")
+            .add("/dtime=1", "y=2", 1, 2)
+            .set("units", "s");
+    String expression = "reference:/time=0=,offset:/dtime=1=";
+    assertRefused(file::read, expression);
+    assertEquals("2020-01-01T01:00:02Z", formatTimes(file.read("--time", expression)).getLast());
+  }
+
   @Test
   void combinesCalendarFields() {
     MemoryFile oceanColour =
