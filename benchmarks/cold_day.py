@@ -23,6 +23,7 @@ from harness import Cluster, JsonObject, compute_percentile, hash_result, read_c
 
 IN_FLIGHT_COUNT = 12
 HASH_PROCESS_COUNT = 6
+BYTE_STATISTICS = {"sent": "bytes_read", "cached": "bytes_cached", "shared": "bytes_shared", "merged": "bytes_merged"}
 
 
 def create_cluster(cluster: Cluster, options: argparse.Namespace, stack: ExitStack) -> list[Disk]:
@@ -52,7 +53,11 @@ def ingest_workload(cluster: Cluster, workload_directory: Path) -> None:
     cluster.run_command("cluster", "stop")
 
 
-def start_with_empty_caches(cluster: Cluster, settings: list[str]) -> None:
+def start_with_empty_caches(cluster: Cluster, options: argparse.Namespace) -> None:
+    settings = list(options.set)
+    if options.cache_share is not None:
+        input_bytes = sum(path.stat().st_size for path in options.workload_directory.glob("tiles/*/*"))
+        settings.append(f"node.cache_bytes={int(input_bytes * options.cache_share / options.compute)}")
     for directory in cluster.directory.glob("data/compute-*"):
         shutil.rmtree(directory)
     flags = (word for setting in ("node.warmup_seconds=30", *settings) for word in ("--set", setting))
@@ -92,7 +97,10 @@ def summarize_records(records: list[JsonObject]) -> JsonObject:
         "failure_count": waits.count(math.inf),
         **{name: round(compute_percentile(waits, percent), 2) for name, percent in percents.items()},
         "digest": hashlib.sha256("".join(record["digest"] for record in records).encode()).hexdigest()[:12],
-        "sent_gigabytes": round(sum(record.get("stats", {}).get("bytes_read", 0) for record in records) / 1e9, 1),
+        **{
+            f"{name}_gigabytes": round(sum(record.get("stats", {}).get(key, 0) for record in records) / 1e9, 1)
+            for name, key in BYTE_STATISTICS.items()
+        },
     }
 
 
@@ -139,6 +147,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--compute", type=int, default=40, help="compute nodes")
     parser.add_argument("--memory", default="256MiB", help="each compute node's budget")
     parser.add_argument("--query-count", type=int, help="run only the first queries; 0 only ingests")
+    parser.add_argument("--cache-share", type=float, help="sets node.cache_bytes: all caches over the input's bytes")
     parser.add_argument("--warm", action="store_true", help="leave the disks and their page cache unlimited")
     parser.add_argument("--link-rate", help="caps what each storage node sends, such as 400mbit")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="as in `kelvin cluster start`")
@@ -158,7 +167,7 @@ def main() -> None:
             marker_path.touch()
         if options.query_count == 0:
             return
-        start_with_empty_caches(cluster, options.set)
+        start_with_empty_caches(cluster, options)
         summary = replay_day(cluster, options, disks)
     print(json.dumps(summary))
     sys.exit(1 if summary["failure_count"] else 0)

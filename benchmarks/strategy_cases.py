@@ -42,6 +42,8 @@ DATASETS = {
     "one_cell": Dataset(REGION, 0.1, "--layout uniform --hot-spot 33.02,3.02,33.03,3.03 --hot-spot-density 576000001"),
     # Every chunk covers the whole box, so no task is local. A quarter of the readings.
     "scattered": Dataset((0, 0, 20, 20), 4, "--layout points --size 128"),
+    # As many readings as "uniform", in tiles of a real granule's size, which tasks read whole.
+    "large_tiles": Dataset(REGION, 1 / 9, "--layout uniform --size 1536"),
     # Two large tiles, which are on at most four storage nodes.
     "concentrated": Dataset(REGION, 0, "--layout uniform --size 4096"),
 }

@@ -63,7 +63,7 @@ def plot_sweep(runs: pd.DataFrame, path: Path) -> None:
                 sizes = median.index * 1.08 ** (index - 1.5)
                 axis.errorbar(sizes, median, spread, color=color, label=variant, marker=".", linewidth=1)
             axis.set(title=f"{setup}: {dataset}, {cost}", xscale="log", ylim=(0, None), visible=not panel.empty)
-    axes[0][0].legend(loc="lower left")
+    axes[0][0].legend(loc="lower left", ncols=2, fontsize="small")
     figure.supxlabel("Accumulator, MB")
     figure.supylabel("Wait, s (median and range)")
     figure.savefig(path, dpi=80)

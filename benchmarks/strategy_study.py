@@ -40,7 +40,7 @@ STRATEGIES: dict[str, JsonObject] = {
 }
 OPTIMIZATIONS = ("sparse_replicas", "equal_work_slices", "task_locality", "work_stealing", "combining")
 SWEEP_CASES = [
-    *itertools.product(("uniform", "hot", "scattered"), (0.8, 12, 190), ("cheap",)),
+    *itertools.product(("uniform", "hot", "scattered", "large_tiles"), (0.8, 12, 190), ("cheap",)),
     ("uniform", 0.8, "costly"),
     ("uniform", 190, "costly"),
     ("concentrated", 12, "cheap"),
@@ -50,7 +50,7 @@ PART_DATASETS = {
     "textbook": ("uniform", "hot"),
     "memory": ("uniform",),
     "held_out": (),
-    "sweep": ("uniform", "hot", "scattered", "concentrated"),
+    "sweep": ("uniform", "hot", "scattered", "large_tiles", "concentrated"),
 }
 
 

@@ -52,3 +52,14 @@ the new incarnation, which only the running process accepts.
 
 With a request arriving at a follower just after the fault, a query was accepted 1.4 s after the leader was killed or
 paused (one run each).
+
+## Busy nodes
+
+The median does not move when a tenth of the messages are late. So the timeouts of the leader and of drivers also gain the larger of 10 ms per node
+beyond 32 (at most 2 s) and twice the third highest recent peak of heartbeat lateness (at most 4 s). The fixed part is needed because the observed part
+learns only after the first burst. In commit 846ce79's simulation, four queries had 24 evictions without this extension, and none with it; it was not
+measured on separate machines. The price is that silence among 240 nodes takes 4.3 to 6.3 s instead of 2.3.
+
+There a peak only decayed, by half in 23 s. It now also ends after 20 s without a late heartbeat, like the [allowance of a storage node](lossy-links.md),
+and lateness under 200 ms is ignored. That commit also pinged late nodes, and counted two refused connections as an exit, which found a killed node in 1.1 s.
+That is not included: a firewall that rejects the leader looks the same, and the handling of that case has changed since.

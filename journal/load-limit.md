@@ -1,5 +1,7 @@
 # A limit on a node's share of the readings
 
+The limit has since been deleted: with [regions](regions.md), the planner bounds a node's share when it places the tasks.
+
 ## Problem
 
 On 200 nodes the busiest node scanned 1.16 to 1.50 times the mean, against a target of 1.25. Skew was not the cause: uniform input gave

@@ -69,7 +69,7 @@ room for one plan, the default simulation passed.
 
 The pool is not taken from the accumulators, which would refuse forced strategies that now fit. It relies on the heap's slack, so plans and
 accumulators that are both at their limits could still exhaust the heap. So could the scan buffers of running queries, at 0.2 MB for each
-query and worker: 900 mid-sized queries at once left 152 running on a node, with 57 MB of live heap.
+query and worker: 900 mid-sized queries at once left 152 running on a node, with 57 MB of live heap. Both have since been [bounded](heap-bounds.md).
 
 ## What the change uncovered
 
@@ -78,3 +78,34 @@ a call that was lost in a partition made its peer look stalled, and a new call t
 
 My own mistake: I discarded an earlier shape that had no window size. That would have changed the Zarr chunks of a recomputed result, and
 it disabled the simulation's small shapes until it was noticed. An earlier shape's blocks are now always kept.
+
+## Merged sections undid the regions
+
+To list fewer rows, the leader merged each tile's sections, up to 524,288 readings, once a query selected over 16,384 tiles. That predates
+[regions](regions.md). A merged section has another region key than its parts, so a large query missed what small ones had cached, and a worldwide
+file of fires became one section that touched every block. The archive day reaches that size only on 1,000 machines; reading the code before that
+run found it.
+
+Merging within a region would make the pages depend on the leader's soft state, so the merging was deleted, and a window's limit halved to
+24 MiB. The price is the planning of small tiles. With 831 stub executors on a busy machine, a query over 1 million tiles of 262,144 readings
+takes 37 s of the leader's and driver's CPU time, where 10 million took 80 s; its first task still leaves after 0.98 s on a cold JVM. Tiles of over 4 million
+readings were never merged. A seventh of those 37 s was a loop over all participants for each finished task, which now runs only after a failed read.
+
+With [tile units](tile-units.md) the merging is back. A section's key is that of its unit, which depends on the tile alone, and sections are merged
+only within a unit. So a large query and a small one agree on every region, and the listing of small tiles is cheap again.
+
+## Bounds for regions, split tasks and kept states
+
+Regions and kept states were built beside the accounting of plans, and had their own coarse checks. Under the accounting:
+
+| Part | Bound |
+|---|---|
+| Assigning regions to nodes | Charged by the length of their encoding; checks for cancellation per region. Tasks are placed once per candidate, not once per pass |
+| The parts of a task with footprints | Each is reserved before it is created |
+| A base | Its listing, its states, the second cut of each window and the cost model's copy of the tasks are charged. The search for states ends where memory is not free at once, and a plan that is refused with a base is made again without one |
+| Replicas along regions | No reservation limits them, so the driver's records of partials follow from the predicted holders per slice |
+
+Two of the accounting's tests then failed. In one, 100 tiles that each cover the globe were planned in 185 MB instead of 64, and refused.
+The cause was the rule that gives a large result more tasks, so that its slices finish early: it cut 100 tasks instead of 13, each of which
+still touched all 49,562 slices. A task is never narrower than its sections, so the rule now stops at 16 tasks per area of a mean section.
+In the other, the test's pages had no regions, which a catalog's always have, and the plan by slices shuffled.

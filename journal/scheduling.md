@@ -1,5 +1,7 @@
 # Scheduling on a compute node
 
+[Deadlines](deadlines.md) have since replaced the fair queues, the express threads and the nice value described here.
+
 ## Problem
 
 In the day mix's open loop the smallest third of the queries should wait at most 3 times as long as alone, at the 95th

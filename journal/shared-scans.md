@@ -1,5 +1,8 @@
 # Shared scans
 
+[Regions](regions.md) and [deadlines](deadlines.md) have since replaced the common task order, the matching of equal boxes and the
+waiting for other queries. The joint job and its failure rules remain.
+
 ## Problem
 
 Four of the 12 public queries cover the globe. They selected 3.5 of the round's 4.5 billion readings, from a dataset of 1.17 billion, so

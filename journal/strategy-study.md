@@ -1,7 +1,7 @@
 # The strategy study, against the predictions
 
-[The predictions](strategy-predictions.md) were written before the executor. Set-ups and commands are in
-[docs/strategies.md](../docs/strategies.md). The datasets are small, so most queries take 0.3 to 7 s, and latency weighs more than it would
+[The predictions](strategy-predictions.md) were written before the executor. The commands are in
+[docs/strategies.md](../docs/strategies.md), and the set-ups [below](#all-set-ups-with-placement-by-slices). Only [the last sections](#again-with-regions) have regions. The datasets are small, so most queries take 0.3 to 7 s, and latency weighs more than it would
 at full size.
 
 | Series | Build |
@@ -105,3 +105,99 @@ Not predicted: **the node count and fixed costs matter more than the strategy.**
 200 simultaneous uploaders crashed storage nodes: when a client hung up on a connection that was paused for lack of memory, Netty read
 all its pending bytes anyway. Such a connection is now closed. That load also stalled ingest, with uploads timing out and being
 repeated; 32 uploaders did not. The fix has a unit test, and has not been tried under that load.
+
+## All set-ups, with placement by slices
+
+Medians of three to eight alternating [runs](../benchmarks/results/strategy_study.csv), without a cache. Compute nodes have 256 MiB and one worker.
+
+| Set-up | Hardware, all AMD EPYC | Readings per dataset |
+|---|---|---|
+| `vm-8`, `vm-16` | A 1-core virtual machine per node, capped at 1 Gbit/s; 5 storage nodes | 268 million |
+| `slow_link-8` | The same in two groups of 4, joined by 100 Mbit/s and 20 ms | 268 million |
+| `hosts-200` | 8 virtual machines of 8 cores, each with 25 compute and 5 storage nodes | 1.07 billion |
+| `local-8`, `local-16` | 4 vCPUs of a shared machine for all nodes and the client; 4 storage nodes | 50 and 92 million |
+
+The virtual machines' traffic goes through tunnels that use their cores, and their speeds differ by up to a factor of 2. Most queries on
+them are bound by the links. In those runs `auto` and `replicated` cut up to twice as many slices as they do now.
+
+### Which strategy wins where
+
+| Input | 8 and 16 nodes | 200 nodes |
+|---|---|---|
+| Compact tiles, uniform or hot | All within 12% | Replicated; the others take up to 37% longer |
+| Scattered points, 0.8 MB | Replicated: 1.7 s against 2.4 s on 8 nodes | Replicated: 3.1 s against 4.5 s |
+| Scattered points, 190 MB | Partitioned by at most 10%; on 8 nodes it needs a quarter of the memory | Hybrid: 7.6 s; partitioned 8.0 s, replicated 11.4 s |
+| 190 MB across the slow link | Replicated for compact tiles; for scattered points, one group on each side | |
+
+On 200 nodes the node count matters more: `auto` mostly takes 50 or 100, and beats every forced strategy. The 12 MB grid is aligned with
+[the coarse coordinates](coarse-coordinates.md), so it reads fewer bytes. Scattered datasets have a quarter of the readings.
+
+### Auto against the best forced strategy
+
+A held-out set has 16 queries with random boxes, aggregates, filters and sizes from 0.8 to 120 MB, on swaths, points and grids. Its seed
+draws both queries and data, and was not used to develop the model that it tests. The prediction is the one made before a query first ran.
+
+| Set-up | Queries | Wait, geometric mean (target 1.1) | Worst (1.3) | Median error of the prediction (25%) |
+|---|---|---|---|---|
+| `vm-16` | Held out, seed 101 | 1.00 | 1.07 | 7% |
+| `vm-16` | Held out, seed 102 | 0.99 | 1.15 | 10% |
+| `local-8` | Held out, seed 104 | 0.72 | 0.91 | 15% |
+| `vm-8` | The sweep's 12 | 1.02 | 1.23 | 8% |
+| `vm-16` | The sweep's 12 | 1.02 | 1.12 | 30%, before [two fixes to the model](cost-model.md#a-fit-that-oscillated-and-a-missing-term) |
+| `hosts-200` | The sweep's 12 | 0.77 | 0.96 | 10% |
+| `slow_link-8` | 4 of those | 1.05 | 1.06 | 17% |
+
+### Skew
+
+One sixteenth of the box has 30 times the density; the uniform dataset has as many readings. The targets are 1.15 for the wait and
+1.25 for the busiest of the query's nodes over their mean.
+
+| Set-up | Expression | Nodes used | Wait over uniform | Busiest node: readings (worst run) | CPU time (uniform input) |
+|---|---|---|---|---|---|
+| `vm-16` | Cheap | 16 | 0.98 | 1.19 (1.20) | 1.64 (1.85) |
+| `vm-16` | Costly | 16 | 1.09 | 1.18 (1.19) | 1.41 (1.35) |
+| `hosts-200` | Cheap | 100 | 1.04 | 1.18 (1.18) | 2.56 (2.42) |
+| `hosts-200` | Costly | 100 | 0.89 | 1.22 (1.24) | 1.74 (1.48) |
+| `local-16` | Cheap | 16 | 0.95 | 1.21 (1.26) | 1.72 (1.81) |
+| `local-16` | Costly | 16 | 0.93 | 1.42 (1.75) | 1.10 (1.10) |
+
+No row is under 1.25 in both readings and CPU time. CPU time is about as uneven without skew, and a faster node
+[may take more readings](load-limit.md) if that shortens the wait by 5%. Forced onto all 200 nodes, the sweep's hot queries have
+1.18 to 1.39 in readings.
+
+| Other imbalance, with the costly expression | Wait over uniform |
+|---|---|
+| Nine tenths of the readings in one cell | 0.91 on `vm-16`, 0.74 on `hosts-200` |
+| A `where` that leaves a quarter of the box | 0.35 and 0.38 |
+| One node of `local-8` paused for 4/5 of the time | 1.07; 1.80 without stealing |
+
+### Large outputs
+
+Single runs under `auto`, with the same values as under `partitioned`. No node was lost.
+
+| Case | `hosts-200` | `vm-16` |
+|---|---|---|
+| A result of 1.25 GB | 8.6 s, of which the engine 3.4 s; 20 MB per node | 5.3 s, of which 2.9 s; 104 MB |
+| Twelve accumulators of 190 MB at once, slowest | 22.3 s; at most 10 MB per node and query | 19.0 s, some after queueing; 29 MB |
+| Greatest peak resident memory of a compute node afterwards (target 456 MiB) | 453 MiB | 432 MiB |
+
+Storage nodes peaked at 94 MiB. A longer series on `vm-16`, with ingest and dense replicas and an earlier build, took 5 of the 16 nodes
+over the target, to at most 463 MiB.
+
+## Again with regions
+
+`83640a7` on `vm-16`, with a new seed, 105, and nothing tuned afterwards; `git show 846ce79:docs/strategies.md` has the tables. The two columns are from different sets of machines.
+
+| `auto` | By slices | With regions |
+|---|---|---|
+| Held out: geometric mean, worst, error of the prediction | 1.00, 1.15, 7 to 10% | 1.04, 1.14, 13% |
+| Sweep | 1.02, 1.12, 30% | 1.07, 1.18, 9% |
+| Hot spot over uniform: cheap, costly | 0.98, 1.09 | 1.07, 1.00 |
+
+- **The fear was that T5 would fail by design,** since `auto` keeps regions until slices score 1.5 times better. It did not: storage bounds all strategies alike, and
+  `replicated` merges only a third of the accumulator for compact tiles, and 0.8 of it for scattered points.
+- **Part of the 7% is noise.** The best of four medians is biased low. In the worst case, the hot spot at 0.8 MB, `auto` took 1.32 s and forced `replicated`,
+  with the same placement on the same 16 nodes, 1.14 s.
+- **Scattered points no longer separate the strategies.** At 0.8 MB `partitioned` shuffles 11 MB for 67 million readings. The rule "replicated wins if N r > P A" is thus not tested by this dataset any more.
+- **The study found a regression.** That build had just cut the accumulator memory to 168 MiB, and refused forced `replicated` at 190 MB. So these runs use 175 MB;
+  190 MB is accepted again, and remains the script's size.

@@ -21,11 +21,23 @@ a query, gave tasks of 0.5 to 2 million readings.
 
 - A task grows up to threefold while each core still gets 10, so that small queries and the balance of skewed ones are unchanged.
 - The limit of 2 million readings came from the holder's buffers, which must have room for a task's rows. A task of few blocks combines
-  its rows, so a task may now exceed either the rows or the blocks that fit, but not both.
+  its rows, so a task may now exceed either the rows or the blocks that fit, but not both. Only a [tile unit](tile-units.md) may exceed both.
 - The input of four tasks per core must still fit in the node's pool. At 1 GiB and 2 cores, that is what limits most of the public queries.
 
 A round now has about 3,000 tasks, which run as about 1,900 jobs. The gain by itself was within the noise of single runs on a busy machine
 (from 17.8 and 18.3 to 15.9 core-seconds outside the workers, with the cores per node changed too).
+
+## Large results
+
+A slice waits for every task that touches it. With about 11 wide tasks per core, half of a large result's bytes were listed in the last quarter
+of the query, so the download hardly overlapped. In several passes the bytes came evenly, but in slices of 4 MiB of state, which for a median is
+130 KB of pack; with 10,250 of them the client took 15 core-seconds. These were measured on 846ce79, on nodes of 5 GiB:
+
+| Change | Gain by itself |
+|---|---|
+| A task per 16 MiB of state, up to 48 per core | With four times the tasks, a quarter of the bytes were listed at 0.41 to 0.57 of the engine's time, instead of 0.48 to 0.72 |
+| Slices of up to 16 MiB, while each core has 64 and the finish pool holds 3 per core | With 2 workers a node, a mean has 550 slices; with 5 and the old limit it had 1,538. Not timed apart |
+| A report whenever 16 MiB of packs are unreported | Not timed apart |
 
 ## Larger still
 

@@ -61,7 +61,6 @@ and the [open problems](open-problems.md).
 | [placement](placement.md) | Placement, repair and rebalancing |
 | [plan-windows](plan-windows.md) | Planning a large query in windows |
 | [polygon-masks](polygon-masks.md) | Polygon masks |
-| [projected-grids](projected-grids.md) | Deterministic projections, and pruning for them |
 | [promise-audit](promise-audit.md) | Promise audit |
 | [query-records](query-records.md) | Bounding query records |
 | [query-semantics](query-semantics.md) | Queries that mean what they mean in NumPy |

@@ -4,9 +4,27 @@
   <parent>
     <groupId>io.kelvin</groupId>
     <artifactId>kelvin</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>kelvin-core</artifactId>
-  <description>Query model, grid, expressions and errors; no I/O</description>
+  <description>Query model, grid, coordinate systems, expressions and errors; no I/O</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>com.google.code.gson</groupId>
+      <artifactId>gson</artifactId>
+      <version>2.13.2</version>
+    </dependency>
+    <dependency>
+      <groupId>org.locationtech.proj4j</groupId>
+      <artifactId>proj4j</artifactId>
+      <version>1.4.1</version>
+    </dependency>
+    <dependency>
+      <groupId>org.locationtech.proj4j</groupId>
+      <artifactId>proj4j-epsg</artifactId>
+      <version>1.4.1</version>
+    </dependency>
+  </dependencies>
 </project>

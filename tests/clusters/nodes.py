@@ -1,5 +1,6 @@
 """Clusters whose node processes are children of the test."""
 
+import contextlib
 import os
 import shutil
 import signal
@@ -35,6 +36,16 @@ class Node:
     def send_signal(self, number: signal.Signals) -> None:
         if self.process:
             self.process.send_signal(number)
+
+    def read_worker_seconds(self) -> float:
+        """Return the CPU time of a running compute node's worker threads."""
+        assert self.process, f"{self.id} is not running"
+        tick_count = 0
+        for path in Path(f"/proc/{self.process.pid}/task").glob("*/stat"):
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # the thread has exited
+                name, fields = path.read_text().rsplit(")", 1)
+                tick_count += sum(map(int, fields.split()[11:13])) if "(worker" in name else 0
+        return tick_count / os.sysconf("SC_CLK_TCK")
 
     def kill_process(self) -> None:
         self._end_process(signal.SIGKILL)

@@ -51,6 +51,7 @@ def create_parser() -> argparse.ArgumentParser:
         command.add_argument("--dataset", choices=model.EXTRA_CONTENTS, default="default", help="the tiles to query")
     random_parser.add_argument("--replicas", type=int, choices=(2, 3), default=2, help="the replicas of a tile")
     random_parser.add_argument("--tls", action="store_true", help="use TLS for HTTP and between the nodes")
+    random_parser.add_argument("--no-cache", action="store_true", help="disable the disk caches and the kept states")
     random_parser.add_argument(
         "--fault-seconds", type=float, nargs="+", default=SHORT_DURATIONS_SECONDS, help="the fault durations to draw"
     )
@@ -139,13 +140,16 @@ def run_command(arguments: argparse.Namespace) -> bool:
         run_remote_load(arguments)
     elif arguments.command == "random":
         options = Options(
-            storage_count=arguments.replicas + 2, replica_count=arguments.replicas, uses_tls=arguments.tls
+            storage_count=arguments.replicas + 2,
+            replica_count=arguments.replicas,
+            uses_tls=arguments.tls,
+            uses_cache=not arguments.no_cache,
         )
         run_random_faults(
             directory, arguments.seconds, arguments.seed, arguments.dataset, options, arguments.fault_seconds
         )
     else:
-        testbed = Testbed(directory, SCENARIO_OPTIONS.get(arguments.names[0], Options()))
+        testbed = Testbed(directory, SCENARIO_OPTIONS[arguments.names[0]])
         SCENARIOS[arguments.names[0]](testbed)
         testbed.record_final_state()
     return check_histories([directory / "history.jsonl"], [])

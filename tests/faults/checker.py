@@ -99,6 +99,12 @@ class Checker:
             "shared_scans_by_shape": Counter(
                 result["shape"] for result in results.values() if result["stats"].get("shared_reading_count")
             ),
+            "results_with_bytes": Counter(
+                name
+                for result in results.values()
+                for name, value in result["stats"].items()
+                if name.startswith("bytes_") and value
+            ),
             "results_recomputed": len(
                 results.keys() & {reply["query_id"] for reply in replies if reply.get("is_recomputing")}
             ),

@@ -25,6 +25,7 @@ _WRITE_INTERVAL_SECONDS = 0.3
 _COMMAND_INTERVAL_SECONDS = 10
 _RESULT_HOLD_SECONDS = 8
 _BURST_QUERY_COUNT = 4
+_STATUS_LAG_SECONDS = 2
 
 
 def ingest_base_tiles(session: Session, snapshot_retention_seconds: float | None) -> None:
@@ -106,10 +107,15 @@ def _run_bursts(session: Session, stop: threading.Event) -> None:
 
 
 def record_final_state(session: Session, find_files: Callable[[], list[str]] = list) -> None:
-    """End a history with the tiles, one more result, and whatever is still held after RELEASE_TIMEOUT_SECONDS."""
+    """End a history with the tiles, two more results, and whatever is still held after RELEASE_TIMEOUT_SECONDS."""
     session.run_query()
+    stats = Session(session.target, session.random, uses_cache=False).run_query().get("stats", {})
+    if stats.get("bytes_cached") or stats.get("bytes_reused"):
+        session.target.history.record_failure("completeness", f"the last query has not read every tile: {stats}")
     start = get_time()
-    wait_until(lambda: not (_find_held_resources(session) or find_files()), RELEASE_TIMEOUT_SECONDS)
+    time.sleep(_STATUS_LAG_SECONDS)  # until then, the status can be from before the query
+    timeout_seconds = RELEASE_TIMEOUT_SECONDS - _STATUS_LAG_SECONDS
+    wait_until(lambda: not (_find_held_resources(session) or find_files()), timeout_seconds)
     session.target.history.record_event("release", start, held=_find_held_resources(session) + find_files())
     session.record_listing()
 

@@ -40,6 +40,9 @@ _VALUE_LIMIT = 4096
 _BIN_COUNT = 4
 _DAY_COUNT = 8
 _GLOBE = (-180, -90, 180, 90)
+_POLAR_EXTENT = (-9_000_000, -9_000_000, 9_000_000, 9_000_000)
+_POLAR_RADIUS_METERS = 6_371_228
+_EDGE_TOLERANCE_METERS = 2.0**-14
 _MARKER_DEGREES = 2
 _MAX_MARKER_COUNT = 1000
 _COSTLY_CONDITION = "sin(value) + cos(value) + atan(value) < 4"  # true for every reading
@@ -65,6 +68,8 @@ class Shape:
     """The selected values of get_day."""
     min_value: int = 0
     mask: tuple[Polygon, ...] = ()
+    is_polar: bool = False
+    """Whether box and resolution are metres on the original EASE-Grid of the north."""
 
     def selects_all_readings(self) -> bool:
         return (self.box, self.days, self.min_value, self.mask) == (_GLOBE, None, 0, ())
@@ -72,7 +77,8 @@ class Shape:
     def get_grid_size(self) -> tuple[int, int]:
         """Return the width and the height."""
         west, south, east, north = self.box
-        return round(((east - west) % 360 or 360) / self.resolution), round((north - south) / self.resolution)
+        span = east - west if self.is_polar else (east - west) % 360 or 360
+        return round(span / self.resolution), round((north - south) / self.resolution)
 
 
 _ALL_STRATEGIES = ("auto", "replicated", "partitioned", "hybrid")
@@ -101,6 +107,7 @@ SHAPES = {
     "tropics": Shape(1, ("count", "min"), _ALL_STRATEGIES, 1, (0, -45, 360, 35), range(7)),
     "masked": Shape(1, ("count", "sum"), _ALL_STRATEGIES, 0, mask=_MASK),
     "masked_pacific": Shape(2, ("count", "median"), _ALL_STRATEGIES, 0, (41, -61, -19, 75), mask=_MASK),
+    "polar": Shape(50_000, ("count", "sum"), _ALL_STRATEGIES, 0, _POLAR_EXTENT, is_polar=True),
 }
 
 OVERLAPPING_SHAPES = ("coarse", "coarse", "coarse", "median", "filtered", "filtered", "pacific", "pacific")
@@ -120,6 +127,8 @@ def create_query(dataset: str, shape_name: str, strategy: str) -> dict[str, Any]
         "aggregates": aggregates,
         "strategy": strategy,
     }
+    if shape.is_polar:
+        query["grid"] = {"crs": "EPSG:3408", "extent": query.pop("bbox"), "resolution": shape.resolution}
     if shape.days:
         query["time"] = [f"2026-01-{day + 1:02}" for day in (shape.days.start, shape.days.stop)]
     if shape.mask:
@@ -177,19 +186,30 @@ def evaluate_mask(mask: Iterable[Polygon], lat: Array, lon: Array) -> Array:
     return is_selected
 
 
-def _map_readings(shape: Shape, contents: Iterable[int]) -> tuple[Array, Array]:
-    """Return the cell index and value of each selected reading."""
+def _locate_readings(shape: Shape, readings: Readings) -> tuple[Array, Array, Array]:
+    """Return each reading's row and column, and whether it is in the grid."""
     width, height = shape.get_grid_size()
     west, south, _, north = shape.box
+    if shape.is_polar:
+        radius, angle = 2 * _POLAR_RADIUS_METERS * np.sin(np.radians(45 - readings.lat / 2)), np.radians(readings.lon)
+        x, y = radius * np.array([np.sin(angle), -np.cos(angle)]) + _EDGE_TOLERANCE_METERS
+        rows, columns = np.floor(np.array([y - south, x - west]) / shape.resolution).astype(int)
+        return rows, columns, (rows >= 0) & (rows < height) & (columns >= 0) & (columns < width)
+    rows = np.minimum(((readings.lat - south) / shape.resolution).astype(int), height - 1)
+    columns = ((readings.lon - west) % 360 / shape.resolution).astype(int)
+    return rows, columns, (readings.lat >= south) & ((readings.lat < north) | (north == 90)) & (columns < width)
+
+
+def _map_readings(shape: Shape, contents: Iterable[int]) -> tuple[Array, Array]:
+    """Return the cell index and value of each selected reading."""
+    width, _ = shape.get_grid_size()
     cells, values = [np.zeros(0, int)], [np.zeros(0)]
     for content, tile_count in Counter(contents).items():
         if shape.days and get_day(content) not in shape.days:
             continue
         readings = create_readings(content)
-        rows = np.minimum(((readings.lat - south) / shape.resolution).astype(int), height - 1)
-        columns = ((readings.lon - west) % 360 / shape.resolution).astype(int)
-        is_selected = (readings.lat >= south) & ((readings.lat < north) | (north == 90))
-        is_selected &= (columns < width) & (readings.value >= shape.min_value)
+        rows, columns, is_selected = _locate_readings(shape, readings)
+        is_selected &= readings.value >= shape.min_value
         if shape.mask:
             is_selected &= evaluate_mask(shape.mask, readings.lat, readings.lon)
         cells += [(rows * width + columns)[is_selected]] * tile_count

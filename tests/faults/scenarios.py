@@ -25,22 +25,28 @@ from kelvin.errors import KelvinError
 ERROR_TIMEOUT_SECONDS = 60
 """The bound on the time until an explicit error."""
 
-SCENARIOS: dict[str, Callable[[Testbed], None]] = {}
+Scenario = Callable[[Testbed], None]
 
-SCENARIO_OPTIONS = {
-    "lose_two_of_three_replicas": Options(storage_count=5, replica_count=3),
-    "share_scans_during_faults": Options(core_count=1),
-    "share_scans_between_selections": Options(core_count=1),
-    "fail_one_sharing_query": Options(core_count=1),
-}
-"""The clusters of the scenarios that do not use the default one."""
+SCENARIOS: dict[str, Scenario] = {}
+SCENARIO_OPTIONS: dict[str, Options] = {}
 
 _NEW_CONTENT = model.BASE_CONTENT_COUNT
 
 
-def register_scenario(function: Callable[[Testbed], None]) -> Callable[[Testbed], None]:
-    SCENARIOS[function.__name__] = function
-    return function
+def register_scenario_with(options: Options) -> Callable[[Scenario], Scenario]:
+    """Return a decorator that registers a scenario for a cluster with options."""
+
+    def register_function(function: Scenario) -> Scenario:
+        SCENARIOS[function.__name__], SCENARIO_OPTIONS[function.__name__] = function, options
+        return function
+
+    return register_function
+
+
+register_scenario = register_scenario_with(Options())
+
+register_uncached_scenario = register_scenario_with(Options(uses_cache=False))
+"""For a fault that affects reads from the storage nodes, which a cache hit or a kept state avoids."""
 
 
 def assert_error(event: Event, codes: Iterable[str], text: str = "") -> None:
@@ -118,7 +124,7 @@ def run_queries_during_partition(testbed: Testbed, blocks: list[Block]) -> None:
         testbed.cluster.network.remove_blocks(blocks)
 
 
-@register_scenario
+@register_uncached_scenario
 def lose_both_replicas(testbed: Testbed) -> None:
     """A wiped node is no replica of what it held, and the error names the tiles."""
     dead_node, wiped_node = get_replica_nodes(testbed)
@@ -132,7 +138,7 @@ def lose_both_replicas(testbed: Testbed) -> None:
         assert testbed.cluster.get_status()["unavailable_tile_count"] > 0
 
 
-@register_scenario
+@register_uncached_scenario
 def pause_both_replicas(testbed: Testbed) -> None:
     nodes = get_replica_nodes(testbed)
     with testbed.record_fault("no_replica", is_tolerated=False):
@@ -280,7 +286,7 @@ def lose_unsynced_results(testbed: Testbed) -> None:
             session.release_query(submit["query_id"])
 
 
-@register_scenario
+@register_uncached_scenario
 def recompute_lost_slices(testbed: Testbed) -> None:
     """Every copy is destroyed, or cut off, behind the leader's back. No kind of client notices."""
     session, cluster = testbed.session, testbed.cluster
@@ -327,7 +333,7 @@ def recompute_lost_slices(testbed: Testbed) -> None:
     session.release_query(submit["query_id"])
 
 
-@register_scenario
+@register_uncached_scenario
 def lose_result_and_tiles(testbed: Testbed) -> None:
     """A download fails explicitly while the slices cannot be recomputed, and succeeds once they can."""
     session, cluster = testbed.session, testbed.cluster
@@ -377,7 +383,7 @@ def destroy_each_node(testbed: Testbed) -> None:
     session.release_query(submit["query_id"])
 
 
-@register_scenario
+@register_uncached_scenario
 def outlive_snapshot_retention(testbed: Testbed) -> None:
     """An accepted query pins its tiles past the retention and an election. A new query on them is an error."""
     session, cluster = testbed.session, testbed.cluster
@@ -399,21 +405,21 @@ def outlive_snapshot_retention(testbed: Testbed) -> None:
     assert wait_until(lambda: "error" in session.run_query(snapshot_version=submit["snapshot_version"]), 60)
 
 
-@register_scenario
+@register_uncached_scenario
 def separate_compute_from_storage(testbed: Testbed) -> None:
     """The node sends heartbeats and makes no progress."""
     storage_ids = [node.id for node in testbed.cluster.get_nodes("storage")]
     run_queries_during_partition(testbed, testbed.cluster.network.create_partition(["compute-1"], storage_ids))
 
 
-@register_scenario
+@register_uncached_scenario
 def separate_storage_from_compute(testbed: Testbed) -> None:
     """The storage node stays live for the leader, and serves nobody."""
     compute_ids = [node.id for node in testbed.cluster.get_nodes("compute")]
     run_queries_during_partition(testbed, testbed.cluster.network.create_partition(["storage-1"], compute_ids))
 
 
-@register_scenario
+@register_uncached_scenario
 def separate_pairs(testbed: Testbed) -> None:
     leader, followers = split_coordinators(testbed)
     pairs = [
@@ -426,14 +432,14 @@ def separate_pairs(testbed: Testbed) -> None:
     run_queries_during_partition(testbed, [block for a, b in pairs for block in network.create_partition([a], [b])])
 
 
-@register_scenario
+@register_uncached_scenario
 def block_incoming_connections(testbed: Testbed) -> None:
     """One node of each role can open connections, and so send heartbeats, but accepts none."""
     node_ids = ("compute-1", "storage-1", testbed.cluster.get_leader().id)
     run_queries_during_partition(testbed, block_connections(testbed, node_ids))
 
 
-@register_scenario
+@register_uncached_scenario
 def drain_nodes_during_faults(testbed: Testbed) -> None:
     """A drain outlives its leader and a target of its copies, and the drained disks are then not needed."""
     cluster = testbed.cluster
@@ -464,7 +470,7 @@ def drain_nodes_during_faults(testbed: Testbed) -> None:
                 cluster.set_draining(node, False)
 
 
-@register_scenario
+@register_scenario_with(Options(storage_count=5, replica_count=3, uses_cache=False))
 def lose_two_of_three_replicas(testbed: Testbed) -> None:
     """With replica_count=3, two disks that share a tile can be lost at once."""
     with load.run_load(testbed.target, seed=1):
@@ -477,7 +483,7 @@ def lose_two_of_three_replicas(testbed: Testbed) -> None:
                 time.sleep(8)
 
 
-@register_scenario
+@register_scenario_with(Options(keeps_states=False))
 def fail_nodes_of_queued_queries(testbed: Testbed) -> None:
     """Queries in passes hold all memory. Those behind them stay queued through a new leader and driver."""
     session, cluster = testbed.session, testbed.cluster
@@ -530,18 +536,18 @@ def run_shared_scans(testbed: Testbed, shapes: Sequence[str]) -> None:
                 node.kill_process()
 
 
-@register_scenario
+@register_scenario_with(Options(core_count=1, uses_cache=False))
 def share_scans_during_faults(testbed: Testbed) -> None:
     run_shared_scans(testbed, ("coarse", "median", "coarse", "coarse"))
 
 
-@register_scenario
+@register_scenario_with(Options(core_count=1, uses_cache=False))
 def share_scans_between_selections(testbed: Testbed) -> None:
     """The global queries differ in their time ranges and filters. Regional ones run beside them."""
     run_shared_scans(testbed, ("coarse", "filtered", "coarse", "east", "pacific", "filtered"))
 
 
-@register_scenario
+@register_scenario_with(Options(core_count=1))
 def fail_one_sharing_query(testbed: Testbed) -> None:
     """A tile that only one of the queries selects has no intact replica. That query alone fails."""
     session, cluster = testbed.session, testbed.cluster

@@ -12,7 +12,12 @@ from clusters.isolated import RECOVERY_TIMEOUT_SECONDS
 from clusters.waiting import wait_until
 
 from faults import load
-from faults.scenarios import assert_error, find_replica_file, get_replica_nodes, register_scenario
+from faults.scenarios import (
+    assert_error,
+    find_replica_file,
+    get_replica_nodes,
+    register_uncached_scenario,
+)
 from faults.testbed import Testbed
 
 _HEADER_LENGTH = 36
@@ -77,7 +82,7 @@ def _damage_replicas(paths: list[Path], content: bytes, variant: int, random: Ra
                 file.truncate(offset)
 
 
-@register_scenario
+@register_uncached_scenario
 def corrupt_different_blocks(testbed: Testbed) -> None:
     """Both replicas of every base tile are damaged under load. No query fails, and every file is restored."""
     random = Random(1)
@@ -93,7 +98,7 @@ def corrupt_different_blocks(testbed: Testbed) -> None:
     assert wait_until(lambda: not _list_files(testbed, "corrupt"), RECOVERY_TIMEOUT_SECONDS)
 
 
-@register_scenario
+@register_uncached_scenario
 def corrupt_both_replicas(testbed: Testbed) -> None:
     """The same blocks of both replicas are zeroed.
 

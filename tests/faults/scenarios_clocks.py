@@ -10,7 +10,7 @@ from clusters.isolated import RECOVERY_TIMEOUT_SECONDS
 from clusters.waiting import wait_until
 
 from faults import directed_load, load
-from faults.scenarios import register_scenario
+from faults.scenarios import register_scenario, register_uncached_scenario
 from faults.testbed import Testbed
 
 _LONG_FAULT_SECONDS = 65  # exceeds the clients' retry timeout, the session lease and the planning timeout
@@ -20,7 +20,7 @@ _COORDINATOR_OFFSETS_SECONDS = (-400, 150, 400)
 _DATA_NODE_OFFSETS_SECONDS = (-400 * 86400, 3600, 400 * 86400, -3600)
 
 
-@register_scenario
+@register_uncached_scenario
 def exceed_timeouts(testbed: Testbed) -> None:
     """Under load, the leader and a driver are paused and a storage node is isolated. All resume with stale state."""
     cluster, session = testbed.cluster, testbed.session

@@ -14,18 +14,20 @@ from clusters.waiting import wait_until
 
 from faults import load
 from faults.injector import flip_bit
-from faults.scenarios import find_replica_file, get_replica_nodes, register_scenario
+from faults.scenarios import find_replica_file, get_replica_nodes, register_scenario, register_uncached_scenario
 from faults.testbed import Testbed
 
 READ_SYSCALLS = "pread64,preadv2,sendfile,copy_file_range"
 
 
 @contextlib.contextmanager
-def inject_io_errors(node: IsolatedNode, syscalls: str, paths: Iterable[Path]) -> Iterator[None]:
-    """Make the node's system calls on paths fail with EIO during the with block."""
+def inject_io_errors(
+    node: IsolatedNode, syscalls: str, paths: Iterable[Path], fault: str = "error=EIO"
+) -> Iterator[None]:
+    """Apply fault, in the syntax of strace, to the node's system calls on paths during the with block."""
     assert node.process, f"{node.id} is not running"
     command = ["strace", "--follow-forks", f"--attach={node.process.pid}", "--output=/dev/null", f"--trace={syscalls}"]
-    command += [f"--inject={syscalls}:error=EIO", *(f"--trace-path={path}" for path in paths)]
+    command += [f"--inject={syscalls}:{fault}", *(f"--trace-path={path}" for path in paths)]
     with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as tracer:
         try:
             assert tracer.stderr
@@ -68,7 +70,7 @@ def _overwrite_files(paths: list[Path]) -> dict[Path, bytes]:
     return new_contents
 
 
-@register_scenario
+@register_uncached_scenario
 def fail_storage_disk(testbed: Testbed) -> None:
     """The tiles of a node whose every open, stat and read fails are copied, and the node rejoins afterwards."""
     node = testbed.cluster.nodes["storage-1"]
@@ -80,7 +82,7 @@ def fail_storage_disk(testbed: Testbed) -> None:
             assert wait_until(lambda: _has_replicas_elsewhere(testbed, [node]), RECOVERY_TIMEOUT_SECONDS)
 
 
-@register_scenario
+@register_uncached_scenario
 def fail_reads_of_last_copies(testbed: Testbed) -> None:
     """Tiles that are unreadable while they are being repaired are all kept."""
     wiped_node, failing_node = get_replica_nodes(testbed)
@@ -95,7 +97,7 @@ def fail_reads_of_last_copies(testbed: Testbed) -> None:
     assert "digests" in testbed.session.run_query()
 
 
-@register_scenario
+@register_uncached_scenario
 def return_with_corrupt_files(testbed: Testbed) -> None:
     """Two nodes return with a flipped bit in every tile, after those were copied. No intact copy is trimmed."""
     cluster, random = testbed.cluster, Random(1)
@@ -142,7 +144,7 @@ def repeat_ingest_without_copies(testbed: Testbed) -> None:
         assert_ingest_is_durable()
 
 
-@register_scenario
+@register_uncached_scenario
 def overwrite_open_files(testbed: Testbed) -> None:
     """Tiles and slice packs are overwritten with others, which have valid checksums, on nodes that have read them."""
     session, cluster = testbed.session, testbed.cluster

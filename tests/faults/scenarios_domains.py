@@ -7,11 +7,8 @@ from clusters.isolated import RECOVERY_TIMEOUT_SECONDS, IsolatedNode
 from clusters.waiting import wait_until
 
 from faults import load, model
-from faults.scenarios import SCENARIO_OPTIONS, register_scenario
+from faults.scenarios import register_scenario_with
 from faults.testbed import Options, Testbed
-
-SCENARIO_OPTIONS["lose_racks"] = Options(storage_count=6, rack_count=3)
-SCENARIO_OPTIONS["lose_hosts"] = Options(storage_count=6, disks_per_host=3)
 
 
 def _destroy_nodes(nodes: list[IsolatedNode]) -> None:
@@ -45,7 +42,7 @@ def _assert_two_domains(testbed: Testbed, domain_key: str) -> None:
         assert len({domains[node_id] for node_id in live_ids}) >= 2, tile
 
 
-@register_scenario
+@register_scenario_with(Options(storage_count=6, rack_count=3, uses_cache=False))
 def lose_racks(testbed: Testbed) -> None:
     """The leader's rack loses every process and disk, twice. Each time, repair uses both other racks."""
     cluster = testbed.cluster
@@ -63,7 +60,7 @@ def lose_racks(testbed: Testbed) -> None:
                 assert "digests" in testbed.session.run_query()
 
 
-@register_scenario
+@register_scenario_with(Options(storage_count=6, disks_per_host=3, uses_cache=False))
 def lose_hosts(testbed: Testbed) -> None:
     """One of two hosts is down during ingest. After its return, the other loses all three disks."""
     cluster = testbed.cluster

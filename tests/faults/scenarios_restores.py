@@ -15,21 +15,32 @@ from kelvin.ingest import find_command
 from kelvin.transport import Retry
 
 
-def _restore_catalog(testbed: Testbed) -> None:
-    """Save the coordinators' disks three elections after a backup, restore it, and ingest ten tiles."""
+def download_backup(testbed: Testbed) -> bytes:
+    return testbed.cluster.transport.request("GET", "/v1/cluster/backup").data
+
+
+def restore_backup(testbed: Testbed, backup: bytes, lost_tile_count: int = 0) -> None:
+    """Save the coordinators' disks, and restart them from backup, which lacks lost_tile_count tiles."""
     cluster = testbed.cluster
     backup_file = cluster.disk_directory / "backup"
-    backup_file.write_bytes(cluster.transport.request("GET", "/v1/cluster/backup").data)
-    for _ in range(3):
-        with testbed.record_fault("kill", is_tolerated=True):
-            cluster.get_leader().kill_process()
+    backup_file.write_bytes(backup)
     with testbed.record_fault("restore", is_tolerated=False):
         for node in cluster.get_nodes("coordinator"):
             node.kill_process()
             node.save_disk()
             node.wipe_disk()
             run_tool(find_command(), "cluster", "restore", str(backup_file), str(node.data_directory))
-    cluster.transport.request("PUT", "/v1/cluster/collection", retry=Retry(RECOVERY_TIMEOUT_SECONDS))
+    path = f"/v1/cluster/collection?delete_tile_count={lost_tile_count}"
+    cluster.transport.request("PUT", path, retry=Retry(RECOVERY_TIMEOUT_SECONDS))
+
+
+def _restore_catalog(testbed: Testbed) -> None:
+    """Save the coordinators' disks three elections after a backup, restore it, and ingest ten tiles."""
+    backup = download_backup(testbed)
+    for _ in range(3):
+        with testbed.record_fault("kill", is_tolerated=True):
+            testbed.cluster.get_leader().kill_process()
+    restore_backup(testbed, backup)
     for index in range(10):
         assert "version" in testbed.session.put_tile(f"new-{index}", model.BASE_CONTENT_COUNT + index)
 

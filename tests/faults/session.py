@@ -32,7 +32,17 @@ OPERATION_TIMEOUT_SECONDS = 180
 _RETRY_TIMEOUT_SECONDS = 60  # the default of both clients
 _UPLOAD_TIMEOUT_SECONDS = 6
 _TRANSIENT_UPLOAD_CODES = TRANSIENT_CODES | {"fenced"}
-_STATS_FIELDS = ("lost_node_count", "driver_epoch", "pass_count", "stolen_task_count", "shared_reading_count")
+_STATS_FIELDS = (
+    "bytes_cached",
+    "bytes_reused",
+    "bytes_shared",
+    "bytes_spilled",
+    "driver_epoch",
+    "lost_node_count",
+    "pass_count",
+    "shared_reading_count",
+    "stolen_task_count",
+)
 _REPLY_FIELDS = ("query_id", "state", "reason", "snapshot_version", "version", "base_version", "epoch")
 
 
@@ -83,8 +93,10 @@ class RecordingTransport(Transport):
 class Session:
     """A client that runs one operation at a time."""
 
-    def __init__(self, target: Target, random: Random) -> None:
+    def __init__(self, target: Target, random: Random, uses_cache: bool = True) -> None:
+        """Without uses_cache, the queries of submit_query ignore the disk caches and the kept states."""
         self.target = target
+        self._uses_cache = uses_cache
         self.random = random
         self._endpoints = random.sample(target.endpoints, len(target.endpoints))
         self.transport = RecordingTransport(self._endpoints, target)
@@ -96,6 +108,8 @@ class Session:
         query = model.create_query(self.target.dataset, shape, strategy)
         if snapshot_version is not None:
             query["snapshot_version"] = snapshot_version
+        if not self._uses_cache:
+            query["cache"] = False
         key = key or uuid.uuid4().hex
         fields: Event = {"shape": shape, "strategy": strategy, "requested_version": snapshot_version, "key": key}
         start = self._begin_operation(key)

@@ -35,6 +35,10 @@ class Options:
     """Of each node, at most. Queries share scans only if they have many tasks per core."""
     uses_tls: bool = False
     """For HTTP, and between the nodes."""
+    uses_cache: bool = True
+    """Without the disk cache and kept states, every query reads the storage nodes."""
+    keeps_states: bool = True
+    """Without kept states, a repeated query scans again, and does not wait for an identical one."""
 
 
 class Testbed:
@@ -45,6 +49,10 @@ class Testbed:
     def __init__(self, directory: Path, options: Options) -> None:
         self.history = History(directory / "history.jsonl")
         settings = _SETTINGS | {"replica_count": options.replica_count}
+        if not options.uses_cache:
+            settings["node.cache_bytes"] = 0
+        if not (options.uses_cache and options.keeps_states):
+            settings["node.state_bytes"] = 0
         self.cluster = cluster = IsolatedCluster(
             directory, options.storage_count, 4, settings, options.uses_tls, options.disks_per_host
         )

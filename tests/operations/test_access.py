@@ -95,7 +95,7 @@ def test_storage_nodes_may_optimize_the_cipher(deployment: Deployment) -> None:
     assert process
     command = [str(Path(f"/proc/{process.pid}/exe").resolve().with_name("jcmd")), str(process.pid)]
     assert re.search(r"TieredStopAtLevel += 4", subprocess.check_output([*command, "VM.flags", "-all"], text=True))
-    assert "CounterMode.crypt" in subprocess.check_output([*command, "Compiler.directives_print"], text=True)
+    assert "com/sun/crypto/*.*" in subprocess.check_output([*command, "Compiler.directives_print"], text=True)
 
 
 def test_nodes_get_untranslated_system_errors(deployment: Deployment) -> None:

@@ -52,6 +52,13 @@ def check_metrics_health_and_logs(deployment: Deployment) -> None:
     after = fetch_metrics(deployment, leader.endpoint)
     for key in [("kelvin_queries_ended_total", "succeeded"), ("kelvin_query_duration_seconds_count",)]:
         assert after[key] > before[key]
+    stats = query.get_status()["stats"]
+    sources = {"storage": "bytes_read", "cache": "bytes_cached", "shared": "bytes_shared", "state": "bytes_reused"}
+    assert sum(stats[field] for field in sources.values()) > 0
+    for source, field in sources.items():
+        key = ("kelvin_query_input_bytes_total", source)
+        assert after[key] - before[key] == stats[field]
+    assert after["kelvin_feature_level",] == 2
     for node in deployment.get_nodes("compute"):
         assert after["kelvin_node_memory_budget_bytes", node.id, "compute"] == 64 << 20
         health_url = deployment.get_node_status(node)["http_url"] + "/health"

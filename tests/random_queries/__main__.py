@@ -46,7 +46,7 @@ class Comparison:
         self._readings = expected.read_tiles(paths)
 
     def run_burst(self, seed: int, burst_index: int, kill_share: float) -> None:
-        """Submit the queries at once. Then sometimes cancel a further query, or kill a node."""
+        """Submit the queries at once. Then sometimes cancel a further query, or kill a node. Rerun one."""
         random = Random(f"{seed} {burst_index}")
         burst = queries.create_burst(random)
         nodes = [node for node in self._client.get_cluster_status()["nodes"] if node["role"] != "coordinator"]
@@ -60,11 +60,11 @@ class Comparison:
             os.kill(killed_node["pid"], signal.SIGKILL)
             self.counts["kills"] += 1
         for query, handle in submitted:
-            try:
-                self._compare_result(burst_index, query, handle)
-            except KelvinError as error:
-                self._check_error(burst_index, query, error)
-            handle.cancel()
+            self._check_outcome(burst_index, query, handle)
+        if base_query := next((query for query, _ in submitted if query["strategy"] == "auto"), None):
+            rerun = queries.create_rerun(random, base_query)
+            if rerun_handle := self._submit_query(burst_index, rerun):
+                self._check_outcome(burst_index, rerun, rerun_handle)
         if killed_node:
             self._cluster.run_command("cluster", "start-node", killed_node["id"])
 
@@ -81,6 +81,13 @@ class Comparison:
             self._check_error(burst_index, query, error)
             return None
 
+    def _check_outcome(self, burst_index: int, query: queries.Query, handle: RemoteQuery) -> None:
+        try:
+            self._compare_result(burst_index, query, handle)
+        except KelvinError as error:
+            self._check_error(burst_index, query, error)
+        handle.cancel()
+
     def _compare_result(self, burst_index: int, query: queries.Query, handle: RemoteQuery) -> None:
         deadline = time.monotonic() + _QUERY_TIMEOUT_SECONDS
         while (status := handle.get_status())["state"] in ("queued", "running"):
@@ -95,6 +102,8 @@ class Comparison:
             results=1,
             results_in_passes=stats["pass_count"] > 1,
             results_with_shared_scans=stats["shared_reading_count"] > 0,
+            results_with_cache_hits=stats["bytes_cached"] > 0,
+            results_with_reuse=stats["bytes_reused"] > 0,
             results_with_stolen_tasks=stats["stolen_task_count"] > 0,
             results_after_loss=stats["lost_node_count"] > 0 or stats["driver_epoch"] > 1,
         )

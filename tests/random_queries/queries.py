@@ -89,6 +89,18 @@ def _create_box(random: Random, min_span: int) -> list[float]:
     return [west + inset, south + inset, east - inset, south + height - inset]
 
 
+def create_rerun(random: Random, query: Query) -> Query:
+    """Return a query that can start from the kept state of query: the same, or with another time range."""
+    if "time" not in query:
+        return query
+    hour_shifts = (random.choice((0, 0, -24, -1, 6)), random.choice((0, 1, 7, 24)))
+    start, end = (
+        datetime.fromisoformat(time) + timedelta(hours=hours)
+        for time, hours in zip(query["time"], hour_shifts, strict=True)
+    )
+    return query | {"time": [start.isoformat(), end.isoformat()]} if start < end else query
+
+
 def _create_selection(random: Random, box: list[float], max_cell_count: float, min_hours: int) -> Query:
     grid: Query = {}
     aggregates = {f"a{index}": _create_aggregate(random) for index in range(random.choice((1, 1, 2, 3)))}

@@ -20,7 +20,7 @@ from pyproj.exceptions import ProjError
 from pyproj.transformer import TransformerGroup
 
 MODULE_DIRECTORY = Path(__file__).resolve().parents[3]
-OUTPUT_PATH = MODULE_DIRECTORY / "src/main/resources/io/kelvin/ingest/crs/epsg-supplement"
+OUTPUT_PATH = MODULE_DIRECTORY.parent / "core/src/main/resources/io/kelvin/core/crs/epsg-supplement"
 SUPPORTED_METHOD = re.compile(r"\+proj=(utm|tmerc|merc|somerc|lcc|aea|laea|aeqd|cea|sterea?) ")
 NAD27_MEAN_SHIFT = "+ellps=clrk66 +towgs84=-8,160,176"
 TOLERANCE_METERS = 2

@@ -19,7 +19,7 @@ from pyproj import CRS, Geod, Transformer
 from pyproj.database import get_codes, get_database_metadata
 from pyproj.transformer import TransformerGroup
 
-OUTPUT_PATH = Path(__file__).resolve().parents[2] / "main/resources/io/kelvin/ingest/crs/regional-shifts"
+OUTPUT_PATH = Path(__file__).resolve().parents[4] / "core/src/main/resources/io/kelvin/core/crs/regional-shifts"
 TOLERANCE_METERS = 0.5
 # Ingest resolves the name SAD69 to a deprecated code, which has none of the regional shifts.
 SUCCESSOR_CODES = {4291: 4618}

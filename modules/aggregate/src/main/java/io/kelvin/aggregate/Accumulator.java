@@ -1,13 +1,11 @@
 package io.kelvin.aggregate;
 
-import java.nio.ByteBuffer;
-
 /**
  * One kind of mergeable state, such as an exact sum, over the cells of a block.
  *
  * <p>The state has a fixed-size part, which is an array of elements, and a {@link VariableState}.
- * Elements are exported in groups of {@link #GROUP_SIZE}, in which bit {@code i} of a mask stands
- * for element {@code start + i}. Buffers are little-endian.
+ * In the mask of a group of {@link #GROUP_SIZE} elements, bit {@code i} stands for element {@code
+ * start + i}. Elements are exported and merged as columns of 64-bit words.
  */
 interface Accumulator {
   int GROUP_SIZE = Long.SIZE;
@@ -25,20 +23,41 @@ interface Accumulator {
   /** Adds the current batch of {@code workspace}. */
   void add(Workspace workspace);
 
-  /** Merges the elements of {@code other}, which was created from the same specification. */
-  void mergeElements(Accumulator other);
+  /**
+   * Appends empty cells, up to {@code newCellCount}, which is a multiple of {@link #GROUP_SIZE}.
+   */
+  void extendCells(int newCellCount);
 
   /** Returns the number of elements, a multiple of {@link #GROUP_SIZE}. */
   int getElementCount();
 
+  /** Returns the most bytes that the words of an element take in a {@link ColumnCodec}. */
   int getElementBytes();
+
+  default int getElementsPerCell() {
+    return 1;
+  }
+
+  default int getWordCount() {
+    return 1;
+  }
 
   /** Returns the mask of the non-empty elements of the group that begins at {@code start}. */
   long getOccupancy(int start);
 
-  void exportGroup(int start, long mask, ByteBuffer target);
+  /** Writes word w of {@code elements[i]} to {@code columns[w][i]}. */
+  void gatherElements(int[] elements, int length, long[][] columns);
 
-  void importGroup(int start, long mask, ByteBuffer source);
+  /** Merges row i of {@code columns} into {@code elements[i]}. */
+  void mergeElements(int[] elements, int length, long[][] columns);
+
+  /**
+   * Merges element i of {@code source} into {@code targets[i]}, and returns true, if this
+   * accumulator is empty and the source has a faster encoding than a merge would leave.
+   */
+  default boolean tryCopyElements(Accumulator source, int[] targets) {
+    return false;
+  }
 
   VariableState getVariableState();
 

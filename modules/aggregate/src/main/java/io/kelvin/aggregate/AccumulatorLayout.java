@@ -67,17 +67,34 @@ public final class AccumulatorLayout {
     return specs.stream().mapToDouble(AccumulatorSpec::getCostPerReading).sum();
   }
 
+  /**
+   * Returns a text that is equal for two layouts of one query only if their partials can import
+   * each other's pieces. It can change with the dataset's statistics.
+   */
+  public String describeEncoding() {
+    return specs.stream().map(AccumulatorSpec::describeEncoding).toList().toString();
+  }
+
   public List<ResultArray> getResultArrays() {
     return resultArrays;
   }
 
   /** Allocates the state of an empty block; the caller has reserved its dense size. */
   public BlockPartial newPartial(int cellCount, PartialContext context) {
-    Accumulator[] accumulators = new Accumulator[specs.size()];
-    for (int index = 0; index < accumulators.length; index++) {
-      accumulators[index] = specs.get(index).createAccumulator(cellCount, context);
-    }
-    return new CompositePartial(this, cellCount, accumulators, context);
+    return new CompositePartial(this, cellCount, context, /* isSparse= */ false);
+  }
+
+  /**
+   * Like {@link #newPartial}, but the state has only the non-empty cells until they are numerous.
+   * The caller accounts for {@link BlockPartial#getAllocatedBytes}.
+   */
+  public BlockPartial newSparsePartial(int cellCount, PartialContext context) {
+    // The values of percentiles are stored with their cells, so they cannot move between slots.
+    return new CompositePartial(this, cellCount, context, getVariableBytesPerReading() == 0);
+  }
+
+  AccumulatorSet createAccumulators(int indexCount, PartialContext context) {
+    return new AccumulatorSet(specs, indexCount, context);
   }
 
   /**
@@ -103,9 +120,10 @@ public final class AccumulatorLayout {
     return this == other || specs.equals(other.specs);
   }
 
-  ByteBuffer[] finishAccumulators(Accumulator[] accumulators) {
+  ByteBuffer[] finishAccumulators(Accumulator[] accumulators, PartialContext context) {
     ByteBuffer[] results = new ByteBuffer[resultArrays.size()];
     for (Finisher finisher : finishers) {
+      context.recordStep();
       finisher.finishArrays(accumulators, results);
     }
     return results;

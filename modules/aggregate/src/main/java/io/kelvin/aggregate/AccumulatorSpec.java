@@ -17,6 +17,11 @@ sealed interface AccumulatorSpec {
     return 0;
   }
 
+  /** Returns a text that is equal only for accumulators that can import each other's pieces. */
+  default String describeEncoding() {
+    return toString();
+  }
+
   record Counts(CounterIndexer indexer, boolean isNarrow) implements AccumulatorSpec {
     @Override
     public Accumulator createAccumulator(int cellCount, PartialContext context) {
@@ -30,7 +35,7 @@ sealed interface AccumulatorSpec {
 
     @Override
     public double getCostPerReading() {
-      return indexer instanceof HistogramIndexer ? 30 : 10;
+      return indexer instanceof HistogramIndexer ? 28 : 13;
     }
   }
 
@@ -40,6 +45,12 @@ sealed interface AccumulatorSpec {
       return new FixedPointSum(input, unitExponent, valueBits, cellCount, context);
     }
 
+    /** Omits {@code valueBits}, which only sets how often additions are checked. */
+    @Override
+    public String describeEncoding() {
+      return new FixedPoint(input, unitExponent, 0).toString();
+    }
+
     @Override
     public int getBytesPerCell() {
       return Long.BYTES;
@@ -47,14 +58,14 @@ sealed interface AccumulatorSpec {
 
     @Override
     public double getCostPerReading() {
-      return 15;
+      return 25;
     }
   }
 
-  record DoubleDouble(int input, SumTerm term) implements AccumulatorSpec {
+  record DoubleDouble(int input, int secondInput, SumTerm term) implements AccumulatorSpec {
     @Override
     public Accumulator createAccumulator(int cellCount, PartialContext context) {
-      return new DoubleDoubleSum(input, term, cellCount, context);
+      return new DoubleDoubleSum(input, secondInput, term, cellCount, context);
     }
 
     @Override
@@ -64,7 +75,7 @@ sealed interface AccumulatorSpec {
 
     @Override
     public double getCostPerReading() {
-      return 55;
+      return 75;
     }
   }
 
@@ -81,7 +92,7 @@ sealed interface AccumulatorSpec {
 
     @Override
     public double getCostPerReading() {
-      return 15;
+      return 25;
     }
   }
 
@@ -98,7 +109,8 @@ sealed interface AccumulatorSpec {
 
     @Override
     public double getCostPerReading() {
-      return 20.0 * fields.size();
+      // Further fields cost only for the readings that win.
+      return fields.size() == 1 ? 25 : 45 + 8.0 * fields.size();
     }
   }
 
@@ -110,7 +122,7 @@ sealed interface AccumulatorSpec {
 
     @Override
     public int getBytesPerCell() {
-      return PercentileSelector.BYTES_PER_CELL;
+      return RankSelector.BYTES_PER_CELL;
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.kelvin.aggregate;
 import io.kelvin.core.Aggregate;
 import io.kelvin.core.DatasetStats;
 import io.kelvin.core.Expression;
+import io.kelvin.core.Grid;
 import io.kelvin.core.Json;
 import io.kelvin.core.Operator;
 import io.kelvin.core.VariableStats;
@@ -20,18 +21,33 @@ final class ArrayAttributes {
   private static final Set<String> DURATION_UNITS =
       Set.of("days", "hours", "minutes", "seconds", "milliseconds", "microseconds", "nanoseconds");
 
-  private ArrayAttributes() {}
+  private final String dimensionNames;
+  private final Aggregate aggregate;
+  private final boolean hasFootprints;
 
-  /** Describes array {@code arrayIndex} of {@code aggregate}. */
-  static Map<String, Object> describeArray(
-      Aggregate aggregate, int arrayIndex, DatasetStats stats) {
+  /** Whether the query gives the aggregate a weight. */
+  private final boolean hasWeight;
+
+  ArrayAttributes(Aggregate aggregate, Grid grid) {
+    this.aggregate = aggregate;
+    dimensionNames = String.join(": ", grid.mapping().getDimensionNames());
+    hasFootprints = grid.hasFootprints();
+    Expression weight = aggregate instanceof Aggregate.Weighted weighted ? weighted.weight() : null;
+    hasWeight =
+        weight instanceof Expression.Overlap overlap
+            ? !overlap.factor().equals(Expression.Constant.ONE)
+            : weight != null;
+  }
+
+  /** Describes array {@code arrayIndex} of the aggregate. */
+  Map<String, Object> describeArray(int arrayIndex, DatasetStats stats) {
     List<Expression> inputs =
         aggregate instanceof Aggregate.Best best ? best.values() : aggregate.getInputs();
     String subject = "readings";
     String units = "";
     if (!inputs.isEmpty()) {
       subject = "an expression";
-      Expression input = inputs.get(arrayIndex);
+      Expression input = inputs.get(arrayIndex).removeFilter();
       if (input instanceof Expression.Operation(var operator, var operands, var _)
           && operator == Operator.WRAP_LONGITUDE) {
         input = operands.getFirst();
@@ -39,6 +55,8 @@ final class ArrayAttributes {
       if (input instanceof Expression.Variable(String name)) {
         subject = name;
         units = getVariableUnits(name, stats);
+      } else if (aggregate instanceof Aggregate.Count && input instanceof Expression.Constant) {
+        subject = "readings";
       }
     }
     // A sum or a spread of instants has no epoch.
@@ -46,8 +64,12 @@ final class ArrayAttributes {
     Map<String, Object> attributes =
         switch (aggregate) {
           case Aggregate.Count _ -> create("count of " + subject, DIMENSIONLESS, null);
-          case Aggregate.Sum _ -> create("sum of " + subject, differenceUnits, "sum");
+          // The units of a weight are unknown.
+          case Aggregate.Sum _ ->
+              create("sum of " + subject, hasWeight ? "" : differenceUnits, "sum");
           case Aggregate.Mean _ -> create("mean of " + subject, units, "mean");
+          case Aggregate.Coverage _ ->
+              create("area of footprints over that of the cell", DIMENSIONLESS, null);
           case Aggregate.Min _ -> create("minimum of " + subject, units, "minimum");
           case Aggregate.Max _ -> create("maximum of " + subject, units, "maximum");
           case Aggregate.Best _ -> create(subject + " of the best reading", units, null);
@@ -69,8 +91,7 @@ final class ArrayAttributes {
     return Collections.unmodifiableMap(attributes);
   }
 
-  private static Map<String, Object> create(
-      String longName, String units, @Nullable String cellMethod) {
+  private Map<String, Object> create(String longName, String units, @Nullable String cellMethod) {
     return Json.createObject(
         "long_name",
         longName,
@@ -80,7 +101,15 @@ final class ArrayAttributes {
         "cell_methods",
         cellMethod == null
             ? null
-            : "time: lat: lon: " + cellMethod + " (unweighted, of the readings in the cell)");
+            : "time: %s: %s (%s)".formatted(dimensionNames, cellMethod, describeWeighting()));
+  }
+
+  private String describeWeighting() {
+    String weighting = hasWeight ? "weighted" : "unweighted";
+    if (hasFootprints && aggregate instanceof Aggregate.Weighted) {
+      weighting = hasWeight ? "weighted by overlap and an expression" : "weighted by overlap";
+    }
+    return weighting + ", of the " + (hasFootprints ? "footprints" : "readings") + " in the cell";
   }
 
   /**

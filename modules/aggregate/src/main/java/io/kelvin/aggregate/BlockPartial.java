@@ -17,13 +17,19 @@ public interface BlockPartial extends AutoCloseable {
   /** Adds the readings of {@code other}, which has the same layout and is not modified. */
   void merge(BlockPartial other);
 
+  /**
+   * Returns the memory that the partial uses without a reservation, at most its dense size. It
+   * changes only in an update, and never decreases.
+   */
+  long getAllocatedBytes();
+
   /** Returns the number of pieces that together encode this partial, at least 1. Read-only. */
   int getPieceCount();
 
   /** Encodes one piece, of at most about max(dense size, 1 MiB), in a heap buffer. Read-only. */
   ByteBuffer exportPiece(int pieceIndex);
 
-  /** Like {@link #exportPiece}, but includes the empty cells. Read-only. */
+  /** Like {@link #exportPiece}, but a dense partial includes its empty cells. Read-only. */
   ByteBuffer exportDensePiece(int pieceIndex);
 
   /** Merges the remaining bytes of {@code piece}, whose position does not change. */

@@ -2,10 +2,12 @@ package io.kelvin.aggregate;
 
 import static io.kelvin.aggregate.Species.DOUBLE_LANES;
 import static io.kelvin.aggregate.Species.FLOATS;
+import static io.kelvin.aggregate.Species.HALF_INTS;
 import static io.kelvin.aggregate.Species.INTS;
 import static io.kelvin.aggregate.Species.INT_LANES;
 import static io.kelvin.aggregate.Species.LONGS;
 
+import java.util.stream.LongStream;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
@@ -34,13 +36,32 @@ final class CellRuns {
   private static final int SAMPLE_COUNT = 8;
 
   /** The kernels are written for these sizes; smaller vectors have no fast compression. */
-  private static final boolean HAS_KERNELS = INT_LANES == 8 || INT_LANES == 16;
+  static final boolean HAS_KERNELS = INT_LANES == 8 || INT_LANES == 16;
+
+  /** From this mean length, a reduction per run costs less than a prefix sum in every vector. */
+  private static final int MIN_LANE_SUM_LENGTH = 8;
+
+  /** The vector from index n on is the least long in all but its last n lanes. */
+  private static final long[] LANE_LIMITS =
+      LongStream.range(0, 2L * DOUBLE_LANES)
+          .map(lane -> lane < DOUBLE_LANES ? Long.MIN_VALUE : Long.MAX_VALUE)
+          .toArray();
+
+  /** By reading, after one vector, the sum or maximum that its lane has reached. */
+  private final long[] laneTotals = new long[Workspace.LENGTH];
 
   /** The index of each run's last reading. */
   private final int[] lastIndices = new int[Workspace.LENGTH];
 
   private final int[] runCells = new int[Workspace.LENGTH];
   private int[] readingCells = runCells;
+
+  /** In a sparse block, the slot of each run and, once expanded, of each reading. */
+  private final int[] runSlots = new int[Workspace.LENGTH];
+
+  private final int[] readingSlots = new int[Workspace.LENGTH];
+  private boolean hasRunSlots;
+  private boolean hasReadingSlots;
   private int readingCount;
   private int runCount;
   private boolean isListed;
@@ -48,6 +69,8 @@ final class CellRuns {
   void findRuns(int[] readingCells, int readingCount, int accumulatorCount) {
     this.readingCells = readingCells;
     this.readingCount = readingCount;
+    hasRunSlots = false;
+    hasReadingSlots = false;
     double minLength = accumulatorCount > 2 ? MIN_SHARED_MEAN_LENGTH : MIN_MEAN_LENGTH;
     isListed = HAS_KERNELS && hasLongRuns(readingCells, readingCount, minLength);
     runCount = isListed ? listRuns(readingCells, readingCount) : readingCount;
@@ -102,9 +125,54 @@ final class CellRuns {
     return runCount;
   }
 
+  /** Returns the index of a listed run's first reading, or the reading count after the last. */
+  int getStartIndex(int run) {
+    return run == 0 ? 0 : lastIndices[run - 1] + 1;
+  }
+
   /** Returns the cell of each run. */
   int[] getCells() {
-    return isListed ? runCells : readingCells;
+    return hasRunSlots ? runSlots : isListed ? runCells : readingCells;
+  }
+
+  /** Makes the getters return slots in place of cells, or returns false if the slots run out. */
+  boolean tryMapCells(SlotMap slots) {
+    hasRunSlots = slots.tryMapCells(getCells(), runCount, runSlots);
+    return hasRunSlots;
+  }
+
+  /** Returns the cell of each reading. */
+  int[] getReadingCells() {
+    if (!hasRunSlots || !isListed) {
+      return hasRunSlots ? runSlots : readingCells;
+    }
+    if (!hasReadingSlots) {
+      expandSlots();
+      hasReadingSlots = true;
+    }
+    return readingSlots;
+  }
+
+  private void expandSlots() {
+    for (int run = 0, index = 0; run < runCount; index = lastIndices[run++] + 1) {
+      IntVector slot = IntVector.broadcast(INTS, runSlots[run]);
+      do {
+        slot.intoArray(readingSlots, index);
+        index += INT_LANES;
+      } while (index <= lastIndices[run]);
+    }
+  }
+
+  /** Writes the value of each listed run to each of its readings. */
+  void expandByRun(long[] runValues, long[] target) {
+    for (int run = 0, index = 0; run < runCount; index = lastIndices[run++] + 1) {
+      LongVector value = LongVector.broadcast(LONGS, runValues[run]);
+      do {
+        value.intoArray(target, index);
+        value.intoArray(target, index + DOUBLE_LANES);
+        index += 2 * DOUBLE_LANES;
+      } while (index <= lastIndices[run]);
+    }
   }
 
   /** Writes the length of each listed run. */
@@ -123,12 +191,41 @@ final class CellRuns {
     if (!isListed) {
       return;
     }
+    if (runCount * MIN_LANE_SUM_LENGTH <= readingCount) {
+      computeLaneSums(terms, readingCount, laneTotals);
+      gatherLaneSums(terms);
+      return;
+    }
     computePrefixSums(terms, readingCount);
     int[] lastIndices = this.lastIndices;
     long previousSum = 0;
     for (int run = 0; run < runCount; run++) {
       long prefixSum = terms[lastIndices[run]];
       terms[run] = prefixSum - previousSum;
+      previousSum = prefixSum;
+    }
+  }
+
+  /** Writes the prefix sums of each lane, after a vector of zeros. */
+  private static void computeLaneSums(long[] terms, int length, long[] target) {
+    LongVector sums = LongVector.zero(LONGS);
+    sums.intoArray(target, 0);
+    for (int index = 0; index < length; index += DOUBLE_LANES) {
+      sums = sums.add(LongVector.fromArray(LONGS, terms, index));
+      sums.intoArray(target, index + DOUBLE_LANES);
+    }
+  }
+
+  /** The vector that ends with a reading adds up to the sum of all readings up to that one. */
+  private void gatherLaneSums(long[] sums) {
+    int[] lastIndices = this.lastIndices;
+    long[] laneTotals = this.laneTotals;
+    long previousSum = 0;
+    for (int run = 0; run < runCount; run++) {
+      long prefixSum =
+          LongVector.fromArray(LONGS, laneTotals, lastIndices[run] + 1)
+              .reduceLanes(VectorOperators.ADD);
+      sums[run] = prefixSum - previousSum;
       previousSum = prefixSum;
     }
   }
@@ -209,6 +306,56 @@ final class CellRuns {
     int[] lastIndices = this.lastIndices;
     for (int run = 0; run < runCount; run++) {
       keys[run] = keys[lastIndices[run]];
+    }
+  }
+
+  /**
+   * Writes the maximum of each listed run's {@code keys} to {@code maxima}, which may be the same
+   * array. It can be that of earlier readings of the run's cell.
+   */
+  void maximizeByRun(long[] keys, long[] maxima) {
+    computeLaneMaxima(readingCells, keys, readingCount, laneTotals);
+    gatherLaneMaxima(maxima);
+  }
+
+  /** Raises each key to that of its lane in the vector before, if they have the same cell. */
+  private static void computeLaneMaxima(int[] cells, long[] keys, int length, long[] target) {
+    LongVector lastCell = LongVector.broadcast(LONGS, -1);
+    LongVector lastKey = lastCell;
+    for (int index = 0; index < length; index += DOUBLE_LANES) {
+      LongVector cell =
+          (LongVector)
+              IntVector.fromArray(HALF_INTS, cells, index)
+                  .convertShape(VectorOperators.I2L, LONGS, 0);
+      LongVector key = LongVector.fromArray(LONGS, keys, index);
+      lastKey = key.blend(key.max(lastKey), cell.eq(lastCell));
+      lastKey.intoArray(target, index + DOUBLE_LANES);
+      lastCell = cell;
+    }
+  }
+
+  /** The vector that ends with a run's last reading covers the whole run. */
+  private void gatherLaneMaxima(long[] maxima) {
+    int[] lastIndices = this.lastIndices;
+    long[] laneTotals = this.laneTotals;
+    LongVector lanes = LongVector.zero(LONGS).addIndex(1);
+    LongVector swap1 = lanes.lanewise(VectorOperators.XOR, 1);
+    LongVector swap2 = lanes.lanewise(VectorOperators.XOR, 2);
+    LongVector swap4 = lanes.lanewise(VectorOperators.XOR, 4);
+    int previous = -1;
+    for (int run = 0; run < runCount; run++) {
+      int last = lastIndices[run];
+      int laneCount = Math.min(DOUBLE_LANES, last - previous);
+      LongVector keys =
+          LongVector.fromArray(LONGS, laneTotals, last + 1)
+              .min(LongVector.fromArray(LONGS, LANE_LIMITS, laneCount));
+      // With AVX2, reduceLanes(MAX) of longs is not an intrinsic.
+      if (DOUBLE_LANES > 4) {
+        keys = keys.max(swap4.selectFrom(keys));
+      }
+      keys = keys.max(swap2.selectFrom(keys));
+      keys.max(swap1.selectFrom(keys)).intoArray(maxima, run);
+      previous = last;
     }
   }
 

@@ -24,9 +24,7 @@ record CountIndexer(int input) implements CounterIndexer {
     Batch batch = workspace.getBatch();
     CellRuns runs = workspace.getRuns();
     int[] amounts = workspace.ints;
-    if (input != EVERY_READING
-        && batch.mayBeMissing(input)
-        && hasMissingValue(batch.getValues(input), batch.count)) {
+    if (input != EVERY_READING && workspace.hasMissingValue(input)) {
       long[] terms = workspace.getLongColumns(1)[0];
       markPresentValues(batch.getValues(input), batch.count, terms);
       runs.sumByRun(terms);
@@ -36,24 +34,10 @@ record CountIndexer(int input) implements CounterIndexer {
     } else if (runs.isListed()) {
       runs.computeLengths(amounts);
     } else {
-      counters.scatterIncrements(batch.cells, batch.count);
+      counters.scatterIncrements(workspace.getCells(), batch.count);
       return;
     }
     counters.scatterAmounts(runs.getCells(), amounts, runs.getRunCount());
-  }
-
-  private static boolean hasMissingValue(double[] values, int length) {
-    int index = 0;
-    for (; index < DOUBLES.loopBound(length); index += DOUBLE_LANES) {
-      DoubleVector vector = DoubleVector.fromArray(DOUBLES, values, index);
-      if (!vector.eq(vector).allTrue()) {
-        return true;
-      }
-    }
-    while (index < length && !Double.isNaN(values[index])) {
-      index++;
-    }
-    return index < length;
   }
 
   private static void markPresentValues(double[] values, int length, long[] terms) {

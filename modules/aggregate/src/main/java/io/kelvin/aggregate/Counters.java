@@ -24,8 +24,8 @@ final class Counters implements Accumulator {
 
   private final CounterIndexer indexer;
   private final OverflowTable overflow;
-  private final int counterCount;
-  private final int[] words;
+  private int counterCount;
+  private int[] words;
 
   /** The base-2 logarithm of the counters per word: 0 or 1. */
   private final int packingLog2;
@@ -35,7 +35,7 @@ final class Counters implements Accumulator {
 
   private final int fullHeadroom;
   private final int pageWordsLog2;
-  private final int[] pageHeadrooms;
+  private int[] pageHeadrooms;
 
   Counters(CounterIndexer indexer, boolean isNarrow, int cellCount, PartialContext context) {
     this.indexer = indexer;
@@ -43,8 +43,7 @@ final class Counters implements Accumulator {
     counterCount = Math.multiplyExact(cellCount, indexer.getCountersPerCell());
     packingLog2 = isNarrow ? 1 : 0;
     highBits = isNarrow ? 0x8000_8000 : 0x8000_0000;
-    words =
-        ArrayPool.allocateInts(Groups.padToGroups(Math.ceilDiv(counterCount, 1 << packingLog2)), 0);
+    words = ArrayPool.allocateInts(Groups.padToGroups(counterCount) >> packingLog2, 0);
     fullHeadroom = isNarrow ? Short.MAX_VALUE : Integer.MAX_VALUE;
     pageWordsLog2 = isNarrow ? NARROW_PAGE_WORDS_LOG2 : Integer.SIZE - 1;
     pageHeadrooms = new int[((words.length - 1) >> pageWordsLog2) + 1];
@@ -58,7 +57,8 @@ final class Counters implements Accumulator {
   @Override
   public void add(Workspace workspace) {
     Batch batch = workspace.getBatch();
-    long range = pageHeadrooms.length == 1 ? 0 : CellRange.findRange(batch.cells, batch.count);
+    long range =
+        pageHeadrooms.length == 1 ? 0 : CellRange.findRange(workspace.getCells(), batch.count);
     int shift = packingLog2 + pageWordsLog2;
     int firstPage = (CellRange.getMinCell(range) * indexer.getCountersPerCell()) >> shift;
     int lastPage = ((CellRange.getMaxCell(range) + 1) * indexer.getCountersPerCell() - 1) >> shift;
@@ -80,7 +80,9 @@ final class Counters implements Accumulator {
     }
     if ((bits.reduceLanes(VectorOperators.OR) & highBits) != 0) {
       for (int index = start; index < end; index++) {
-        mergeWord(index, 0);
+        if ((words[index] & highBits) != 0) {
+          mergeWord(index, 0);
+        }
       }
     }
     pageHeadrooms[page] = fullHeadroom;
@@ -107,10 +109,6 @@ final class Counters implements Accumulator {
   /** Adds any word's counters, and leaves those of word {@code index} in their lower half. */
   private void mergeWord(int index, int addend) {
     int word = words[index];
-    if (((word | addend | (word + addend)) & highBits) == 0) {
-      words[index] = word + addend;
-      return;
-    }
     int kept = 0;
     for (int counter = index << packingLog2; counter < (index + 1) << packingLog2; counter++) {
       long sum = extractCount(word, counter) + extractCount(addend, counter);
@@ -132,25 +130,21 @@ final class Counters implements Accumulator {
   }
 
   @Override
-  public void mergeElements(Accumulator other) {
-    int[] otherWords = ((Counters) other).words;
-    for (int start = 0; start < words.length; start += INT_LANES) {
-      IntVector left = IntVector.fromArray(INTS, words, start);
-      IntVector right = IntVector.fromArray(INTS, otherWords, start);
-      IntVector sums = left.add(right);
-      if (sums.or(left).or(right).and(highBits).eq(0).allTrue()) {
-        sums.intoArray(words, start);
-      } else {
-        for (int index = start; index < start + INT_LANES; index++) {
-          mergeWord(index, otherWords[index]);
-        }
-      }
-    }
+  public int getElementCount() {
+    return words.length << packingLog2;
   }
 
   @Override
-  public int getElementCount() {
-    return words.length;
+  public int getElementsPerCell() {
+    return indexer.getCountersPerCell();
+  }
+
+  @Override
+  public void extendCells(int newCellCount) {
+    counterCount = newCellCount * indexer.getCountersPerCell();
+    words = ArrayPool.extendInts(words, counterCount >> packingLog2, 0);
+    // A new page gets its headroom at its first use.
+    pageHeadrooms = Arrays.copyOf(pageHeadrooms, ((words.length - 1) >> pageWordsLog2) + 1);
   }
 
   @Override
@@ -160,24 +154,46 @@ final class Counters implements Accumulator {
 
   @Override
   public int getElementBytes() {
-    return Integer.BYTES;
+    return Integer.BYTES >> packingLog2;
   }
 
   @Override
   public long getOccupancy(int start) {
-    return Groups.findOccupied(words, start, 0);
+    return packingLog2 == 0
+        ? Groups.findOccupied(words, start, 0)
+        : Groups.findOccupiedHalves(words, start);
   }
 
   @Override
-  public void exportGroup(int start, long mask, ByteBuffer target) {
-    Groups.exportElements(words, start, mask, target);
-  }
-
-  @Override
-  public void importGroup(int start, long mask, ByteBuffer source) {
-    for (; mask != 0; mask &= mask - 1) {
-      mergeWord(start + Long.numberOfTrailingZeros(mask), source.getInt());
+  public void gatherElements(int[] elements, int length, long[][] columns) {
+    long[] column = columns[0];
+    for (int index = 0; index < length; index++) {
+      column[index] = extractCount(words[elements[index] >> packingLog2], elements[index]);
     }
+  }
+
+  @Override
+  public void mergeElements(int[] elements, int length, long[][] columns) {
+    long[] counts = columns[0];
+    for (int index = scatterWhileSmall(elements, counts, 0, length);
+        index < length;
+        index = scatterWhileSmall(elements, counts, index + 1, length)) {
+      mergeWord(elements[index] >> packingLog2, (int) counts[index] << getShift(elements[index]));
+    }
+  }
+
+  /** Returns the index of the first count that would leave a counter in its upper half. */
+  private int scatterWhileSmall(int[] counters, long[] counts, int start, int end) {
+    int[] words = this.words;
+    for (int index = start; index < end; index++) {
+      int word = words[counters[index] >> packingLog2];
+      int addend = (int) counts[index] << getShift(counters[index]);
+      if (((word | addend | (word + addend)) & highBits) != 0) {
+        return index;
+      }
+      words[counters[index] >> packingLog2] = word + addend;
+    }
+    return end;
   }
 
   @Override
@@ -190,33 +206,40 @@ final class Counters implements Accumulator {
     return overflow.containsElement(counter) ? count + overflow.getCount(counter) : count;
   }
 
-  ByteBuffer finishCounts(DataType dataType) {
-    ByteBuffer result = Buffers.allocateResult((long) counterCount * dataType.getByteCount());
-    if (dataType == DataType.UINT64) {
-      for (int counter = 0; counter < counterCount; counter++) {
-        result.putLong(counter * Long.BYTES, getCount(counter));
-      }
-      return result;
+  /** Writes the values of {@code length} 32-bit counters from {@code start} on. */
+  void getCounts(int start, int length, double[] counts) {
+    boolean hasOverflow = overflow.getPieceCount() > 0;
+    for (int index = 0; index < length; index++) {
+      counts[index] =
+          (double)
+              (hasOverflow
+                  ? getCount(start + index)
+                  : Integer.toUnsignedLong(words[start + index]));
     }
-    if (packingLog2 == 0) {
+  }
+
+  ByteBuffer finishCounts(DataType dataType) {
+    int countBytes = dataType.getByteCount();
+    ByteBuffer result = Buffers.allocateFilledResult(counterCount, dataType, 0);
+    if (countBytes == getElementBytes()) {
       result.asIntBuffer().put(words, 0, counterCount);
     } else {
-      widenCounts(result);
+      widenCounts(result, countBytes);
     }
     overflow.forEachElement(
-        counter -> result.putInt(counter * Integer.BYTES, getUint32Count(counter)));
+        countBytes == Long.BYTES
+            ? counter -> result.putLong(counter * Long.BYTES, getCount(counter))
+            : counter -> result.putInt(counter * Integer.BYTES, getUint32Count(counter)));
     return result;
   }
 
-  /** Writes the 16-bit counters as little-endian uint32 to {@code result}, which is all zeros. */
-  private void widenCounts(ByteBuffer result) {
-    for (int start = 0; start < words.length; start += GROUP_SIZE) {
+  /** Writes the counters as little-endian integers to {@code result}, which is all zeros. */
+  private void widenCounts(ByteBuffer result, int countBytes) {
+    for (int start = 0; start < counterCount; start += GROUP_SIZE) {
       for (long mask = getOccupancy(start); mask != 0; mask &= mask - 1) {
-        int index = start + Long.numberOfTrailingZeros(mask);
-        result.putInt(2 * index * Integer.BYTES, words[index] & 0xFFFF);
-        if (2 * index + 1 < counterCount) {
-          result.putInt((2 * index + 1) * Integer.BYTES, words[index] >>> Short.SIZE);
-        }
+        int counter = start + Long.numberOfTrailingZeros(mask);
+        result.putInt(
+            counter * countBytes, (int) extractCount(words[counter >> packingLog2], counter));
       }
     }
   }

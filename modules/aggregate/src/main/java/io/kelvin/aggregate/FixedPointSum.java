@@ -3,10 +3,8 @@ package io.kelvin.aggregate;
 import static io.kelvin.aggregate.Species.DOUBLES;
 import static io.kelvin.aggregate.Species.DOUBLE_LANES;
 import static io.kelvin.aggregate.Species.HALF_FLOATS;
-import static io.kelvin.aggregate.Species.LONGS;
 
 import io.kelvin.core.Batch;
-import java.nio.ByteBuffer;
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.LongVector;
@@ -31,7 +29,7 @@ final class FixedPointSum extends SumAccumulator {
   private final int input;
   private final int unitExponent;
   private final double unit;
-  private final long[] sums;
+  private long[] sums;
 
   /** Whether float32 arithmetic converts a value to units, and a run's sum fits in an int. */
   private final boolean hasIntRunSums;
@@ -79,9 +77,9 @@ final class FixedPointSum extends SumAccumulator {
     int length = runs.getRunCount();
     int[] cells = runs.getCells();
     if (fullHeadroom < Math.max(sums.length, Batch.CAPACITY)) {
-      for (int index = 0; index < length; index++) {
-        addToElement(cells[index], terms[index]);
-      }
+      // The cache misses of a short loop overlap more than those of the checked one would.
+      Groups.gatherWords(sums, cells, length, workspace.getLongColumns(2)[1]);
+      addCheckedTerms(cells, terms, length);
       return;
     }
     if (headroom < batch.count) {
@@ -92,14 +90,22 @@ final class FixedPointSum extends SumAccumulator {
     scatterTerms(cells, terms, length);
   }
 
-  private void evictLargeElements() {
-    LongVector signs = LongVector.zero(LONGS);
-    for (int cell = 0; cell < sums.length; cell += DOUBLE_LANES) {
-      signs = signs.or(LongVector.fromArray(LONGS, sums, cell).add(ELEMENT_LIMIT));
+  /** Returns whether an element is outside {@code [-limit, limit)}, a power of two up to 2^62. */
+  static boolean hasLargeElement(long[] elements, long limit) {
+    // It runs too rarely to be warmed up, so C2 vectorizes it in place of the Vector API.
+    long bits = 0;
+    for (long element : elements) {
+      bits |= element + limit;
     }
-    if (signs.reduceLanes(VectorOperators.OR) < 0) {
+    return (bits & -(2 * limit)) != 0;
+  }
+
+  private void evictLargeElements() {
+    if (hasLargeElement(sums, ELEMENT_LIMIT)) {
       for (int cell = 0; cell < sums.length; cell++) {
-        addToElement(cell, 0);
+        if (sums[cell] + ELEMENT_LIMIT < 0) {
+          evictElement(cell);
+        }
       }
     }
   }
@@ -140,24 +146,39 @@ final class FixedPointSum extends SumAccumulator {
     }
   }
 
-  /** Adds any term, and leaves the element within {@link #ELEMENT_LIMIT}. */
-  private void addToElement(int cell, long term) {
-    long element = sums[cell];
-    long sum = element + term;
-    if (((element + ELEMENT_LIMIT) | (term + ELEMENT_LIMIT) | (sum + ELEMENT_LIMIT)) < 0) {
-      overflow.addScaled(cell, element, unitExponent);
-      overflow.addScaled(cell, term, unitExponent);
-      sum = 0;
+  /** Adds any terms, and leaves their elements within {@link #ELEMENT_LIMIT}. */
+  private void addCheckedTerms(int[] cells, long[] terms, int length) {
+    for (int index = scatterWhileExact(cells, terms, 0, length);
+        index < length;
+        index = scatterWhileExact(cells, terms, index + 1, length)) {
+      evictElement(cells[index]);
+      overflow.addScaled(cells[index], terms[index], unitExponent);
     }
-    sums[cell] = sum;
+  }
+
+  /** Returns the index of the first term that does not fit. A call in the loop would slow it. */
+  private int scatterWhileExact(int[] cells, long[] terms, int start, int end) {
+    long[] sums = this.sums;
+    for (int index = start; index < end; index++) {
+      long sum = sums[cells[index]] + terms[index];
+      // With a term within the limit, a sum that wrapped around is outside it.
+      if (((terms[index] + ELEMENT_LIMIT) | (sum + ELEMENT_LIMIT)) < 0) {
+        return index;
+      }
+      sums[cells[index]] = sum;
+    }
+    return end;
+  }
+
+  private void evictElement(int cell) {
+    overflow.addScaled(cell, sums[cell], unitExponent);
+    sums[cell] = 0;
   }
 
   @Override
-  public void mergeElements(Accumulator other) {
-    long[] otherSums = ((FixedPointSum) other).sums;
-    for (int cell = 0; cell < sums.length; cell++) {
-      addToElement(cell, otherSums[cell]);
-    }
+  public void extendCells(int newCellCount) {
+    cellCount = newCellCount;
+    sums = ArrayPool.extendLongs(sums, newCellCount, 0);
   }
 
   @Override
@@ -176,20 +197,25 @@ final class FixedPointSum extends SumAccumulator {
   }
 
   @Override
-  public void exportGroup(int start, long mask, ByteBuffer target) {
-    Groups.exportElements(sums, start, mask, target);
+  public void gatherElements(int[] elements, int length, long[][] columns) {
+    Groups.gatherWords(sums, elements, length, columns[0]);
   }
 
   @Override
-  public void importGroup(int start, long mask, ByteBuffer source) {
-    for (; mask != 0; mask &= mask - 1) {
-      addToElement(start + Long.numberOfTrailingZeros(mask), source.getLong());
-    }
+  public void mergeElements(int[] elements, int length, long[][] columns) {
+    addCheckedTerms(elements, columns[0], length);
   }
 
   @Override
   double getRoundedElement(int cell) {
     return (double) sums[cell] * unit;
+  }
+
+  @Override
+  void roundElements(int start, int length, double[] values) {
+    for (int index = 0; index < length; index++) {
+      values[index] = getRoundedElement(start + index);
+    }
   }
 
   @Override

@@ -8,8 +8,8 @@ final class FloatExtreme implements Accumulator {
   private static final int EMPTY = Integer.MIN_VALUE;
 
   private final KeyField field;
-  private final int cellCount;
-  private final int[] maxima;
+  private int cellCount;
+  private int[] maxima;
 
   FloatExtreme(KeyField field, int cellCount) {
     this.field = field;
@@ -38,16 +38,14 @@ final class FloatExtreme implements Accumulator {
   }
 
   @Override
-  public void mergeElements(Accumulator other) {
-    int[] otherMaxima = ((FloatExtreme) other).maxima;
-    for (int cell = 0; cell < maxima.length; cell++) {
-      maxima[cell] = Math.max(maxima[cell], otherMaxima[cell]);
-    }
+  public int getElementCount() {
+    return maxima.length;
   }
 
   @Override
-  public int getElementCount() {
-    return maxima.length;
+  public void extendCells(int newCellCount) {
+    cellCount = newCellCount;
+    maxima = ArrayPool.extendInts(maxima, newCellCount, EMPTY);
   }
 
   @Override
@@ -66,15 +64,18 @@ final class FloatExtreme implements Accumulator {
   }
 
   @Override
-  public void exportGroup(int start, long mask, ByteBuffer target) {
-    Groups.exportElements(maxima, start, mask, target);
+  public void gatherElements(int[] elements, int length, long[][] columns) {
+    long[] column = columns[0];
+    for (int index = 0; index < length; index++) {
+      column[index] = maxima[elements[index]];
+    }
   }
 
   @Override
-  public void importGroup(int start, long mask, ByteBuffer source) {
-    for (; mask != 0; mask &= mask - 1) {
-      int cell = start + Long.numberOfTrailingZeros(mask);
-      maxima[cell] = Math.max(maxima[cell], source.getInt());
+  public void mergeElements(int[] elements, int length, long[][] columns) {
+    long[] column = columns[0];
+    for (int index = 0; index < length; index++) {
+      maxima[elements[index]] = Math.max(maxima[elements[index]], (int) column[index]);
     }
   }
 
@@ -84,10 +85,7 @@ final class FloatExtreme implements Accumulator {
   }
 
   ByteBuffer finishValues() {
-    ByteBuffer result = Buffers.allocateResult((long) cellCount * Float.BYTES);
-    for (int cell = 0; cell < cellCount; cell++) {
-      field.putValue(result, cell, maxima[cell]);
-    }
-    return result;
+    return Buffers.createFloatResult(
+        cellCount, (start, length, values) -> field.decodeIntKeys(maxima, start, length, values));
   }
 }

@@ -49,7 +49,12 @@ record HistogramIndexer(
     } else {
       computeBins(batch.getValues(input), batch.count, workspace.ints);
     }
-    locateCounters(batch, counters.getPackingLog2(), workspace.ints, workspace.secondInts);
+    locateCounters(
+        workspace.getCells(),
+        batch.count,
+        counters.getPackingLog2(),
+        workspace.ints,
+        workspace.secondInts);
     counters.scatterAmounts(workspace.ints, workspace.secondInts, batch.count);
   }
 
@@ -74,9 +79,7 @@ record HistogramIndexer(
   }
 
   /** Replaces each bin with the index of its word, and writes the amount to add to that word. */
-  private void locateCounters(Batch batch, int packingLog2, int[] bins, int[] amounts) {
-    int[] cells = batch.cells;
-    int count = batch.count;
+  private void locateCounters(int[] cells, int count, int packingLog2, int[] bins, int[] amounts) {
     IntVector ones = IntVector.broadcast(INTS, 1);
     for (int index = 0; index < count; index += INT_LANES) {
       IntVector bin = IntVector.fromArray(INTS, bins, index);

@@ -4,6 +4,7 @@ import static io.kelvin.aggregate.Species.DOUBLES;
 import static io.kelvin.aggregate.Species.DOUBLE_LANES;
 import static io.kelvin.aggregate.Species.FLOATS;
 import static io.kelvin.aggregate.Species.HALF_FLOATS;
+import static io.kelvin.aggregate.Species.INTS;
 import static io.kelvin.aggregate.Species.INT_LANES;
 import static io.kelvin.aggregate.Species.LONGS;
 
@@ -15,6 +16,7 @@ import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorOperators;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Maps an input to signed integer keys with the same order, 32 bits wide if it is float32.
@@ -29,6 +31,8 @@ record KeyField(int input, boolean isFloat32, boolean isNonNegative, boolean isN
   private static final int INFINITE_INT_KEY = Float.floatToRawIntBits(Float.POSITIVE_INFINITY);
   private static final long INFINITE_LONG_KEY =
       Double.doubleToRawLongBits(Double.POSITIVE_INFINITY);
+  private static final int FLOAT_NAN_BITS = Float.floatToRawIntBits(Float.NaN);
+  private static final long DOUBLE_NAN_BITS = Double.doubleToRawLongBits(Double.NaN);
 
   DataType getDataType() {
     return isFloat32 ? DataType.FLOAT32 : DataType.FLOAT64;
@@ -36,16 +40,42 @@ record KeyField(int input, boolean isFloat32, boolean isNonNegative, boolean isN
 
   /** Writes the key of each reading of a float32 field. */
   void encodeIntKeys(Batch batch, int[] keys) {
+    encodeIntKeys(batch, null, batch.count, keys);
+  }
+
+  /** Writes the keys of the readings {@code rows[0, length)}, or of all if {@code rows} is null. */
+  void encodeIntKeys(Batch batch, int @Nullable [] rows, int length, int[] keys) {
     float[] values = batch.getFloats(input);
     if (values == null) {
       values = Workspace.getForCurrentThread().floats;
-      narrowValues(batch.getValues(input), batch.count, values);
+      narrowValues(gatherValues(batch.getValues(input), rows, length), length, values);
+    } else if (rows != null) {
+      values = gatherValues(values, rows, length);
     }
     if (isNonNegative && !batch.mayBeMissing(input)) {
-      encodeMagnitudes(values, batch.count, isNegated ? -1 : 0, keys);
+      encodeMagnitudes(values, length, isNegated ? -1 : 0, keys);
     } else {
-      encodeFloats(values, batch.count, isNegated ? -1 : 0, keys);
+      encodeFloats(values, length, isNegated ? -1 : 0, keys);
     }
+  }
+
+  private static float[] gatherValues(float[] values, int[] rows, int length) {
+    float[] target = Workspace.getForCurrentThread().floats;
+    for (int index = 0; index < length; index++) {
+      target[index] = values[rows[index]];
+    }
+    return target;
+  }
+
+  private static double[] gatherValues(double[] values, int @Nullable [] rows, int length) {
+    if (rows == null) {
+      return values;
+    }
+    double[] target = Workspace.getForCurrentThread().doubles;
+    for (int index = 0; index < length; index++) {
+      target[index] = values[rows[index]];
+    }
+    return target;
   }
 
   private static void encodeMagnitudes(float[] values, int length, int sign, int[] keys) {
@@ -83,17 +113,54 @@ record KeyField(int input, boolean isFloat32, boolean isNonNegative, boolean isN
 
   /** Writes the key of each reading of a float64 field. */
   void encodeLongKeys(Batch batch, long[] keys) {
-    double[] values = batch.getValues(input);
-    int count = batch.count;
-    LongVector zeros = LongVector.zero(LONGS);
-    long signFlip = isNegated ? Long.MIN_VALUE : 0;
-    for (int index = 0; index < count; index += DOUBLE_LANES) {
-      LongVector bits = DoubleVector.fromArray(DOUBLES, values, index).reinterpretAsLongs();
-      LongVector magnitude = bits.and(Long.MAX_VALUE);
-      magnitude
-          .blend(zeros.sub(magnitude), bits.lanewise(VectorOperators.XOR, signFlip).lt(0))
-          .blend(Long.MIN_VALUE, magnitude.compare(VectorOperators.GT, INFINITE_LONG_KEY))
+    encodeLongKeys(batch, null, batch.count, keys);
+  }
+
+  void encodeLongKeys(Batch batch, int @Nullable [] rows, int length, long[] keys) {
+    encodeDoubles(gatherValues(batch.getValues(input), rows, length), length, isNegated, keys);
+  }
+
+  private static void encodeDoubles(double[] values, int length, boolean isNegated, long[] keys) {
+    LongVector signBits = LongVector.broadcast(LONGS, Long.MIN_VALUE);
+    LongVector signFlips = LongVector.broadcast(LONGS, isNegated ? Long.MIN_VALUE : 0);
+    for (int index = 0; index < length; index += DOUBLE_LANES) {
+      DoubleVector vector = DoubleVector.fromArray(DOUBLES, values, index);
+      LongVector bits = vector.reinterpretAsLongs().lanewise(VectorOperators.XOR, signFlips);
+      signBits
+          .reinterpretAsDoubles()
+          .blend(
+              bits.blend(signBits.sub(bits), bits.lt(0)).reinterpretAsDoubles(), vector.eq(vector))
+          .reinterpretAsLongs()
           .intoArray(keys, index);
+    }
+  }
+
+  /** Writes the values of {@code keys[start, start + length)}, like {@link #decodeKey}. */
+  void decodeIntKeys(int[] keys, int start, int length, float[] values) {
+    int signFlip = isNegated ? -1 : 0;
+    for (int index = 0; index < length; index += INT_LANES) {
+      IntVector key = IntVector.fromArray(INTS, keys, start + index);
+      IntVector signed = key.lanewise(VectorOperators.XOR, signFlip).sub(signFlip);
+      signed
+          .abs()
+          .or(signed.and(Integer.MIN_VALUE))
+          .blend(FLOAT_NAN_BITS, key.lt(-INFINITE_INT_KEY))
+          .reinterpretAsFloats()
+          .intoArray(values, index);
+    }
+  }
+
+  void decodeLongKeys(long[] keys, int start, int length, double[] values) {
+    long signFlip = isNegated ? -1 : 0;
+    LongVector signBits = LongVector.broadcast(LONGS, Long.MIN_VALUE);
+    for (int index = 0; index < length; index += DOUBLE_LANES) {
+      LongVector key = LongVector.fromArray(LONGS, keys, start + index);
+      LongVector signed = key.lanewise(VectorOperators.XOR, signFlip).sub(signFlip);
+      signed
+          .blend(signBits.sub(signed), signed.lt(0))
+          .blend(DOUBLE_NAN_BITS, key.lt(-INFINITE_LONG_KEY))
+          .reinterpretAsDoubles()
+          .intoArray(values, index);
     }
   }
 
@@ -119,6 +186,6 @@ record KeyField(int input, boolean isFloat32, boolean isNonNegative, boolean isN
   private int decodeFloatBits(int key) {
     int signed = isNegated ? -key : key;
     int bits = Math.abs(signed) | (signed & Integer.MIN_VALUE);
-    return key < -INFINITE_INT_KEY ? Float.floatToRawIntBits(Float.NaN) : bits;
+    return key < -INFINITE_INT_KEY ? FLOAT_NAN_BITS : bits;
   }
 }

@@ -4,6 +4,7 @@ import io.kelvin.core.Aggregate;
 import io.kelvin.core.DataType;
 import io.kelvin.core.DatasetStats;
 import io.kelvin.core.Expression;
+import io.kelvin.core.Grid;
 import io.kelvin.core.Query;
 import io.kelvin.core.ResultArray;
 import java.nio.ByteBuffer;
@@ -21,9 +22,6 @@ final class LayoutBuilder {
    */
   private static final long MAX_WIDE_COUNTER_COUNT = 1 << 22;
 
-  /** Up to this many bits, the square of a value is exact as a double. */
-  private static final int MAX_EXACT_SQUARE_BITS = Double.PRECISION / 2;
-
   final List<ValueRange> inputRanges = new ArrayList<>();
   final List<AccumulatorSpec> specs = new ArrayList<>();
   final List<ResultArray> resultArrays = new ArrayList<>();
@@ -34,13 +32,13 @@ final class LayoutBuilder {
   private final Map<Integer, List<PercentileOutput>> percentilesBySpec = new LinkedHashMap<>();
   private final List<Expression> inputs;
   private final DatasetStats stats;
-  private final long gridCellCount;
+  private final Grid grid;
   private final DataType countType;
 
   LayoutBuilder(Query query, DatasetStats stats) {
     this.stats = stats;
     inputs = query.getInputs();
-    gridCellCount = query.grid().getCellCount();
+    grid = query.grid();
     countType = stats.readingCount() >>> Integer.SIZE == 0 ? DataType.UINT32 : DataType.UINT64;
     for (Expression input : inputs) {
       inputRanges.add(ValueRange.analyzeExpression(input, stats));
@@ -64,21 +62,23 @@ final class LayoutBuilder {
               int binCount,
               double toleranceBins) -> {
         HistogramIndexer indexer = new HistogramIndexer(input, low, high, binCount, toleranceBins);
-        boolean isNarrow = gridCellCount * binCount > MAX_WIDE_COUNTER_COUNT;
+        boolean isNarrow = grid.getCellCount() * binCount > MAX_WIDE_COUNTER_COUNT;
         addCounts(aggregate, binCount, addSpec(new AccumulatorSpec.Counts(indexer, isNarrow)));
       }
-      case Aggregate.Sum _ -> {
+      case Aggregate.Sum sum when sum.weight() == null -> {
         int sums = addSumSpec(input);
         addFinisher(states -> ((SumAccumulator) states[sums]).finishSums());
         addArray(aggregate, 0, DataType.FLOAT64, 0, 0);
       }
-      case Aggregate.Mean _ -> {
+      case Aggregate.Mean mean when mean.weight() == null -> {
         int sums = addSumSpec(input);
         int counts = addCountSpec(input);
         addFinisher(
             states -> ((SumAccumulator) states[sums]).finishMeans((Counters) states[counts]));
         addArray(aggregate, 0, DataType.FLOAT64, 0, Double.NaN);
       }
+      case Aggregate.Weighted weighted ->
+          addWeighted(weighted, input, inputs.indexOf(weighted.weight()));
       case Aggregate.Min _ -> addExtreme(aggregate, createField(input, /* isNegated= */ true));
       case Aggregate.Max _ -> addExtreme(aggregate, createField(input, /* isNegated= */ false));
       case Aggregate.Best best -> addBest(best);
@@ -126,21 +126,48 @@ final class LayoutBuilder {
     }
   }
 
+  private void addWeighted(Aggregate.Weighted aggregate, int valueInput, int weightInput) {
+    List<Integer> products = addProductSpecs(valueInput, weightInput);
+    if (aggregate instanceof Aggregate.Mean) {
+      int weights =
+          addSpec(new AccumulatorSpec.DoubleDouble(weightInput, valueInput, SumTerm.VALUE));
+      addFinisher(
+          states ->
+              new ProductSums(getSums(states, products))
+                  .finishMeans((SumAccumulator) states[weights]));
+      addArray(aggregate, 0, DataType.FLOAT64, 0, Double.NaN);
+    } else {
+      addFinisher(states -> new ProductSums(getSums(states, products)).finishSums());
+      addArray(aggregate, 0, DataType.FLOAT64, 0, 0);
+    }
+  }
+
+  /** Returns the accumulators whose sums add up to the exact sum of two inputs' products. */
+  private List<Integer> addProductSpecs(int input, int secondInput) {
+    int products = addSpec(new AccumulatorSpec.DoubleDouble(input, secondInput, SumTerm.PRODUCT));
+    int precision =
+        inputRanges.get(input).getPrecision() + inputRanges.get(secondInput).getPrecision();
+    return precision <= Double.PRECISION
+        ? List.of(products)
+        : List.of(
+            products,
+            addSpec(new AccumulatorSpec.DoubleDouble(input, secondInput, SumTerm.PRODUCT_ERROR)));
+  }
+
+  private static List<SumAccumulator> getSums(Accumulator[] states, List<Integer> indices) {
+    return indices.stream().map(index -> (SumAccumulator) states[index]).toList();
+  }
+
   private void addVariance(Aggregate aggregate, int input, int ddof) {
     int counts = addCountSpec(input);
     int sums = addSumSpec(input);
-    List<Integer> squares = new ArrayList<>();
-    squares.add(addSpec(new AccumulatorSpec.DoubleDouble(input, SumTerm.SQUARE)));
-    ValueRange range = inputRanges.get(input);
-    if (!range.isFloat32() && range.getMagnitudeBits() > MAX_EXACT_SQUARE_BITS) {
-      squares.add(addSpec(new AccumulatorSpec.DoubleDouble(input, SumTerm.SQUARE_ERROR)));
-    }
+    List<Integer> squares = addProductSpecs(input, input);
     addFinisher(
         states ->
             new VarianceCalculator(
                     (Counters) states[counts],
                     (SumAccumulator) states[sums],
-                    squares.stream().map(index -> (SumAccumulator) states[index]).toList(),
+                    getSums(states, squares),
                     ddof)
                 .finishCells(aggregate instanceof Aggregate.Std));
     addArray(aggregate, 0, DataType.FLOAT64, 0, Double.NaN);
@@ -177,7 +204,7 @@ final class LayoutBuilder {
     return addSpec(
         isFixedPoint
             ? new AccumulatorSpec.FixedPoint(input, unitExponent, range.getMagnitudeBits())
-            : new AccumulatorSpec.DoubleDouble(input, SumTerm.VALUE));
+            : new AccumulatorSpec.DoubleDouble(input, input, SumTerm.VALUE));
   }
 
   /** Returns the index of the accumulator that {@code spec} describes. */
@@ -201,7 +228,7 @@ final class LayoutBuilder {
             aggregate.getArrayNames().get(arrayIndex),
             dataType,
             binCount,
-            ArrayAttributes.describeArray(aggregate, arrayIndex, stats),
+            new ArrayAttributes(aggregate, grid).describeArray(arrayIndex, stats),
             fillValue));
   }
 }

@@ -15,8 +15,8 @@ import java.util.stream.IntStream;
  * chain i; entries count from 1, so that a new table is all zeros. A piece is a sequence of the
  * limbs that are not zero (int32 element, int32 limb, int64 value).
  *
- * <p>Once many elements have entries, whole batches go to a {@link LimbWindow} instead. An
- * element's sum is that of its entries and its limbs in the window.
+ * <p>Once many elements have entries, whole batches go to {@link DenseLimbs} instead. An element's
+ * sum is that of its entries and its dense limbs.
  */
 final class OverflowTable implements VariableState {
   static final int LIMB_BITS = 32;
@@ -36,17 +36,17 @@ final class OverflowTable implements VariableState {
   private static final int NO_ENTRY = 0;
   private static final int EXPORTED_LIMB_BYTES = 16;
   private static final int ENTRIES_PER_PIECE = 7_500;
-  private static final int WINDOW_ELEMENTS_PER_PIECE =
-      ENTRIES_PER_PIECE * LIMBS_PER_ENTRY / LimbWindow.MAX_LIMB_COUNT;
+  private static final int DENSE_ELEMENTS_PER_PIECE =
+      ENTRIES_PER_PIECE * LIMBS_PER_ENTRY / DenseLimbs.MAX_LIMB_COUNT;
 
-  /** The window is used from one entry per this many elements. */
+  /** Dense limbs are used from one entry per this many elements. */
   private static final int MAX_ELEMENTS_PER_ENTRY = 8;
 
   private static final int INITIAL_CAPACITY = 4;
   private static final int MAX_CAPACITY = 1 << 24;
 
   private final PartialContext context;
-  private final LimbWindow window;
+  private final DenseLimbs denseLimbs;
   private SpillableBuffer storage = SpillableBuffer.EMPTY;
   private ByteBuffer slots = storage.getBytes();
   private int capacity;
@@ -54,7 +54,7 @@ final class OverflowTable implements VariableState {
 
   OverflowTable(PartialContext context) {
     this.context = context;
-    window = new LimbWindow(context);
+    denseLimbs = new DenseLimbs(context);
   }
 
   /**
@@ -65,11 +65,11 @@ final class OverflowTable implements VariableState {
     if ((long) entryCount * MAX_ELEMENTS_PER_ENTRY < elementCount) {
       return false;
     }
-    if (window.isFull()) {
-      window.forEachLimb(0, elementCount, this::addToLimb);
-      window.clear();
+    if (denseLimbs.isFull()) {
+      denseLimbs.forEachLimb(0, elementCount, this::addToLimb);
+      denseLimbs.clear();
     }
-    return window.tryAddTerms(elements, terms, length, elementCount);
+    return denseLimbs.tryAddTerms(elements, terms, length, elementCount);
   }
 
   void addDouble(int element, double value) {
@@ -126,14 +126,14 @@ final class OverflowTable implements VariableState {
   }
 
   boolean containsElement(int element) {
-    return findFirstEntry(element) != NO_ENTRY || window.containsElement(element);
+    return findFirstEntry(element) != NO_ENTRY || denseLimbs.containsElement(element);
   }
 
   ExactNumber getSum(int element) {
     // Every finish in arbitrary precision starts here.
     context.recordStep();
     LimbSum sum = new LimbSum();
-    window.forEachLimb(element, element + 1, sum);
+    denseLimbs.forEachLimb(element, element + 1, sum);
     int entry = findFirstEntry(element);
     for (; entry != NO_ENTRY; entry = findEntry(element, getNextEntry(entry))) {
       forEachLimb(entry, sum);
@@ -141,7 +141,7 @@ final class OverflowTable implements VariableState {
     return sum.total;
   }
 
-  private static final class LimbSum implements LimbWindow.LimbConsumer {
+  private static final class LimbSum implements DenseLimbs.LimbConsumer {
     ExactNumber total = ExactNumber.ZERO;
 
     @Override
@@ -151,7 +151,7 @@ final class OverflowTable implements VariableState {
   }
 
   /** Visits the limbs of {@code entry} that are not 0. */
-  private void forEachLimb(int entry, LimbWindow.LimbConsumer action) {
+  private void forEachLimb(int entry, DenseLimbs.LimbConsumer action) {
     int firstLimb = getField(entry, FIRST_LIMB_OFFSET);
     for (int limb = firstLimb; limb < firstLimb + LIMBS_PER_ENTRY; limb++) {
       long value = slots.getLong(getValueOffset(entry, limb));
@@ -171,11 +171,13 @@ final class OverflowTable implements VariableState {
   void forEachElement(IntConsumer action) {
     for (int entry = 1; entry <= entryCount; entry++) {
       int element = getField(entry, ELEMENT_OFFSET);
-      if (findFirstEntry(element) == entry && !window.containsElement(element)) {
+      if (findFirstEntry(element) == entry && !denseLimbs.containsElement(element)) {
         action.accept(element);
       }
     }
-    IntStream.range(0, window.getElementCount()).filter(window::containsElement).forEach(action);
+    IntStream.range(0, denseLimbs.getElementCount())
+        .filter(denseLimbs::containsElement)
+        .forEach(action);
   }
 
   private int getField(int slot, int offset) {
@@ -275,7 +277,7 @@ final class OverflowTable implements VariableState {
   @Override
   public int getPieceCount() {
     return Math.ceilDiv(entryCount, ENTRIES_PER_PIECE)
-        + Math.ceilDiv(window.getElementCount(), WINDOW_ELEMENTS_PER_PIECE);
+        + Math.ceilDiv(denseLimbs.getElementCount(), DENSE_ELEMENTS_PER_PIECE);
   }
 
   @Override
@@ -301,17 +303,34 @@ final class OverflowTable implements VariableState {
     storage.verifyChecksum();
   }
 
-  private void forEachLimbOfPiece(int pieceIndex, LimbWindow.LimbConsumer action) {
-    int windowPiece = pieceIndex - Math.ceilDiv(entryCount, ENTRIES_PER_PIECE);
-    if (windowPiece >= 0) {
-      int start = windowPiece * WINDOW_ELEMENTS_PER_PIECE;
-      int end = Math.min(window.getElementCount(), start + WINDOW_ELEMENTS_PER_PIECE);
-      window.forEachLimb(start, end, action);
+  private void forEachLimbOfPiece(int pieceIndex, DenseLimbs.LimbConsumer action) {
+    int densePiece = pieceIndex - Math.ceilDiv(entryCount, ENTRIES_PER_PIECE);
+    if (densePiece >= 0) {
+      int start = densePiece * DENSE_ELEMENTS_PER_PIECE;
+      int end = Math.min(denseLimbs.getElementCount(), start + DENSE_ELEMENTS_PER_PIECE);
+      denseLimbs.forEachLimb(start, end, action);
       return;
     }
     int lastEntry = Math.min(entryCount, (pieceIndex + 1) * ENTRIES_PER_PIECE);
     for (int entry = 1 + pieceIndex * ENTRIES_PER_PIECE; entry <= lastEntry; entry++) {
       forEachLimb(entry, action);
+    }
+  }
+
+  /** Returns the cell of each limb of {@code piece}, which begins at index 0. */
+  static int[] readCells(ByteBuffer piece, int elementsPerCell) {
+    int[] cells = new int[piece.limit() / EXPORTED_LIMB_BYTES];
+    for (int index = 0; index < cells.length; index++) {
+      cells[index] = piece.getInt(index * EXPORTED_LIMB_BYTES) / elementsPerCell;
+    }
+    return cells;
+  }
+
+  /** Moves limb i of {@code piece} to the corresponding element of {@code cells[i]}. */
+  static void replaceCells(ByteBuffer piece, int elementsPerCell, int[] cells) {
+    for (int index = 0; index < piece.limit() / EXPORTED_LIMB_BYTES; index++) {
+      int offset = index * EXPORTED_LIMB_BYTES;
+      piece.putInt(offset, cells[index] * elementsPerCell + piece.getInt(offset) % elementsPerCell);
     }
   }
 
@@ -324,7 +343,7 @@ final class OverflowTable implements VariableState {
 
   @Override
   public void close() {
-    window.clear();
+    denseLimbs.clear();
     storage.close();
     storage = SpillableBuffer.EMPTY;
     slots = storage.getBytes();

@@ -11,6 +11,7 @@ import java.util.List;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorOperators;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The lexicographically greatest tuple of keys in each cell, among the readings whose first field
@@ -18,14 +19,20 @@ import jdk.incubator.vector.VectorOperators;
  *
  * <p>A tuple is packed into signed 64-bit words that compare in the same order: a float64 key takes
  * a word, and two consecutive float32 keys share one. Each word has its own array, and a comparison
- * of first words rejects most readings.
+ * of first words rejects most readings, whose other words are never encoded.
  */
 final class TupleMaximum implements Accumulator {
   /** Above the first word of any tuple whose first field is missing, and below all others. */
   private static final long EMPTY_FIRST_WORD = Long.MIN_VALUE + (1L << Integer.SIZE);
 
+  /** Searching one run for its maximum costs about as much as comparing this many readings. */
+  private static final int READINGS_PER_SEARCH = 64;
+
+  /** The number of scratch columns. The first has the word that is being offered. */
+  private static final int COLUMN_COUNT = 4;
+
   private final List<KeyField> fields;
-  private final int cellCount;
+  private int cellCount;
   private final int[] fieldPositions;
 
   /** Indexed by word, then by cell. */
@@ -62,23 +69,153 @@ final class TupleMaximum implements Accumulator {
   @Override
   public void add(Workspace workspace) {
     Batch batch = workspace.getBatch();
-    long[][] columns = getScratchColumns(workspace);
-    for (int field = 0; field < fieldPositions.length; field++) {
-      KeyField keyField = fields.get(field);
-      long[] column = columns[fieldPositions[field] / 2];
-      if (keyField.isFloat32()) {
-        keyField.encodeIntKeys(batch, workspace.ints);
-        packKeys(workspace.ints, batch.count, fieldPositions[field] % 2 == 0, column);
-      } else {
-        keyField.encodeLongKeys(batch, column);
+    long[][] columns = workspace.getLongColumns(COLUMN_COUNT);
+    long[] offered = columns[0];
+    encodeWord(0, workspace, null, batch.count, offered);
+    CellRuns runs = workspace.getRuns();
+    if (words.length == 1) {
+      if (runs.isListed()) {
+        runs.maximizeByRun(offered, offered);
       }
+      scatterMaxima(words[0], runs.getCells(), offered, runs.getRunCount(), columns[1]);
+      return;
     }
-    offerTuples(batch.cells, batch.count, workspace);
+    int[] rows = workspace.secondInts;
+    int length;
+    if (!runs.isListed()) {
+      Groups.gatherWords(words[0], runs.getCells(), batch.count, columns[1]);
+      length = listCandidates(offered, columns[1], batch.count, rows);
+    } else if (isConstant(offered, batch.count)) {
+      // Every reading ties, as with the time of a scene, so the second word selects among them.
+      encodeWord(1, workspace, null, batch.count, columns[1]);
+      runs.maximizeByRun(columns[1], columns[2]);
+      runs.expandByRun(columns[2], columns[3]);
+      length = listCandidates(columns[1], columns[3], batch.count, rows);
+    } else {
+      length = listRunCandidates(workspace, rows);
+    }
+    Groups.gatherWords(offered, rows, length, offered);
+    for (int word = 0; length > 0 && word < words.length; word++) {
+      if (word > 0) {
+        encodeWord(word, workspace, rows, length, offered);
+      }
+      length = offerWord(word, workspace, rows, length);
+    }
   }
 
-  /** Returns a column per word for the offered tuples, and one more for stored first words. */
-  private long[][] getScratchColumns(Workspace workspace) {
-    return workspace.getLongColumns(words.length + 1);
+  private static boolean isConstant(long[] column, int length) {
+    return column[0] == column[length - 1]
+        && Arrays.equals(column, 0, length - 1, column, 1, length);
+  }
+
+  /** Lists the readings whose first word is the maximum of both their run and their cell. */
+  private int listRunCandidates(Workspace workspace, int[] rows) {
+    long[][] columns = workspace.getLongColumns(COLUMN_COUNT);
+    CellRuns runs = workspace.getRuns();
+    int readingCount = workspace.getBatch().count;
+    Groups.gatherWords(words[0], runs.getCells(), runs.getRunCount(), columns[1]);
+    runs.maximizeByRun(columns[0], columns[2]);
+    int[] winningRuns = workspace.thirdInts;
+    int winningRunCount = listCandidates(columns[2], columns[1], runs.getRunCount(), winningRuns);
+    if (winningRunCount * READINGS_PER_SEARCH <= readingCount) {
+      int rowCount = 0;
+      for (int index = 0; index < winningRunCount; index++) {
+        int run = winningRuns[index];
+        rowCount =
+            listEqual(
+                columns[0],
+                runs.getStartIndex(run),
+                runs.getStartIndex(run + 1),
+                columns[2][run],
+                rows,
+                rowCount);
+      }
+      return rowCount;
+    }
+    computeMaxima(columns[1], runs.getRunCount(), columns[2]);
+    runs.expandByRun(columns[2], columns[1]);
+    return listCandidates(columns[0], columns[1], readingCount, rows);
+  }
+
+  /** Appends the rows in {@code [start, end)} that have {@code value}; returns the new length. */
+  private static int listEqual(
+      long[] column, int start, int end, long value, int[] rows, int length) {
+    for (int index = start; index < end; index += DOUBLE_LANES) {
+      long mask =
+          LongVector.fromArray(LONGS, column, index).eq(value).toLong()
+              & Groups.getRangeMask(index, end);
+      for (; mask != 0; mask &= mask - 1) {
+        rows[length++] = index + Long.numberOfTrailingZeros(mask);
+      }
+    }
+    return length;
+  }
+
+  private static void computeMaxima(long[] source, int length, long[] target) {
+    for (int index = 0; index < length; index += DOUBLE_LANES) {
+      LongVector.fromArray(LONGS, source, index)
+          .max(LongVector.fromArray(LONGS, target, index))
+          .intoArray(target, index);
+    }
+  }
+
+  /** Writes one word of the readings {@code rows[0, length)}, or of all if {@code rows} is null. */
+  private void encodeWord(
+      int word, Workspace workspace, int @Nullable [] rows, int length, long[] column) {
+    for (int field = 0; field < fieldPositions.length; field++) {
+      if (fieldPositions[field] / 2 != word) {
+        continue;
+      }
+      KeyField keyField = fields.get(field);
+      if (keyField.isFloat32()) {
+        keyField.encodeIntKeys(workspace.getBatch(), rows, length, workspace.ints);
+        packKeys(workspace.ints, length, fieldPositions[field] % 2 == 0, column);
+      } else {
+        keyField.encodeLongKeys(workspace.getBatch(), rows, length, column);
+      }
+    }
+  }
+
+  /**
+   * Offers the readings {@code rows[0, length)}, whose words before {@code word} equal those of
+   * their cells, and whose {@code word} is in the first scratch column. Leaves in {@code rows} the
+   * readings that tie in that word too, and returns their number.
+   */
+  private int offerWord(int word, Workspace workspace, int[] rows, int length) {
+    long[][] columns = workspace.getLongColumns(COLUMN_COUNT);
+    int[] cells = workspace.ints;
+    Groups.gatherInts(workspace.getCells(), rows, length, cells);
+    scatterMaxima(words[word], cells, columns[0], length, columns[1]);
+    if (word == words.length - 1) {
+      return 0;
+    }
+    Groups.gatherWords(words[word], cells, length, columns[2]);
+    int[] winners = workspace.thirdInts;
+    int winnerCount = 0;
+    int tieCount = 0;
+    for (int start = 0; start < length; start += GROUP_SIZE) {
+      long isMaximum = computeNotLess(columns[0], columns[2], start, length);
+      long isNotRaising = computeNotLess(columns[1], columns[0], start, length);
+      winnerCount =
+          Groups.listSelected(rows, start, isMaximum & ~isNotRaising, winners, winnerCount);
+      tieCount = Groups.listSelected(rows, start, isMaximum & isNotRaising, rows, tieCount);
+    }
+    for (int later = word + 1; later < words.length && winnerCount > 0; later++) {
+      encodeWord(later, workspace, winners, winnerCount, columns[0]);
+      scatterWinners(winners, winnerCount, workspace.getCells(), columns[0], words[later]);
+    }
+    return tieCount;
+  }
+
+  /** Lists the rows whose first word is not below its threshold, and returns their number. */
+  private static int listCandidates(long[] offered, long[] thresholds, int length, int[] rows) {
+    int rowCount = 0;
+    for (int start = 0; start < length; start += GROUP_SIZE) {
+      rowCount =
+          Groups.listMembers(
+              start, computeNotLess(offered, thresholds, start, length), rows, rowCount);
+    }
+    return rowCount;
   }
 
   /** Sets the high half of each word and clears the low one, or sets the low half. */
@@ -98,39 +235,6 @@ final class TupleMaximum implements Accumulator {
     }
   }
 
-  /** Offers tuple i of the scratch columns to {@code cells[i]}. */
-  private void offerTuples(int[] cells, int length, Workspace workspace) {
-    long[][] columns = getScratchColumns(workspace);
-    long[] offered = columns[0];
-    long[] previous = columns[words.length];
-    scatterMaxima(words[0], cells, offered, length, previous);
-    if (words.length == 1) {
-      return;
-    }
-    // Rows that won by their first word fill this list from the start, and ties from the end.
-    int[] rows = workspace.ints;
-    int winnerCount = 0;
-    int tieStart = rows.length;
-    for (int start = 0; start < length; start += GROUP_SIZE) {
-      long mask = findCandidates(offered, previous, start);
-      mask &= -1L >>> Math.max(0, start + GROUP_SIZE - length);
-      for (; mask != 0; mask &= mask - 1) {
-        int row = start + Long.numberOfTrailingZeros(mask);
-        if (offered[row] > previous[row]) {
-          rows[winnerCount++] = row;
-        } else {
-          rows[--tieStart] = row;
-        }
-      }
-    }
-    for (int word = 1; word < words.length; word++) {
-      scatterWinners(rows, winnerCount, cells, columns[word], words[word]);
-    }
-    for (int index = tieStart; index < rows.length; index++) {
-      offerTuple(cells[rows[index]], columns, rows[index]);
-    }
-  }
-
   /** Raises each cell's word without a branch, and records the word that each row met. */
   private static void scatterMaxima(
       long[] words, int[] cells, long[] offered, int length, long[] previous) {
@@ -142,27 +246,22 @@ final class TupleMaximum implements Accumulator {
     }
   }
 
-  private static void gatherWords(long[] words, int[] cells, int length, long[] target) {
-    for (int index = 0; index < length; index++) {
-      target[index] = words[cells[index]];
-    }
-  }
-
-  /** Returns the mask of the 64 rows from {@code start} that the first word does not reject. */
-  private static long findCandidates(long[] offered, long[] previous, int start) {
-    long mask = 0;
+  /**
+   * Returns the mask of {@code left >= right} for 64 rows from {@code start}, up to {@code end}.
+   */
+  private static long computeNotLess(long[] left, long[] right, int start, int end) {
+    long isLess = 0;
     for (int offset = 0; offset < GROUP_SIZE; offset += DOUBLE_LANES) {
-      LongVector left = LongVector.fromArray(LONGS, offered, start + offset);
-      LongVector right = LongVector.fromArray(LONGS, previous, start + offset);
-      mask |= left.compare(VectorOperators.GE, right).toLong() << offset;
+      LongVector vector = LongVector.fromArray(LONGS, left, start + offset);
+      isLess |= vector.lt(LongVector.fromArray(LONGS, right, start + offset)).toLong() << offset;
     }
-    return mask;
+    return ~isLess & Groups.getRangeMask(start, end);
   }
 
   private static void scatterWinners(
       int[] rows, int length, int[] cells, long[] source, long[] target) {
     for (int index = 0; index < length; index++) {
-      target[cells[rows[index]]] = source[rows[index]];
+      target[cells[rows[index]]] = source[index];
     }
   }
 
@@ -178,32 +277,19 @@ final class TupleMaximum implements Accumulator {
     }
   }
 
-  /** Writes the cells of a group's mask to {@code cells}, and returns their number. */
-  private static int listCells(int start, long mask, int[] cells) {
-    int length = 0;
-    for (; mask != 0; mask &= mask - 1) {
-      cells[length++] = start + Long.numberOfTrailingZeros(mask);
-    }
-    return length;
-  }
-
-  @Override
-  public void mergeElements(Accumulator other) {
-    Workspace workspace = Workspace.getForCurrentThread();
-    long[][] columns = getScratchColumns(workspace);
-    int[] cells = workspace.secondInts;
-    for (int start = 0; start < getElementCount(); start += GROUP_SIZE) {
-      int length = listCells(start, other.getOccupancy(start), cells);
-      for (int word = 0; word < words.length; word++) {
-        gatherWords(((TupleMaximum) other).words[word], cells, length, columns[word]);
-      }
-      offerTuples(cells, length, workspace);
-    }
-  }
-
   @Override
   public int getElementCount() {
     return words[0].length;
+  }
+
+  @Override
+  public void extendCells(int newCellCount) {
+    cellCount = newCellCount;
+    for (int word = 0; word < words.length; word++) {
+      words[word] =
+          ArrayPool.extendLongs(
+              words[word], newCellCount, word == 0 ? EMPTY_FIRST_WORD : Long.MIN_VALUE);
+    }
   }
 
   @Override
@@ -217,27 +303,27 @@ final class TupleMaximum implements Accumulator {
   }
 
   @Override
+  public int getWordCount() {
+    return words.length;
+  }
+
+  @Override
   public long getOccupancy(int start) {
     return Groups.findOccupied(words[0], start, EMPTY_FIRST_WORD);
   }
 
   @Override
-  public void exportGroup(int start, long mask, ByteBuffer target) {
-    for (long[] column : words) {
-      Groups.exportElements(column, start, mask, target);
+  public void gatherElements(int[] elements, int length, long[][] columns) {
+    for (int word = 0; word < words.length; word++) {
+      Groups.gatherWords(words[word], elements, length, columns[word]);
     }
   }
 
   @Override
-  public void importGroup(int start, long mask, ByteBuffer source) {
-    Workspace workspace = Workspace.getForCurrentThread();
-    long[][] columns = getScratchColumns(workspace);
-    int length = listCells(start, mask, workspace.secondInts);
-    for (int word = 0; word < words.length; word++) {
-      source.asLongBuffer().get(columns[word], 0, length);
-      Buffers.skipBytes(source, length * Long.BYTES);
+  public void mergeElements(int[] elements, int length, long[][] columns) {
+    for (int row = 0; row < length; row++) {
+      offerTuple(elements[row], columns, row);
     }
-    offerTuples(workspace.secondInts, length, workspace);
   }
 
   @Override
@@ -250,15 +336,26 @@ final class TupleMaximum implements Accumulator {
     KeyField keyField = fields.get(field);
     int position = fieldPositions[field];
     long[] column = words[position / 2];
-    ByteBuffer result =
-        Buffers.allocateResult((long) cellCount * keyField.getDataType().getByteCount());
-    for (int cell = 0; cell < cellCount; cell++) {
-      long key = column[cell];
-      if (keyField.isFloat32()) {
-        key = position % 2 == 0 ? key >> Integer.SIZE : (int) key ^ Integer.MIN_VALUE;
-      }
-      keyField.putValue(result, cell, key);
+    if (!keyField.isFloat32()) {
+      return Buffers.createDoubleResult(
+          cellCount,
+          (start, length, values) -> keyField.decodeLongKeys(column, start, length, values));
     }
-    return result;
+    int[] keys = Workspace.getForCurrentThread().ints;
+    return Buffers.createFloatResult(
+        cellCount,
+        (start, length, values) -> {
+          unpackKeys(column, start, length, position % 2 == 0, keys);
+          keyField.decodeIntKeys(keys, 0, length, values);
+        });
+  }
+
+  private static void unpackKeys(
+      long[] column, int start, int length, boolean isHighHalf, int[] keys) {
+    int shift = isHighHalf ? Integer.SIZE : 0;
+    int bias = isHighHalf ? 0 : Integer.MIN_VALUE;
+    for (int index = 0; index < length; index++) {
+      keys[index] = (int) (column[start + index] >>> shift) ^ bias;
+    }
   }
 }

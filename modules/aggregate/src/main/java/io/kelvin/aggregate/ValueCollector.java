@@ -1,13 +1,13 @@
 package io.kelvin.aggregate;
 
-import io.kelvin.core.Aggregate.Percentile;
+import io.kelvin.core.Aggregate;
 import java.nio.ByteBuffer;
 import java.util.List;
 
 /** Keeps every value of an input with its cell, for exact percentiles. It has no elements. */
 final class ValueCollector implements Accumulator {
   private final KeyField field;
-  private final int cellCount;
+  private int cellCount;
   private final PartialContext context;
   private final SegmentStore store;
 
@@ -27,8 +27,10 @@ final class ValueCollector implements Accumulator {
   }
 
   /** Returns one dense array per entry of {@code percentiles}. */
-  ByteBuffer[] finishPercentiles(List<Percentile> percentiles) {
-    return new PercentileSelector(store, field, cellCount, context).selectPercentiles(percentiles);
+  ByteBuffer[] finishPercentiles(List<Aggregate.Percentile> percentiles) {
+    PercentileSelector selector = new PercentileSelector(percentiles, field, cellCount);
+    new RankSelector(store, selector, cellCount, context).selectRanks();
+    return selector.getResults();
   }
 
   @Override
@@ -37,11 +39,13 @@ final class ValueCollector implements Accumulator {
   }
 
   @Override
-  public void mergeElements(Accumulator other) {}
-
-  @Override
   public int getElementCount() {
     return 0;
+  }
+
+  @Override
+  public void extendCells(int newCellCount) {
+    cellCount = newCellCount;
   }
 
   @Override
@@ -58,12 +62,12 @@ final class ValueCollector implements Accumulator {
   }
 
   @Override
-  public void exportGroup(int start, long mask, ByteBuffer target) {
-    throw new IndexOutOfBoundsException(start);
+  public void gatherElements(int[] elements, int length, long[][] columns) {
+    throw new IndexOutOfBoundsException(elements[0]);
   }
 
   @Override
-  public void importGroup(int start, long mask, ByteBuffer source) {
-    throw new IndexOutOfBoundsException(start);
+  public void mergeElements(int[] elements, int length, long[][] columns) {
+    throw new IndexOutOfBoundsException(elements[0]);
   }
 }

@@ -20,12 +20,18 @@ record ValueRange(double min, double max, int unitExponent, boolean isFloat32) {
       new ValueRange(-Double.MAX_VALUE, Double.MAX_VALUE, ExactNumber.LOWEST_EXPONENT, false);
   private static final ValueRange ZERO = new ValueRange(0, 0, Double.MAX_EXPONENT, true);
   private static final ValueRange BOOLEAN = new ValueRange(0, 1, 0, true);
+  private static final ValueRange FRACTION =
+      new ValueRange(0, 1, Float.MIN_EXPONENT - Float.PRECISION + 1, true);
   private static final ValueRange INTEGER = new ValueRange(-0x1p63, 0x1p63, 0, false);
 
   static ValueRange analyzeExpression(Expression expression, DatasetStats stats) {
     return switch (expression) {
       case Expression.Constant(double value) -> analyzeConstant(value);
       case Expression.Threshold _ -> UNKNOWN;
+      case Expression.Overlap(var _, Expression factor) ->
+          factor.equals(Expression.Constant.ONE)
+              ? FRACTION
+              : FRACTION.multiply(analyzeExpression(factor, stats));
       case Expression.Variable(String name) -> {
         VariableStats variable = name.equals(Expression.TIME) ? null : stats.variables().get(name);
         yield variable == null ? UNKNOWN : analyzeVariable(variable);
@@ -41,6 +47,9 @@ record ValueRange(double min, double max, int unitExponent, boolean isFloat32) {
   }
 
   private static ValueRange analyzeConstant(double value) {
+    if (Double.isNaN(value)) {
+      return ZERO;
+    }
     int unitExponent =
         ExactNumber.getUlpExponent(value)
             + Long.numberOfTrailingZeros(ExactNumber.getMantissa(value));
@@ -146,6 +155,11 @@ record ValueRange(double min, double max, int unitExponent, boolean isFloat32) {
   /** Returns a number of bits that holds the magnitude of any value, in units. */
   int getMagnitudeBits() {
     return Math.max(0, Math.getExponent(getMaxMagnitude()) + 1 - unitExponent);
+  }
+
+  /** Returns a number of bits that holds the significand of any value. */
+  int getPrecision() {
+    return Math.min(getMagnitudeBits(), isFloat32 ? Float.PRECISION : Double.PRECISION);
   }
 
   int getByteCount() {

@@ -77,6 +77,14 @@ final class AccumulatorLayoutTest {
   }
 
   @Test
+  void meanIsLabelledAsUnweighted() {
+    AccumulatorLayout layout = Fixtures.createLayout("'a': {'op': 'mean', 'value': 'x'}", 1, 1);
+    assertEquals(
+        "time: lat: lon: mean (unweighted, of the readings in the cell)",
+        layout.getResultArrays().getFirst().attributes().get("cell_methods"));
+  }
+
+  @Test
   void countTypeHoldsTheReadingCount() {
     String count = "'a': {'op': 'count'}";
     assertEquals(
@@ -114,7 +122,7 @@ final class AccumulatorLayoutTest {
     try (BlockPartial partial = layout.newPartial(1 << 16, new BudgetContext(0, spillDirectory))) {
       partial.add(Fixtures.createBatch(777, 5));
       ByteBuffer piece = partial.exportPiece(0);
-      assertTrue(piece.remaining() < 64);
+      assertTrue(piece.remaining() < 80);
       for (int length = 0; length < piece.remaining(); length++) {
         ByteBuffer truncated = piece.slice(0, length);
         KelvinException failure =

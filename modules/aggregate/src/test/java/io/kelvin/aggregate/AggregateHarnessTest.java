@@ -37,13 +37,27 @@ final class AggregateHarnessTest {
       'kelvins': {'op': 'histogram', 'value': 'x', 'range': [268, 298], 'bins': 48},
       'best': {'op': 'best', 'score': 'tie', 'values': ['tie', 'x', 'x / 3', 'floor(x)']},
       'ratio': {'op': 'best', 'score': 'tie / 3', 'values': ['-x', 'tie']},
+      'scene': {'op': 'best', 'score': '1 / 3', 'values': ['floor(x)', 'tie', 'x']},
       'pair': {'op': 'best', 'score': 'x', 'values': ['tie']},
       'variance': {'op': 'variance', 'value': 'x'}, 'std': {'op': 'std', 'value': 'x', 'ddof': 1},
-      'median': {'op': 'median', 'value': 'x'}, 'p0': {'op': 'percentile', 'value': 'x', 'q': 0},
-      'p97': {'op': 'percentile', 'value': 'x', 'q': 97.3},
-      'ties': {'op': 'percentile', 'value': 'tie', 'q': 100},
-      'scaled': {'op': 'sum', 'value': 'x * tie - 0.5'}, 'bits': {'op': 'sum', 'value': 'x & 255'}
+      'scaled': {'op': 'sum', 'value': 'x * tie - 0.5'}, 'bits': {'op': 'sum', 'value': 'x & 255'},
+      'weighted_sum': {'op': 'sum', 'value': 'x', 'weight': '-x / 7 * tie'},
+      'weighted_mean': {'op': 'mean', 'value': 'x', 'weight': 'tie'},
+      'filtered_mean': {'op': 'mean', 'value': 'tie / 3', 'weight': 'x', 'where': 'tie != 0'},
+      'filtered_count': {'op': 'count', 'where': 'tie < 0'},
+      'filtered_min': {'op': 'min', 'value': 'x', 'where': 'tie'},
+      'filtered_best': {'op': 'best', 'score': 'x', 'values': ['x'], 'where': 'tie < 0'}
       """;
+  private static final String PERCENTILES =
+      """
+      , 'median': {'op': 'median', 'value': 'x'}, 'p0': {'op': 'percentile', 'value': 'x', 'q': 0},
+      'p97': {'op': 'percentile', 'value': 'x', 'q': 97.3},
+      'ties': {'op': 'percentile', 'value': 'tie', 'q': 100}
+      """;
+
+  /** A block of this many cells can be sparse, if its query has no percentiles. */
+  private static final int MIN_SPARSE_CELL_COUNT = 1024;
+
   private static final int ROUTING_COUNT = 3;
 
   enum Distribution {
@@ -94,7 +108,10 @@ final class AggregateHarnessTest {
                     Arguments.of(distribution, 200, 1, 600, true),
                     Arguments.of(distribution, 2, 700, 2500, false),
                     Arguments.of(distribution, 50, 12, 2500, false),
-                    Arguments.of(distribution, 100, 1, 600, false)));
+                    Arguments.of(distribution, 100, 1, 600, false),
+                    Arguments.of(distribution, 4096, 1, 200, true),
+                    Arguments.of(distribution, 4096, 12, 2500, false),
+                    Arguments.of(distribution, 4097, 40, 2500, true)));
   }
 
   @ParameterizedTest
@@ -121,7 +138,10 @@ final class AggregateHarnessTest {
       }
     }
     // The resolution selects the width of histogram counters, and the reading count that of counts.
-    Query query = Fixtures.parseQuery(cellCount % 2 == 0 ? 0.1 : 10, AGGREGATES);
+    Query query =
+        Fixtures.parseQuery(
+            cellCount % 2 == 0 ? 0.1 : 10,
+            cellCount < MIN_SPARSE_CELL_COUNT ? AGGREGATES + PERCENTILES : AGGREGATES);
     double[] values = readings.stream().mapToDouble(Reading::x).toArray();
     DatasetStats stats =
         new DatasetStats(
@@ -166,7 +186,10 @@ final class AggregateHarnessTest {
       Random random) {
     List<BlockPartial> partials = new ArrayList<>();
     for (int index = random.nextInt(5); index >= 0; index--) {
-      partials.add(layout.newPartial(cellCount, context));
+      partials.add(
+          random.nextInt(5) == 0
+              ? layout.newPartial(cellCount, context)
+              : layout.newSparsePartial(cellCount, context));
     }
     RowBuffer rows = layout.newRowBuffer();
     for (int start = 0, end; start < readings.size(); start = end) {

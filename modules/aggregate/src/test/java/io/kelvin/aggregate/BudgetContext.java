@@ -8,6 +8,7 @@ final class BudgetContext implements PartialContext {
   private final Path spillDirectory;
   long reservedBytes;
   long peakBytes;
+  Runnable onStep = () -> {};
 
   BudgetContext(long budgetBytes, Path spillDirectory) {
     this.budgetBytes = budgetBytes;
@@ -30,6 +31,11 @@ final class BudgetContext implements PartialContext {
       throw new AssertionError("released " + bytes + " of " + reservedBytes + " reserved bytes");
     }
     reservedBytes -= bytes;
+  }
+
+  @Override
+  public void recordStep() {
+    onStep.run();
   }
 
   @Override

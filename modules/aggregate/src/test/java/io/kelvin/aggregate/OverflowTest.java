@@ -65,6 +65,34 @@ final class OverflowTest {
     assertEquals(0.0, computeSum(-0.0, -0.0));
   }
 
+  /** The second term is in turn near the limit of limbs, beyond it, and below their last bit. */
+  @ParameterizedTest
+  @ValueSource(doubles = {63.99999999999999, -63.99999999999999, 64, 1.1e-12, 1e200})
+  void limbsTurnIntoDoublesWithoutRounding(double term) {
+    AccumulatorLayout layout = Fixtures.createLayout(SUM, 1 << 30, 1e-300, -1e300, 1e300);
+    double[] terms = new double[Batch.CAPACITY];
+    Arrays.fill(terms, term);
+    int cellCount = 4096;
+    BigDecimal expected = Fixtures.sumExactly(new double[] {1.1}, 1);
+    try (BlockPartial partial = layout.newSparsePartial(cellCount, createContext(1 << 20))) {
+      partial.add(Fixtures.createBatch(7, 1.1));
+      for (int batch = 0; batch < 600; batch++) {
+        partial.add(Fixtures.createBatch(7, terms));
+        expected = expected.add(new BigDecimal(term).multiply(new BigDecimal(terms.length)));
+        try (BlockPartial owner = layout.newPartial(cellCount, createContext(1 << 20))) {
+          importPieces(owner, partial);
+          double rounded = partial.finish()[0].getDouble(7 * Double.BYTES);
+          assertEquals(expected.doubleValue(), rounded);
+          // Subtracting the rounded sum exposes the low bits.
+          owner.add(Fixtures.createBatch(7, -rounded));
+          assertEquals(
+              expected.subtract(new BigDecimal(rounded)).doubleValue(),
+              owner.finish()[0].getDouble(7 * Double.BYTES));
+        }
+      }
+    }
+  }
+
   @Test
   void histogramCounterPassesSixteenBits() {
     AccumulatorLayout layout = Fixtures.createLayout(HISTOGRAM, 1 << 20, 1);

@@ -17,6 +17,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -152,6 +154,89 @@ final class PercentileTest {
     }
     assertEquals(0, context.reservedBytes);
     assertEquals(List.of(), listSpillFiles());
+  }
+
+  /** A finish reports one step, and one more per piece and pass. */
+  @ParameterizedTest
+  @CsvSource({"float32,1,3", "extreme,3,4", "outliers,1,6", "repeated,1,4", "float32,1000,9"})
+  void manyPercentilesShareTheirPasses(String distribution, int cellCount, int maxPassCount) {
+    double[] percents =
+        IntStream.range(0, 64).mapToDouble(index -> index * 37 % 64 * 1.5).toArray();
+    String aggregates =
+        IntStream.range(0, percents.length)
+            .mapToObj(
+                index ->
+                    "'p"
+                        + index
+                        + "': {'op': 'percentile', 'value': 'x', 'q': "
+                        + percents[index]
+                        + "}")
+            .collect(Collectors.joining(", "));
+    Random random = new Random(cellCount);
+    double[] values = new double[300 * Batch.CAPACITY];
+    Arrays.setAll(values, index -> generateValue(distribution, random, index));
+    AccumulatorLayout layout = Fixtures.createLayout(aggregates, values.length, values);
+    AtomicInteger stepCount = new AtomicInteger();
+    BudgetContext context = new BudgetContext(0, spillDirectory);
+    try (BlockPartial partial = layout.newPartial(cellCount, context)) {
+      // Subtracts the steps that a finish takes without any value.
+      context.onStep = stepCount::decrementAndGet;
+      partial.finish();
+      context.onStep = () -> {};
+      addValues(partial, values, cellCount);
+      context.onStep = stepCount::incrementAndGet;
+      ByteBuffer[] results = partial.finish();
+      int passCount = stepCount.get() / (partial.getPieceCount() - 1);
+      assertTrue(passCount >= 2 && passCount <= maxPassCount, passCount + " passes");
+      for (int cell = 0; cell < cellCount; cell++) {
+        double[] sorted =
+            IntStream.iterate(cell, index -> index < values.length, index -> index + cellCount)
+                .mapToDouble(index -> values[index])
+                .sorted()
+                .toArray();
+        for (int index = 0; index < percents.length; index++) {
+          assertEquals(
+              ReferenceAggregator.computePercentile(
+                      sorted, percents[index], PercentileMethod.LINEAR)
+                  + 0.0,
+              results[index].getDouble(cell * Double.BYTES));
+        }
+      }
+    }
+  }
+
+  /** Adds {@code values[i]} to cell {@code i % cellCount}. */
+  private static void addValues(BlockPartial partial, double[] values, int cellCount) {
+    for (int start = 0; start < values.length; start += Batch.CAPACITY) {
+      Batch batch =
+          Fixtures.createBatch(0, Arrays.copyOfRange(values, start, start + Batch.CAPACITY));
+      for (int index = 0; index < batch.count; index++) {
+        batch.cells[index] = (start + index) % cellCount;
+      }
+      partial.add(batch);
+    }
+  }
+
+  @Test
+  void stoppedFinishReleasesItsMemoryAndKeepsThePartial() {
+    double[] values = new Random(1).doubles(200L * Batch.CAPACITY).toArray();
+    AccumulatorLayout layout = Fixtures.createLayout(AGGREGATES, values.length, values);
+    BudgetContext context = new BudgetContext(Long.MAX_VALUE, spillDirectory);
+    try (BlockPartial partial = layout.newPartial(4096, context)) {
+      addValues(partial, values, 4096);
+      ByteBuffer[] expected = partial.finish();
+      long valueBytes = context.reservedBytes;
+      context.onStep =
+          () -> {
+            if (context.reservedBytes > valueBytes) {
+              throw new KelvinException(ErrorCode.FENCED, "the session is closed");
+            }
+          };
+      assertThrows(KelvinException.class, partial::finish);
+      context.onStep = () -> {};
+      assertEquals(valueBytes, context.reservedBytes);
+      assertArrayEquals(expected, partial.finish());
+    }
   }
 
   @Test

@@ -31,6 +31,8 @@ final class ReferenceAggregator {
     double result =
         switch (aggregate) {
           case Aggregate.Count _ -> count;
+          case Aggregate.Weighted weighted when weighted.weight() != null ->
+              computeWeighted(weighted, present);
           case Aggregate.Sum _ -> Fixtures.sumExactly(values, 1).doubleValue();
           case Aggregate.Mean _ -> {
             double mean = Fixtures.sumExactly(values, 1).doubleValue() / count;
@@ -47,9 +49,25 @@ final class ReferenceAggregator {
           case Aggregate.Std std -> Math.sqrt(computeVariance(values, std.ddof()));
           case Aggregate.Percentile percentile ->
               computePercentile(values, percentile.percent(), percentile.method());
-          case Aggregate.Histogram _ -> throw new AssertionError(aggregate);
+          case Aggregate.Histogram _, Aggregate.Coverage _ -> throw new AssertionError(aggregate);
         };
     return new double[] {result + 0.0};
+  }
+
+  private static double computeWeighted(Aggregate.Weighted aggregate, List<double[]> readings) {
+    BigDecimal products = BigDecimal.ZERO;
+    BigDecimal weights = BigDecimal.ZERO;
+    for (double[] row : readings) {
+      if (!Double.isNaN(row[1])) {
+        products = products.add(new BigDecimal(row[0]).multiply(new BigDecimal(row[1])));
+        weights = weights.add(new BigDecimal(row[1]));
+      }
+    }
+    if (!(aggregate instanceof Aggregate.Mean)) {
+      return products.doubleValue();
+    }
+    double mean = products.doubleValue() / weights.doubleValue();
+    return Double.isFinite(mean) && Double.isFinite(weights.doubleValue()) ? mean : Double.NaN;
   }
 
   private static double[] toRanks(double[] row) {

@@ -70,7 +70,7 @@ final class SpillChecksumTest {
   /** The file has no name, so only its mapping reaches it. */
   private static ByteBuffer getMappedFile(BlockPartial partial)
       throws ReflectiveOperationException {
-    Accumulator[] accumulators = (Accumulator[]) readField(partial, "accumulators");
+    Accumulator[] accumulators = ((AccumulatorSet) readField(partial, "state")).accumulators;
     return (ByteBuffer) readField(accumulators[0].getVariableState(), "slots");
   }
 

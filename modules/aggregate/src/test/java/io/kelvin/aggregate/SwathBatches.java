@@ -78,8 +78,9 @@ final class SwathBatches {
       double[] values = inputs.stream().mapToDouble(e -> e.evaluate(variables::get)).toArray();
       boolean isMissing = values.length == 1 && Double.isNaN(values[0]);
       if (!isMissing && (query.where() == null || query.where().evaluate(variables::get) == 1)) {
-        int row = query.grid().findRow(latitude);
-        int column = query.grid().findColumn(longitude);
+        long cell = query.grid().mapping().findCell(latitude, longitude);
+        int row = (int) (cell / query.grid().width());
+        int column = (int) (cell % query.grid().width());
         int mask = (1 << blockSideLog2) - 1;
         readingsByBlock
             .computeIfAbsent(

@@ -52,6 +52,9 @@ public interface Catalog {
   /** Returns {@code Lineage.generation_id}. */
   long getGenerationId();
 
+  /** Returns one of the {@link io.kelvin.protocol.FeatureLevels}. No command lowers it. */
+  int getFeatureLevel();
+
   /** Returns the {@code running_time_millis} of the latest command. */
   long getRunningTimeMillis();
 

@@ -13,15 +13,17 @@ import java.util.function.Supplier;
 
 /** The catalog at one instant. Any thread can encode it, any number of times. */
 public final class CatalogSnapshot implements ReplicatedState.Snapshot {
+  private final byte[] header;
   private final List<Supplier<byte[]>> frames;
 
-  CatalogSnapshot(List<Supplier<byte[]>> frames) {
+  CatalogSnapshot(int featureLevel, List<Supplier<byte[]>> frames) {
+    header = SnapshotFrames.encodeHeader(featureLevel);
     this.frames = frames;
   }
 
   @Override
   public void writeTo(OutputStream output) throws IOException {
-    SnapshotFrames.writeHeader(output);
+    output.write(header);
     for (Supplier<byte[]> frame : frames) {
       SnapshotFrames.writeFrame(output, frame.get());
     }
@@ -44,7 +46,7 @@ public final class CatalogSnapshot implements ReplicatedState.Snapshot {
           public InputStream nextElement() {
             if (isAtHeader) {
               isAtHeader = false;
-              return new ByteArrayInputStream(SnapshotFrames.encodeHeader());
+              return new ByteArrayInputStream(header);
             }
             return SnapshotFrames.encodeFrame(remaining.next().get()).newInput();
           }

@@ -129,6 +129,8 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
           tables.retention =
               RetentionPeriods.applyUpdate(tables.retention, command.getUpdateRetention());
       case RECORD_REPLY -> tables.replies.recordReply(command.getRecordReply());
+      case RAISE_FEATURE_LEVEL ->
+          nodes.raiseFeatureLevel(command.getRaiseFeatureLevel().getLevel());
       case KIND_NOT_SET -> {
         if (!command.getUnknownFields().isEmpty()) {
           // Skipping a command that newer members apply would make this replica diverge.
@@ -144,6 +146,7 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
     if (tables.blobIds.isGenerationEnded()) {
       tables.history.skipVersions(command.getVersionEntropy());
       tables.queries.skipEpochs(timeMillis, command.getBlobIdEntropy());
+      tables.queries.forgetKeptStates();
     }
     tables.history.startBranch(command.getBranchId());
     long firstBlobId = tables.blobIds.reserveRange(command, getRunningTimeMillis());
@@ -200,6 +203,11 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
   @Override
   public long getGenerationId() {
     return tables.blobIds.getGenerationId();
+  }
+
+  @Override
+  public int getFeatureLevel() {
+    return tables.nodes.getFeatureLevel();
   }
 
   @Override

@@ -28,7 +28,7 @@ final class CatalogTables {
   final UploadChecks uploadChecks = new UploadChecks(tiles, history);
   final ReleasedCommands releasedCommands = new ReleasedCommands(tiles, tileCommands, uploadChecks);
   final CommitPolicy commitPolicy = new CommitPolicy(tiles, uploadChecks);
-  final TileSelector tileSelector = new TileSelector(tiles, history);
+  final TileSelector tileSelector = new TileSelector(tiles, history, queries);
   Retention retention = Retention.getDefaultInstance();
 
   CatalogSnapshot captureSnapshot() {
@@ -54,7 +54,7 @@ final class CatalogTables {
       frames.add(dataset.summary().save().setSegmentCount(segmentCount).build()::toByteArray);
       dataset.segments().values().forEach(owner -> frames.add(owner.segment().capture()));
     }
-    return new CatalogSnapshot(frames);
+    return new CatalogSnapshot(nodes.getFeatureLevel(), frames);
   }
 
   /** Reads a snapshot; fails with CORRUPT_DATA if it is damaged or of another format version. */
@@ -62,10 +62,10 @@ final class CatalogTables {
     SnapshotFrames.readHeader(input);
     StoredCatalog stored = StoredCatalog.parseFrom(SnapshotFrames.readFrame(input));
     CatalogTables tables = new CatalogTables();
+    tables.nodes.load(stored);
     tables.retention = stored.getRetention();
     tables.history.load(stored);
     tables.blobIds.load(stored);
-    tables.nodes.load(stored);
     tables.tiles.getReplicaSets().load(stored);
     stored.getRepliesList().forEach(tables.replies::recordReply);
     stored.getLayoutsList().forEach(tables.layouts::putLayout);

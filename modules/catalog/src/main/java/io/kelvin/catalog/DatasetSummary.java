@@ -114,6 +114,19 @@ final class DatasetSummary {
     return totals.getName();
   }
 
+  long getTileCount() {
+    return totals.getTileCount();
+  }
+
+  long getReadingCount() {
+    return totals.getReadingCount();
+  }
+
+  /** Includes the tiles that have been replaced or deleted. */
+  long getCumulativeReadingCount() {
+    return cumulativeReadingCount;
+  }
+
   /**
    * Returns whether {@code info} and all tiles that ever had its variable have at most one value.
    */
@@ -442,7 +455,7 @@ final class DatasetSummary {
             variables.values().stream()
                 .filter(candidate -> candidate.existsAt(version))
                 .map(candidate -> candidate.stats.name())
-                .filter(known -> !CoarseCoordinates.isColumnName(known))
+                .filter(known -> !VariableStats.isInternalName(known))
                 .collect(Collectors.joining(", ")));
       }
       if (variable.history.getPeriod(version).hasMixedUnits()) {
@@ -493,7 +506,7 @@ final class DatasetSummary {
     DatasetRecord.Builder record = totals.clone().addAllSources(sources.listSources());
     variables.values().stream()
         .filter(variable -> variable.liveTileCount > 0)
-        .filter(variable -> !CoarseCoordinates.isColumnName(variable.stats.name()))
+        .filter(variable -> !VariableStats.isInternalName(variable.stats.name()))
         .map(
             variable ->
                 variable.stats.withUnits(

@@ -2,6 +2,8 @@ package io.kelvin.catalog;
 
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
+import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.FeatureLevels;
 import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.DropNode;
 import io.kelvin.protocol.proto.NodeInfo;
@@ -15,13 +17,46 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 
-/** The storage and compute nodes, with their numbers and incarnations. */
+/**
+ * The storage and compute nodes, with their numbers and incarnations, and the feature level, which
+ * all that are not dropped support.
+ */
 final class NodeRegistry {
   private static final int MAX_RETIRED_INCARNATION_COUNT = 8;
 
   private final Map<String, NodeRecord> nodesById = new HashMap<>();
   private final Map<Integer, NodeRecord> nodesByNumber = new TreeMap<>();
   private int lastNodeNumber;
+  private int featureLevel = FeatureLevels.INITIAL;
+
+  int getFeatureLevel() {
+    return featureLevel;
+  }
+
+  void raiseFeatureLevel(int level) {
+    if (level <= featureLevel) {
+      return;
+    }
+    for (NodeRecord node : nodesByNumber.values()) {
+      if (!node.getIsDropped()
+          && !FeatureLevels.containsLevel(FeatureLevels.getRange(node.getInfo()), level)) {
+        throw Rejections.create(
+            ErrorCode.CONFLICT,
+            "node %s does not support feature level %d",
+            node.getInfo().getNodeId(),
+            level);
+      }
+    }
+    if (!FeatureLevels.containsLevel(FeatureLevels.SUPPORTED, level)) {
+      // A rejection would make this replica diverge from those that support the level.
+      throw new IllegalStateException(describeUnsupportedLevel(level));
+    }
+    featureLevel = level;
+  }
+
+  private static String describeUnsupportedLevel(int level) {
+    return FeatureLevels.describeMismatch("this build", FeatureLevels.SUPPORTED, level);
+  }
 
   List<NodeRecord> getNodes() {
     return List.copyOf(nodesByNumber.values());
@@ -55,6 +90,7 @@ final class NodeRegistry {
 
   NodeRecord registerNode(NodeInfo info) {
     Rejections.checkName("node_id", info.getNodeId(), 255);
+    FeatureLevels.checkSupport(info, featureLevel);
     NodeRecord known = nodesById.get(info.getNodeId());
     if (known == null) {
       return putNode(NodeRecord.newBuilder().setInfo(info).setNodeNumber(++lastNodeNumber));
@@ -121,9 +157,16 @@ final class NodeRegistry {
 
   void save(StoredCatalog.Builder stored) {
     stored.addAllNodes(nodesByNumber.values()).setLastNodeNumber(lastNodeNumber);
+    if (featureLevel > FeatureLevels.INITIAL) {
+      stored.setFeatureLevel(featureLevel);
+    }
   }
 
   void load(StoredCatalog stored) {
+    featureLevel = Math.max(FeatureLevels.INITIAL, stored.getFeatureLevel());
+    if (!FeatureLevels.containsLevel(FeatureLevels.SUPPORTED, featureLevel)) {
+      throw new KelvinException(ErrorCode.CORRUPT_DATA, describeUnsupportedLevel(featureLevel));
+    }
     stored.getNodesList().forEach(node -> putNode(node.toBuilder()));
     lastNodeNumber = stored.getLastNodeNumber();
   }

@@ -46,7 +46,12 @@ final class QueryTable {
   private final Map<String, Long> openBytesByUser = new HashMap<>();
   private final QueryHistory completeHistory = new QueryHistory();
   private final QueryHistory summaryHistory = new QueryHistory();
+  private final KeptStateIndex keptStates = new KeptStateIndex();
   private long recordedSliceCount;
+
+  KeptStateIndex getKeptStates() {
+    return keptStates;
+  }
 
   long getRecordedSliceCount() {
     return recordedSliceCount;
@@ -173,6 +178,15 @@ final class QueryTable {
     }
   }
 
+  /** Compute nodes discard their kept states when they join another generation. */
+  void forgetKeptStates() {
+    for (QueryRecord query : getQueries()) {
+      if (query.hasKeptState()) {
+        putQuery(query.toBuilder().clearKeptState().build());
+      }
+    }
+  }
+
   QueryRecord checkpointQuery(CheckpointQuery command) {
     QueryRecord query = getQuery(command.getQueryId());
     boolean isSamePlan = command.getShape().getPlanHash() == query.getShape().getPlanHash();
@@ -207,6 +221,9 @@ final class QueryTable {
       finished.setShape(command.getShape());
     }
     if (command.getErrorCode().isEmpty()) {
+      if (command.hasKeptState()) {
+        finished.setKeptState(command.getKeptState());
+      }
       finished
           .setPhase(QueryPhase.QUERY_PHASE_SUCCEEDED)
           .addAllSlices(
@@ -324,6 +341,7 @@ final class QueryTable {
   }
 
   private void addUsage(QueryRecord query) {
+    keptStates.addRecord(query);
     if (isOpen(query)) {
       recordedSliceCount += query.getSlicesCount();
       addOpenBytes(query, QueryHistory.estimateHeapBytes(query));
@@ -333,6 +351,7 @@ final class QueryTable {
   }
 
   private void subtractUsage(QueryRecord query) {
+    keptStates.removeRecord(query);
     if (isOpen(query)) {
       recordedSliceCount -= query.getSlicesCount();
       addOpenBytes(query, -QueryHistory.estimateHeapBytes(query));

@@ -201,7 +201,8 @@ final class ReleasedDuplicateRules {
     NavigableSet<String> remaining = new TreeSet<>(names);
     remaining.remove(Expression.LATITUDE);
     remaining.remove(Expression.LONGITUDE);
-    remaining.removeIf(CoarseCoordinates::isColumnName);
+    remaining.remove(CoarseCoordinates.LAT_NAME);
+    remaining.remove(CoarseCoordinates.LON_NAME);
     return remaining;
   }
 }

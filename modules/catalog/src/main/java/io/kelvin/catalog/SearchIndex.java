@@ -1,7 +1,9 @@
 package io.kelvin.catalog;
 
 import io.kelvin.core.Bounds;
+import io.kelvin.core.CellMapping;
 import io.kelvin.core.Grid;
+import io.kelvin.core.ZOrder;
 import io.kelvin.protocol.PackedBox;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
@@ -42,9 +44,15 @@ final class SearchIndex {
 
   /** Visits a superset of the rows that intersect {@code grid}, each once. */
   void visitCandidates(Grid grid, IntConsumer visitor) {
+    CellMapping.Extent extent = grid.mapping().getExtent();
+    double degreesPerUnit = grid.mapping().getDegreesPerUnit();
     visitCandidates(
         grid::intersects,
-        new Window(grid.startMillis(), grid.endMillis(), grid.span(), grid.north() - grid.south()),
+        new Window(
+            grid.startMillis(),
+            grid.endMillis(),
+            extent.spanX() * degreesPerUnit,
+            extent.getSpanY() * degreesPerUnit),
         visitor);
   }
 
@@ -90,7 +98,7 @@ final class SearchIndex {
   private static long getMortonCode(Bounds bounds) {
     int column = (int) (((bounds.west() + bounds.east()) / 2 + 180) % 360 * 64);
     int row = (int) (((bounds.south() + bounds.north()) / 2 + 90) * 64);
-    return Integer.expand(column, 0x55555555) | Integer.expand(row, 0xaaaaaaaa);
+    return ZOrder.interleaveBits(column, row);
   }
 
   /** A complete binary tree in arrays: node 1 is the root, and n has children 2n and 2n + 1. */

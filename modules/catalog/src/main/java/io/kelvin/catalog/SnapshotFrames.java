@@ -3,6 +3,7 @@ package io.kelvin.catalog;
 import com.google.protobuf.ByteString;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.FeatureLevels;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -15,7 +16,10 @@ import java.util.zip.CRC32C;
  * its bytes, and the bytes.
  */
 final class SnapshotFrames {
-  static final int FORMAT_VERSION = 4;
+  static final int FORMAT_VERSION = 5;
+
+  /** The format version of a catalog at {@link FeatureLevels#INITIAL}. */
+  private static final int INITIAL_LEVEL_FORMAT_VERSION = 4;
 
   /** The bytes of a frame before its content. */
   static final int PREFIX_BYTES = 12;
@@ -24,12 +28,10 @@ final class SnapshotFrames {
 
   private SnapshotFrames() {}
 
-  static byte[] encodeHeader() {
-    return ByteBuffer.allocate(8).putInt(MAGIC).putInt(FORMAT_VERSION).array();
-  }
-
-  static void writeHeader(OutputStream output) throws IOException {
-    output.write(encodeHeader());
+  static byte[] encodeHeader(int featureLevel) {
+    int version =
+        featureLevel >= FeatureLevels.KEPT_STATES ? FORMAT_VERSION : INITIAL_LEVEL_FORMAT_VERSION;
+    return ByteBuffer.allocate(8).putInt(MAGIC).putInt(version).array();
   }
 
   static void readHeader(InputStream input) throws IOException {

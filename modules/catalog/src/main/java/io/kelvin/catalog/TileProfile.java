@@ -1,11 +1,11 @@
 package io.kelvin.catalog;
 
 import io.kelvin.core.Bounds;
-import io.kelvin.core.CoarseCoordinates;
 import io.kelvin.core.CoordinateHashes;
 import io.kelvin.core.Expression;
 import io.kelvin.core.GranuleKey;
 import io.kelvin.core.PositionSample;
+import io.kelvin.core.VariableStats;
 import io.kelvin.protocol.SampleMessages;
 import io.kelvin.protocol.proto.CommitTile;
 import io.kelvin.protocol.proto.CompareTilesRequest;
@@ -78,7 +78,7 @@ record TileProfile(
     TreeSet<String> names = new TreeSet<>(schema.variableNames());
     names.remove(Expression.LATITUDE);
     names.remove(Expression.LONGITUDE);
-    names.removeIf(CoarseCoordinates::isColumnName);
+    names.removeIf(VariableStats::isInternalName);
     return names;
   }
 

@@ -1,21 +1,20 @@
 package io.kelvin.catalog;
 
 import com.google.protobuf.ByteString;
-import io.kelvin.catalog.Dataset.NumberedSegment;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Grid;
 import io.kelvin.core.Json;
 import io.kelvin.core.QueryParser;
 import io.kelvin.protocol.QuerySpecs;
+import io.kelvin.protocol.proto.BaseListing;
+import io.kelvin.protocol.proto.BaseRef;
 import io.kelvin.protocol.proto.ListTilesRequest;
 import io.kelvin.protocol.proto.QuerySpec;
 import io.kelvin.protocol.proto.TilePage;
 import java.security.MessageDigest;
-import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.Set;
-import java.util.stream.IntStream;
 
 /**
  * Selects the tiles of a query, and deals them into pages. Each run of as many tiles as there are
@@ -34,7 +33,7 @@ final class TileSelector {
 
   private record SelectionKey(ByteString queryDigest, long snapshotVersion, long compactionCount) {}
 
-  private record Selection(Grid grid, int[] handles, int pageCount) {
+  private record Selection(String dataset, Grid grid, int[] handles, int pageCount) {
     long estimateBytes() {
       return (long) handles.length * Integer.BYTES + (long) grid.getStepCount() * Long.BYTES;
     }
@@ -42,13 +41,16 @@ final class TileSelector {
 
   private final TileTable tiles;
   private final VersionHistory history;
+  private final BaseFinder baseFinder;
+  private final DatasetRegions regions = new DatasetRegions();
 
   /** Selections of several pages, in order of access. */
   private final SequencedMap<SelectionKey, Selection> cache = new LinkedHashMap<>(32, 0.75f, true);
 
   private long cachedBytes;
 
-  TileSelector(TileTable tiles, VersionHistory history) {
+  TileSelector(TileTable tiles, VersionHistory history, QueryTable queries) {
+    baseFinder = new BaseFinder(tiles, queries);
     this.tiles = tiles;
     this.history = history;
   }
@@ -61,8 +63,15 @@ final class TileSelector {
       throw Rejections.create(
           ErrorCode.INVALID_INPUT, "page must be below %d, got %d", pageCount, page);
     }
+    BaseFinder.Outcome outcome =
+        baseFinder.findBase(request, selection.dataset(), selection.grid());
+    BaseListing listing = outcome.base();
+    BaseRef requestedBase = request.hasBase() ? request.getBase() : null;
     TilePageBuilder builder =
-        new TilePageBuilder(selection.grid(), pageCount > MAX_DETAILED_PAGE_COUNT);
+        new TilePageBuilder(
+            selection.grid(),
+            pageCount > MAX_DETAILED_PAGE_COUNT,
+            listing == null ? requestedBase : listing.getRef());
     int[] handles = selection.handles();
     for (long start = 0; start < handles.length; start += pageCount) {
       // A pseudorandom rotation keeps a page from resonating with the period of an orbit.
@@ -72,7 +81,18 @@ final class TileSelector {
         builder.addTile(tile, tiles.getReplicas(tile));
       }
     }
-    return builder.build(pageCount);
+    TilePage.Builder response = builder.finishPage(pageCount).setIsRepeated(outcome.isRepeated());
+    if (listing != null) {
+      response.setBase(listing);
+    }
+    if (!request.getStateKey().isEmpty()) {
+      response.setSelectionHash(tiles.hashBlobIds(handles));
+    }
+    Dataset dataset = tiles.getDatasets().get(selection.dataset());
+    if (page == 0 && dataset != null) {
+      response.setRegions(regions.getEncodedTree(dataset, request.getComputeNodeCount()));
+    }
+    return response.build();
   }
 
   private Selection getSelection(QuerySpec spec, int pageTileCount) {
@@ -119,19 +139,8 @@ final class TileSelector {
   }
 
   private Selection selectTiles(String datasetName, Grid grid, long version, int pageTileCount) {
-    IntStream.Builder handles = IntStream.builder();
-    Dataset dataset = tiles.getDatasets().get(datasetName);
-    if (dataset != null) {
-      BitSet rows = new BitSet(Segment.CAPACITY);
-      for (NumberedSegment owner : dataset.segments().headMap(version, true).values()) {
-        rows.clear();
-        owner.segment().selectRows(grid, version, rows);
-        for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
-          handles.add(owner.getHandle(row));
-        }
-      }
-    }
-    int[] selected = handles.build().toArray();
-    return new Selection(grid, selected, Math.max(1, Math.ceilDiv(selected.length, pageTileCount)));
+    int[] handles = tiles.selectHandles(datasetName, grid, version);
+    return new Selection(
+        datasetName, grid, handles, Math.max(1, Math.ceilDiv(handles.length, pageTileCount)));
   }
 }

@@ -2,11 +2,13 @@ package io.kelvin.catalog;
 
 import io.kelvin.catalog.Dataset.NumberedSegment;
 import io.kelvin.core.Bounds;
+import io.kelvin.core.Grid;
 import io.kelvin.protocol.SampleMessages;
 import io.kelvin.protocol.proto.CommitTile;
 import io.kelvin.protocol.proto.TileRecord;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
@@ -18,6 +20,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The retained tiles of all datasets, indexed by blob id, by tile id and by positions. */
@@ -71,6 +74,33 @@ final class TileTable {
   Tile getTile(int handle) {
     NumberedSegment owner = segmentsByNumber.get(handle >>> Segment.CAPACITY_LOG2);
     return new Tile(Objects.requireNonNull(owner), handle & (Segment.CAPACITY - 1));
+  }
+
+  /** Returns the tiles of a snapshot that can intersect {@code grid}, in order of version. */
+  int[] selectHandles(String datasetName, Grid grid, long version) {
+    IntStream.Builder handles = IntStream.builder();
+    Dataset dataset = datasets.get(datasetName);
+    if (dataset != null) {
+      BitSet rows = new BitSet(Segment.CAPACITY);
+      for (NumberedSegment owner : dataset.segments().headMap(version, true).values()) {
+        rows.clear();
+        owner.segment().selectRows(grid, version, rows);
+        for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
+          handles.add(owner.getHandle(row));
+        }
+      }
+    }
+    return handles.build().toArray();
+  }
+
+  /** Returns the {@code KeptState.selection_hash} of the tiles. Query records store it. */
+  long hashBlobIds(int[] handles) {
+    long hash = 0;
+    for (int handle : handles) {
+      hash = (hash ^ getTile(handle).getBlobId()) * 0x9e3779b97f4a7c15L + 1;
+      hash ^= hash >>> 29;
+    }
+    return hash;
   }
 
   @Nullable Tile findByBlobId(long blobId) {

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.kelvin.protocol.FeatureLevels;
 import io.kelvin.protocol.proto.AdvanceWatermark;
 import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.FinishQueryRequest;
@@ -33,7 +34,7 @@ class UpgradeTest {
             .setAdvanceWatermark(AdvanceWatermark.newBuilder().setBlobId(secondId)));
 
     ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
-    SnapshotFrames.writeHeader(snapshot);
+    snapshot.write(SnapshotFrames.encodeHeader(FeatureLevels.INITIAL));
     SnapshotFrames.writeFrame(
         snapshot,
         StoredCatalog.newBuilder()

@@ -11,6 +11,7 @@ import java.net.SocketTimeoutException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -35,7 +36,11 @@ public final class TileUploader {
 
   /** The upload URLs, and the catalog version at which they were issued. */
   private record Session(
-      long baseVersion, List<String> urls, List<String> fallbackUrls, long creationNanos) {
+      long baseVersion,
+      long tileFormatVersion,
+      List<String> urls,
+      List<String> fallbackUrls,
+      long creationNanos) {
     List<String> listAllUrls() {
       return Stream.concat(urls.stream(), fallbackUrls.stream()).toList();
     }
@@ -54,6 +59,25 @@ public final class TileUploader {
   TileUploader(Coordinators coordinators, String datasetPath) {
     this.coordinators = coordinators;
     this.datasetPath = datasetPath;
+  }
+
+  /** Returns the latest tile format version that the cluster accepts, which an upgrade raises. */
+  public long getTileFormatVersion() {
+    return getSession().tileFormatVersion();
+  }
+
+  /** Returns the content hash of the live tile {@code tileId}, if the dataset has one. */
+  public Optional<String> findContentHash(String tileId) {
+    try {
+      Map<String, Object> tile =
+          coordinators.getJson(datasetPath + "/tiles/" + Coordinators.encode(tileId));
+      return Optional.of(Json.getString(tile, "content_hash"));
+    } catch (KelvinException failure) {
+      if (failure.getCode() != ErrorCode.NOT_FOUND) {
+        throw failure;
+      }
+      return Optional.empty();
+    }
   }
 
   /** Uploads a tile that belongs to no batch, and whose duplicates are not kept. */
@@ -301,6 +325,11 @@ public final class TileUploader {
         Json.asList(reply.getOrDefault("fallback_urls", List.of()), "fallback_urls").stream()
             .map(url -> Json.asString(url, "fallback_urls"))
             .toList();
-    return new Session(Json.getLong(reply, "base_version"), urls, fallbackUrls, System.nanoTime());
+    return new Session(
+        Json.getLong(reply, "base_version"),
+        reply.containsKey("tile_format_version") ? Json.getLong(reply, "tile_format_version") : 1,
+        urls,
+        fallbackUrls,
+        System.nanoTime());
   }
 }

@@ -24,6 +24,8 @@ import java.util.regex.Pattern;
  * @param rack the label of the host's rack, or an empty string
  * @param port the transport's port; 0 selects a free one, as it does for {@code httpPort}
  * @param memoryBudgetBytes a compute node's budget for accumulators and buffers
+ * @param cacheBytes the limit on the tile data that a compute node keeps for later queries
+ * @param stateBytes the limit on the kept states of earlier queries on its disk
  * @param loopCoreNumber which of the process's cores, from 1, runs its event loops; 0 for any
  * @param warmupTimeout the longest time that a compute process spends compiling its kernels before
  *     it joins the cluster
@@ -41,6 +43,8 @@ public record NodeConfig(
     int port,
     int httpPort,
     long memoryBudgetBytes,
+    long cacheBytes,
+    long stateBytes,
     int coreCount,
     int loopCoreNumber,
     Duration warmupTimeout,
@@ -50,7 +54,7 @@ public record NodeConfig(
   private static final long MIN_MEMORY_BYTES = 8 << 20;
   private static final long DEFAULT_MEMORY_BYTES = 256 << 20;
   private static final int MAX_PORT = 65_535;
-  private static final long DEFAULT_WARMUP_SECONDS = 20;
+  private static final long DEFAULT_WARMUP_SECONDS = 30;
 
   /**
    * Smaller nodes exist to run by the hundred on one machine, whose start a warm-up would delay.
@@ -131,6 +135,7 @@ public record NodeConfig(
     long memoryBytes =
         values.getNumber("node.memory", DEFAULT_MEMORY_BYTES, MIN_MEMORY_BYTES, Long.MAX_VALUE);
     long warmupSeconds = memoryBytes < MIN_WARMUP_MEMORY_BYTES ? 0 : DEFAULT_WARMUP_SECONDS;
+    long cacheBytes = values.getNumber("node.cache_bytes", Long.MAX_VALUE, 0, Long.MAX_VALUE);
     NodeConfig config =
         new NodeConfig(
             cluster,
@@ -143,6 +148,9 @@ public record NodeConfig(
             (int) values.getNumber("node.port", address.port(), 0, MAX_PORT),
             (int) values.getNumber("node.http_port", httpPort, 0, MAX_PORT),
             memoryBytes,
+            cacheBytes,
+            values.getNumber(
+                "node.state_bytes", Math.min(cacheBytes / 16, memoryBytes) * 4, 0, Long.MAX_VALUE),
             (int)
                 values.getNumber(
                     "node.core_count", Runtime.getRuntime().availableProcessors(), 1, 4096),

@@ -31,6 +31,7 @@ public final class NodeLineage {
   private Lineage lineage = Lineage.getDefaultInstance();
   private List<Long> sampleBlobIds = List.of();
   private boolean isUnsaved;
+  private Runnable changeListener = () -> {};
 
   /** Creates the lineage of a node that has no directory. */
   public NodeLineage() {
@@ -56,6 +57,15 @@ public final class NodeLineage {
           "has an unreadable file '%s' (%s); delete it if the directory is this cluster's"
               .formatted(FILE_NAME, failure.getMessage()));
     }
+  }
+
+  /**
+   * Runs {@code listener} on the heartbeats' loop whenever the lineage changes, before the node
+   * registers with the new one. Returns this object.
+   */
+  public NodeLineage setChangeListener(Runnable listener) {
+    changeListener = listener;
+    return this;
   }
 
   /** Returns the lineage of {@code dataDirectory}, or an empty one if it has no intact file. */
@@ -84,6 +94,7 @@ public final class NodeLineage {
         HexFormat.of().toHexDigits(assigned.getClusterId()));
     lineage = assigned;
     sampleBlobIds = List.of();
+    changeListener.run();
     saveLineage();
   }
 

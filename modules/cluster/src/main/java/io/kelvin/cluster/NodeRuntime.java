@@ -1,5 +1,6 @@
 package io.kelvin.cluster;
 
+import io.kelvin.protocol.FeatureLevels;
 import io.kelvin.protocol.Leader;
 import io.kelvin.protocol.LeaderMethods;
 import io.kelvin.protocol.MemoryBudget;
@@ -36,6 +37,10 @@ public final class NodeRuntime implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NodeRuntime.class);
   private static final int MAX_BULK_THREADS = 4;
   private static final int STORAGE_BUFFER_BYTES = 8 << 20;
+
+  /** For the responses that a storage node reads past the page cache. */
+  private static final int STORAGE_READ_BUFFER_BYTES = 44 << 20;
+
   private static final int MAX_STORAGE_REQUEST_BYTES = 24 << 20;
   private static final int MAX_REQUEST_BYTES = 1 << 30;
   private static final int COORDINATOR_BUFFER_BYTES = 32 << 20;
@@ -65,13 +70,15 @@ public final class NodeRuntime implements AutoCloseable {
         };
     try {
       own(new DataDirectory(config.dataDirectory(), config.role(), config.nodeId()));
-      // A storage node's threads block on the disk, so it has several even on one core.
+      // Sending is nearly all that a storage node does, so it has several threads for that.
       int threadCount =
           isStorage ? MAX_BULK_THREADS : Math.clamp(config.coreCount() / 2, 1, MAX_BULK_THREADS);
       // The rest of a compute node's buffers is on the heap. Other roles retain as much as they
       // use.
       long poolBytes =
-          config.role() == NodeRole.NODE_ROLE_COMPUTE ? bufferBytes * 5 / 8 : bufferBytes * 2;
+          config.role() == NodeRole.NODE_ROLE_COMPUTE
+              ? bufferBytes * 5 / 8
+              : bufferBytes * 2 + (isStorage ? STORAGE_READ_BUFFER_BYTES : 0);
       threads = own(new IoThreads(threadCount, poolBytes));
       NettyTransport.Options options =
           config.createTransportOptions(
@@ -126,7 +133,9 @@ public final class NodeRuntime implements AutoCloseable {
         .setRack(config.rack())
         .setIncarnation(incarnation)
         .setMemoryBudgetBytes(isCompute ? config.memoryBudgetBytes() : 0)
+        .setMaxStateBytes(isCompute ? config.stateBytes() : 0)
         .setCoreCount(config.coreCount())
+        .setFeatureRange(FeatureLevels.SUPPORTED)
         .setProcessId(ProcessHandle.current().pid())
         .build();
   }

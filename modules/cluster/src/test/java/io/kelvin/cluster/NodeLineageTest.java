@@ -28,6 +28,15 @@ class NodeLineageTest {
   }
 
   @Test
+  void listenerRunsAtEachChange() {
+    int[] changeCount = {0};
+    NodeLineage lineage = openLineage().setChangeListener(() -> changeCount[0]++);
+    lineage.adoptLineage(LINEAGE);
+    lineage.adoptLineage(LINEAGE.toBuilder().setGenerationId(10).build());
+    assertEquals(2, changeCount[0]);
+  }
+
+  @Test
   void failedWriteIsRepeated() throws IOException {
     Path obstacle = Files.createDirectory(directory.resolve("lineage.tmp"));
     NodeLineage lineage = openLineage();

@@ -6,12 +6,15 @@ import io.kelvin.cluster.HeartbeatSender;
 import io.kelvin.cluster.NodeConfig;
 import io.kelvin.cluster.NodeLineage;
 import io.kelvin.cluster.NodeRuntime;
+import io.kelvin.cluster.Setting;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.driver.DriverContext;
 import io.kelvin.driver.DriverService;
-import io.kelvin.executor.ExecutorContext;
 import io.kelvin.executor.QueryExecutor;
+import io.kelvin.executor.cache.CacheDisk;
+import io.kelvin.executor.cache.LocalCacheFile;
+import io.kelvin.executor.session.ExecutorContext;
 import io.kelvin.protocol.DriverMethods;
 import io.kelvin.storage.BlobService;
 import io.kelvin.transport.EventLoop;
@@ -33,6 +36,9 @@ public final class ComputeNode {
 
   private static final Logger LOG = LoggerFactory.getLogger(ComputeNode.class);
   private static final long MAX_RELAY_BYTES = 16 << 20;
+
+  /** Free space that the cache leaves for the writes before its next resize. */
+  private static final long MIN_UNCACHED_DISK_BYTES = 1L << 30;
 
   private ComputeNode() {}
 
@@ -61,7 +67,8 @@ public final class ComputeNode {
     HeartbeatSender heartbeats =
         new HeartbeatSender(
             runtime.getLeader(),
-            new NodeLineage(config.dataDirectory(), List::of),
+            new NodeLineage(config.dataDirectory(), List::of)
+                .setChangeListener(executor::clearCaches),
             loop,
             () ->
                 blobs
@@ -74,7 +81,7 @@ public final class ComputeNode {
                     .setIsStorageLinkSlow(bandwidthProbe.isLinkSlow())
                     .build(),
             response -> {
-              response.getEndedQueryIdsList().forEach(executor::endQuery);
+              executor.acceptHeartbeatResponse(response);
               storageProbe.probeIfDue(response.getStorageProbeAddressesList());
               bandwidthProbe.probeIfDue(response.getStorageProbeAddressesList());
             });
@@ -101,12 +108,24 @@ public final class ComputeNode {
             runtime.getInfo(),
             loop,
             runtime.getTransport(),
-            ThreadPriority.lowerThreads(runtime.createThreadPool("worker", config.coreCount())),
-            runtime.createThreadPool("express", config.coreCount()),
+            runtime.createThreadPool("worker", config.coreCount()),
             random,
             DataDirectory.createTemporaryDirectory(
                 config.dataDirectory().resolve("spill"), DataDirectory.SPILL_FILE_NAME),
+            createCacheDisk(runtime, "cache", config.coreCount() + 1, config.cacheBytes()),
+            createCacheDisk(runtime, "states", config.coreCount(), config.stateBytes()),
             blobs::storePack));
+  }
+
+  private static CacheDisk createCacheDisk(
+      NodeRuntime runtime, String fileName, int threadCount, long maxBytes) {
+    NodeConfig config = runtime.getConfig();
+    long reservedBytes =
+        Math.max(config.cluster().get(Setting.MIN_FREE_DISK_BYTES), MIN_UNCACHED_DISK_BYTES);
+    return new CacheDisk(
+        runtime.own(new LocalCacheFile(config.dataDirectory().resolve(fileName), reservedBytes)),
+        runtime.createThreadPool(fileName + "-disk", threadCount),
+        maxBytes);
   }
 
   private static HttpRouter createDataRouter(NodeRuntime runtime, BlobService blobs) {

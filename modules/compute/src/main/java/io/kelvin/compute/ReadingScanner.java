@@ -1,7 +1,7 @@
 package io.kelvin.compute;
 
 import io.kelvin.format.ColumnDecoder;
-import io.kelvin.format.PositionHasher;
+import io.kelvin.format.ReadingHasher;
 import io.kelvin.format.TileIndex;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -20,12 +20,16 @@ final class ReadingScanner {
   private final StoredTileReader reader;
   private final TileIndex index;
   private final List<Integer> variableColumns;
-  private final @Nullable PositionHasher hasher;
+  private final @Nullable ReadingHasher hasher;
   private final Visitor visitor;
   private final ColumnDecoder decoder = new ColumnDecoder();
   private final double[] page = new double[ColumnDecoder.OUTPUT_LENGTH];
   private final double[][] coordinates =
       new double[TileIndex.TIME_COLUMN + 1][TileIndex.MAX_CHUNK_READINGS];
+
+  /** The current chunk's coarse columns, if lat or lon is decoded together with one. */
+  private final ByteBuffer[] coarseBytes = new ByteBuffer[2];
+
   private final boolean[] isValid = new boolean[TileIndex.MAX_CHUNK_READINGS];
   private final long[] valueHashes = new long[TileIndex.MAX_CHUNK_READINGS];
   private final CompletableFuture<Void> completion = new CompletableFuture<>();
@@ -40,7 +44,7 @@ final class ReadingScanner {
       StoredTileReader reader,
       TileIndex index,
       List<Integer> variableColumns,
-      @Nullable PositionHasher hasher,
+      @Nullable ReadingHasher hasher,
       Visitor visitor) {
     this.reader = reader;
     this.index = index;
@@ -80,8 +84,14 @@ final class ReadingScanner {
                 .anyMatch(column -> index.getMissingCount(chunk, column) == 0);
     Arrays.fill(isValid, areAllValid);
     Arrays.fill(valueHashes, 0);
-    List<Integer> columns =
-        new ArrayList<>(List.of(TileIndex.LAT_COLUMN, TileIndex.LON_COLUMN, TileIndex.TIME_COLUMN));
+    List<Integer> columns = new ArrayList<>();
+    for (int column = TileIndex.LAT_COLUMN; column <= TileIndex.TIME_COLUMN; column++) {
+      int keyColumn = index.findKeyColumn(chunk, column);
+      if (keyColumn != column && !columns.contains(keyColumn)) {
+        columns.add(keyColumn);
+      }
+      columns.add(column);
+    }
     if (!areAllValid || hashesValues) {
       variableColumns.stream()
           .filter(column -> index.getMissingCount(chunk, column) < index.getReadingCount(chunk))
@@ -114,11 +124,16 @@ final class ReadingScanner {
   }
 
   private void decodeColumn(int chunk, int column, ByteBuffer bytes) {
-    boolean isCoordinate = column <= TileIndex.TIME_COLUMN;
-    if (isCoordinate && hasher != null) {
-      hasher.addColumnChunk(bytes);
+    if (TileIndex.isCoarse(column)) {
+      coarseBytes[column - TileIndex.COARSE_LAT_COLUMN] = bytes;
+      return;
     }
-    decoder.open(index, chunk, column, bytes);
+    boolean isCoordinate = column <= TileIndex.TIME_COLUMN;
+    decoder.open(
+        index,
+        chunk,
+        column,
+        needed -> needed == column ? bytes : coarseBytes[needed - TileIndex.COARSE_LAT_COLUMN]);
     long multiplier = 0x9e3779b97f4a7c15L * (2 * variableColumns.indexOf(column) + 1);
     int start = 0;
     for (int length = decoder.read(page); length > 0; length = decoder.read(page)) {
@@ -135,6 +150,9 @@ final class ReadingScanner {
         }
       }
       start += length;
+    }
+    if (isCoordinate && hasher != null) {
+      hasher.addColumn(chunk, column, coordinates[column], start);
     }
   }
 

@@ -2,7 +2,7 @@ package io.kelvin.compute;
 
 import io.kelvin.core.CoordinateHashes;
 import io.kelvin.core.VariableStats;
-import io.kelvin.format.PositionHasher;
+import io.kelvin.format.ReadingHasher;
 import io.kelvin.format.SampleMatcher;
 import io.kelvin.format.TileIndex;
 import io.kelvin.protocol.SampleMessages;
@@ -24,19 +24,17 @@ final class TilePair {
   private final class Side {
     final StoredTileReader reader;
     final TileOutline outline;
-    final @Nullable PositionHasher hasher;
+    final @Nullable ReadingHasher hasher;
     final ReadingSample allReadings = new ReadingSample(TileOutline.TOLERANCE_DEGREES);
     final ReadingSample validReadings;
     final Footprint footprint;
     @Nullable Simultaneity simultaneity;
 
-    Side(StoredTileReader reader, TileOutline outline, PositionHasher.PositionVisitor visitor) {
+    Side(StoredTileReader reader, TileOutline outline, ReadingHasher.PositionVisitor visitor) {
       this.reader = reader;
       this.outline = outline;
       hasher =
-          reader.tile().getNeedsPositionHash()
-              ? new PositionHasher(outline.index(), visitor)
-              : null;
+          reader.tile().getNeedsPositionHash() ? new ReadingHasher(outline.index(), visitor) : null;
       double spacingDegrees =
           Math.max(firstOutline.estimateSpacingDegrees(), secondOutline.estimateSpacingDegrees());
       validReadings = new ReadingSample(firstOutline.computeValidToleranceDegrees(secondOutline));
@@ -44,7 +42,7 @@ final class TilePair {
     }
 
     CompletableFuture<Void> scanTile(
-        @Nullable PositionHasher passHasher, ReadingScanner.Visitor visitor) {
+        @Nullable ReadingHasher passHasher, ReadingScanner.Visitor visitor) {
       List<Integer> columns = partialNames.stream().map(outline.index()::getColumnIndex).toList();
       return new ReadingScanner(reader, outline.index(), columns, passHasher, visitor).scanTile();
     }

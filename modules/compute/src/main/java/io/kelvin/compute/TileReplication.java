@@ -186,6 +186,7 @@ final class TileReplication {
             .setPositionHash(source.getPositionHash())
             .setLength(source.getLength())
             .setIndexLength(index.resultNow().getIndexLength())
+            .setTileFormatVersion(index.resultNow().getVersion())
             .setReadingCount(summary.readingCount());
     for (TileSummary.Section section : summary.sections()) {
       request.addSections(

@@ -2,7 +2,6 @@ package io.kelvin.compute;
 
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
-import io.kelvin.format.PositionHasher;
 import io.kelvin.format.TileIndex;
 import io.kelvin.format.TileValidator;
 import io.kelvin.protocol.BlobWriter;
@@ -99,9 +98,9 @@ final class TileSpool implements BlobWriter.Source, AutoCloseable {
             ErrorCode.INVALID_INPUT, "the body does not have its declared " + length + " bytes");
       }
       if (!bytes.hasRemaining()) {
-        TileIndex validIndex = validator.finish();
-        positionHash = hashPositions(validIndex);
-        index.complete(validIndex);
+        TileValidator.Result result = validator.finish(this::copyRange);
+        positionHash = result.positionHash();
+        index.complete(result.index());
         return;
       }
       validator.update(bytes);
@@ -116,20 +115,16 @@ final class TileSpool implements BlobWriter.Source, AutoCloseable {
   }
 
   /** A chunk's times arrive long after its positions, so they are read again from the draft. */
-  private long hashPositions(TileIndex validIndex) {
-    PositionHasher hasher = new PositionHasher(validIndex);
-    while (!hasher.isFinished()) {
-      try (Payload bytes = draft.read(hasher.getNextOffset(), hasher.getNextLength())) {
-        hasher.addColumnChunk(bytes.getBuffer());
-      } catch (KelvinException failure) {
-        // The upload was valid, so the fault is this node's, and another one can take the tile.
-        throw new KelvinException(
-            ErrorCode.UNAVAILABLE,
-            "reading the spooled tile failed: " + failure.getMessage(),
-            failure);
-      }
+  private ByteBuffer copyRange(int offset, int count) {
+    try (Payload bytes = draft.read(offset, count)) {
+      return ByteBuffer.allocate(count).put(bytes.getBuffer()).flip();
+    } catch (KelvinException failure) {
+      // The fault is this node's, and another one can take the tile.
+      throw new KelvinException(
+          ErrorCode.UNAVAILABLE,
+          "reading the spooled tile failed: " + failure.getMessage(),
+          failure);
     }
-    return hasher.getHash();
   }
 
   private CompletableFuture<Void> awaitBytes(long end) {

@@ -6,6 +6,8 @@ import io.kelvin.aggregate.PartialContext;
 import io.kelvin.aggregate.RowBuffer;
 import io.kelvin.core.Batch;
 import io.kelvin.core.BlockLayout;
+import io.kelvin.core.BucketDirectory;
+import io.kelvin.core.BucketFilter;
 import io.kelvin.core.DatasetStats;
 import io.kelvin.core.Query;
 import io.kelvin.core.ResultArray;
@@ -30,11 +32,14 @@ import java.util.Objects;
  * query.
  */
 final class WarmupQuery implements PartialContext {
+  private record ColumnKey(TileIndex index, int chunk, int column) {}
+
   private final BlockLayout blocks;
   private final AccumulatorLayout layout;
   private final ScanPlan plan;
   private final ChunkScanner scanner;
   private final Map<Integer, BlockPartial> partials = new HashMap<>();
+  private final Map<ColumnKey, ByteBuffer> selectedBuckets = new HashMap<>();
   private final ChunkReader reader = new ChunkReader();
   private ByteBuffer directBuffer = ByteBuffer.allocateDirect(0);
   private int copyCount;
@@ -75,7 +80,7 @@ final class WarmupQuery implements PartialContext {
     long byteCount = 0;
     for (BlockPartial partial : partials.values()) {
       try (partial;
-          BlockPartial merged = layout.newPartial(blocks.getCellsPerBlock(), this)) {
+          BlockPartial merged = layout.newSparsePartial(blocks.getCellsPerBlock(), this)) {
         for (int piece = 0; piece < partial.getPieceCount(); piece++) {
           merged.importPiece(copyAsPayload(partial.exportPiece(piece)));
         }
@@ -94,7 +99,8 @@ final class WarmupQuery implements PartialContext {
   }
 
   private BlockPartial getPartial(int block) {
-    return partials.computeIfAbsent(block, _ -> layout.newPartial(blocks.getCellsPerBlock(), this));
+    return partials.computeIfAbsent(
+        block, _ -> layout.newSparsePartial(blocks.getCellsPerBlock(), this));
   }
 
   private void addBatch(int block, Batch batch) {
@@ -140,8 +146,23 @@ final class WarmupQuery implements PartialContext {
       slices[position] =
           tile.bytes().slice(index.getOffset(chunk, column), index.getLength(chunk, column));
       index.verify(chunk, column, slices[position]);
+      BucketFilter filter =
+          scans.size() == 1
+              ? scans.iterator().next().getBucketFilter(chunk, column)
+              : BucketFilter.ALL;
+      if (!filter.isAll()) {
+        ByteBuffer stored = slices[position];
+        slices[position] =
+            selectedBuckets.computeIfAbsent(
+                new ColumnKey(index, chunk, column), _ -> selectBuckets(stored, filter));
+      }
     }
     reader.openChunk(index, chunk, columns, slices);
+  }
+
+  private static ByteBuffer selectBuckets(ByteBuffer stored, BucketFilter filter) {
+    ByteBuffer buckets = new BucketDirectory().selectBuckets(stored, filter);
+    return ByteBuffer.allocateDirect(buckets.remaining()).put(buckets).flip();
   }
 
   /** The queries keep no values, and their sums overflow by a few entries at most. */

@@ -16,7 +16,7 @@ class KernelWarmupTest {
   @Test
   void everyQueryScansAndFinishesEveryTile() {
     var tiles = WarmupTiles.createTiles();
-    var queries = KernelWarmup.createQueries(tiles);
+    var queries = WarmupQueries.createQueries(tiles);
     for (WarmupQuery query : queries) {
       tiles.forEach(query::addLocally);
       tiles.forEach(query::addAsRows);

@@ -21,13 +21,13 @@ import java.util.stream.Stream;
  * <p>Two logs match if they have the same generation id. Until both know theirs, they must have the
  * same origin: an empty directory, one backup, or an earlier release. An empty log matches every
  * other, and takes the identity of its first leader. The file {@code log-identity} has one line:
- * {@code kelvin-log 3 ORIGIN GENERATION_ID CRC32C}. Versions 1 and 2 have the same fields. They are
+ * {@code kelvin-log 4 ORIGIN GENERATION_ID CRC32C}. Versions 1 to 3 have the same fields. They are
  * rewritten at start-up, so that a build that would replay the log by earlier rules refuses it.
  */
 public final class LogIdentity {
   private static final String FILE_NAME = "log-identity";
-  private static final String PREFIX = "kelvin-log 3 ";
-  private static final Pattern LINE = Pattern.compile("kelvin-log [123] (\\S+) ([0-9a-f]{16})");
+  private static final String PREFIX = "kelvin-log 4 ";
+  private static final Pattern LINE = Pattern.compile("kelvin-log [1-4] (\\S+) ([0-9a-f]{16})");
   private static final String SEGMENT_PREFIX = "log_";
   private static final String NEW_ORIGIN = "new";
   private static final String EARLIER_RELEASE_ORIGIN = "earlier-release";

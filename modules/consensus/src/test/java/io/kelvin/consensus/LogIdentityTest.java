@@ -197,7 +197,7 @@ class LogIdentityTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2})
+  @ValueSource(ints = {1, 2, 3})
   void fileOfEarlierVersionIsUpgradedBeforeTheLogIsOpened(int version, @TempDir Path raftDirectory)
       throws IOException {
     Path logDirectory = raftDirectory.resolve(RatisSettings.GROUP_ID.getUuid() + "/current");
@@ -207,7 +207,7 @@ class LogIdentityTest {
     for (int startCount = 0; startCount < 2; startCount++) {
       assertEquals(0xab, new LogIdentity(raftDirectory).getId().getGenerationId());
       assertEquals(
-          "kelvin-log 3 new 00000000000000ab", ChecksummedLine.readLine(file).orElseThrow());
+          "kelvin-log 4 new 00000000000000ab", ChecksummedLine.readLine(file).orElseThrow());
     }
   }
 

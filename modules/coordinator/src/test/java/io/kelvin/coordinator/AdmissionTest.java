@@ -71,6 +71,14 @@ class AdmissionTest {
   }
 
   @Test
+  void preferredNodesComeFirstWhileTheyHaveTheMemory() {
+    reserve(createRequest(1, 1, CAPACITY, 1).addPreferredNodeIds("n3"), "a");
+    reserve(createRequest(2, 2, 1_000, 1).addAllPreferredNodeIds(List.of("n2", "n3")), "a");
+    assertEquals(List.of("n3"), getNodeIds(1));
+    assertEquals(List.of("n2", "n0"), getNodeIds(2));
+  }
+
+  @Test
   void grantIsSpreadOverHosts() {
     for (int index = 0; index < nodes.size(); index++) {
       nodes.set(index, nodes.get(index).toBuilder().setHost("host" + index / 2).build());

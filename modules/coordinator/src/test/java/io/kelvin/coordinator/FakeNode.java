@@ -6,6 +6,7 @@ import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.BlobMethods;
 import io.kelvin.protocol.DriverMethods;
+import io.kelvin.protocol.FeatureLevels;
 import io.kelvin.protocol.LeaderMethods;
 import io.kelvin.protocol.PeerProber;
 import io.kelvin.protocol.proto.BlobCopy;
@@ -113,6 +114,7 @@ final class FakeNode {
     this.id = id;
     info =
         NodeInfo.newBuilder()
+            .setFeatureRange(FeatureLevels.SUPPORTED)
             .setNodeId(id)
             .setRole(role)
             .setAddress(id + ":1")
@@ -130,6 +132,12 @@ final class FakeNode {
   /** Takes effect at the next {@link #start}. */
   void setMemoryBudgetBytes(long budgetBytes) {
     info = info.toBuilder().setMemoryBudgetBytes(budgetBytes).build();
+  }
+
+  /** Restarts the node as a release that supports the feature levels 1 to {@code maxLevel}. */
+  void startWithMaxLevel(int maxLevel) {
+    info = info.toBuilder().setFeatureRange(FeatureLevels.createRange(1, maxLevel)).build();
+    start();
   }
 
   /** Restarts the node with the label {@code rack}. */

@@ -6,6 +6,7 @@ import io.kelvin.cluster.LeaderClient;
 import io.kelvin.cluster.NodeConfig;
 import io.kelvin.cluster.NodeLineage;
 import io.kelvin.protocol.BlobMethods;
+import io.kelvin.protocol.FeatureLevels;
 import io.kelvin.protocol.proto.HeartbeatRequest;
 import io.kelvin.protocol.proto.ListBlobsResponse;
 import io.kelvin.protocol.proto.NodeInfo;
@@ -66,6 +67,7 @@ final class HeartbeatBenchmark {
         _ -> CompletableFuture.completedFuture(ListBlobsResponse.getDefaultInstance()));
     NodeInfo info =
         NodeInfo.newBuilder()
+            .setFeatureRange(FeatureLevels.SUPPORTED)
             .setNodeId("benchmark-" + index)
             .setRole(index % 6 == 0 ? NodeRole.NODE_ROLE_STORAGE : NodeRole.NODE_ROLE_COMPUTE)
             .setAddress(transport.getAddress())

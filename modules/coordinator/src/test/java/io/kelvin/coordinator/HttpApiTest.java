@@ -319,6 +319,8 @@ class HttpApiTest {
     compute.isStorageLinkSlow = true;
     cluster.loop.runFor(1_000);
     Map<String, Object> session = getJson(200, "POST", "/v1/datasets/swath/uploads", "");
+    assertEquals(2L, session.get("tile_format_version"));
+    assertEquals(2L, getJson(200, "GET", "/v1/cluster", "").get("feature_level"));
     assertUrlNodes(session, "urls", healthy);
     assertUrlNodes(session, "fallback_urls", compute);
 

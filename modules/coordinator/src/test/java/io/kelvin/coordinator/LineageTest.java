@@ -8,7 +8,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.kelvin.catalog.CatalogBackup;
 import io.kelvin.catalog.CatalogState;
-import io.kelvin.coordinator.leader.Coordinator;
 import io.kelvin.coordinator.leader.LeaderServices;
 import io.kelvin.coordinator.membership.Node;
 import io.kelvin.core.ErrorCode;
@@ -22,7 +21,6 @@ import io.kelvin.protocol.proto.HeartbeatRequest;
 import io.kelvin.protocol.proto.Lineage;
 import io.kelvin.protocol.proto.TileAcknowledgement;
 import io.kelvin.protocol.proto.TileRecord;
-import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -411,16 +409,8 @@ class LineageTest {
     }
   }
 
-  /** Restarts all coordinators with the given state, while the nodes run. */
   private void replaceCatalog(byte[] snapshot) throws IOException {
-    cluster.raft.deposeLeader();
-    cluster.loop.runFor(1_000);
-    cluster.catalog.readSnapshot(new ByteArrayInputStream(snapshot)).run();
-    for (Coordinator coordinator : cluster.coordinators) {
-      CatalogState state = (CatalogState) coordinator.getEnvironment().catalog();
-      state.readSnapshot(new ByteArrayInputStream(snapshot)).run();
-    }
-    cluster.electLeader(0);
+    cluster.replaceCatalog(snapshot);
     cluster.loop.runFor(3_000);
   }
 }

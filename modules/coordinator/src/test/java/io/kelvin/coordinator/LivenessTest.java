@@ -7,17 +7,23 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.kelvin.coordinator.membership.Node;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.protocol.LeaderMethods;
+import io.kelvin.protocol.proto.ClusterState;
 import io.kelvin.protocol.proto.GetMembersRequest;
 import io.kelvin.protocol.proto.GetMembersResponse;
 import io.kelvin.protocol.proto.HeartbeatRequest;
 import io.kelvin.protocol.proto.NodeInfo;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LivenessTest {
+  private static final long RETRANSMISSION_MILLIS = 400;
+
   private final TestCluster cluster = new TestCluster(4, 6);
   private final List<String> deadNodeIds = new ArrayList<>();
 
@@ -89,6 +95,66 @@ class LivenessTest {
     nodes.forEach(FakeNode::kill);
     cluster.loop.runFor(14_500);
     assertEquals(nodes.size(), deadNodeIds.size());
+  }
+
+  /** The loss begins with a heartbeat that one retransmission delays. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 4})
+  void lossyStorageLinksCauseNoDeathOrResignation(int lossyNodeCount) {
+    AtomicInteger resignationCount = new AtomicInteger();
+    cluster.raft.resignationHandler = resignationCount::incrementAndGet;
+    List<FakeNode> nodes = cluster.storageNodes.subList(0, lossyNodeCount);
+    List<String> addresses = nodes.stream().map(node -> node.getInfo().getAddress()).toList();
+    cluster.network.responseDelayMillis =
+        call -> addresses.contains(call.to()) ? drawRetransmissionMillis() : 1;
+    nodes.forEach(node -> node.heartbeatDelayMillis = RETRANSMISSION_MILLIS);
+    for (int step = 0; step < 600; step++) {
+      cluster.loop.runFor(1_000);
+      nodes.forEach(node -> node.heartbeatDelayMillis = drawRetransmissionMillis());
+    }
+    assertEquals(List.of(), deadNodeIds);
+    assertEquals(0, resignationCount.get());
+
+    assertTrue(lossyNodeCount < 4 || getClusterState().getStorageLatenessMillis() > 1_000);
+
+    nodes.getFirst().kill();
+    cluster.loop.runUntil(() -> !deadNodeIds.isEmpty(), 14_500);
+  }
+
+  /** Each of up to three consecutive losses doubles TCP's timeout. */
+  private long drawRetransmissionMillis() {
+    int lossCount = 0;
+    while (lossCount < 3 && cluster.random.nextDouble() < 0.4) {
+      lossCount++;
+    }
+    return RETRANSMISSION_MILLIS * ((1L << lossCount) - 1);
+  }
+
+  @Test
+  void driversLearnTheLatenessOfThreeNodesButNotOfTwo() {
+    cluster.computeNodes.subList(0, 2).forEach(node -> node.heartbeatDelayMillis = 1_000);
+    cluster.loop.runFor(3_000);
+    assertEquals(0, getClusterState().getMaxLatenessMillis());
+    cluster.computeNodes.get(2).heartbeatDelayMillis = 1_000;
+    cluster.loop.runFor(3_000);
+    assertEquals(2_000, getClusterState().getMaxLatenessMillis(), 100);
+    cluster.computeNodes.forEach(node -> node.heartbeatDelayMillis = 0);
+    cluster.loop.runFor(25_000);
+    assertEquals(0, getClusterState().getMaxLatenessMillis());
+  }
+
+  @Test
+  void assumedLatenessGrowsWithTheNodeCount() {
+    IntStream.range(0, 122).forEach(_ -> cluster.addComputeNode());
+    cluster.loop.runFor(1_000);
+    assertEquals(1_000, getClusterState().getMaxLatenessMillis());
+  }
+
+  private ClusterState getClusterState() {
+    return cluster
+        .await(
+            cluster.callLeader(LeaderMethods.GET_MEMBERS, GetMembersRequest.getDefaultInstance()))
+        .getState();
   }
 
   @Test

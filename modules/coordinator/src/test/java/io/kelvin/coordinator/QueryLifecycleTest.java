@@ -17,6 +17,7 @@ import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.BlobId;
 import io.kelvin.protocol.proto.Empty;
 import io.kelvin.protocol.proto.QueryRecord;
+import io.kelvin.protocol.proto.ReportProgressRequest;
 import io.kelvin.protocol.proto.ReserveMemoryResponse;
 import io.kelvin.protocol.proto.SliceResult;
 import io.kelvin.protocol.proto.StartDriverRequest;
@@ -339,6 +340,28 @@ class QueryLifecycleTest {
       cluster.loop.runFor(100);
     }
     return driverCount;
+  }
+
+  @Test
+  void gapInTheReportsNeedsAFullReport() {
+    query.getDriverNode().areDriversStalled = true;
+    assertFalse(needsFullReport(1, true));
+    assertFalse(needsFullReport(2, false));
+    assertTrue(needsFullReport(4, false));
+    assertTrue(needsFullReport(3, true));
+    assertFalse(needsFullReport(5, true));
+  }
+
+  private boolean needsFullReport(long sequence, boolean isFullReport) {
+    ReportProgressRequest.Builder report =
+        ReportProgressRequest.newBuilder()
+            .setQueryId(query.id)
+            .setEpoch(1)
+            .setSequence(sequence)
+            .setIsFullReport(isFullReport);
+    return cluster
+        .await(cluster.callLeader(LeaderMethods.REPORT_PROGRESS, report.build()))
+        .getNeedsFullReport();
   }
 
   @Test

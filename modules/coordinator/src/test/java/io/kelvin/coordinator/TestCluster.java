@@ -35,6 +35,8 @@ import io.kelvin.protocol.proto.TileUpload;
 import io.kelvin.protocol.proto.VariableInfo;
 import io.kelvin.transport.Method;
 import io.kelvin.transport.Transport;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -156,6 +158,18 @@ final class TestCluster {
   void electLeader(int index) {
     leaderIndex = index;
     raft.electLeader(index);
+  }
+
+  /** Restarts all coordinators with the given state, while the nodes run. */
+  void replaceCatalog(byte[] snapshot) throws IOException {
+    raft.deposeLeader();
+    loop.runFor(1_000);
+    catalog.readSnapshot(new ByteArrayInputStream(snapshot)).run();
+    for (Coordinator coordinator : coordinators) {
+      CatalogState state = (CatalogState) coordinator.getEnvironment().catalog();
+      state.readSnapshot(new ByteArrayInputStream(snapshot)).run();
+    }
+    electLeader(0);
   }
 
   LeaderServices getLeader() {

@@ -1,5 +1,6 @@
 package io.kelvin.coordinator;
 
+import com.google.protobuf.ByteString;
 import io.kelvin.coordinator.query.QueryStatus;
 import io.kelvin.core.Query;
 import io.kelvin.core.QueryParser;
@@ -9,6 +10,7 @@ import io.kelvin.protocol.proto.BlobId;
 import io.kelvin.protocol.proto.BlobKind;
 import io.kelvin.protocol.proto.Empty;
 import io.kelvin.protocol.proto.FinishQueryRequest;
+import io.kelvin.protocol.proto.KeptState;
 import io.kelvin.protocol.proto.PlanShape;
 import io.kelvin.protocol.proto.QueryRecord;
 import io.kelvin.protocol.proto.ReportProgressRequest;
@@ -129,6 +131,7 @@ final class TestQuery {
             .setQueryId(id)
             .setEpoch(epoch)
             .setShape(shape)
+            .setKeptState(KeptState.newBuilder().setKey(ByteString.copyFromUtf8("key")))
             .setStrategy("hybrid")
             .setStatsJson("{\"bytes_read\": 7}")
             .addAllSlices(List.of(slices))

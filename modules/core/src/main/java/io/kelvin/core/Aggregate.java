@@ -10,7 +10,7 @@ public sealed interface Aggregate {
 
   /**
    * Returns the expressions that the aggregate reads. It ignores a reading whose first input is
-   * missing.
+   * missing, so its own {@code where} is a {@link Expression#filterBy filter} of that input.
    */
   List<Expression> getInputs();
 
@@ -37,9 +37,29 @@ public sealed interface Aggregate {
     }
   }
 
-  record Sum(String name, Expression value) implements OfValue {}
+  /** An aggregate of the exact products of a value and a weight, where neither is missing. */
+  sealed interface Weighted extends OfValue {
+    /** Returns null if every reading has the weight 1. */
+    @Nullable Expression weight();
 
-  record Mean(String name, Expression value) implements OfValue {}
+    @Override
+    default List<Expression> getInputs() {
+      Expression weight = weight();
+      return weight == null ? List.of(value()) : List.of(value(), weight);
+    }
+  }
+
+  record Sum(String name, Expression value, @Nullable Expression weight) implements Weighted {}
+
+  record Mean(String name, Expression value, @Nullable Expression weight) implements Weighted {}
+
+  /** The fraction of the cell that footprints cover; {@code value} is 1 for those that count. */
+  record Coverage(String name, Expression value) implements Weighted {
+    @Override
+    public Expression weight() {
+      return new Expression.Overlap(Expression.Overlap.Fraction.OF_CELL, Expression.Constant.ONE);
+    }
+  }
 
   record Min(String name, Expression value) implements OfValue {}
 

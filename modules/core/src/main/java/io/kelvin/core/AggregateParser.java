@@ -2,11 +2,13 @@ package io.kelvin.core;
 
 import static io.kelvin.core.QueryFields.createError;
 
+import io.kelvin.core.Expression.Overlap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Parses the {@code aggregates} of a query, and checks the names of their arrays. */
 final class AggregateParser {
@@ -19,10 +21,16 @@ final class AggregateParser {
   private final Map<String, Object> object;
   private final LanguageVersion version;
   private final ExpressionPool expressions;
+  private final boolean hasFootprints;
 
   private AggregateParser(
-      String name, Object value, LanguageVersion version, ExpressionPool expressions) {
+      String name,
+      Object value,
+      LanguageVersion version,
+      ExpressionPool expressions,
+      boolean hasFootprints) {
     this.expressions = expressions;
+    this.hasFootprints = hasFootprints;
     this.version = version;
     this.name = name;
     this.field = "aggregates." + name;
@@ -30,14 +38,17 @@ final class AggregateParser {
   }
 
   static List<Aggregate> parseAll(
-      Map<String, Object> objects, LanguageVersion version, ExpressionPool expressions) {
+      Map<String, Object> objects, Grid grid, LanguageVersion version, ExpressionPool expressions) {
+    boolean hasFootprints = grid.hasFootprints();
     if (objects.isEmpty() || objects.size() > QueryLimits.MAX_AGGREGATE_COUNT) {
       throw createError(
           "aggregates must have 1 to %d entries, got %d",
           QueryLimits.MAX_AGGREGATE_COUNT, objects.size());
     }
     Map<String, String> nameSources = new HashMap<>();
-    for (String coordinate : List.of(Expression.LATITUDE, Expression.LONGITUDE, Expression.TIME)) {
+    List<String> dimensionNames = grid.mapping().getDimensionNames();
+    for (String coordinate :
+        List.of(dimensionNames.getFirst(), dimensionNames.getLast(), Expression.TIME)) {
       nameSources.put(coordinate, "a coordinate of the result");
     }
     List<Aggregate> aggregates = new ArrayList<>();
@@ -45,7 +56,8 @@ final class AggregateParser {
     for (Map.Entry<String, Object> entry : objects.entrySet()) {
       checkName(entry.getKey());
       AggregateParser parser =
-          new AggregateParser(entry.getKey(), entry.getValue(), version, expressions);
+          new AggregateParser(
+              entry.getKey(), entry.getValue(), version, expressions, hasFootprints);
       Aggregate aggregate = parser.parse();
       for (String arrayName : aggregate.getArrayNames()) {
         checkName(arrayName);
@@ -82,10 +94,13 @@ final class AggregateParser {
     return switch (op) {
       case "count" -> {
         checkKeys("value");
-        yield new Aggregate.Count(name, object.get("value") == null ? null : readValue());
+        yield new Aggregate.Count(name, readCountedValue());
       }
-      case "sum" -> new Aggregate.Sum(name, readValue());
-      case "mean" -> new Aggregate.Mean(name, readValue());
+      case "sum" ->
+          new Aggregate.Sum(name, readValue("weight"), readWeight(Overlap.Fraction.OF_FOOTPRINT));
+      case "mean" ->
+          new Aggregate.Mean(name, readValue("weight"), readWeight(Overlap.Fraction.OF_CELL));
+      case "coverage" -> parseCoverage();
       case "min" -> new Aggregate.Min(name, readValue());
       case "max" -> new Aggregate.Max(name, readValue());
       case "histogram" -> parseHistogram();
@@ -98,9 +113,30 @@ final class AggregateParser {
       default ->
           throw createError(
               "%s.op must be count, sum, mean, min, max, histogram, best, variance, std,"
-                  + " percentile or median, got %s",
+                  + " percentile, median or coverage, got %s",
               field, Json.describe(op));
     };
+  }
+
+  private Aggregate parseCoverage() {
+    checkKeys("value");
+    if (!hasFootprints) {
+      throw createError("%s.op is coverage, which requires \"footprints\": true", field);
+    }
+    Expression value = readOptionalExpression("value");
+    Expression isPresent =
+        value == null
+            ? Expression.Constant.ONE
+            : new Expression.Operation(
+                Operator.NOT, List.of(new Expression.Operation(Operator.ISNAN, List.of(value))));
+    return new Aggregate.Coverage(name, applyWhere(isPresent));
+  }
+
+  private @Nullable Expression readWeight(Overlap.Fraction fraction) {
+    Expression weight = readOptionalExpression("weight");
+    return hasFootprints
+        ? new Overlap(fraction, weight == null ? Expression.Constant.ONE : weight)
+        : weight;
   }
 
   private Aggregate parseHistogram() {
@@ -124,7 +160,7 @@ final class AggregateParser {
 
   private Aggregate parseBest() {
     checkKeys("score", "values");
-    Expression score = readExpression("score");
+    Expression score = applyWhere(readExpression("score"));
     List<Object> texts = Json.asList(object.get("values"), field + ".values");
     if (texts.isEmpty()) {
       throw createError("%s.values must have at least one expression, got []", field);
@@ -174,12 +210,30 @@ final class AggregateParser {
     List<String> keys = new ArrayList<>(List.of(otherKeys));
     keys.addFirst("value");
     checkKeys(keys.toArray(new String[0]));
-    return readExpression("value");
+    return applyWhere(readExpression("value"));
+  }
+
+  /** Returns null if every selected reading counts. */
+  private @Nullable Expression readCountedValue() {
+    if (object.get("value") != null) {
+      return readValue();
+    }
+    return object.get("where") == null ? null : applyWhere(Expression.Constant.ONE);
+  }
+
+  private Expression applyWhere(Expression input) {
+    Expression where = readOptionalExpression("where");
+    return where == null ? input : input.filterBy(where);
+  }
+
+  private @Nullable Expression readOptionalExpression(String key) {
+    return object.get(key) == null ? null : readExpression(key);
   }
 
   private void checkKeys(String... parameterKeys) {
     List<String> keys = new ArrayList<>(List.of(parameterKeys));
     keys.addFirst("op");
+    keys.add("where");
     QueryFields.checkKeys(object, field, keys);
   }
 

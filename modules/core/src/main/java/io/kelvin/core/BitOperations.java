@@ -47,6 +47,10 @@ public final class BitOperations {
           switch (expression) {
             case Expression.Constant(double value) -> new Bits(Math.abs(value), true, null);
             case Expression.Threshold _ -> new Bits(0, false, null);
+            case Expression.Overlap overlap -> {
+              analyzeExpression(overlap.factor());
+              yield new Bits(0, false, null);
+            }
             case Expression.Variable(String name) -> analyzeVariable(name);
             case Expression.Operation operation -> analyzeOperation(operation);
           };

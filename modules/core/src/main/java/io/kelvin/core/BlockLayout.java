@@ -117,51 +117,33 @@ public final class BlockLayout {
    * particular order, and none unless {@link Grid#intersects} holds.
    */
   public void forEachBlock(Bounds bounds, IntConsumer action) {
-    if (!grid.intersects(bounds)) {
-      return;
-    }
-    int firstRow = grid.getNearestRow(bounds.south()) >> heightLog2;
-    int lastRow = grid.getNearestRow(bounds.north()) >> heightLog2;
     int firstGroup = grid.getNearestStep(bounds.minTimeMillis()) / stepsPerBlock;
     int lastGroup = grid.getNearestStep(bounds.maxTimeMillis()) / stepsPerBlock;
-    int column = 0;
-    for (int shift = Grid.MIN_LONGITUDE_SHIFT; shift <= Grid.MAX_LONGITUDE_SHIFT; shift += 360) {
-      if (!grid.intersectsShifted(bounds, shift)) {
-        continue;
-      }
-      int firstColumn = grid.getNearestColumn(grid.getMinOffset(bounds, shift)) >> widthLog2;
-      int lastColumn = grid.getNearestColumn(grid.getMaxOffset(bounds, shift)) >> widthLog2;
-      for (column = Math.max(column, firstColumn); column <= lastColumn; column++) {
-        for (int row = firstRow; row <= lastRow; row++) {
-          int position = curve.getIndex(column, row);
-          for (int group = firstGroup; group <= lastGroup; group++) {
-            action.accept(group * getSpatialBlockCount() + position);
+    grid.forEachRectangle(
+        bounds,
+        new CellMapping.RectangleVisitor() {
+          // The first block column that no earlier rectangle has visited.
+          private int column;
+
+          @Override
+          public void visit(double minColumn, double maxColumn, double minRow, double maxRow) {
+            int firstRow = clampCell(minRow, grid.height()) >> heightLog2;
+            int lastRow = clampCell(maxRow, grid.height()) >> heightLog2;
+            int firstColumn = clampCell(minColumn, grid.width()) >> widthLog2;
+            int lastColumn = clampCell(maxColumn, grid.width()) >> widthLog2;
+            for (column = Math.max(column, firstColumn); column <= lastColumn; column++) {
+              for (int row = firstRow; row <= lastRow; row++) {
+                int position = curve.getIndex(column, row);
+                for (int group = firstGroup; group <= lastGroup; group++) {
+                  action.accept(group * getSpatialBlockCount() + position);
+                }
+              }
+            }
           }
-        }
-      }
-    }
+        });
   }
 
-  /**
-   * Returns the block nearest to the centre of the intersection of the bounds and the grid; of its
-   * wider part, if it has two. If they intersect, {@link #forEachBlock} visits that block.
-   */
-  public int getCenterBlock(Bounds bounds) {
-    double widestOverlap = Double.NEGATIVE_INFINITY;
-    double centerOffset = 0;
-    for (int shift = Grid.MIN_LONGITUDE_SHIFT; shift <= Grid.MAX_LONGITUDE_SHIFT; shift += 360) {
-      double low = Math.max(grid.getMinOffset(bounds, shift), 0);
-      double high = Math.min(grid.getMaxOffset(bounds, shift), grid.span());
-      if (high - low > widestOverlap) {
-        widestOverlap = high - low;
-        centerOffset = (low + high) / 2;
-      }
-    }
-    int firstStep = grid.getNearestStep(bounds.minTimeMillis());
-    int firstRow = grid.getNearestRow(bounds.south());
-    return getBlockOfCell(
-        (firstStep + grid.getNearestStep(bounds.maxTimeMillis())) / 2,
-        (firstRow + grid.getNearestRow(bounds.north())) / 2,
-        grid.getNearestColumn(centerOffset));
+  private static int clampCell(double position, int cellCount) {
+    return Math.clamp((long) position, 0, cellCount - 1);
   }
 }

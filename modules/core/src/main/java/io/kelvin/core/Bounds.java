@@ -45,6 +45,23 @@ public record Bounds(
     return new Bounds(shiftedWest, south, shiftedEast, north, minTimeMillis, maxTimeMillis);
   }
 
+  /** Returns bounds that contain every position within {@code degrees} of arc of these. */
+  public Bounds widen(double degrees) {
+    double newSouth = Math.max(-90, south - degrees);
+    double newNorth = Math.min(90, north + degrees);
+    // Up to a pole, this polynomial is at most the cosine, and at least 0.95 times it.
+    double fraction = Math.max(-newSouth, newNorth) / 90;
+    double minCosine = (1 - fraction * fraction) * (1 - 0.25 * fraction * fraction);
+    double longitudeMargin = degrees < 180 * minCosine ? degrees / minCosine : 360;
+    return normalize(
+        west - longitudeMargin,
+        newSouth,
+        east + longitudeMargin,
+        newNorth,
+        minTimeMillis,
+        maxTimeMillis);
+  }
+
   /** Returns the narrowest bounds that contain both. */
   public Bounds union(Bounds other) {
     double eastFromThis = getEastCovering(other);

@@ -40,8 +40,24 @@ public sealed interface Expression {
   /** Adds the name of every variable that the expression reads, coordinates included. */
   void collectVariableNames(Set<String> names);
 
-  /** A finite number. */
+  /** Returns an expression that is this one where {@code condition} is true, and else missing. */
+  default Expression filterBy(Expression condition) {
+    return new Operation(Operator.CONDITIONAL, List.of(condition, this, new Constant(Double.NaN)));
+  }
+
+  /** Undoes {@link #filterBy}; returns any other expression unchanged. */
+  default Expression removeFilter() {
+    return this instanceof Operation(var _, var operands, var _)
+            && operands.getLast() instanceof Constant(double value)
+            && Double.isNaN(value)
+        ? operands.get(1)
+        : this;
+  }
+
+  /** A finite number, or NaN in the result of {@link #filterBy}. */
   record Constant(double value) implements Expression {
+    public static final Constant ONE = new Constant(1);
+
     @Override
     public double evaluate(ToDoubleFunction<String> variables, Set<String> float32Names) {
       return value;
@@ -111,6 +127,28 @@ public sealed interface Expression {
     @Override
     public int hashCode() {
       return name.hashCode();
+    }
+  }
+
+  /**
+   * The product of {@code factor} and the area that a reading's footprint shares with a cell, as a
+   * float32 fraction. It is a whole input of an aggregate, and never an operand.
+   */
+  record Overlap(Fraction fraction, Expression factor) implements Expression {
+    public enum Fraction {
+      OF_CELL,
+      OF_FOOTPRINT
+    }
+
+    /** Returns the value for a footprint that coincides with the cell. */
+    @Override
+    public double evaluate(ToDoubleFunction<String> variables, Set<String> float32Names) {
+      return factor.evaluate(variables, float32Names);
+    }
+
+    @Override
+    public void collectVariableNames(Set<String> names) {
+      factor.collectVariableNames(names);
     }
   }
 

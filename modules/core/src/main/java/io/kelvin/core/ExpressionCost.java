@@ -23,6 +23,8 @@ public final class ExpressionCost {
       for (Expression operand : operation.operands()) {
         collectOperations(operand, operations);
       }
+    } else if (expression instanceof Expression.Overlap overlap) {
+      collectOperations(overlap.factor(), operations);
     }
   }
 }

@@ -80,9 +80,14 @@ final class ExpressionLexer {
     return matches;
   }
 
+  /** Includes no-break spaces, which text copied from a web page has. */
+  private static boolean isSpace(char character) {
+    return Character.isWhitespace(character) || Character.isSpaceChar(character);
+  }
+
   void advance() {
     start = end;
-    while (start < source.length() && Character.isWhitespace(source.charAt(start))) {
+    while (start < source.length() && isSpace(source.charAt(start))) {
       start++;
     }
     end = findIdentifierEnd(source, start);

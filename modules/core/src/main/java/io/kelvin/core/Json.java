@@ -4,8 +4,6 @@ import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
-import java.util.Collection;
-import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +25,7 @@ public final class Json {
 
   /** Parses one JSON value; a leading byte order mark is ignored. */
   public static @Nullable Object parse(String text) {
-    return new JsonReader(stripByteOrderMark(text)).readDocument();
+    return JsonCodec.parseText(stripByteOrderMark(text));
   }
 
   public static @Nullable Object parse(byte[] bytes) {
@@ -44,8 +42,7 @@ public final class Json {
 
   /** Parses the members {@code keys} of a valid JSON object, and skips the others unchecked. */
   public static Map<String, Object> parseMembers(String text, Set<String> keys) {
-    return asObject(
-        new JsonReader(stripByteOrderMark(text), keys).readDocument(), "the JSON document");
+    return asObject(JsonCodec.parseMembers(stripByteOrderMark(text), keys), "the JSON document");
   }
 
   /** Decodes UTF-8, or UTF-16 with a byte order mark, and removes the mark. */
@@ -66,9 +63,7 @@ public final class Json {
    * infinities become the strings "NaN", "Infinity" and "-Infinity".
    */
   public static String write(@Nullable Object value) {
-    StringBuilder output = new StringBuilder();
-    writeValue(output, value);
-    return output.toString();
+    return JsonCodec.writeText(value);
   }
 
   public static byte[] writeBytes(@Nullable Object value) {
@@ -176,61 +171,6 @@ public final class Json {
 
   static String stripByteOrderMark(String text) {
     return !text.isEmpty() && text.charAt(0) == BYTE_ORDER_MARK ? text.substring(1) : text;
-  }
-
-  // A pattern switch generates a class at first use, which would delay every command.
-  @SuppressWarnings("IfChainToSwitch")
-  private static void writeValue(StringBuilder output, @Nullable Object value) {
-    if (value == null || value instanceof Boolean) {
-      output.append(value);
-    } else if (value instanceof CharSequence text) {
-      writeString(output, text.toString());
-    } else if (value instanceof Number number) {
-      if (Double.isFinite(number.doubleValue())) {
-        output.append(number);
-      } else {
-        writeString(output, number.toString());
-      }
-    } else if (value instanceof Map<?, ?> object) {
-      String separator = "";
-      output.append('{');
-      for (Map.Entry<?, ?> entry : object.entrySet()) {
-        writeString(output.append(separator), String.valueOf(entry.getKey()));
-        writeValue(output.append(':'), entry.getValue());
-        separator = ",";
-      }
-      output.append('}');
-    } else if (value instanceof Collection<?> elements) {
-      String separator = "";
-      output.append('[');
-      for (Object element : elements) {
-        writeValue(output.append(separator), element);
-        separator = ",";
-      }
-      output.append(']');
-    } else {
-      throw new IllegalArgumentException("no JSON form for " + value.getClass());
-    }
-  }
-
-  private static void writeString(StringBuilder output, String text) {
-    output.append('"');
-    char[] characters = text.toCharArray();
-    int start = 0;
-    for (int index = 0; index < characters.length; index++) {
-      char character = characters[index];
-      if (character < ' ' || character == '"' || character == '\\') {
-        output.append(characters, start, index - start).append('\\');
-        start = index + 1;
-        int escapeIndex = JsonReader.ESCAPED_CHARACTERS.indexOf(character);
-        if (escapeIndex >= 0) {
-          output.append(JsonReader.ESCAPE_LETTERS.charAt(escapeIndex));
-        } else {
-          output.append('u').append(HexFormat.of().withUpperCase().toHexDigits(character));
-        }
-      }
-    }
-    output.append(start == 0 ? text : text.substring(start)).append('"');
   }
 
   private static <T> T cast(@Nullable Object value, Class<T> type, String field, String expected) {

@@ -38,8 +38,8 @@ public record Mask(List<Polygon> polygons) {
         continue;
       }
       for (int shift = -720; shift <= 360; shift += 360) {
-        if (bounds.east() + shift + Grid.LONGITUDE_MARGIN >= polygon.west()
-            && bounds.west() + shift - Grid.LONGITUDE_MARGIN <= polygon.east()) {
+        if (bounds.east() + shift + GeographicMapping.LONGITUDE_MARGIN >= polygon.west()
+            && bounds.west() + shift - GeographicMapping.LONGITUDE_MARGIN <= polygon.east()) {
           return true;
         }
       }

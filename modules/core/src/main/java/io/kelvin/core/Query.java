@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * A valid query, as {@link QueryParser} returns it.
  *
  * @param groupCount the number of groups of {@link Strategy#HYBRID}; 0 for the default
- * @param cache whether the query may use the tile indexes that earlier queries have cached
+ * @param cache whether the query may use caches and kept states
  * @param json the text of the query, without a byte order mark
  * @param fingerprint equal for texts that are the same JSON value
  */
@@ -34,6 +34,46 @@ public record Query(
     return !disabledOptimizations.contains(optimization);
   }
 
+  public Query withGrid(Grid newGrid) {
+    return new Query(
+        dataset,
+        newGrid,
+        where,
+        aggregates,
+        strategy,
+        groupCount,
+        disabledOptimizations,
+        snapshotVersion,
+        cache,
+        mask,
+        json,
+        fingerprint);
+  }
+
+  /**
+   * Returns the query of the selected readings that also meet {@code condition}, with the same
+   * text.
+   */
+  public Query addCondition(Expression condition) {
+    Expression narrowed =
+        where == null
+            ? condition
+            : new Expression.Operation(Operator.AND, List.of(where, condition));
+    return new Query(
+        dataset,
+        grid,
+        narrowed,
+        aggregates,
+        strategy,
+        groupCount,
+        disabledOptimizations,
+        snapshotVersion,
+        cache,
+        mask,
+        json,
+        fingerprint);
+  }
+
   /** Returns the distinct inputs of all aggregates, in the order of {@link Batch#inputs}. */
   public List<Expression> getInputs() {
     Set<Expression> inputs = new LinkedHashSet<>();
@@ -53,6 +93,9 @@ public record Query(
       input.collectVariableNames(names);
     }
     names.removeAll(Expression.COORDINATE_NAMES);
+    if (grid.hasFootprints()) {
+      names.addAll(FootprintColumns.NAMES);
+    }
     return names;
   }
 

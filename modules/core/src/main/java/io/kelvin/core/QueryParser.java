@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Parses and validates the JSON form of a query.
@@ -26,6 +27,7 @@ public final class QueryParser {
           "grid",
           "where",
           "mask",
+          "footprints",
           "aggregates",
           "strategy",
           "group_count",
@@ -80,19 +82,21 @@ public final class QueryParser {
       throw createError("dataset must be the name of a dataset, got \"\"");
     }
     Strategy strategy = Strategy.fromWireName(Json.getString(object, "strategy", "auto"));
-    Object where = object.get("where");
     Object mask = object.get("mask");
     Object version = object.get("snapshot_version");
     ExpressionPool expressions = new ExpressionPool(languageVersion);
+    Grid grid = GridParser.parse(object, languageVersion);
+    if (Json.getBoolean(object, "footprints", false)) {
+      // The radius depends on the dataset, so it is set once the query is accepted.
+      grid = grid.withFootprints(0);
+    }
     Query query =
         new Query(
             dataset,
-            GridParser.parse(object, languageVersion),
-            where == null
-                ? null
-                : expressions.parseExpression(Json.asString(where, "where"), "where"),
+            grid,
+            readWhere(object, grid, expressions),
             AggregateParser.parseAll(
-                Json.getObject(object, "aggregates"), languageVersion, expressions),
+                Json.getObject(object, "aggregates"), grid, languageVersion, expressions),
             strategy,
             readGroupCount(object, strategy),
             readDisabledOptimizations(object, strategy),
@@ -106,6 +110,21 @@ public final class QueryParser {
             JsonFingerprint.hashValue(object));
     checkExpressionTotals(query);
     return query;
+  }
+
+  /** The {@code bbox} of a projected grid selects readings, as a further condition. */
+  private static @Nullable Expression readWhere(
+      Map<String, Object> object, Grid grid, ExpressionPool expressions) {
+    Object text = object.get("where");
+    Expression where =
+        text == null ? null : expressions.parseExpression(Json.asString(text, "where"), "where");
+    if (grid.mapping() instanceof GeographicMapping || object.get("bbox") == null) {
+      return where;
+    }
+    Expression box =
+        expressions.parseExpression(
+            GridParser.parseBox(object, LanguageVersion.CURRENT).formatCondition(), "bbox");
+    return where == null ? box : new Expression.Operation(Operator.AND, List.of(box, where));
   }
 
   private static void checkExpressionTotals(Query query) {

@@ -7,8 +7,14 @@ public final class ScanMemory {
 
   private static final long REGISTER_BYTES = (Batch.CAPACITY + Batch.PADDING) * Double.BYTES + 64;
 
-  /** The cells of a page and of four batches, and the table that groups a page by block. */
-  private static final long SCANNER_BASE_BYTES = 80 << 10;
+  /**
+   * The cells of a page and of four batches, the table that groups a page by block, and the tables
+   * that map quanta and an image's axes to cells.
+   */
+  private static final long SCANNER_BASE_BYTES = 128 << 10;
+
+  /** A page's projected coordinates, and the intermediate values of the projection. */
+  private static final long PROJECTION_BYTES = 128 << 10;
 
   /** A page of a constant, as float32 and as float64. */
   private static final long CONSTANT_BYTES = 14 << 10;
@@ -18,6 +24,12 @@ public final class ScanMemory {
 
   /** The page buffers of one decoded column. */
   private static final long DECODER_BASE_BYTES = 64 << 10;
+
+  /** What the decoder of a refined coordinate has in addition: its buckets' cursors and pages. */
+  public static final long REFINEMENT_BYTES = 96 << 10;
+
+  /** Lat and lon, each of which can be refined and has a coarse column. */
+  private static final int POSITION_COLUMN_COUNT = 2;
 
   private ScanMemory() {}
 
@@ -29,10 +41,22 @@ public final class ScanMemory {
    * @param registerCount the intermediate values that its expressions hold at once
    */
   public static long estimateScannerBytes(
-      int columnCount, int inputColumnCount, int registerCount) {
+      Grid grid, int columnCount, int inputColumnCount, int registerCount) {
     return SCANNER_BASE_BYTES
+        + (grid.mapping() instanceof ProjectedMapping ? PROJECTION_BYTES : 0)
         + columnCount * CONSTANT_BYTES
         + (inputColumnCount * REGISTERS_PER_INPUT_COLUMN + registerCount) * REGISTER_BYTES;
+  }
+
+  /** Returns a bound on the decoders of a query's columns: lat and lon also have coarse ones. */
+  public static int countDecoders(int columnCount) {
+    return columnCount + POSITION_COLUMN_COUNT;
+  }
+
+  /** Returns a bound on the decoders of one scan. A refined one also copies its coarse chunk. */
+  public static long estimateDecodersBytes(int decoderCount, int maxChunkLength) {
+    return decoderCount * estimateDecoderBytes(maxChunkLength)
+        + POSITION_COLUMN_COUNT * (REFINEMENT_BYTES + maxChunkLength);
   }
 
   /** Returns a bound on a column's decoder, which keeps a copy of its largest chunk. */

@@ -22,6 +22,13 @@ public record VariableStats(
     return new VariableStats(name, newUnits, min, max, lowestBitExponent, isFloat32, storedBytes);
   }
 
+  /** Returns whether the name is that of a column that users do not see. */
+  public static boolean isInternalName(String name) {
+    return name.equals(CoarseCoordinates.LAT_NAME)
+        || name.equals(CoarseCoordinates.LON_NAME)
+        || name.startsWith(FootprintColumns.PREFIX);
+  }
+
   /** Returns bounds that hold for the values of both. Units that differ become unknown. */
   public VariableStats merge(VariableStats other) {
     return new VariableStats(

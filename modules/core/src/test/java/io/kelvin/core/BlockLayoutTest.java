@@ -78,16 +78,16 @@ class BlockLayoutTest {
       Bounds point = Bounds.normalize(longitude, latitude, longitude, latitude, time, time);
       bounds = bounds == null ? point : bounds.union(point);
       int step = grid.findStep(time);
-      int row = grid.findRow(latitude);
-      int column = grid.findColumn(longitude);
-      if (step >= 0 && row >= 0 && column >= 0) {
-        expected.add(layout.getBlockOfCell(step, row, column));
+      long cell = grid.mapping().findCell(latitude, longitude);
+      if (step >= 0 && cell >= 0) {
+        expected.add(
+            layout.getBlockOfCell(step, (int) (cell / grid.width()), (int) (cell % grid.width())));
       }
     }
     Set<Integer> visited = new HashSet<>();
     layout.forEachBlock(bounds, block -> assertTrue(visited.add(block)));
     assertTrue(visited.containsAll(expected));
-    assertEquals(grid.intersects(bounds), visited.contains(layout.getCenterBlock(bounds)));
+    assertEquals(grid.intersects(bounds), !visited.isEmpty());
   }
 
   private static BlockLayout createLayout(Random random) {

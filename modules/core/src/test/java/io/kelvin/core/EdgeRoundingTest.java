@@ -14,7 +14,8 @@ final class EdgeRoundingTest {
   @Test
   void decimalCoordinatesLieInTheCellThatStartsAtThem() {
     for (int cellsPerDegree : new int[] {3, 10, 20, 100}) {
-      Grid grid = parseQuery("'grid': {'resolution': " + 1.0 / cellsPerDegree + "}").grid();
+      GeographicMapping grid =
+          getMapping(parseQuery("'grid': {'resolution': " + 1.0 / cellsPerDegree + "}"));
       for (int index = 0; index < grid.height(); index++) {
         double degrees = (double) (index - 90 * cellsPerDegree) / cellsPerDegree;
         assertEquals(index, grid.findRow(degrees));
@@ -29,10 +30,10 @@ final class EdgeRoundingTest {
         createText(
             "'bbox': [5, 5, 6, 6], 'grid': {'resolution': 0.1}, 'aggregates': {'bins':"
                 + " {'op': 'histogram', 'value': 'a', 'range': [0, 1], 'bins': 4}}");
-    assertEquals(1, QueryParser.parse(text).grid().findColumn(5.1));
+    assertEquals(1, getMapping(QueryParser.parse(text)).findColumn(5.1));
     Query earlier = QueryParser.parse(text, LanguageVersion.V1);
-    assertEquals(0, earlier.grid().findColumn(5.1));
-    assertEquals(0, earlier.grid().findRow(5.1));
+    assertEquals(0, getMapping(earlier).findColumn(5.1));
+    assertEquals(0, getMapping(earlier).findRow(5.1));
     assertEquals(0, ((Aggregate.Histogram) earlier.aggregates().getFirst()).edgeToleranceBins());
   }
 
@@ -46,5 +47,9 @@ final class EdgeRoundingTest {
         new double[] {-180, -90, 180, 90, 0, 3, -180, -90},
         requireNonNull(query.mask()).polygons().getFirst().rings().getFirst());
     assertFails(ErrorCode.INVALID_QUERY, "[-90, 90]", () -> parseQuery(mask.formatted("-90.0001")));
+  }
+
+  private static GeographicMapping getMapping(Query query) {
+    return (GeographicMapping) query.grid().mapping();
   }
 }

@@ -22,6 +22,7 @@ class ExpressionTest {
           """
           1 + 2 * 3 - 4 / 8; 6.5
           10 - 3 - 2; 5
+          two\u00a0*\u202f3; 6
           -two ** 2; -4
           two ** -1; 0.5
           two ** 3 ** 2; 512

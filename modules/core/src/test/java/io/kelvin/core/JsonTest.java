@@ -33,7 +33,7 @@ class JsonTest {
     StringBuilder characters = new StringBuilder();
     IntStream.rangeClosed(0, Character.MAX_VALUE).forEach(code -> characters.append((char) code));
     assertEquals(characters.toString(), Json.parse(Json.write(characters)));
-    assertEquals("\"\\u001F\\t/\"", Json.write("\u001f\t/"));
+    assertEquals("\"\\u001f\\t/\"", Json.write("\u001f\t/"));
     assertEquals("é/\b", Json.parse(" \"\\u00e9\\/\\b\"\r\n"));
   }
 
@@ -47,7 +47,7 @@ class JsonTest {
 
   @Test
   void locatesErrors() {
-    assertFails(ErrorCode.INVALID_INPUT, "line 3, column 2", () -> Json.parse("[\n1,\n x]"));
+    assertFails(ErrorCode.INVALID_INPUT, "line 3 column 2", () -> Json.parse("[\n1,\n x]"));
   }
 
   @Test
@@ -73,26 +73,26 @@ class JsonTest {
           {"a": 1, "a": 2} | duplicate key "a"
           {"a": 1} x       | line 1
           {"a": 1} {}      | content after the first value
-          {"a": [1,        | end-of-input
-          {"a": NaN}       | NaN
+          {"a": [1,        | End of input
+          {"a": NaN}       | without double quotes at line 1 column 7
           ''               | empty
-          [1,]             | column 4: expected a value
-          [,1]             | column 2: expected a value
-          {"a": 1,}        | expected a key
-          {a: 1}           | expected a key
-          {"a" 1}          | expected ':'
-          [1 2]            | got "2"
-          [01]             | got "1"
-          [1.]             | expected a digit
-          [.5]             | expected a value
-          [+1]             | expected a value
-          [-]              | expected a digit
-          [1e]             | expected a digit
-          [tru]            | got "tru"
-          "a               | end-of-input
-          "\\x"            | expected an escape character
-          "\\u12g4"        | expected a hexadecimal digit
-          "a\tb"           | expected the end of the string
+          [1,]             | stray comma
+          [,1]             | stray comma
+          {"a": 1,}        | stray comma
+          {a: 1}           | without double quotes
+          {"a" 1}          | Expected ':'
+          [1 2]            | Unterminated array
+          [01]             | malformed number
+          [1.]             | malformed number
+          [.5]             | malformed number
+          [+1]             | malformed number
+          [-]              | malformed number
+          [1e]             | malformed number
+          [tru]            | without double quotes
+          "a               | Unterminated string
+          "\\x"            | Invalid escape
+          "\\u12g4"        | Malformed Unicode escape
+          "a\tb"           | Unescaped control character
           """)
   void rejectsMalformedText(String text, String expectedText) {
     assertFails(ErrorCode.INVALID_INPUT, expectedText, () -> Json.parse(text));
@@ -100,7 +100,7 @@ class JsonTest {
 
   @Test
   void rejectsDeepNestingAndInvalidUtf8() {
-    assertFails(ErrorCode.INVALID_INPUT, "nesting", () -> Json.parse("[".repeat(100_000)));
+    assertFails(ErrorCode.INVALID_INPUT, "Nesting limit 64", () -> Json.parse("[".repeat(100_000)));
     byte[] latin1 = {'"', (byte) 0xE9, '"'};
     assertFails(ErrorCode.INVALID_INPUT, "UTF-8 at byte 1", () -> Json.parse(latin1));
   }

@@ -45,7 +45,7 @@ class QueryParserTest {
   void readsEveryMember() {
     Query query = QueryParser.parse(FULL_QUERY);
     Expression sst = new Expression.Variable("sst");
-    assertEquals(20, query.grid().span());
+    assertEquals(20, query.grid().mapping().getExtent().spanX());
     assertEquals(2 * 2000 * 2000, query.grid().getCellCount());
     assertEquals(
         List.of(

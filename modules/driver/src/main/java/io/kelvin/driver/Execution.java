@@ -1,6 +1,5 @@
 package io.kelvin.driver;
 
-import io.kelvin.core.Query;
 import io.kelvin.planner.Decomposition;
 import io.kelvin.planner.Planner;
 import io.kelvin.protocol.proto.AttemptReport;
@@ -9,6 +8,7 @@ import io.kelvin.protocol.proto.SliceProgress;
 import io.kelvin.protocol.proto.SliceResult;
 import io.kelvin.protocol.proto.SyncResponse;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import org.roaringbitmap.RoaringBitmap;
@@ -17,9 +17,11 @@ import org.roaringbitmap.RoaringBitmap;
  * Runs a plan until every slice has a result. Passes and recovery are one mechanism: a slice
  * without a holder is pending, and a task runs whenever an open slice misses it.
  */
-final class Execution implements Roster.Listener {
+final class Execution implements SessionManager.Listener {
   private static final long TICK_MILLIS = 100;
+  private static final long MIN_PAUSE_MILLIS = 5 * TICK_MILLIS;
   private static final int TICKS_PER_MEMBER_REFRESH = 5;
+  private static final int MIN_TASKS_PER_ADDED_NODE = 8;
 
   /** The events of an execution. */
   interface Listener extends WindowLoader.Source {
@@ -36,10 +38,10 @@ final class Execution implements Roster.Listener {
   private final Members members;
   private final QueryStats stats;
   private final Listener listener;
-  private final Roster roster;
+  private final SessionManager sessions;
   private final TaskTable tasks;
   private final WindowLoader windows;
-  private final CoverageLedger ledger;
+  private final CoverageTable coverageTable;
   private final TaskDispatcher dispatcher;
   private final FailureLimits limits;
   private final TaskOutcomes taskOutcomes;
@@ -50,6 +52,7 @@ final class Execution implements Roster.Listener {
   private long lastTickMillis;
   private long awakeSinceMillis;
   private long checkedMembersVersion;
+  private boolean hasLostState;
 
   Execution(
       QueryScope scope, Members members, Planner planner, QueryStats stats, Listener listener) {
@@ -58,31 +61,60 @@ final class Execution implements Roster.Listener {
     this.stats = stats;
     this.listener = listener;
     Decomposition decomposition = planner.getDecomposition();
-    roster = new Roster(scope, members, planner, this);
-    Query query = planner.getModel().query();
+    sessions = new SessionManager(scope, members, planner, this);
+
     tasks = new TaskTable(decomposition);
-    ledger = new CoverageLedger(scope, query, planner.getPlan(), decomposition, tasks);
+    coverageTable = new CoverageTable(scope, planner, tasks);
     TileLocations locations = new TileLocations(scope, members, tasks);
     dispatcher =
-        new TaskDispatcher(scope, query, tasks, ledger, locations, roster.getParticipants(), stats);
+        new TaskDispatcher(
+            scope,
+            members,
+            planner,
+            tasks,
+            coverageTable,
+            locations,
+            sessions.getParticipants(),
+            stats);
     windows =
         new WindowLoader(
-            listener, tasks, ledger, dispatcher, roster.getParticipants(), this::onWindowLoaded);
+            listener,
+            tasks,
+            coverageTable,
+            dispatcher,
+            sessions.getParticipants(),
+            this::onWindowLoaded);
     stats.taskCount = tasks.estimateTaskCount();
     limits = new FailureLimits(scope, members, planner.getPlan().nodeCount());
-    taskOutcomes = new TaskOutcomes(scope, roster, ledger, locations, dispatcher, limits);
+    taskOutcomes =
+        new TaskOutcomes(
+            scope,
+            sessions,
+            coverageTable,
+            locations,
+            dispatcher,
+            limits,
+            storageFaults,
+            new HashSet<>());
     completion =
         new SliceCompletion(
-            scope, members, planner, roster, ledger, limits, stats, listener::onSliceFinished);
+            scope,
+            members,
+            planner,
+            sessions,
+            coverageTable,
+            limits,
+            stats,
+            listener::onSliceFinished);
     linkFaults = new LinkFaults(members);
   }
 
   /** Starts from the slices that earlier drivers finished, without a silent node, if any. */
   void start(List<SliceResult> earlierResults, String silentNodeId, boolean isRecomputation) {
-    roster.suspectNode(silentNodeId);
+    sessions.suspectNode(silentNodeId);
     completion.recordInitialResults(earlierResults);
     if (isRecomputation) {
-      roster.limitReservation(ledger.getPendingBytes());
+      sessions.limitReservation(coverageTable.getPendingBytes());
     }
     lastTickMillis = scope.getMillis();
     tick();
@@ -100,7 +132,7 @@ final class Execution implements Roster.Listener {
   }
 
   double getProgress() {
-    return ledger.getProgress();
+    return coverageTable.getProgress();
   }
 
   String getWaitReason() {
@@ -108,42 +140,59 @@ final class Execution implements Roster.Listener {
   }
 
   int getUnfinishedSliceCount() {
-    return ledger.getPendingCount() + ledger.getOpenCount();
+    return coverageTable.getPendingCount() + coverageTable.getOpenCount();
   }
 
   List<SliceResult> getResults() {
-    return ledger.getResults();
+    return coverageTable.getResults();
+  }
+
+  /** Returns the blocks of the slices that no task can touch. */
+  RoaringBitmap getEmptyBlocks() {
+    RoaringBitmap blocks = new RoaringBitmap();
+    for (SliceState slice : coverageTable.getSlices()) {
+      if (slice.possibleTasks.isEmpty()) {
+        long firstBlock = slice.definition.firstBlock();
+        blocks.add(firstBlock, firstBlock + slice.definition.blockCount());
+      }
+    }
+    blocks.runOptimize();
+    return blocks;
   }
 
   List<SliceProgress> describeSlices() {
-    return ledger.getSlices().stream().map(SliceState::describeProgress).toList();
+    return coverageTable.getSlices().stream().map(SliceState::describeProgress).toList();
   }
 
   void closeSessions() {
-    roster.closeSessions();
+    sessions.closeSessions();
   }
 
   @Override
   public void onJoined(Participant participant, OpenQueryResponse response) {
     stats.endQueueing();
-    ledger.adoptPartials(participant, response);
-    if (roster.hasSettled()) {
+    dispatcher.addParticipant(participant, response);
+    coverageTable.adoptPartials(participant, response);
+    if (sessions.hasInitialSessions()) {
       listener.onReplacementJoined(participant.node.getNodeId());
     }
   }
 
   @Override
-  public void onSettled() {
-    resumeSlices(ledger.getSlices().stream().filter(SliceState::isOpen).toList());
+  public void onSessionsOpened() {
+    resumeOpenSlices();
     openPassIfDue();
   }
 
   @Override
   public void onReports(Participant runner, List<AttemptReport> reports, SyncResponse response) {
     stats.updateTotals(runner.node.getNodeId(), response);
-    if (storageFaults.recordState(runner, response.getReadState(), scope.getMillis())) {
+    dispatcher.recordLoad(runner, response);
+    coverageTable.recordSpill(runner, response.getSpilledBytes());
+    if (storageFaults.recordState(
+        runner, response.getReadState(), scope.getMillis(), members.getStorageLatenessMillis())) {
       scope.execute(
-          () -> limits.evictReader(roster, runner, "it is cut off from the storage nodes"));
+          () -> limits.evictReader(sessions, runner, "it is cut off from the storage nodes"));
     }
     List<LinkFaults.Failure> linkFailures = new ArrayList<>();
     for (AttemptReport report : reports) {
@@ -151,14 +200,22 @@ final class Execution implements Roster.Listener {
       Attempt ended = Objects.requireNonNull(runner.attempts.remove(report.getAttemptId()));
       linkFailures.addAll(LinkFaults.findFailures(ended, report));
       switch (ended) {
+        case Attempt.OfTask attempt when report.getIsRecalled() ->
+            dispatcher.acceptRecall(runner, attempt);
         case Attempt.OfTask attempt -> acceptTaskReport(runner, attempt, report);
+        case Attempt.OfSlice attempt when report.getIsStateLost() && attempt.isCurrent() ->
+            dropKeptState(attempt.slice());
         case Attempt.OfSlice attempt -> completion.acceptReport(runner, attempt, report);
       }
     }
     if (reports.isEmpty()) {
       return;
     }
-    dispatcher.fillWindow(runner, true);
+    if (reports.stream().anyMatch(AttemptReport::getIsRecalled)) {
+      dispatcher.dispatchTasks();
+    } else {
+      dispatcher.dispatchTasksTo(runner, true);
+    }
     openPassIfDue();
     linkFailures.forEach(failure -> recordLinkFailure(runner, failure));
     finishIfDone();
@@ -172,17 +229,16 @@ final class Execution implements Roster.Listener {
     limits.recordEviction(participant.node, reason);
     linkFaults.removeLinks(participant);
     storageFaults.removeParticipant(participant);
-    List<Integer> reclaimedTasks = dispatcher.reclaimTasks(participant);
-    List<Partial> dropped = ledger.dropPartials(participant);
+    dispatcher.reclaimTasks(participant);
+    List<Partial> dropped = coverageTable.dropPartials(participant);
     dropped.forEach(partial -> stats.redoneReadingCount += partial.readingCount);
     // Redoing the partials can take longer than a slice may keep failing.
     dropped.forEach(partial -> limits.forgetFailures("slice " + partial.slice.index));
     completion.removeOwner(participant);
-    roster.fillVacancies();
-    if (roster.hasSettled()) {
-      ledger.openSlices(roster.getParticipants());
-      reclaimedTasks.forEach(dispatcher::enqueueTask);
-      onSettled();
+    sessions.openMissingSessions();
+    if (sessions.hasInitialSessions()) {
+      coverageTable.openSlices(sessions.getParticipants());
+      onSessionsOpened();
     }
   }
 
@@ -190,30 +246,35 @@ final class Execution implements Roster.Listener {
     stats.taskCount = tasks.estimateTaskCount();
     if (tasks.isFullyListed()) {
       completion.recordInitialResults(List.of());
-      ledger.getSlices().forEach(completion::finishIfComplete);
+      coverageTable.getSlices().forEach(completion::finishIfComplete);
     }
-    dispatcher.fillWindows();
+    dispatcher.dispatchTasks();
   }
 
   private void tick() {
     long nowMillis = scope.getMillis();
     // After a pause of this node, its peers' silence proves nothing.
-    if (nowMillis - lastTickMillis > 5 * TICK_MILLIS) {
+    if (nowMillis - lastTickMillis > MIN_PAUSE_MILLIS) {
       awakeSinceMillis = nowMillis;
     }
     lastTickMillis = nowMillis;
-    List.copyOf(roster.getParticipants())
+    List.copyOf(sessions.getParticipants())
         .forEach(participant -> participant.channel.checkSilence(awakeSinceMillis));
     if (++tickCount % TICKS_PER_MEMBER_REFRESH == 0) {
       members.refresh();
     }
     completion.restoreCopies(members.getVersion() != checkedMembersVersion);
     checkedMembersVersion = members.getVersion();
-    if (!ledger.isFinished()) {
-      roster.fillVacancies();
+    if (!coverageTable.isFinished()) {
+      sessions.openMissingSessions();
     }
-    if (roster.hasSettled()) {
-      dispatcher.fillWindows();
+    if (sessions.hasInitialSessions()) {
+      if (hasLostState) {
+        hasLostState = false;
+        resumeOpenSlices();
+      }
+      dispatcher.dispatchTasks();
+      dispatcher.recallTasks();
       dispatcher.duplicateStragglers();
       openPassIfDue();
       windows.loadWindowIfDue();
@@ -227,31 +288,49 @@ final class Execution implements Roster.Listener {
    * would read the tasks on their borders many times.
    */
   private void openPassIfDue() {
-    if (ledger.getPendingCount() == 0 || dispatcher.hasQueuedTasks() || !roster.hasSettled()) {
+    if (coverageTable.getPendingCount() == 0
+        || dispatcher.hasQueuedTasks()
+        || !sessions.hasInitialSessions()) {
       return;
     }
-    List<Participant> participants = roster.getParticipants();
+    List<Participant> participants = sessions.getParticipants();
     long freeBytes = participants.stream().mapToLong(node -> node.freeBytes).sum();
     long capacityBytes = participants.stream().mapToLong(node -> node.denseBytes).sum();
-    if (ledger.getOpenCount() == 0
-        || freeBytes >= Math.min(ledger.getPendingBytes(), capacityBytes / 2)) {
-      List<SliceState> opened = ledger.openSlices(participants);
+    if (coverageTable.getOpenCount() == 0
+        || freeBytes >= Math.min(coverageTable.getPendingBytes(), capacityBytes / 2)) {
+      List<SliceState> opened = coverageTable.openSlices(participants);
       stats.passCount += opened.isEmpty() ? 0 : 1;
       resumeSlices(opened);
     }
   }
 
+  private void resumeOpenSlices() {
+    resumeSlices(coverageTable.getSlices().stream().filter(SliceState::isOpen).toList());
+  }
+
   /** Queues the tasks that the slices miss, and finishes the slices that miss none. */
   private void resumeSlices(List<SliceState> slices) {
-    RoaringBitmap.or(slices.stream().map(slice -> slice.missingTasks).iterator())
-        .forEach((int task) -> dispatcher.enqueueTask(task));
+    dispatcher.enqueueTasks(
+        RoaringBitmap.or(slices.stream().map(slice -> slice.missingTasks).iterator()).stream());
     slices.forEach(completion::finishIfComplete);
-    dispatcher.fillWindows();
+    dispatcher.dispatchTasks();
   }
 
   private void acceptTaskReport(Participant runner, Attempt.OfTask attempt, AttemptReport report) {
     taskOutcomes.acceptReport(runner, attempt, report);
     attempt.bindings().forEach(binding -> completion.finishIfComplete(binding.slice));
+  }
+
+  /**
+   * The next tick queues the tasks, so that one scan serves the slices that lose their state
+   * together.
+   */
+  private void dropKeptState(SliceState slice) {
+    scope.logInfo("scanning for slice " + slice.index + ": its kept state is lost");
+    // The plan has only the nodes for what the state lacked.
+    sessions.requireNodes(slice.keptTasks.getCardinality() / MIN_TASKS_PER_ADDED_NODE);
+    coverageTable.dropKeptState(slice);
+    hasLostState = true;
   }
 
   private void finishIfDone() {
@@ -261,13 +340,13 @@ final class Execution implements Roster.Listener {
   }
 
   private void recordLinkFailure(Participant from, LinkFaults.Failure failure) {
-    Participant to = roster.findByAddress(failure.address());
-    if (to != null && to != from && roster.getParticipants().contains(from)) {
+    Participant to = sessions.findByAddress(failure.address());
+    if (to != null && to != from && sessions.getParticipants().contains(from)) {
       Participant faultyEnd =
           linkFaults.recordFailure(from, to, failure.attemptStartMillis(), scope.getMillis());
       if (faultyEnd != null) {
-        roster.recordFailedLink(from.node, to.node);
-        roster.evict(faultyEnd, from.node.getNodeId() + " cannot reach " + to.node.getNodeId());
+        sessions.recordFailedLink(from.node, to.node);
+        sessions.evict(faultyEnd, from.node.getNodeId() + " cannot reach " + to.node.getNodeId());
       }
     }
   }

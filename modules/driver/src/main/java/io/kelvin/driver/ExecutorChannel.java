@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 
 /**
  * The driver's end of a session: commands and reports each arrive once and in order. A request is
@@ -28,12 +29,21 @@ final class ExecutorChannel {
    * @param silenceMillis how much longer it may stay silent
    * @param stallMillis how long it may complete nothing while it has work
    */
-  record Timeouts(int pollMillis, int silenceMillis, long stallMillis) {}
+  record Timeouts(int pollMillis, int silenceMillis, long stallMillis) {
+    /** Returns the timeout of one request, which leaves a third of the silence for a retry. */
+    long getRequestMillis() {
+      return pollMillis + silenceMillis * 2L / 3;
+    }
+  }
 
   private final QueryScope scope;
   private final String address;
   private final long sessionId;
   private final Timeouts timeouts;
+
+  /** Supplies what to add to the timeouts because nodes are busy. */
+  private final IntSupplier extensionMillis;
+
   private final List<ExecutorCommand> unacknowledgedCommands = new ArrayList<>();
   private final List<ExecutorCommand> deferredCommands = new ArrayList<>();
   private BiConsumer<List<AttemptReport>, SyncResponse> onResponse = (reports, response) -> {};
@@ -44,14 +54,21 @@ final class ExecutorChannel {
   private long lastResponseMillis;
   private int outstandingCount;
   private int refusalCount;
+  private int refillTaskCount;
   private boolean isFlushScheduled;
   private boolean isClosed;
 
-  ExecutorChannel(QueryScope scope, String address, long sessionId, Timeouts timeouts) {
+  ExecutorChannel(
+      QueryScope scope,
+      String address,
+      long sessionId,
+      Timeouts timeouts,
+      IntSupplier extensionMillis) {
     this.scope = scope;
     this.address = address;
     this.sessionId = sessionId;
     this.timeouts = timeouts;
+    this.extensionMillis = extensionMillis;
     lastResponseMillis = scope.getMillis();
   }
 
@@ -87,6 +104,15 @@ final class ExecutorChannel {
     deferredCommands.clear();
   }
 
+  /** Makes the node report its tasks once at most {@code count} are unfinished. */
+  void setRefillTaskCount(int count) {
+    refillTaskCount = count;
+  }
+
+  int getPollMillis() {
+    return timeouts.pollMillis();
+  }
+
   long getLastResponseMillis() {
     return lastResponseMillis;
   }
@@ -94,7 +120,9 @@ final class ExecutorChannel {
   /** Reports a failure if the node has been silent too long since {@code notBeforeMillis}. */
   void checkSilence(long notBeforeMillis) {
     long silentMillis = scope.getMillis() - Math.max(lastResponseMillis, notBeforeMillis);
-    if (!isClosed && silentMillis > timeouts.pollMillis() + timeouts.silenceMillis()) {
+    if (!isClosed
+        && silentMillis
+            > timeouts.pollMillis() + timeouts.silenceMillis() + extensionMillis.getAsInt()) {
       onFailure.accept("it has been silent for " + silentMillis + " ms");
     }
   }
@@ -139,11 +167,12 @@ final class ExecutorChannel {
                 unacknowledgedCommands.subList(
                     (int) (nextUnsentIndex - firstCommandIndex), unacknowledgedCommands.size()))
             .setNextReportIndex(nextReportIndex)
+            .setRefillTaskCount(refillTaskCount)
             .setWaitMillis(isOverdue ? 0 : timeouts.pollMillis())
             .build();
     nextUnsentIndex = endIndex;
     outstandingCount++;
-    long timeoutMillis = timeouts.pollMillis() + timeouts.silenceMillis() * 2L / 3;
+    long timeoutMillis = timeouts.getRequestMillis() + extensionMillis.getAsInt();
     scope.await(
         scope.context.transport().call(address, ExecutorMethods.SYNC, request, timeoutMillis),
         response -> acceptResponse(response, endIndex),
@@ -170,7 +199,8 @@ final class ExecutorChannel {
     nextReportIndex += reports.size() - knownCount;
     scheduleFlush();
     onResponse.accept(reports.subList(knownCount, reports.size()), response);
-    if (!isClosed && response.getStalledMillis() > timeouts.stallMillis()) {
+    if (!isClosed
+        && response.getStalledMillis() > timeouts.stallMillis() + extensionMillis.getAsInt()) {
       onFailure.accept("it has completed no work for " + response.getStalledMillis() + " ms");
     }
   }

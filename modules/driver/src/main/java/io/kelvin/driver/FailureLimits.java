@@ -74,12 +74,16 @@ final class FailureLimits {
 
   /** Evicts the report's failed nodes if the attempt would end the query, once per subject. */
   void evictUnreachableNodes(
-      Roster roster, String subject, Attempt attempt, AttemptReport report, String reasonPrefix) {
+      SessionManager sessions,
+      String subject,
+      Attempt attempt,
+      AttemptReport report,
+      String reasonPrefix) {
     if (tryRestartPeriod(subject, attempt)) {
       for (String address : report.getFailedAddressesList()) {
-        Participant holder = roster.findByAddress(address);
+        Participant holder = sessions.findByAddress(address);
         if (holder != null) {
-          scope.execute(() -> roster.evict(holder, reasonPrefix + subject));
+          scope.execute(() -> sessions.evict(holder, reasonPrefix + subject));
         }
       }
     }
@@ -95,7 +99,8 @@ final class FailureLimits {
    * late for that, because a retry queues behind one timeout for each of the owner's other slices.
    * Throws if the node has been evicted for this before, and no other one is usable.
    */
-  void evictStalledOwner(Roster roster, Participant owner, Attempt attempt, AttemptReport report) {
+  void evictStalledOwner(
+      SessionManager sessions, Participant owner, Attempt attempt, AttemptReport report) {
     long nowMillis = scope.getMillis();
     if (nowMillis - attempt.startMillis() <= FAILURE_TIMEOUT_MILLIS
         || !report.getFailedAddressesList().contains(owner.node.getAddress())
@@ -105,15 +110,23 @@ final class FailureLimits {
     }
     scope.execute(
         () -> {
-          if (roster.getParticipants().contains(owner)) {
+          if (sessions.getParticipants().contains(owner)) {
             String nodeId = owner.node.getNodeId();
-            if (!evictedOwnerIds.add(nodeId) && !roster.hasUsableNode(nodeId)) {
+            if (!evictedOwnerIds.add(nodeId) && !sessions.hasUsableNode(nodeId)) {
               throw createUnreachableError(report);
             }
-            roster.recordDiskFault(owner.node);
-            roster.evict(owner, "it cannot store slice packs");
+            sessions.recordDiskFault(owner.node);
+            sessions.evict(owner, "it cannot store slice packs");
           }
         });
+  }
+
+  /** Counts the subject as failing since {@code millis}, if it has failed and that is earlier. */
+  void backdateFailures(String subject, long millis) {
+    streaks.computeIfPresent(
+        subject,
+        (_, streak) ->
+            new Streak(Math.min(millis, streak.startMillis()), streak.count(), streak.readerId()));
   }
 
   void forgetFailures(String subject) {
@@ -149,16 +162,16 @@ final class FailureLimits {
   }
 
   /** Evicts a node that cannot read tiles, and forgets the failures that no other node has had. */
-  void evictReader(Roster roster, Participant reader, String reason) {
-    if (!roster.getParticipants().contains(reader)) {
+  void evictReader(SessionManager sessions, Participant reader, String reason) {
+    if (!sessions.getParticipants().contains(reader)) {
       return;
     }
     String nodeId = reader.node.getNodeId();
     if (readerEvictionCounts.merge(nodeId, 1, Integer::sum) <= MAX_DISCOUNTED_EVICTION_COUNT) {
       streaks.values().removeIf(streak -> nodeId.equals(streak.readerId()));
     }
-    roster.recordReadFault(reader.node);
-    roster.evict(reader, reason);
+    sessions.recordReadFault(reader.node);
+    sessions.evict(reader, reason);
   }
 
   /**
@@ -183,7 +196,7 @@ final class FailureLimits {
    * redo. Throws any other error, and this one if the node has had it too often.
    */
   void evictFailedHolders(
-      Roster roster, Participant runner, AttemptReport report, KelvinException error) {
+      SessionManager sessions, Participant runner, AttemptReport report, KelvinException error) {
     if (error.getCode() != ErrorCode.DISK_FULL && error.getCode() != ErrorCode.CORRUPT_DATA) {
       throw error;
     }
@@ -191,18 +204,18 @@ final class FailureLimits {
         report.getFailedAddressesCount() == 0
             ? List.of(runner)
             : report.getFailedAddressesList().stream()
-                .map(roster::findByAddress)
+                .map(sessions::findByAddress)
                 .filter(Objects::nonNull)
                 .toList();
     for (Participant holder : holders) {
       scope.execute(
           () -> {
-            if (roster.getParticipants().contains(holder)) {
-              if (roster.recordDiskFault(holder.node) > MAX_DISK_FAULT_COUNT) {
+            if (sessions.getParticipants().contains(holder)) {
+              if (sessions.recordDiskFault(holder.node) > MAX_DISK_FAULT_COUNT) {
                 throw new KelvinException(
                     error.getCode(), holder.node.getNodeId() + ": " + error.getMessage());
               }
-              roster.evict(holder, error.getMessage());
+              sessions.evict(holder, error.getMessage());
             }
           });
     }

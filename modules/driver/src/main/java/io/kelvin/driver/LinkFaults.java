@@ -4,6 +4,7 @@ import io.kelvin.protocol.proto.AttemptReport;
 import io.kelvin.protocol.proto.Member;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,14 @@ import org.jspecify.annotations.Nullable;
 final class LinkFaults {
   /** A failure older than this says nothing about the link now. */
   private static final long FAILURE_EXPIRY_MILLIS = 60_000;
+
+  /** A response that arrives this soon after a failure may have been sent before it. */
+  private static final long RESPONSE_MARGIN_MILLIS = 100;
+
+  /**
+   * This many senders that fail to reach one node count as one link, since retries change senders.
+   */
+  private static final int MIN_SENDER_COUNT = 3;
 
   /** An attempt's failed call to the node at {@code address}. */
   record Failure(String address, long attemptStartMillis) {}
@@ -45,10 +54,18 @@ final class LinkFaults {
       Participant from, Participant to, long attemptStartMillis, long nowMillis) {
     firstFailureMillis.values().removeIf(millis -> nowMillis - millis > FAILURE_EXPIRY_MILLIS);
     Long earlierMillis = firstFailureMillis.putIfAbsent(new Link(from, to), nowMillis);
+    LongSummaryStatistics incoming =
+        firstFailureMillis.entrySet().stream()
+            .filter(entry -> entry.getKey().to() == to)
+            .mapToLong(Map.Entry::getValue)
+            .summaryStatistics();
+    if (incoming.getCount() >= MIN_SENDER_COUNT) {
+      earlierMillis = incoming.getMin();
+    }
     // A node that has died since is evicted for its silence, and its peer is not faulty.
     if (earlierMillis == null
         || attemptStartMillis < earlierMillis
-        || to.channel.getLastResponseMillis() <= earlierMillis + 100) {
+        || to.channel.getLastResponseMillis() <= earlierMillis + RESPONSE_MARGIN_MILLIS) {
       return null;
     }
     Member sender = members.findById(from.node.getNodeId());

@@ -59,6 +59,16 @@ final class Members {
     return state;
   }
 
+  /** Returns how much later than usual the messages of a node that is only busy can be. */
+  int getMaxLatenessMillis() {
+    return state.getMaxLatenessMillis();
+  }
+
+  /** Returns how much later than usual the messages of a busy storage node can be. */
+  int getStorageLatenessMillis() {
+    return Math.max(state.getMaxLatenessMillis(), state.getStorageLatenessMillis());
+  }
+
   List<Member> getAll() {
     return members;
   }

@@ -18,6 +18,9 @@ final class Partial {
   /** The tasks that it contained when it was taken over from an earlier driver. */
   RoaringBitmap adoptedTasks = NO_TASKS;
 
+  /** The memory that is set aside for it. Without any, it borrows free memory or spills. */
+  long reservedBytes;
+
   /** An estimate of the readings that it contains. */
   double readingCount;
 

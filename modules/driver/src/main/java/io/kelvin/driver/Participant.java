@@ -1,8 +1,6 @@
 package io.kelvin.driver;
 
 import io.kelvin.protocol.proto.NodeInfo;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
@@ -10,27 +8,32 @@ import java.util.Map;
 import java.util.Set;
 
 /** One session of a compute node in a query. A node that is evicted and returns is a new one. */
-final class Participant implements LoadLimiter.Runner {
+final class Participant {
   final NodeInfo node;
   final int group;
   final long denseBytes;
   final ExecutorChannel channel;
-  final Deque<Integer> queuedTasks = new ArrayDeque<>();
+
+  /** Changed only by {@link TaskDispatcher}. */
+  final WorkList workList = new WorkList();
+
+  /** The commands that it has yet to report on. {@link Execution} removes them. */
   final Map<Long, Attempt> attempts = new LinkedHashMap<>();
-  int runningTaskCount;
-  long readingCount;
 
-  /** Whether it has scanned one of the query's tasks together with another query's. */
-  boolean sharesScans;
-
-  /** The tasks whose tiles it could not read since its last successful task. */
+  /**
+   * The tasks whose tiles it could not read since its last successful task. Changed only by {@link
+   * TaskOutcomes}.
+   */
   final Set<Integer> unreadableTasks = new HashSet<>();
 
-  /** The memory for slices that is not in use. */
+  /** The memory for slices that is not in use. Changed only by {@link CoverageTable}. */
   long freeBytes;
 
-  /** Its latest partial of each open slice. */
+  /** Its latest partial of each open slice. Changed only by {@link CoverageTable}. */
   final IdentityHashMap<SliceState, Partial> partials = new IdentityHashMap<>();
+
+  /** The slices that it has been told to finish. Changed only by {@link SliceCompletion}. */
+  int ownedSliceCount;
 
   Participant(NodeInfo node, int group, ExecutorChannel channel, long denseBytes) {
     this.node = node;
@@ -38,15 +41,5 @@ final class Participant implements LoadLimiter.Runner {
     this.channel = channel;
     this.denseBytes = denseBytes;
     freeBytes = denseBytes;
-  }
-
-  @Override
-  public int getCoreCount() {
-    return node.getCoreCount();
-  }
-
-  @Override
-  public long getReadingCount() {
-    return readingCount;
   }
 }

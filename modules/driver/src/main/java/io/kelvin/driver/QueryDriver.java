@@ -7,6 +7,7 @@ import io.kelvin.planner.ClusterProfile;
 import io.kelvin.planner.Planner;
 import io.kelvin.planner.Task;
 import io.kelvin.protocol.LeaderMethods;
+import io.kelvin.protocol.proto.AwaitIdenticalQueryRequest;
 import io.kelvin.protocol.proto.DescribeSlicesResponse;
 import io.kelvin.protocol.proto.FinishQueryRequest;
 import io.kelvin.protocol.proto.ListFinishedSlicesRequest;
@@ -33,6 +34,9 @@ final class QueryDriver implements Execution.Listener {
   private static final long PLANNING_TIMEOUT_MILLIS = 60_000;
   private static final int SLICES_PER_PAGE = 8192;
 
+  /** New packs of this size are reported at once, so that the client's link does not idle. */
+  private static final long MAX_UNREPORTED_BYTES = 16 << 20;
+
   /** A driver whose reports arrive, and get no response for this long, is to be replaced. */
   private static final long MAX_UNANSWERED_MILLIS = 10_000;
 
@@ -51,7 +55,8 @@ final class QueryDriver implements Execution.Listener {
   private final Set<String> joinedNodeIds = new TreeSet<>();
   private final QueryPlanning planning;
   private long lastLeaderMillis;
-
+  private long reportCount;
+  private long unreportedBytes;
   private @Nullable Planner planner;
   private @Nullable Execution execution;
   private String statsJson = "{}";
@@ -60,6 +65,7 @@ final class QueryDriver implements Execution.Listener {
   private boolean isReportDue;
   private boolean isReporting;
   private boolean isFinishing;
+  private boolean hasAwaitedIdenticalQuery;
 
   QueryDriver(
       DriverContext context,
@@ -111,7 +117,10 @@ final class QueryDriver implements Execution.Listener {
     unreportedSlices.put(result.getSlice(), result);
     int unfinishedCount = execution == null ? 0 : execution.getUnfinishedSliceCount();
     // Each report of slices wakes the client, so the batches shrink only as the end nears.
-    if (!isReportDue && unreportedSlices.size() >= unfinishedCount) {
+    unreportedBytes += result.getCopiesCount() == 1 ? result.getLength() : 0;
+    if (!isReportDue
+        && (unreportedSlices.size() >= unfinishedCount
+            || unreportedBytes >= MAX_UNREPORTED_BYTES)) {
       isReportDue = true;
       reporting.execute(this::sendReport);
     }
@@ -197,13 +206,42 @@ final class QueryDriver implements Execution.Listener {
   }
 
   private void acceptPlan(Planner planned) {
-    if (request.getShape().getPlanHash() != planned.getDecomposition().shape().getPlanHash()) {
+    if (shouldAwaitIdenticalQuery(planned)) {
+      hasAwaitedIdenticalQuery = true;
+      // The other query can be waiting for this memory.
+      planning.discardPlan();
+      awaitIdenticalQuery();
+    } else if (request.getShape().getPlanHash()
+        != planned.getDecomposition().shape().getPlanHash()) {
       startExecution(planned, List.of());
     } else if (request.getMustListSlices()) {
       listFinishedSlices(planned, 0, new ArrayList<>());
     } else {
       startExecution(planned, request.getFinishedSlicesList());
     }
+  }
+
+  /** An identical query decides as this one does whether to keep its state. */
+  private boolean shouldAwaitIdenticalQuery(Planner planned) {
+    return request.getHasIdenticalQuery()
+        && !hasAwaitedIdenticalQuery
+        && planned.keepsState()
+        && !planned.isMostlyReused();
+  }
+
+  private void awaitIdenticalQuery() {
+    AwaitIdenticalQueryRequest wait =
+        AwaitIdenticalQueryRequest.newBuilder().setQueryId(request.getSpec().getQueryId()).build();
+    running.await(
+        context.leader().call(LeaderMethods.AWAIT_IDENTICAL_QUERY, wait, LEADER_TIMEOUT_MILLIS),
+        response -> {
+          if (response.getIsWaiting()) {
+            awaitIdenticalQuery();
+          } else {
+            restartPlanning();
+          }
+        },
+        _ -> restartPlanning());
   }
 
   private void listFinishedSlices(Planner planned, int firstSlice, List<SliceResult> results) {
@@ -288,6 +326,7 @@ final class QueryDriver implements Execution.Listener {
         ReportProgressRequest.newBuilder()
             .setQueryId(request.getSpec().getQueryId())
             .setEpoch(request.getEpoch())
+            .setSequence(++reportCount)
             .setMissesResponses(reporting.getMillis() - lastLeaderMillis > MAX_UNANSWERED_MILLIS)
             .setPlanQueuePosition(planning.getQueuePosition())
             .setNeedsLargerNode(needsLargerNode)
@@ -311,6 +350,7 @@ final class QueryDriver implements Execution.Listener {
     }
     needsFullReport = false;
     unreportedSlices.clear();
+    unreportedBytes = 0;
     return report.build();
   }
 
@@ -333,6 +373,12 @@ final class QueryDriver implements Execution.Listener {
           .setShape(planner.getDecomposition().shape())
           .addAllSlices(error == null ? execution.getResults() : List.of());
     }
+    if (planner != null && execution != null && error == null) {
+      planning
+          .getStateIdentity()
+          .describeState(planner, execution.getEmptyBlocks())
+          .ifPresent(finish::setKeptState);
+    }
     if (planner != null && error == null && stats.lostNodeCount == 0 && !request.hasShape()) {
       finish.setObservation(
           planner.createObservation(stats.getActualSeconds(), stats.queriesPerNode.getAverage()));
@@ -352,8 +398,18 @@ final class QueryDriver implements Execution.Listener {
         failure -> {
           if (isTransient(failure)) {
             reporting.schedule(RETRY_DELAY_MILLIS, () -> sendFinish(finish));
-          } else {
+          } else if (isFenced(failure) || !finish.getErrorCode().isEmpty()) {
+            reporting.logInfo("the leader rejected the end of the query: " + failure.getMessage());
             stop();
+          } else {
+            sendFinish(
+                FinishQueryRequest.newBuilder()
+                    .setQueryId(finish.getQueryId())
+                    .setEpoch(finish.getEpoch())
+                    .setStatsJson(finish.getStatsJson())
+                    .setErrorCode(ErrorCode.INTERNAL.getWireName())
+                    .setErrorMessage("the result could not be committed: " + failure.getMessage())
+                    .build());
           }
         });
   }

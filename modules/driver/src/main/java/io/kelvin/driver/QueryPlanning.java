@@ -3,6 +3,7 @@ package io.kelvin.driver;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
+import io.kelvin.planner.BaseState;
 import io.kelvin.planner.ClusterProfile;
 import io.kelvin.planner.Planner;
 import io.kelvin.planner.PlanningControl;
@@ -12,6 +13,8 @@ import io.kelvin.planner.Task;
 import io.kelvin.planner.WindowSize;
 import io.kelvin.protocol.LeaderMethods;
 import io.kelvin.protocol.MemoryBudget;
+import io.kelvin.protocol.QuerySpecs;
+import io.kelvin.protocol.proto.BaseRef;
 import io.kelvin.protocol.proto.ListTilesRequest;
 import io.kelvin.protocol.proto.NodeRole;
 import io.kelvin.protocol.proto.PlanShape;
@@ -26,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -81,6 +85,7 @@ final class QueryPlanning {
   private final String holder;
   private final Runnable onDelayedGrant;
   private PlanMemory.@Nullable Claim claim;
+  private @Nullable StateIdentity stateIdentity;
   private int runningJobCount;
   private volatile boolean isClosed;
 
@@ -108,7 +113,7 @@ final class QueryPlanning {
             earlierShape,
             (planner, control) -> {
               if (earlierShape != null) {
-                planner.checkDriverBudget(new MemoryBudget(context.node().getMemoryBudgetBytes()));
+                planner.checkDriverBudget(getBudget());
               }
               control.reserveBytes(planner.getDriverBytes());
               return planner;
@@ -133,7 +138,9 @@ final class QueryPlanning {
     expediteClaim();
     Job job = new Job();
     return planPages(
-        job, fetchPages(firstPage, endPage), sections -> planner.cutWindow(sections, job));
+        job,
+        fetchPages(firstPage, endPage, findBaseRef(planner.getDecomposition().shape())),
+        sections -> planner.cutWindow(sections, job));
   }
 
   /** Returns 1 if its claim is the earliest that waits for memory, and 0 if it does not wait. */
@@ -152,12 +159,30 @@ final class QueryPlanning {
     }
   }
 
+  /** Frees the memory of the plan that {@link #planQuery} has returned. It can be called again. */
+  void discardPlan() {
+    getClaim().release();
+    claim = null;
+  }
+
+  /** The first call parses the query, on the event loop and therefore one query at a time. */
+  StateIdentity getStateIdentity() {
+    if (stateIdentity == null) {
+      stateIdentity = StateIdentity.create(spec);
+    }
+    return stateIdentity;
+  }
+
   /** Ends the planner, and frees the memory once its thread has ended or is stalled. */
   void close() {
     isClosed = true;
     if (claim != null && runningJobCount == 0) {
       claim.release();
     }
+  }
+
+  private MemoryBudget getBudget() {
+    return new MemoryBudget(context.node().getMemoryBudgetBytes());
   }
 
   private PlanMemory.Claim getClaim() {
@@ -168,7 +193,7 @@ final class QueryPlanning {
       @Nullable PlanShape earlierShape, BiFunction<Planner, PlanningControl, T> finisher) {
     return resources
         .firstPages()
-        .runOperation("", this::fetchFirstPage)
+        .runOperation("", () -> fetchFirstPage(findBaseRef(earlierShape)))
         .thenCompose(
             firstPage ->
                 tryClaimMemory(firstPage)
@@ -177,16 +202,15 @@ final class QueryPlanning {
         .whenCompleteAsync((_, _) -> {}, context.loop());
   }
 
-  private CompletableFuture<TilePage> fetchFirstPage() {
+  private CompletableFuture<TilePage> fetchFirstPage(@Nullable BaseRef base) {
     checkOpen();
-    return members.refresh().thenCombine(fetchPage(0), (_, page) -> page);
+    return members.refresh().thenCombine(fetchPage(0, base), (_, page) -> page);
   }
 
   private boolean tryClaimMemory(TilePage firstPage) {
     checkOpen();
     if (claim == null) {
-      MemoryBudget budget = new MemoryBudget(context.node().getMemoryBudgetBytes());
-      long bytes = WindowSize.estimateFirstWindowBytes(spec, firstPage, budget);
+      long bytes = WindowSize.estimateFirstWindowBytes(spec, firstPage, getBudget());
       claim = resources.memory().claimBytes(holder, bytes, onDelayedGrant);
     }
     return claim.isGranted();
@@ -198,19 +222,28 @@ final class QueryPlanning {
       BiFunction<Planner, PlanningControl, T> finisher) {
     ClusterProfile cluster = describeCluster();
     Job job = new Job();
+    // A base changes the tasks, so a plan that was fixed without one cannot get one.
+    boolean hasBase =
+        firstPage.hasBase()
+            && (earlierShape == null || earlierShape.getPlanHash() == 0 || earlierShape.hasBase());
+    BaseRef baseRef = hasBase ? firstPage.getBase().getRef() : findBaseRef(earlierShape);
     return choosePageCount(job, cluster, firstPage, earlierShape)
         .thenCompose(
             pageCount -> {
-              List<CompletableFuture<TilePage>> pages = fetchPages(1, pageCount);
+              List<CompletableFuture<TilePage>> pages = fetchPages(1, pageCount, baseRef);
               pages.addFirst(CompletableFuture.completedFuture(firstPage));
-              return planPages(
-                  job,
-                  pages,
-                  sections ->
-                      finisher.apply(
-                          new Planner(
-                              QueryModel.create(spec), sections, cluster, earlierShape, job),
-                          job));
+              CompletableFuture<Optional<BaseState>> search =
+                  hasBase
+                      ? findBase(job, firstPage)
+                      : CompletableFuture.completedFuture(Optional.empty());
+              return search.thenCompose(
+                  base ->
+                      planPages(
+                          job,
+                          pages,
+                          sections ->
+                              finisher.apply(
+                                  createPlanner(sections, cluster, earlierShape, base, job), job)));
             })
         .thenApply(Optional::of)
         .exceptionallyCompose(
@@ -221,6 +254,42 @@ final class QueryPlanning {
               job.jobClaim.requeue((long) (GROWTH_FACTOR * (double) job.deniedBytes));
               return CompletableFuture.completedFuture(Optional.empty());
             });
+  }
+
+  /** Completes with the states of the page's base for which the job has memory at once. */
+  private CompletableFuture<Optional<BaseState>> findBase(Job job, TilePage firstPage) {
+    long windowBytes = WindowSize.estimateFirstWindowBytes(spec, firstPage, getBudget());
+    LongPredicate tryReserve =
+        bytes ->
+            windowBytes + bytes <= getBudget().getMaxPlanBytes()
+                && job.jobClaim.tryGrow(windowBytes + bytes);
+    return submitJob(job, () -> new BaseState(QuerySpecs.parseQuery(spec), firstPage.getBase()))
+        .thenCompose(
+            base ->
+                StateSearch.findStates(context, members, base, tryReserve)
+                    .thenApply(_ -> Optional.of(base)));
+  }
+
+  /** A plan with a base is larger, so a query can fit without one where it is refused with it. */
+  private Planner createPlanner(
+      SectionTable sections,
+      ClusterProfile cluster,
+      @Nullable PlanShape earlierShape,
+      Optional<BaseState> base,
+      Job job) {
+    QueryModel model = QueryModel.create(spec);
+    try {
+      return new Planner(model, sections, cluster, earlierShape, base.orElse(null), job);
+    } catch (KelvinException failure) {
+      if (base.isEmpty() || failure.getCode() != ErrorCode.REFUSED) {
+        throw failure;
+      }
+      return new Planner(model, sections, cluster, earlierShape, null, job);
+    }
+  }
+
+  private static @Nullable BaseRef findBaseRef(@Nullable PlanShape shape) {
+    return shape != null && shape.hasBase() ? shape.getBase() : null;
   }
 
   private CompletableFuture<Integer> choosePageCount(
@@ -238,7 +307,7 @@ final class QueryPlanning {
             sample ->
                 Math.min(
                     totalCount,
-                    WindowSize.choosePageCount(QueryModel.create(spec), sample, cluster)));
+                    WindowSize.choosePageCount(QueryModel.create(spec), sample, cluster, job)));
   }
 
   private <T> CompletableFuture<T> planPages(
@@ -246,9 +315,11 @@ final class QueryPlanning {
     Supplier<T> work =
         () -> planner.apply(new SectionTable(pages.stream().map(CompletableFuture::join).toList()));
     return CompletableFuture.allOf(pages.toArray(CompletableFuture[]::new))
-        .thenComposeAsync(
-            _ -> resources.plannerJobs().runOperation(holder, () -> runJob(job, work)),
-            context.loop());
+        .thenComposeAsync(_ -> submitJob(job, work), context.loop());
+  }
+
+  private <T> CompletableFuture<T> submitJob(Job job, Supplier<T> work) {
+    return resources.plannerJobs().runOperation(holder, () -> runJob(job, work));
   }
 
   /** Fails with TIMEOUT if the planning thread is stalled. */
@@ -319,16 +390,23 @@ final class QueryPlanning {
     return new ClusterProfile(members.getAll(), members.getState());
   }
 
-  private List<CompletableFuture<TilePage>> fetchPages(int firstPage, int endPage) {
+  private List<CompletableFuture<TilePage>> fetchPages(
+      int firstPage, int endPage, @Nullable BaseRef base) {
     List<CompletableFuture<TilePage>> pages = new ArrayList<>();
     for (int page = firstPage; page < endPage; page++) {
-      pages.add(fetchPage(page));
+      pages.add(fetchPage(page, base));
     }
     return pages;
   }
 
-  private CompletableFuture<TilePage> fetchPage(int page) {
-    ListTilesRequest request = ListTilesRequest.newBuilder().setSpec(spec).setPage(page).build();
-    return context.leader().call(LeaderMethods.LIST_TILES, request, PAGE_TIMEOUT_MILLIS);
+  private CompletableFuture<TilePage> fetchPage(int page, @Nullable BaseRef base) {
+    ListTilesRequest.Builder request = ListTilesRequest.newBuilder().setSpec(spec).setPage(page);
+    if (page == 0) {
+      request.setStateKey(getStateIdentity().key());
+    }
+    if (base != null) {
+      request.setBase(base);
+    }
+    return context.leader().call(LeaderMethods.LIST_TILES, request.build(), PAGE_TIMEOUT_MILLIS);
   }
 }

@@ -2,6 +2,7 @@ package io.kelvin.driver;
 
 import io.kelvin.core.Json;
 import io.kelvin.planner.Planner;
+import io.kelvin.protocol.QueryIds;
 import io.kelvin.protocol.proto.SyncResponse;
 import io.kelvin.protocol.proto.WorkStats;
 import io.kelvin.transport.EventLoop;
@@ -17,6 +18,7 @@ final class QueryStats {
     long busyNanos;
     long receivedBytes;
     long applyNanos;
+    long spilledBytes;
   }
 
   long taskCount;
@@ -31,6 +33,9 @@ final class QueryStats {
   /** An estimate of the readings whose contributions were lost with their holders. */
   double redoneReadingCount;
 
+  /** An estimate of the readings that finished slices have from the base's state. */
+  double reusedReadingCount;
+
   /** Samples of the cluster's load. */
   final DoubleSummaryStatistics queriesPerNode = new DoubleSummaryStatistics();
 
@@ -43,6 +48,7 @@ final class QueryStats {
   private long plannedNanos = Long.MAX_VALUE;
   private long admittedNanos = Long.MAX_VALUE;
   private double predictedSeconds;
+  private long baseQueryId;
 
   QueryStats(EventLoop loop, int epoch) {
     this.loop = loop;
@@ -52,13 +58,15 @@ final class QueryStats {
 
   /** Counts the time so far as queueing. */
   void restartPlanning() {
-    planQueueNanos = loop.getNanos() - startNanos;
-    startNanos += planQueueNanos;
+    long waitNanos = loop.getNanos() - startNanos;
+    planQueueNanos += waitNanos;
+    startNanos += waitNanos;
   }
 
   void endPlanning(Planner planner) {
     plannedNanos = loop.getNanos();
     predictedSeconds = planner.getPlan().prediction().seconds();
+    baseQueryId = planner.getDecomposition().shape().getBase().getQueryId();
   }
 
   void endQueueing() {
@@ -67,6 +75,11 @@ final class QueryStats {
 
   void addWork(String nodeId, WorkStats added) {
     work.setBytesRead(work.getBytesRead() + added.getBytesRead())
+        .setBytesCached(work.getBytesCached() + added.getBytesCached())
+        .setBytesShared(work.getBytesShared() + added.getBytesShared())
+        .setBytesReused(work.getBytesReused() + added.getBytesReused())
+        .setBytesKept(work.getBytesKept() + added.getBytesKept())
+        .setKeepNanos(work.getKeepNanos() + added.getKeepNanos())
         .setBytesShuffled(work.getBytesShuffled() + added.getBytesShuffled())
         .setBytesMerged(work.getBytesMerged() + added.getBytesMerged())
         .setReadingsShared(work.getReadingsShared() + added.getReadingsShared())
@@ -83,9 +96,10 @@ final class QueryStats {
 
   void updateTotals(String nodeId, SyncResponse totals) {
     peakMemoryBytes = Math.max(peakMemoryBytes, totals.getPeakAccumulatorBytes());
-    if (totals.getReceivedBytes() > 0) {
+    if (totals.getReceivedBytes() > 0 || totals.getSpilledBytes() > 0) {
       NodeLoad load = nodeLoads.computeIfAbsent(nodeId, key -> new NodeLoad());
       load.receivedBytes = totals.getReceivedBytes();
+      load.spilledBytes = totals.getSpilledBytes();
       load.applyNanos = totals.getApplyNanos();
     }
   }
@@ -105,10 +119,20 @@ final class QueryStats {
     return Json.createObject(
         "bytes_read",
         work.getBytesRead(),
+        "bytes_cached",
+        work.getBytesCached(),
+        "bytes_shared",
+        work.getBytesShared(),
         "bytes_shuffled",
         work.getBytesShuffled(),
         "bytes_merged",
         work.getBytesMerged(),
+        "bytes_spilled",
+        sumLoads(load -> load.spilledBytes),
+        "bytes_reused",
+        work.getBytesReused(),
+        "bytes_kept",
+        work.getBytesKept(),
         "result_bytes",
         resultBytes,
         "peak_memory_bytes",
@@ -119,6 +143,10 @@ final class QueryStats {
         work.getReadingsShared(),
         "redone_reading_count",
         (long) redoneReadingCount,
+        "reused_reading_count",
+        Math.round(reusedReadingCount),
+        "base_query_id",
+        work.getBytesReused() > 0 ? QueryIds.format(baseQueryId) : null,
         "task_count",
         taskCount,
         "task_attempt_count",
@@ -144,12 +172,20 @@ final class QueryStats {
             "execute", toSeconds(nowNanos - admitted)),
         "work_seconds",
         Json.createObject(
-            "read", toSeconds(work.getReadNanos()),
-            "scan", toSeconds(work.getScanNanos()),
-            "shuffle", toSeconds(work.getShuffleNanos()),
-            "merge", toSeconds(work.getMergeNanos()),
-            "encode", toSeconds(work.getEncodeNanos()),
-            "store", toSeconds(work.getStoreNanos())),
+            "read",
+            toSeconds(work.getReadNanos()),
+            "scan",
+            toSeconds(work.getScanNanos()),
+            "shuffle",
+            toSeconds(work.getShuffleNanos()),
+            "merge",
+            toSeconds(work.getMergeNanos()),
+            "encode",
+            toSeconds(work.getEncodeNanos()),
+            "keep",
+            toSeconds(work.getKeepNanos()),
+            "store",
+            toSeconds(work.getStoreNanos())),
         "nodes",
         nodeLoads.entrySet().stream()
             .map(entry -> describeLoad(entry.getKey(), entry.getValue()))

@@ -37,7 +37,7 @@ final class ResultCopies {
 
   private final QueryScope scope;
   private final Members members;
-  private final Roster roster;
+  private final SessionManager sessions;
   private final long planHash;
   private final Consumer<SliceResult> onCopied;
   private final Consumer<SliceState> onLost;
@@ -54,13 +54,13 @@ final class ResultCopies {
   ResultCopies(
       QueryScope scope,
       Members members,
-      Roster roster,
+      SessionManager sessions,
       long planHash,
       Consumer<SliceResult> onCopied,
       Consumer<SliceState> onLost) {
     this.scope = scope;
     this.members = members;
-    this.roster = roster;
+    this.sessions = sessions;
     this.planHash = planHash;
     this.onCopied = onCopied;
     this.onLost = onLost;
@@ -202,13 +202,13 @@ final class ResultCopies {
   private boolean isLive(BlobCopy copy) {
     Member member = findLiveMember(copy);
     return (member != null && member.getInfo().getIncarnation() == copy.getIncarnation())
-        || roster.getParticipants().stream()
+        || sessions.getParticipants().stream()
             .anyMatch(participant -> participant.node.getIncarnation() == copy.getIncarnation());
   }
 
   private @Nullable Member findLiveMember(BlobCopy copy) {
     Member member = members.findById(copy.getNodeId());
-    return member != null && member.getIsLive() && !roster.isSuspected(copy.getNodeId())
+    return member != null && member.getIsLive() && !sessions.isSuspected(copy.getNodeId())
         ? member
         : null;
   }
@@ -223,6 +223,6 @@ final class ResultCopies {
               return shuffled.stream();
             })
         .filter(member -> !excludedNodeIds.contains(member.getInfo().getNodeId()))
-        .filter(member -> !roster.isSuspected(member.getInfo().getNodeId()));
+        .filter(member -> !sessions.isSuspected(member.getInfo().getNodeId()));
   }
 }

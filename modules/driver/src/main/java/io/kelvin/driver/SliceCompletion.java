@@ -24,14 +24,17 @@ final class SliceCompletion {
   /** Two failures of one link evict one of its ends, so an owner gets two attempts. */
   private static final int ATTEMPTS_PER_OWNER = 2;
 
+  private static final double MAX_OWNED_RATIO = 1.25;
+
   private final QueryScope scope;
   private final QueryModel model;
-  private final Roster roster;
-  private final CoverageLedger ledger;
+  private final SessionManager sessions;
+  private final CoverageTable coverageTable;
   private final FailureLimits limits;
   private final QueryStats stats;
   private final Consumer<SliceResult> onResult;
   private final ResultCopies copies;
+  private final boolean keepsState;
   private final BitSet slicesWithoutSpace = new BitSet();
 
   /** {@code onResult} is called when a slice is finished, and when its copies change. */
@@ -39,27 +42,28 @@ final class SliceCompletion {
       QueryScope scope,
       Members members,
       Planner planner,
-      Roster roster,
-      CoverageLedger ledger,
+      SessionManager sessions,
+      CoverageTable coverageTable,
       FailureLimits limits,
       QueryStats stats,
       Consumer<SliceResult> onResult) {
     this.scope = scope;
-    this.roster = roster;
-    this.ledger = ledger;
+    this.sessions = sessions;
+    this.coverageTable = coverageTable;
     this.limits = limits;
     this.stats = stats;
     this.onResult = onResult;
     model = planner.getModel();
+    keepsState = planner.keepsState();
     long planHash = planner.getDecomposition().shape().getPlanHash();
-    copies = new ResultCopies(scope, members, roster, planHash, onResult, this::recomputeSlice);
+    copies = new ResultCopies(scope, members, sessions, planHash, onResult, this::recomputeSlice);
   }
 
   /** Records the slices that earlier drivers finished, and those that no task can touch. */
   void recordInitialResults(List<SliceResult> earlierResults) {
     earlierResults.forEach(
-        result -> recordResult(ledger.getSlices().get(result.getSlice()), result));
-    for (SliceState slice : ledger.getSlices()) {
+        result -> recordResult(coverageTable.getSlices().get(result.getSlice()), result));
+    for (SliceState slice : coverageTable.getSlices()) {
       if (slice.possibleTasks.isEmpty()) {
         recordResult(
             slice,
@@ -74,20 +78,20 @@ final class SliceCompletion {
 
   /** Returns whether every slice is finished and on a live node. */
   boolean isDone() {
-    return ledger.isFinished() && copies.isSafe();
+    return coverageTable.isFinished() && copies.isSafe();
   }
 
   /** Restores the copies that results lack; {@code haveNodesChanged} looks for new such results. */
   void restoreCopies(boolean haveNodesChanged) {
     if (haveNodesChanged || !copies.isSafe()) {
-      ledger.getSlices().forEach(copies::checkSlice);
+      coverageTable.getSlices().forEach(copies::checkSlice);
     }
     copies.restoreCopies();
   }
 
   /** Recomputes the slice, unless its result has changed since {@code lost}. */
   void recomputeIfCurrent(SliceResult lost) {
-    SliceState slice = ledger.getSlices().get(lost.getSlice());
+    SliceState slice = coverageTable.getSlices().get(lost.getSlice());
     if (lost.equals(slice.result)) {
       scope.logInfo("recomputing slice " + slice.index + ": a relay cannot read it");
       lost.getCopiesList().forEach(copy -> recordUnreadablePack(copy.getNodeId()));
@@ -115,6 +119,7 @@ final class SliceCompletion {
       return;
     }
     Participant owner = chooseOwner(slice);
+    owner.ownedSliceCount++;
     FinishSlice.Builder command =
         FinishSlice.newBuilder()
             .setAttemptId(scope.createId())
@@ -122,10 +127,17 @@ final class SliceCompletion {
             .setPossibleTasks(TaskSets.encode(slice.possibleTasks))
             .setUntouchedTasks(TaskSets.encode(slice.untouchedTasks))
             .addAllTargetAddresses(copies.chooseTargets(owner))
+            .setKeepsState(keepsState)
             .setBufferBytes(
                 slice.definition.denseBytes()
                     / model.accumulator().getBytesPerCell()
                     * model.getBufferBytesPerCell());
+    if (slice.base != null && !slice.keptTasks.isEmpty()) {
+      command
+          .addAllStates(slice.base.listStates(slice.definition))
+          .setKeptTasks(TaskSets.encode(slice.keptTasks))
+          .setBlockShift(slice.base.getBlockShift());
+    }
     slice.partials.stream()
         .filter(
             partial ->
@@ -151,17 +163,17 @@ final class SliceCompletion {
       // Other targets, or another owner, may have room.
       KelvinException error = FailureLimits.findError(report);
       if (error != null && error.getCode() != ErrorCode.DISK_FULL) {
-        limits.evictFailedHolders(roster, owner, report, error);
+        coverageTable.stopOvercommitting();
+        limits.evictFailedHolders(sessions, owner, report, error);
         scope.schedule(RETRY_DELAY_MILLIS, () -> retrySlice(attempt));
         return;
       }
-      if (error != null && error.getCode() == ErrorCode.DISK_FULL) {
-        slicesWithoutSpace.set(slice.index);
-      }
-      if (error == null) {
-        limits.evictStalledOwner(roster, owner, attempt, report);
+      if (error != null) {
+        recordFullDisks(slice, error);
+      } else {
+        limits.evictStalledOwner(sessions, owner, attempt, report);
         limits.evictUnreachableNodes(
-            roster, "slice " + slice.index, attempt, report, "it blocks the completion of ");
+            sessions, "slice " + slice.index, attempt, report, "it blocks the completion of ");
       }
       slice.finishFailureCount =
           limits.recordFailure(
@@ -169,7 +181,7 @@ final class SliceCompletion {
               attempt,
               () -> error != null ? error : limits.createUnreachableError(report));
       if (slice.finishFailureCount == ATTEMPTS_PER_OWNER) {
-        roster.requireSecondNode();
+        sessions.requireSecondNode();
       }
       scope.schedule(RETRY_DELAY_MILLIS, () -> retrySlice(attempt));
     }
@@ -183,6 +195,13 @@ final class SliceCompletion {
             .formatted(slicesWithoutSpace.cardinality());
   }
 
+  private void recordFullDisks(SliceState slice, KelvinException error) {
+    if (slicesWithoutSpace.isEmpty()) {
+      scope.logInfo("waiting for disk space: " + error.getMessage());
+    }
+    slicesWithoutSpace.set(slice.index);
+  }
+
   private void retrySlice(Attempt.OfSlice failed) {
     if (failed.isCurrent()) {
       failed.slice().finishAttempt = null;
@@ -190,12 +209,23 @@ final class SliceCompletion {
     }
   }
 
-  /** Returns the holder with the most readings, and after failures the other nodes in turn. */
+  /**
+   * Returns the holder with the most readings that has not finished far more than its share, and
+   * after failures the other nodes in turn.
+   */
   private Participant chooseOwner(SliceState slice) {
+    List<Participant> participants = sessions.getParticipants();
+    double maxOwnedCount =
+        slice.finishFailureCount > 0
+            ? Double.POSITIVE_INFINITY
+            : MAX_OWNED_RATIO * coverageTable.getSlices().size() / participants.size();
     Participant holder =
-        Collections.max(slice.partials, Comparator.comparingDouble(partial -> partial.readingCount))
+        Collections.max(
+                slice.partials,
+                Comparator.<Partial>comparingDouble(
+                        partial -> Math.min(0, maxOwnedCount - partial.holder.ownedSliceCount))
+                    .thenComparingDouble(partial -> partial.readingCount))
             .holder;
-    List<Participant> participants = roster.getParticipants();
     int offset = slice.finishFailureCount / ATTEMPTS_PER_OWNER;
     return offset == 0
         ? holder
@@ -205,8 +235,9 @@ final class SliceCompletion {
   private void recordResult(SliceState slice, SliceResult result) {
     if (slice.result == null) {
       slicesWithoutSpace.clear(slice.index);
-      ledger.finishSlice(slice, result);
+      coverageTable.finishSlice(slice, result);
       stats.resultBytes += result.getLength();
+      stats.reusedReadingCount += slice.keptReadingCount;
       copies.checkSlice(slice);
       onResult.accept(result);
     }
@@ -215,6 +246,7 @@ final class SliceCompletion {
   private void recomputeSlice(SliceState slice) {
     stats.resultBytes -= Objects.requireNonNull(slice.result).getLength();
     stats.redoneReadingCount += slice.definition.readingCount();
-    ledger.resetSlice(slice);
+    stats.reusedReadingCount -= slice.keptReadingCount;
+    coverageTable.resetSlice(slice);
   }
 }

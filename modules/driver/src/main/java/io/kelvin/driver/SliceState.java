@@ -1,5 +1,6 @@
 package io.kelvin.driver;
 
+import io.kelvin.planner.BaseState;
 import io.kelvin.planner.Slice;
 import io.kelvin.protocol.proto.SliceProgress;
 import io.kelvin.protocol.proto.SliceResult;
@@ -22,7 +23,7 @@ final class SliceState {
   /** Those that are known to have no reading in it. */
   final RoaringBitmap untouchedTasks = new RoaringBitmap();
 
-  /** Those that are neither untouched nor known to be in a partial. */
+  /** Those that are neither untouched, nor kept, nor known to be in a partial. */
   final RoaringBitmap missingTasks = new RoaringBitmap();
 
   /** A superset of the partials' bound tasks, which spares a first attempt the search in them. */
@@ -30,6 +31,15 @@ final class SliceState {
 
   /** The first is the home, to which any task can be bound. */
   final List<Partial> partials = new ArrayList<>();
+
+  /** The listed tasks that the state of {@link #base} contains. */
+  final RoaringBitmap keptTasks = new RoaringBitmap();
+
+  /** An estimate of their readings in the slice. */
+  double keptReadingCount;
+
+  /** Null if the slice does not start from a kept state. */
+  @Nullable BaseState base;
 
   /** The attempt to finish it whose sources are the present partials. */
   @Nullable Attempt finishAttempt;

@@ -7,41 +7,55 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Records the reports of task attempts in the ledger, and retries what they left missing. */
+/**
+ * Records the reports of task attempts in the coverage table, and retries what they left missing.
+ *
+ * @param unreadableTasks the tasks that some node has failed to read
+ */
 record TaskOutcomes(
     QueryScope scope,
-    Roster roster,
-    CoverageLedger ledger,
+    SessionManager sessions,
+    CoverageTable coverageTable,
     TileLocations locations,
     TaskDispatcher dispatcher,
-    FailureLimits limits) {
+    FailureLimits limits,
+    StorageFaults storageFaults,
+    Set<Integer> unreadableTasks) {
   private static final long RETRY_DELAY_MILLIS = 250;
 
   void acceptReport(Participant runner, Attempt.OfTask attempt, AttemptReport report) {
     int task = attempt.task();
-    dispatcher.endAttempt(runner, attempt, report.getStats());
+    dispatcher.endAttempt(runner, attempt);
     KelvinException error = FailureLimits.findError(report);
     if (error != null) {
-      limits.evictFailedHolders(roster, runner, report, error);
+      coverageTable.stopOvercommitting();
+      limits.evictFailedHolders(sessions, runner, report, error);
       retryLater(task, runner);
+      return;
+    }
+    if (report.getNeedsFewerBindings()) {
+      dispatcher.limitBindings(task);
+      dispatcher.retryTask(task, null);
       return;
     }
     Set<Integer> untouchedSlices = new HashSet<>(report.getUntouchedSlicesList());
     Set<Integer> appliedSlices = new HashSet<>(report.getAppliedSlicesList());
     for (Partial binding : attempt.bindings()) {
       if (untouchedSlices.contains(binding.slice.index)) {
-        ledger.recordUntouched(task, binding.slice);
+        coverageTable.recordUntouched(task, binding.slice);
       } else if (appliedSlices.contains(binding.slice.index)) {
-        ledger.recordApplied(task, binding);
+        coverageTable.recordApplied(task, binding);
       }
     }
     if (report.getUnreadableBlobIdsCount() == 0 && report.getFailedAddressesCount() == 0) {
       limits.recordProgress("task " + task);
       runner.unreadableTasks.clear();
-      roster.recordSuccessfulTask(runner.node);
-      evictFailedReaders(task);
+      sessions.recordSuccessfulTask(runner.node);
+      if (unreadableTasks.remove(task)) {
+        evictFailedReaders(task);
+      }
       dispatcher.retryTask(task, null);
-    } else if (ledger.findSlicesNeeding(task).isEmpty()) {
+    } else if (coverageTable.findSlicesNeeding(task).isEmpty()) {
       limits.forgetFailures("task " + task);
     } else if (report.getUnreadableBlobIdsCount() == 0) {
       retryContributions(attempt, report);
@@ -53,14 +67,15 @@ record TaskOutcomes(
   /** A holder can advance too slowly to answer in time. Its eviction is the last resort. */
   private void retryContributions(Attempt.OfTask attempt, AttemptReport report) {
     String subject = "task " + attempt.task();
-    limits.evictUnreachableNodes(roster, subject, attempt, report, "it takes no contribution of ");
+    limits.evictUnreachableNodes(
+        sessions, subject, attempt, report, "it takes no contribution of ");
     limits.recordFailure(subject, attempt, () -> limits.createUnreachableError(report));
     retryLater(attempt.task(), null);
   }
 
   /** A node that fails to read what another node can read is cut off from storage. */
   private void evictFailedReaders(int task) {
-    for (Participant reader : roster.getParticipants()) {
+    for (Participant reader : sessions.getParticipants()) {
       if (reader.unreadableTasks.contains(task)) {
         scope.execute(() -> evictReader(reader, task));
       }
@@ -72,7 +87,10 @@ record TaskOutcomes(
     List<Long> blobIds = report.getUnreadableBlobIdsList();
     int task = attempt.task();
     runner.unreadableTasks.add(task);
+    unreadableTasks.add(task);
     dispatcher.holdTask(task);
+    // The task can have waited for a slot, or for its reads, during most of an outage.
+    limits.backdateFailures("task " + task, storageFaults.getOutageStartMillis());
     locations.relocateTiles(
         blobIds,
         () -> {
@@ -96,23 +114,23 @@ record TaskOutcomes(
     int task = attempt.task();
     String subject = "task " + task;
     String readerId = locations.haveLiveReplicas(blobIds) ? runner.node.getNodeId() : null;
-    if (readerId != null && !roster.getParticipants().contains(runner)) {
+    if (readerId != null && !sessions.getParticipants().contains(runner)) {
       return;
     }
     if (readerId != null
         && limits.isExpiredForOneReader(subject, attempt, readerId)
-        && roster.tryKeepOutReader(runner.node)) {
+        && sessions.tryKeepOutReader(runner.node)) {
       limits.forgetFailures(subject);
       evictReader(runner, task);
     } else if (limits.recordFailure(
             subject, attempt, readerId, () -> locations.createUnavailableError(task, blobIds))
         > 1) {
-      roster.requireSecondNode();
+      sessions.requireSecondNode();
     }
   }
 
   private void evictReader(Participant reader, int task) {
-    limits.evictReader(roster, reader, "it cannot read the tiles of task " + task);
+    limits.evictReader(sessions, reader, "it cannot read the tiles of task " + task);
   }
 
   private void retryLater(int task, @Nullable Participant failedRunner) {

@@ -4,6 +4,7 @@ import io.kelvin.planner.PlanSize;
 import io.kelvin.planner.Task;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** Loads the requested windows of a large query, just ahead of the tasks that are running. */
 final class WindowLoader {
@@ -15,7 +16,7 @@ final class WindowLoader {
 
   private final Source source;
   private final TaskTable tasks;
-  private final CoverageLedger ledger;
+  private final CoverageTable coverageTable;
   private final TaskDispatcher dispatcher;
   private final List<Participant> participants;
   private final Runnable onLoaded;
@@ -24,13 +25,13 @@ final class WindowLoader {
   WindowLoader(
       Source source,
       TaskTable tasks,
-      CoverageLedger ledger,
+      CoverageTable coverageTable,
       TaskDispatcher dispatcher,
       List<Participant> participants,
       Runnable onLoaded) {
     this.source = source;
     this.tasks = tasks;
-    this.ledger = ledger;
+    this.coverageTable = coverageTable;
     this.dispatcher = dispatcher;
     this.participants = participants;
     this.onLoaded = onLoaded;
@@ -38,7 +39,7 @@ final class WindowLoader {
 
   void loadWindowIfDue() {
     int window = tasks.findRequestedWindow();
-    if (isLoading || window < 0 || ledger.getOpenCount() == 0) {
+    if (isLoading || window < 0 || coverageTable.getOpenCount() == 0) {
       return;
     }
     long coreCount = participants.stream().mapToInt(runner -> runner.node.getCoreCount()).sum();
@@ -59,11 +60,9 @@ final class WindowLoader {
     boolean isNew = window == tasks.getListedWindowCount();
     int firstTask = tasks.addWindow(window, loaded);
     if (isNew) {
-      ledger.addTasks(firstTask, loaded);
+      coverageTable.addTasks(firstTask, loaded);
     }
-    for (int index = 0; index < loaded.size(); index++) {
-      dispatcher.enqueueTask(firstTask + index);
-    }
+    dispatcher.enqueueTasks(IntStream.range(firstTask, firstTask + loaded.size()));
     tasks.retainTasks(dispatcher::isActive);
     onLoaded.run();
     loadWindowIfDue();

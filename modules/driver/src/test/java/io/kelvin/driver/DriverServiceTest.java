@@ -3,12 +3,16 @@ package io.kelvin.driver;
 import static io.kelvin.driver.StubCluster.createSpec;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.kelvin.protocol.DriverMethods;
 import io.kelvin.protocol.proto.AttemptReport;
 import io.kelvin.protocol.proto.ExplainResponse;
+import io.kelvin.protocol.proto.FinishQueryRequest;
+import io.kelvin.protocol.proto.PlanShape;
 import io.kelvin.protocol.proto.QuerySpec;
+import io.kelvin.protocol.proto.SliceResult;
 import io.kelvin.protocol.proto.StartDriverRequest;
 import io.kelvin.protocol.proto.StopDriverRequest;
 import java.util.List;
@@ -29,6 +33,35 @@ class DriverServiceTest {
     cluster.startDriver(createSpec(20, "grace", 1, ""));
     cluster.loop.runUntil(() -> cluster.endsByQuery.containsKey(20L), 5_000);
     assertEquals("", cluster.endsByQuery.get(20L).getErrorMessage());
+  }
+
+  @Test
+  void slicesOfAnotherReleasesPlanAreAllComputedAgainInItsBlocks() {
+    StubCluster cluster = new StubCluster(2, 10);
+    PlanShape shape =
+        PlanShape.newBuilder()
+            .setBlockWidthLog2(6)
+            .setBlockHeightLog2(5)
+            .setStepsPerBlock(1)
+            .setTaskReadingCount(100_000)
+            .setSliceReadingCount(100_000)
+            .setSliceBlockCount(4)
+            .setWindowPageCount(1)
+            .setPlanHash(42)
+            .build();
+    cluster.startDriver(
+        StartDriverRequest.newBuilder()
+            .setSpec(createSpec(1, "ada", 1, ""))
+            .setShape(shape)
+            .setIsRecomputation(true)
+            .addFinishedSlices(SliceResult.newBuilder().setSlice(1).setLength(777)));
+    cluster.loop.runUntil(() -> cluster.endsByQuery.containsKey(1L), 20_000);
+
+    FinishQueryRequest end = cluster.endsByQuery.get(1L);
+    assertEquals("", end.getErrorMessage());
+    assertNotEquals(42, end.getShape().getPlanHash());
+    assertEquals(shape, end.getShape().toBuilder().setPlanHash(42).build());
+    assertEquals(0, end.getSlices(1).getLength());
   }
 
   @Test

@@ -54,6 +54,24 @@ class LinkFaultsTest {
   }
 
   @Test
+  void evictsAHolderThatSuccessiveOwnersFailToReach() {
+    LinkFaults faults = new LinkFaults(new Members(context));
+    long startMillis = loop.getMillis();
+    loop.runFor(2_000);
+    Participant holder = createParticipant("holder");
+
+    assertNull(
+        faults.recordFailure(createParticipant("a"), holder, startMillis, startMillis + 1_000));
+    assertNull(
+        faults.recordFailure(
+            createParticipant("b"), holder, startMillis + 1_250, startMillis + 2_000));
+    assertSame(
+        holder,
+        faults.recordFailure(
+            createParticipant("c"), holder, startMillis + 2_250, startMillis + 3_000));
+  }
+
+  @Test
   void ignoresTheFailuresOfASupersededMerge() {
     SliceState slice = new SliceState(0, new Slice(0, 1, 1, 1));
     Attempt superseded = new Attempt.OfSlice(slice, 1, 0);
@@ -69,7 +87,7 @@ class LinkFaultsTest {
   private Participant createParticipant(String nodeId) {
     QueryScope scope = new QueryScope(context, QuerySpec.getDefaultInstance(), 1, error -> {});
     ExecutorChannel channel =
-        new ExecutorChannel(scope, nodeId, 1, new ExecutorChannel.Timeouts(1, 1, 1));
+        new ExecutorChannel(scope, nodeId, 1, new ExecutorChannel.Timeouts(1, 1, 1), () -> 0);
     return new Participant(NodeInfo.newBuilder().setNodeId(nodeId).build(), 0, channel, 0);
   }
 }

@@ -19,7 +19,7 @@ class PlanMemoryTest {
   private final FakeMemoryLender accumulators = new FakeMemoryLender(192 << 20);
 
   /** Has 32 MiB for large plans. */
-  private final PlanMemory memory = new PlanMemory(loop, new MemoryBudget(256 << 20), accumulators);
+  private final PlanMemory memory = new PlanMemory(loop, new MemoryBudget(304 << 20), accumulators);
 
   private final List<String> delayedGrants = new ArrayList<>();
 

@@ -32,6 +32,7 @@ import io.kelvin.protocol.proto.ReportProgressRequest;
 import io.kelvin.protocol.proto.ReportProgressResponse;
 import io.kelvin.protocol.proto.ReserveMemoryRequest;
 import io.kelvin.protocol.proto.ReserveMemoryResponse;
+import io.kelvin.protocol.proto.RunTask;
 import io.kelvin.protocol.proto.SliceResult;
 import io.kelvin.protocol.proto.StartDriverRequest;
 import io.kelvin.protocol.proto.SyncRequest;
@@ -85,7 +86,15 @@ final class StubCluster implements Leader {
     void runCommand(ExecutorCommand command) {
       commandCount++;
       AttemptReport.Builder report = AttemptReport.newBuilder();
-      if (command.hasRunTask() && failureByNode.containsKey(nodeId)) {
+      if (command.hasRunTask()) {
+        taskCommands.add(command.getRunTask());
+        busyUntilMillis =
+            Math.max(busyUntilMillis, loop.getMillis())
+                + taskDelayMillisByNode.getOrDefault(nodeId, 0L);
+      }
+      if (command.hasRunTask() && command.getRunTask().getExceedsBuffers() && lacksScanMemory) {
+        report.setAttemptId(command.getRunTask().getAttemptId()).setNeedsFewerBindings(true);
+      } else if (command.hasRunTask() && failureByNode.containsKey(nodeId)) {
         report.mergeFrom(failureByNode.get(nodeId));
         report.setAttemptId(command.getRunTask().getAttemptId());
       } else if (command.hasRunTask()
@@ -129,6 +138,7 @@ final class StubCluster implements Leader {
       response.complete(
           SyncResponse.newBuilder()
               .setNextCommandIndex(commandCount)
+              .setIsWaitingForDisks(loop.getMillis() < diskWaitEndMillis)
               .setFirstReportIndex(acknowledgedCount)
               .addAllReports(reports.subList(acknowledgedCount, reports.size()))
               .build());
@@ -161,6 +171,16 @@ final class StubCluster implements Leader {
   /** Whether each tile is readable only at a replica that the listing of tiles lacks. */
   boolean haveTilesMoved;
 
+  /** By node id, the additional duration of each task. */
+  final Map<String, Long> taskDelayMillisByNode = new HashMap<>();
+
+  /** Until then every node reports that it waits for disks. */
+  long diskWaitEndMillis;
+
+  /** Whether a task that exceeds the buffers is reported to need fewer bindings. */
+  boolean lacksScanMemory;
+
+  final List<RunTask> taskCommands = new ArrayList<>();
   int syncCount;
 
   /** The length of each slice pack. An empty one needs no copies. */
@@ -247,10 +267,11 @@ final class StubCluster implements Leader {
   }
 
   void startDriver(QuerySpec spec) {
-    var _ =
-        callDriverNode(
-            DriverMethods.START_DRIVER,
-            StartDriverRequest.newBuilder().setSpec(spec).setEpoch(1).build());
+    startDriver(StartDriverRequest.newBuilder().setSpec(spec));
+  }
+
+  void startDriver(StartDriverRequest.Builder request) {
+    var _ = callDriverNode(DriverMethods.START_DRIVER, request.setEpoch(1).build());
     loop.runFor(10);
   }
 
@@ -284,6 +305,7 @@ final class StubCluster implements Leader {
               response.addMembers(
                   Member.newBuilder()
                       .setInfo(node)
+                      .setNodeNumber(nodes.indexOf(node))
                       .setIsLive(!deadNodeIds.contains(node.getNodeId()))));
       return response.build();
     } else if (method.equals(LeaderMethods.LIST_TILES)) {
@@ -350,7 +372,8 @@ final class StubCluster implements Leader {
           .addMaxTimeMillis(0)
           .addFirstChunks(0)
           .addChunkCounts(4)
-          .addReadingCounts(65_536);
+          .addReadingCounts(65_536)
+          .addUnitKeys(0);
     }
     return page.build();
   }

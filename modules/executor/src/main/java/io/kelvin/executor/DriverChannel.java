@@ -2,6 +2,13 @@ package io.kelvin.executor;
 
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
+import io.kelvin.executor.finish.CoverageCheck;
+import io.kelvin.executor.finish.SliceFinisher;
+import io.kelvin.executor.peer.Peers;
+import io.kelvin.executor.schedule.TaskScheduler;
+import io.kelvin.executor.session.QuerySession;
+import io.kelvin.executor.task.Contributions;
+import io.kelvin.executor.task.TaskRun;
 import io.kelvin.protocol.QueryIds;
 import io.kelvin.protocol.proto.AttemptReport;
 import io.kelvin.protocol.proto.ExecutorCommand;
@@ -11,8 +18,11 @@ import io.kelvin.protocol.proto.SyncRequest;
 import io.kelvin.protocol.proto.SyncResponse;
 import io.kelvin.transport.EventLoop;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,30 +40,41 @@ final class DriverChannel {
 
   final QuerySession session;
   final OpenQueryResponse openResponse;
+  final TaskDeadlines deadlines;
 
+  private final TaskScheduler<TaskRun> scheduler;
   private final Contributions contributions;
+  private final IntSupplier otherQueryCount;
   private final EventLoop loop;
   private final Queue<AttemptReport> reports = new ArrayDeque<>();
   private long firstReportIndex;
   private long nextCommandIndex;
   private long lastSyncMillis;
   private int unfinishedTaskCount;
-
-  /**
-   * With fewer unfinished tasks, the node reports at once to get more, unless half as many still
-   * wait behind other queries.
-   */
-  private int minTaskCount;
+  private int refillTaskCount;
 
   private boolean isResponseDue;
   private @Nullable Poll poll;
 
-  DriverChannel(QuerySession session, Contributions contributions) {
+  DriverChannel(
+      QuerySession session,
+      TaskDeadlines deadlines,
+      TaskScheduler<TaskRun> scheduler,
+      Contributions contributions,
+      long scanKey,
+      IntSupplier otherQueryCount) {
+    this.otherQueryCount = otherQueryCount;
+    this.scheduler = scheduler;
     this.session = session;
     this.contributions = contributions;
     loop = session.resources.context().loop();
     lastSyncMillis = loop.getMillis();
-    openResponse = session.partials.beginSession(session.getId());
+    this.deadlines = deadlines;
+    openResponse =
+        session.partials.beginSession(session.getId()).toBuilder()
+            .setScanKey(scanKey)
+            .setOtherQueryCount(otherQueryCount.getAsInt())
+            .build();
   }
 
   long getLastSyncMillis() {
@@ -66,11 +87,16 @@ final class DriverChannel {
       reports.remove();
     }
     answerPoll();
+    refillTaskCount = request.getRefillTaskCount();
     boolean hasGap = request.getFirstCommandIndex() > nextCommandIndex;
     long endIndex = request.getFirstCommandIndex() + request.getCommandsCount();
-    while (!hasGap && nextCommandIndex < endIndex) {
-      runCommand(request.getCommands((int) (nextCommandIndex++ - request.getFirstCommandIndex())));
-    }
+    scheduler.submitBatch(
+        () -> {
+          while (!hasGap && nextCommandIndex < endIndex) {
+            runCommand(
+                request.getCommands((int) (nextCommandIndex++ - request.getFirstCommandIndex())));
+          }
+        });
     isResponseDue &= !reports.isEmpty();
     if (hasGap || isResponseDue || request.getWaitMillis() == 0) {
       return CompletableFuture.completedFuture(createResponse());
@@ -83,6 +109,7 @@ final class DriverChannel {
 
   void close() {
     session.close();
+    scheduler.removeWaitingTasks(run -> run.session == session);
     answerPoll();
   }
 
@@ -92,12 +119,15 @@ final class DriverChannel {
         session.restorePeers(command.getRunTask().getBindingsList());
         AttemptReport.Builder report = createReport(command.getRunTask().getAttemptId());
         unfinishedTaskCount++;
-        // Only the tasks that wait for a slot can be matched with other queries' tasks.
-        minTaskCount =
-            ExecutorResources.getTaskSlotCount(session.resources.context())
-                * (command.getRunTask().hasScanRange() ? 2 : 1);
+        long deadlineMillis =
+            deadlines.assignDeadline(session.createDeadlineMillis(), unfinishedTaskCount);
+
         sendWhenDone(
-            new TaskRun(session, contributions, command.getRunTask(), report).run(), report, true);
+            new TaskRun(
+                    session, scheduler, contributions, command.getRunTask(), deadlineMillis, report)
+                .run(),
+            report,
+            true);
       }
       case FINISH_SLICE -> {
         session.restorePeers(command.getFinishSlice().getSourcesList());
@@ -109,9 +139,27 @@ final class DriverChannel {
         PartialRef partial = command.getReleasePartial();
         session.partials.releasePartial(partial.getSlice(), partial.getPartialId());
       }
-      case ABANDONED_ADDRESS -> session.abandonPeer(command.getAbandonedAddress());
+      case ABANDONED_ADDRESS -> {
+        session.abandonPeer(command.getAbandonedAddress());
+        deadlines.recordLoss();
+      }
+      case RECALLED_TASK_COUNT -> recallTasks(command.getRecalledTaskCount());
       case KIND_NOT_SET -> throw new IllegalArgumentException("command has no kind");
     }
+  }
+
+  private void recallTasks(int maxCount) {
+    List<TaskRun> runs = streamRecallableTasks().limit(maxCount).toList();
+    scheduler.removeWaitingTasks(runs::contains);
+    runs.reversed().forEach(TaskRun::reportRecall);
+    isResponseDue |= !runs.isEmpty();
+  }
+
+  /** A task that waits for storage would wait on any node, and lose its cached and shared input. */
+  private Stream<TaskRun> streamRecallableTasks() {
+    return session.resources.chunkSource().isStorageSlow()
+        ? Stream.empty()
+        : scheduler.streamWaitingTasks().filter(run -> run.session == session);
   }
 
   private static AttemptReport.Builder createReport(long attemptId) {
@@ -139,8 +187,7 @@ final class DriverChannel {
               !isTask
                   || failure != null
                   || report.getUnreadableBlobIdsCount() > 0
-                  || (unfinishedTaskCount < minTaskCount
-                      && session.waitingRuns.size() < minTaskCount / 2);
+                  || unfinishedTaskCount <= refillTaskCount;
           if (isResponseDue) {
             answerPoll();
           }
@@ -162,7 +209,12 @@ final class DriverChannel {
         .setFirstReportIndex(firstReportIndex)
         .addAllReports(reports)
         .setStalledMillis(session.resources.workers().getStalledMillis())
-        .setReadState(session.resources.replicaReader().getMonitor().getState())
+        .setReadState(session.resources.chunkSource().getReadState())
+        .setOtherQueryCount(otherQueryCount.getAsInt())
+        .setIsWaitingForDisks(session.resources.chunkSource().getDiskLoad().isWaiting())
+        .setWaitingTaskCount(scheduler.getWaitingCount())
+        .setRecallableTaskCount((int) streamRecallableTasks().count())
+        .setSpilledBytes(session.partials.getSpilledBytes())
         .setReceivedBytes(session.receivedBytes.sum())
         .setApplyNanos(session.applyNanos.sum())
         .setPeakAccumulatorBytes(session.partials.getAccount().getPeakBytes())

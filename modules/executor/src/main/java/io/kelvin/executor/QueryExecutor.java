@@ -2,12 +2,26 @@ package io.kelvin.executor;
 
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
+import io.kelvin.executor.finish.PartialExporter;
+import io.kelvin.executor.finish.StateTransfer;
+import io.kelvin.executor.partial.AccumulatorPool;
+import io.kelvin.executor.partial.PartialTable;
+import io.kelvin.executor.partial.QueryLayout;
+import io.kelvin.executor.schedule.QueryPriority;
+import io.kelvin.executor.schedule.TaskScheduler;
+import io.kelvin.executor.session.ExecutorContext;
+import io.kelvin.executor.session.ExecutorResources;
+import io.kelvin.executor.session.QuerySession;
+import io.kelvin.executor.task.Contributions;
+import io.kelvin.executor.task.ScanJob;
+import io.kelvin.executor.task.TaskRun;
 import io.kelvin.protocol.ExecutorMethods;
 import io.kelvin.protocol.MemoryBudget;
 import io.kelvin.protocol.MemoryLender;
 import io.kelvin.protocol.QueryIds;
 import io.kelvin.protocol.proto.CloseQueryRequest;
 import io.kelvin.protocol.proto.Empty;
+import io.kelvin.protocol.proto.HeartbeatResponse;
 import io.kelvin.protocol.proto.NodeSpeed;
 import io.kelvin.protocol.proto.OpenQueryRequest;
 import io.kelvin.protocol.proto.OpenQueryResponse;
@@ -17,6 +31,7 @@ import io.kelvin.protocol.proto.SyncRequest;
 import io.kelvin.protocol.proto.SyncResponse;
 import io.kelvin.transport.EventLoop;
 import io.kelvin.transport.Transport;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,10 +51,13 @@ public final class QueryExecutor {
   private final ExecutorResources resources;
   private final AccumulatorPool accumulatorPool;
   private final Contributions contributions;
+  private final TaskScheduler<TaskRun> scheduler;
   private final Map<Long, DriverChannel> channels = new LinkedHashMap<>();
 
   /** By query, the latest session that has ended. A delayed request must not open it again. */
   private final LinkedHashMap<Long, Long> endedSessionIds = new LinkedHashMap<>();
+
+  private volatile boolean hasServedQuery;
 
   /** Registers the {@link ExecutorMethods} with the context's transport. */
   public QueryExecutor(ExecutorContext context) {
@@ -51,6 +69,7 @@ public final class QueryExecutor {
             context.spillDirectory(),
             resources.workers()::recordStep);
     contributions = new Contributions(resources);
+    scheduler = new TaskScheduler<>(ExecutorResources.getTaskSlotCount(context), ScanJob::new);
     registerMethods();
   }
 
@@ -74,8 +93,29 @@ public final class QueryExecutor {
     return accumulatorPool;
   }
 
+  /** Returns whether a session has ever been opened. Any thread can call it. */
+  public boolean hasServedQuery() {
+    return hasServedQuery;
+  }
+
   public NodeSpeed getSpeed() {
-    return resources.speedMeter().getSpeed();
+    return resources.speedMeter().getSpeed().toBuilder()
+        .setSecondsPerDiskRead(resources.chunkSource().getDiskLoad().getSecondsPerRead())
+        .build();
+  }
+
+  public void acceptHeartbeatResponse(HeartbeatResponse response) {
+    response.getEndedQueryIdsList().forEach(this::endQuery);
+    resources.chunkSource().setStorageLatenessMillis(response.getStorageLatenessMillis());
+  }
+
+  /**
+   * Drops what earlier queries have left. After a restore of the catalog, a blob id can name
+   * another tile, and a plan hash another plan.
+   */
+  public void clearCaches() {
+    resources.chunkSource().clear();
+    resources.stateStore().clear();
   }
 
   /** Frees everything that the query holds. */
@@ -101,6 +141,15 @@ public final class QueryExecutor {
     transport.register(ExecutorMethods.OPEN_QUERY, loop, this::openQuery);
     transport.register(ExecutorMethods.SYNC, loop, this::sync);
     transport.register(ExecutorMethods.CLOSE_QUERY, loop, this::closeQuery);
+    transport.register(
+        ExecutorMethods.LIST_STATES,
+        loop,
+        request -> CompletableFuture.completedFuture(resources.stateStore().listStates(request)));
+    transport.register(
+        ExecutorMethods.FETCH_STATE,
+        request ->
+            CompletableFuture.completedFuture(request.message())
+                .thenComposeAsync(message -> StateTransfer.serveSegment(resources, message), loop));
     transport.register(
         ExecutorMethods.CONTRIBUTE,
         request ->
@@ -138,19 +187,35 @@ public final class QueryExecutor {
           ErrorCode.UNAVAILABLE,
           "the node's workers have been stalled for " + stalledMillis + " ms");
     }
+    DriverChannel adopted =
+        earlier != null
+                && request.getAdoptsPartials()
+                && earlier.session.layout.planHash() == request.getShape().getPlanHash()
+            ? earlier
+            : null;
     PartialTable partials;
-    if (earlier != null
-        && request.getAdoptsPartials()
-        && earlier.session.layout.planHash() == request.getShape().getPlanHash()) {
-      earlier.close();
-      partials = earlier.session.partials;
+    if (adopted != null) {
+      adopted.close();
+      adopted.deadlines.recordLoss();
+      partials = adopted.session.partials;
     } else {
       endQuery(queryId);
       partials = createPartials(request);
     }
     DriverChannel channel =
-        new DriverChannel(new QuerySession(resources, request, partials), contributions);
+        new DriverChannel(
+            new QuerySession(
+                resources,
+                request,
+                partials,
+                adopted != null ? adopted.session.priority : choosePriority(request)),
+            adopted != null ? adopted.deadlines : new TaskDeadlines(),
+            scheduler,
+            contributions,
+            findScanKey(partials.getLayout()),
+            () -> channels.size() - (channels.containsKey(queryId) ? 1 : 0));
     channels.put(queryId, channel);
+    hasServedQuery = true;
     scheduleLeaseCheck(queryId, request.getSessionId());
     return CompletableFuture.completedFuture(channel.openResponse);
   }
@@ -161,12 +226,41 @@ public final class QueryExecutor {
         accumulatorPool.openAccount(
             request.getReservationBytes(), request.getDenseBytes(), request.getSessionBytes());
     try {
-      return new PartialTable(
-          QueryLayout.create(request), account, request.getSliceDenseBytesList());
+      return new PartialTable(QueryLayout.create(request), account);
     } catch (RuntimeException failure) {
       account.close();
       throw failure;
     }
+  }
+
+  /**
+   * A user's earlier queries of at most twice the size add to a query's size, so that a burst ranks
+   * as one large query.
+   */
+  private QueryPriority choosePriority(OpenQueryRequest request) {
+    double size = request.getReadingsPerCore();
+    for (DriverChannel channel : channels.values()) {
+      OpenQueryRequest other = channel.session.request;
+      if (channel.session.isOpen()
+          && other.getSpec().getUser().equals(request.getSpec().getUser())
+          && other.getReadingsPerCore() <= 2 * request.getReadingsPerCore()) {
+        size += other.getReadingsPerCore();
+      }
+    }
+    return new QueryPriority(size);
+  }
+
+  /** Returns where the largest other query of the dataset is scanning, or 0. */
+  private long findScanKey(QueryLayout layout) {
+    return channels.values().stream()
+        .map(channel -> channel.session)
+        .filter(
+            session ->
+                session.isOpen()
+                    && session.layout.query().dataset().equals(layout.query().dataset()))
+        .max(Comparator.comparingDouble(session -> session.request.getReadingsPerCore()))
+        .map(session -> session.scanKey)
+        .orElse(0L);
   }
 
   private void scheduleLeaseCheck(long queryId, long sessionId) {

@@ -4,6 +4,11 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.kelvin.executor.cache.CacheDisk;
+import io.kelvin.executor.cache.LocalCacheFile;
+import io.kelvin.executor.read.ChunkSource;
+import io.kelvin.executor.read.FakeStorage;
+import io.kelvin.executor.session.ExecutorContext;
 import io.kelvin.fakes.FakeLoop;
 import io.kelvin.fakes.FakeNetwork;
 import io.kelvin.format.PackedColumn;
@@ -40,6 +45,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Tasks whose input, indexes or masks are far larger than the planner assumes. */
 class TaskMemoryTest {
@@ -48,6 +54,8 @@ class TaskMemoryTest {
       """
       "mask": {"type": "Polygon", "coordinates": [[[-90, -85], [90, -85], [0, 85], [-90, -85]]]},
       """;
+
+  @TempDir static Path directory;
 
   private final FakeLoop clock = new FakeLoop();
   private final FakeNetwork network = new FakeNetwork(clock);
@@ -65,9 +73,10 @@ class TaskMemoryTest {
               clock,
               network.connect("compute", clock),
               workerJobs::add,
-              workerJobs::add,
               new SplittableRandom(1),
               Path.of(""),
+              new CacheDisk(new LocalCacheFile(directory.resolve("cache"), 0), clock, 0),
+              new CacheDisk(new LocalCacheFile(directory.resolve("states"), 0), clock, 0),
               (_, _) -> new CompletableFuture<>()));
   private TileIndex index = FakeStorage.INDEX;
 
@@ -92,6 +101,35 @@ class TaskMemoryTest {
   }
 
   @Test
+  void tasksOfEverySizeEndWithinThePool() {
+    openQuery(1, 1, "", 1 << 20);
+    List<Integer> tileCounts = List.of(1, 9, 2, 1, 3, 40, 1, 2, 5, 1, 1, 3);
+    sendTasks(
+        IntStream.range(0, tileCounts.size())
+            .mapToObj(task -> createTask(task, tileCounts.get(task)))
+            .toList());
+    runWorkers(10_000);
+
+    assertEquals(
+        tileCounts.size(),
+        fetchReports().stream().filter(report -> report.getAppliedSlicesCount() == 1).count());
+    assertTrue(maxBufferedBytes <= BUDGET.getTaskPoolBytes(), "buffered " + maxBufferedBytes);
+    assertEquals(1 << 20, executor.getReservedBytes());
+  }
+
+  @Test
+  void secondTaskOfThreeEighthsOfThePoolIsReadWhileTheFirstAwaitsItsScan() {
+    assertEquals(0.3, (double) storage.bytes.length / (double) BUDGET.getTaskPoolBytes(), 0.075);
+    openQuery(1, 1, "", 1 << 20);
+    sendTasks(
+        IntStream.range(0, 3)
+            .mapToObj(task -> createTask(task, 1).toBuilder().setBlobIds(0, task).build())
+            .toList());
+
+    assertEquals(2, workerJobs.size());
+  }
+
+  @Test
   void unreadableLaterPartLeavesNoPartial() {
     openQuery(1, 1, "", 1 << 20);
     storage.bytes[index.getOffset(index.getChunkCount() - 1, TileIndex.LAT_COLUMN)] ^= 1;
@@ -101,6 +139,7 @@ class TaskMemoryTest {
     runWorkers(5_000);
 
     assertEquals(List.of(39L), fetchReports().getFirst().getUnreadableBlobIdsList());
+    assertEquals(List.of(39L), fetchReports().getFirst().getDamagedBlobIdsList());
     assertEquals(0, openQuery(1, 2, "", 0).getPartialsCount());
   }
 
@@ -152,6 +191,18 @@ class TaskMemoryTest {
   }
 
   @Test
+  void taskThatExceedsTheBuffersAsksForFewerBindingsInsteadOfMemory() {
+    openQuery(1, 1, "", BUDGET.getAccumulatorBytes());
+    RunTask.Builder task = createTask(0, 1).toBuilder().setIndexLengths(0, 16 << 20);
+    sendTasks(List.of(task.setExceedsBuffers(true).build()));
+
+    AttemptReport report = fetchReports().getFirst();
+    assertTrue(report.getNeedsFewerBindings());
+    assertEquals("", report.getErrorCode());
+    assertEquals(0, report.getAppliedSlicesCount() + report.getUntouchedSlicesCount());
+  }
+
+  @Test
   void workerBuildsTheMaskIndexBeforeAnyRead() {
     openQuery(1, 1, MASK, 1 << 20);
     sendTasks(List.of(createTask(0, 1), createTask(1, 1)));
@@ -170,9 +221,7 @@ class TaskMemoryTest {
     executor.endQuery(1);
     workerJobs.remove().run();
 
-    // A scan would have allocated its block, which is charged beyond the committed bytes.
-    assertEquals(1, executor.getReservedBytes());
-    clock.runFor(1);
+    // A scan would have allocated its block, which stays charged until the loop frees it.
     assertEquals(0, executor.getReservedBytes());
   }
 
@@ -180,7 +229,8 @@ class TaskMemoryTest {
   private void serveTile(int layerCount, int variableCount) {
     Shape shape = new Shape(layerCount, 46, 45);
     int readingCount = shape.getReadingCount();
-    double[] values = new SplittableRandom(3).doubles(readingCount, -80, 80).toArray();
+    SplittableRandom random = new SplittableRandom(3);
+    double[] values = random.doubles(readingCount, -80, 80).toArray();
     List<PackedColumn> coordinates =
         Stream.of("lat", "lon")
             .map(
@@ -202,8 +252,8 @@ class TaskMemoryTest {
                         "v" + number,
                         "",
                         PackedType.FLOAT64,
-                        new double[] {1},
-                        new Strides(0, 0, 0, 0),
+                        random.doubles(layerCount).toArray(),
+                        new Strides(0, 1, 0, 0),
                         Packing.IDENTITY))
             .toList();
     storage.bytes =
@@ -211,6 +261,7 @@ class TaskMemoryTest {
                 new TileData(shape, coordinates.get(0), coordinates.get(1), times, variables))
             .bytes();
     index = TileIndex.parse(ByteBuffer.wrap(storage.bytes));
+    assertTrue(ChunkSource.isIndexShared(index.getIndexLength()));
   }
 
   private OpenQueryResponse openQuery(
@@ -236,7 +287,6 @@ class TaskMemoryTest {
             .setAdoptsPartials(true)
             .setShape(PlanShape.newBuilder().setStepsPerBlock(1))
             .addAllSliceStarts(List.of(0, 1))
-            .addSliceDenseBytes(1)
             .setReservationBytes(reservedBytes)
             .setDenseBytes(reservedBytes)
             .setPeerTimeoutMillis(1_000)

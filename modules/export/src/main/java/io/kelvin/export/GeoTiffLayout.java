@@ -1,5 +1,6 @@
 package io.kelvin.export;
 
+import io.kelvin.core.CellMapping;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Grid;
 import io.kelvin.core.KelvinException;
@@ -9,8 +10,9 @@ import java.nio.ByteOrder;
 import java.util.stream.IntStream;
 
 /**
- * The bands, tiles and fields of a result as a north-up, tiled, deflated GeoTIFF in EPSG:4326, with
- * one band per array, time step and bin. A band's tiles are numbered row by row from the north.
+ * The bands, tiles and fields of a result as a north-up, tiled, deflated GeoTIFF in the grid's
+ * coordinate system, with one band per array, time step and bin. A band's tiles are numbered row by
+ * row from the north.
  */
 final class GeoTiffLayout {
   static final int TILE_OFFSETS = 324;
@@ -33,7 +35,6 @@ final class GeoTiffLayout {
   private static final int SAMPLE_FORMAT = 339;
   private static final int MODEL_PIXEL_SCALE = 33550;
   private static final int MODEL_TIEPOINT = 33922;
-  private static final int GEO_KEY_DIRECTORY = 34735;
   private static final int GDAL_METADATA = 42112;
   private static final int GDAL_NODATA = 42113;
 
@@ -42,11 +43,6 @@ final class GeoTiffLayout {
   private static final int SEPARATE_PLANES = 2;
   private static final int UNSIGNED_INTEGER = 1;
   private static final int FLOATING_POINT = 3;
-
-  /** Version 1.1.0 with three keys: a geographic model, PixelIsArea, EPSG:4326. */
-  private static final int[] GEO_KEYS = {
-    1, 1, 0, 3, 1024, 0, 1, 2, 1025, 0, 1, 1, 2048, 0, 1, 4326
-  };
 
   private final ResultView result;
   private final Grid grid;
@@ -152,13 +148,11 @@ final class GeoTiffLayout {
     boolean isInteger = type == ElementType.UINT32;
     directory.addShorts(
         SAMPLE_FORMAT, repeatPerBand(isInteger ? UNSIGNED_INTEGER : FLOATING_POINT));
+    CellMapping.Extent extent = grid.mapping().getExtent();
     directory.addDoubles(
-        MODEL_PIXEL_SCALE,
-        grid.span() / grid.width(),
-        (grid.north() - grid.south()) / grid.height(),
-        0);
-    directory.addDoubles(MODEL_TIEPOINT, 0, 0, 0, grid.west(), grid.north(), 0);
-    directory.addShorts(GEO_KEY_DIRECTORY, GEO_KEYS);
+        MODEL_PIXEL_SCALE, extent.spanX() / grid.width(), extent.getSpanY() / grid.height(), 0);
+    directory.addDoubles(MODEL_TIEPOINT, 0, 0, 0, extent.minX(), extent.maxY(), 0);
+    new GeoKeyDirectory(grid.mapping()).addTags(directory);
     directory.addText(GDAL_METADATA, GdalMetadata.describeResult(result));
     if (!isInteger) {
       directory.addText(GDAL_NODATA, "nan");

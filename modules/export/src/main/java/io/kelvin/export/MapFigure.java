@@ -3,12 +3,16 @@ package io.kelvin.export;
 import static io.kelvin.export.Canvas.CHARACTER_WIDTH;
 import static io.kelvin.export.Canvas.TEXT_HEIGHT;
 
+import io.kelvin.core.CellMapping;
 import io.kelvin.core.Grid;
 import io.kelvin.core.Json;
+import io.kelvin.core.ProjectedMapping;
+import io.kelvin.core.crs.GridCrs;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Draws the first array of a result as maps, one per time step, above a shared colour bar. */
 final class MapFigure {
@@ -33,6 +37,11 @@ final class MapFigure {
 
   private final ResultView result;
   private final Grid grid;
+  private final CellMapping.Extent extent;
+
+  /** Null if the grid is geographic. */
+  private final @Nullable GridCrs crs;
+
   private final GridArray array;
   private final int panelCount;
   private final int columnCount;
@@ -46,16 +55,18 @@ final class MapFigure {
   private MapFigure(ResultView result) {
     this.result = result;
     grid = result.grid();
+    extent = grid.mapping().getExtent();
+    crs = grid.mapping() instanceof ProjectedMapping mapping ? mapping.crs() : null;
     array = result.arrays().getFirst();
     panelCount = Math.min(array.getStepCount(), MAX_PANEL_COUNT);
     columnCount = (int) Math.ceil(Math.sqrt(panelCount));
     int rowCount = Math.ceilDiv(panelCount, columnCount);
-    double pixelsPerDegree =
+    double pixelsPerUnit =
         Math.min(
-            MAX_MAPS_WIDTH / (columnCount * grid.span()),
-            MAX_MAPS_HEIGHT / (rowCount * getLatitudeSpan()));
-    panelWidth = Math.max(MIN_PANEL_SIDE, (int) Math.round(pixelsPerDegree * grid.span()));
-    panelHeight = Math.max(MIN_PANEL_SIDE, (int) Math.round(pixelsPerDegree * getLatitudeSpan()));
+            MAX_MAPS_WIDTH / (columnCount * extent.spanX()),
+            MAX_MAPS_HEIGHT / (rowCount * extent.getSpanY()));
+    panelWidth = Math.max(MIN_PANEL_SIDE, (int) Math.round(pixelsPerUnit * extent.spanX()));
+    panelHeight = Math.max(MIN_PANEL_SIDE, (int) Math.round(pixelsPerUnit * extent.getSpanY()));
     captionHeight = grid.hasTimeStep() ? GAP + TICK_LENGTH : 0;
     columnPitch = Math.max(panelWidth, grid.hasTimeStep() ? MIN_CAPTIONED_WIDTH : 0) + GAP;
     int mapsWidth = columnCount * columnPitch - GAP;
@@ -86,10 +97,6 @@ final class MapFigure {
     return figure.canvas;
   }
 
-  private double getLatitudeSpan() {
-    return grid.north() - grid.south();
-  }
-
   private int getStep(int panel) {
     return (int) ((long) panel * (array.getStepCount() - 1) / Math.max(1, panelCount - 1));
   }
@@ -105,9 +112,12 @@ final class MapFigure {
               + " to "
               + ResultView.formatTime(grid.endMillis());
     }
+    subtitle += ", " + grid.width() + " x " + grid.height() + " cells";
+    if (crs != null) {
+      subtitle += ", " + (isInMeters(crs) ? "km" : crs.formatUnits()) + " in " + crs.identifier();
+    }
     drawCenteredLine(title, 16, FOREGROUND);
-    drawCenteredLine(
-        subtitle + ", " + grid.width() + " x " + grid.height() + " cells", 42, SECONDARY);
+    drawCenteredLine(subtitle, 42, SECONDARY);
   }
 
   private void drawCenteredLine(String text, int top, int color) {
@@ -132,36 +142,53 @@ final class MapFigure {
       canvas.drawText(caption, center, top - TEXT_HEIGHT - 4, 0.5, FOREGROUND);
     }
     if (panel % columnCount == 0) {
-      drawLatitudeAxis(left, top);
+      drawVerticalAxis(left, top);
     }
     if (panel / columnCount == (panelCount - 1) / columnCount) {
-      drawLongitudeAxis(left, top + panelHeight);
+      drawHorizontalAxis(left, top + panelHeight);
     }
   }
 
-  private void drawLatitudeAxis(int left, int top) {
+  private void drawVerticalAxis(int left, int top) {
     int maxGapCount = panelHeight / (5 * TEXT_HEIGHT);
-    for (BigDecimal lat : Ticks.chooseValues(grid.south(), grid.north(), maxGapCount, true)) {
+    for (BigDecimal tick :
+        Ticks.chooseValues(extent.minY(), extent.maxY(), maxGapCount, crs == null)) {
       int y =
-          top + (int) ((grid.north() - lat.doubleValue()) / getLatitudeSpan() * (panelHeight - 1));
+          top
+              + (int)
+                  ((extent.maxY() - tick.doubleValue()) / extent.getSpanY() * (panelHeight - 1));
       canvas.fillRectangle(left - TICK_LENGTH, y, TICK_LENGTH, 1, FOREGROUND);
-      canvas.drawText(Ticks.formatLatitude(lat), left - 2 * TICK_LENGTH, y - 7, 1, SECONDARY);
+      canvas.drawText(
+          crs == null ? Ticks.formatLatitude(tick) : formatLength(tick, crs),
+          left - 2 * TICK_LENGTH,
+          y - 7,
+          1,
+          SECONDARY);
     }
   }
 
-  private void drawLongitudeAxis(int left, int bottom) {
+  private void drawHorizontalAxis(int left, int bottom) {
     int maxGapCount = panelWidth / (11 * CHARACTER_WIDTH);
-    double east = grid.west() + grid.span();
-    for (BigDecimal lon : Ticks.chooseValues(grid.west(), east, maxGapCount, true)) {
-      double fraction = (lon.doubleValue() - grid.west()) / grid.span();
+    for (BigDecimal tick :
+        Ticks.chooseValues(extent.minX(), extent.getMaxX(), maxGapCount, crs == null)) {
+      double fraction = (tick.doubleValue() - extent.minX()) / extent.spanX();
       // Labels of adjacent panels stay within their own panel's width.
       double alignment = columnCount > 1 ? fraction : 0.5;
       drawBottomTick(
-          Ticks.formatLongitude(lon),
+          crs == null ? Ticks.formatLongitude(tick) : formatLength(tick, crs),
           left + (int) (fraction * (panelWidth - 1)),
           bottom,
           alignment);
     }
+  }
+
+  private static boolean isInMeters(GridCrs crs) {
+    return crs.system().metersPerUnit() == 1;
+  }
+
+  /** Formats metres as kilometres, which fit the margin. */
+  private static String formatLength(BigDecimal length, GridCrs crs) {
+    return Ticks.formatNumber(isInMeters(crs) ? length.movePointLeft(3) : length);
   }
 
   private void drawBottomTick(String label, int x, int bottom, double alignment) {

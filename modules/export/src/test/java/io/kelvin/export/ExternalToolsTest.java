@@ -119,6 +119,35 @@ class ExternalToolsTest {
                 + " 171.5 -7.5"));
   }
 
+  /**
+   * The positions are PROJ's for x = 137.5 km and y = 2,062.5 km, or 2,012.5 km in a single row.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "EPSG:3413, 10, 131.1859 71.0850, 2001",
+    "EPSG:6932, 10, 3.8141 -71.4055, 2001",
+    "EPSG:32633, 10, 11.5651 18.6222, 2001",
+    "EPSG:6933, 10, 1.4251 16.3838, 2001",
+    "EPSG:3035, 10, -35.4461 30.1007, 2001",
+    "EPSG:6931, 1, 176.0915 71.8584, 1"
+  })
+  void gdalAndCdoReadProjectedGrid(String crs, int height, String position, String expected)
+      throws Exception {
+    assumeNetcdfDriver();
+    Path zarr = SampleResults.writeProjectedResult(directory.resolve("map"), crs, 20, height);
+    for (String name : List.of("map.nc", "map.tif")) {
+      Exporter.export(zarr, directory.resolve(name), "peak");
+      assertEquals(
+          expected,
+          runTool(
+              "gdallocationinfo --config CPL_LOG gdal.log -valonly -wgs84 "
+                  + name
+                  + " "
+                  + position));
+    }
+    assertTrue(runTool("cdo -s griddes map.nc").contains("gridtype = projection"));
+  }
+
   private void assumeNetcdfDriver() throws Exception {
     assumeTrue(
         System.getenv("CI") != null || runTool("gdalinfo --formats").contains("netCDF -"),

@@ -52,6 +52,25 @@ final class SampleResults {
                     width,
                     height,
                     stepCount > 0 ? ", \"time_step\": \"P1D\"" : ""));
+    return writeResult(directory, query, arrays);
+  }
+
+  /** Writes a result of 25 km cells, whose south-western corner is at x = 100 km, y = 2,000 km. */
+  static Path writeProjectedResult(Path directory, String crs, int width, int height)
+      throws IOException {
+    Query query =
+        QueryParser.parse(
+            """
+            {"dataset": "sample", "grid": {"crs": "%s", "extent": [1e5, 2e6, %d, %d], "resolution": 25000},
+             "aggregates": {"peak": {"op": "max", "value": "sst"}, "total": {"op": "sum", "value": "sst"},
+               "spread": {"op": "histogram", "value": "sst", "range": [270, 300], "bins": 3}}}"""
+                .formatted(crs, 100_000 + 25_000 * width, 2_000_000 + 25_000 * height));
+    return writeResult(directory, query, ARRAYS);
+  }
+
+  private static Path writeResult(Path directory, Query query, List<ResultArray> arrays)
+      throws IOException {
+    int stepCount = query.grid().getStepCount();
     BlockLayout layout =
         new BlockLayout(query.grid(), BLOCK_SIDE_LOG2, BLOCK_SIDE_LOG2, stepCount > 1 ? 2 : 1);
     ResultSchema schema = new ResultSchema(query, layout, arrays, 7);

@@ -15,19 +15,25 @@ import jdk.incubator.vector.IntVector;
  * Packs residuals in groups of 32, each group with its own bit width.
  *
  * <pre>
- * u8[16]  width table: the bit width, 0 to 32, of each width code
- * u4[G]   the width code of each of the G groups, low nibble first, padded to a byte
- * u32[32] word rows, as many as ceil(sum of the groups' widths / 32)
+ * u8      64 + C, where C is the number of bits of a width code: 0, 1, 2 or 4
+ * u8[2^C] width table: the bit width, 0 to 32, of each width code
+ * uC[G]   the width code of each of the G groups, lowest bits first, padded to a byte
+ * u32[32] word rows, as many as floor(sum of the groups' widths / 32)
+ * u8[32]  byte rows for the remaining bits of each word, lowest first
  * </pre>
  *
  * <p>Word {@code j} of successive rows forms a bit stream, least significant bit first, that holds
  * value {@code j} of every group. All 32 streams advance together, so a vector of any width unpacks
  * adjacent values with the same two shifts. A signed value of width {@code w > 0} is stored plus
  * {@code 2^(w-1)}. The last group is padded with residuals of 0.
+ *
+ * <p>Version 1 lacks the first byte. It has C = 4, and a last word row in place of the byte rows.
  */
 final class BitPacker {
   static final int GROUP_LENGTH = 32;
-  static final int WIDTH_CODE_COUNT = 16;
+  static final int MAX_CODE_BITS = 4;
+  static final int WIDTH_CODE_COUNT = 1 << MAX_CODE_BITS;
+  static final int HEADER_FLAG = 0x40;
 
   private final byte[] widths;
   private final int[] words;
@@ -66,60 +72,116 @@ final class BitPacker {
   void writeResiduals(int[] residuals, int count, boolean isSigned, ByteWriter output) {
     measureWidths(residuals, count, isSigned);
     int groupCount = Math.ceilDiv(count, GROUP_LENGTH);
-    writeWidths(groupCount, output);
+    int[] table = selectWidths(groupCount);
+    int codeBits = getCodeBits(table.length);
+    writeWidths(table, codeBits, groupCount, output.writeByte(HEADER_FLAG + codeBits));
+    int bitCount = packGroups(residuals, groupCount, isSigned);
+    int wordCount = bitCount / Integer.SIZE * GROUP_LENGTH;
+    output.writeInts(words, wordCount);
+    for (int shift = 0; shift < bitCount % Integer.SIZE; shift += Byte.SIZE) {
+      for (int lane = 0; lane < GROUP_LENGTH; lane++) {
+        output.writeByte(words[wordCount + lane] >>> shift);
+      }
+    }
+  }
+
+  void writeVersionOneResiduals(int[] residuals, int count, boolean isSigned, ByteWriter output) {
+    measureWidths(residuals, count, isSigned);
+    int groupCount = Math.ceilDiv(count, GROUP_LENGTH);
+    int[] groupCounts = countGroupsByWidth(groupCount);
+    int[] table = new int[Integer.SIZE + 1];
+    int length = listUsedWidths(groupCounts, table);
+    for (; length > WIDTH_CODE_COUNT; length--) {
+      dropCheapestWidth(table, length, groupCounts);
+    }
+    writeWidths(Arrays.copyOf(table, length), MAX_CODE_BITS, groupCount, output);
     int bitCount = packGroups(residuals, groupCount, isSigned);
     output.writeInts(words, Math.ceilDiv(bitCount, Integer.SIZE) * GROUP_LENGTH);
   }
 
   /** Writes the table and the codes, and rounds each group's width up to one in the table. */
-  private void writeWidths(int groupCount, ByteWriter output) {
-    int[] table = selectWidths(groupCount);
+  private void writeWidths(int[] table, int codeBits, int groupCount, ByteWriter output) {
     int[] codes = new int[Integer.SIZE + 1];
-    for (int code = 0, width = 0; code < WIDTH_CODE_COUNT; code++) {
+    for (int code = 0, width = 0; code < 1 << codeBits; code++) {
       int tableWidth = code < table.length ? table[code] : 0;
       output.writeByte(tableWidth);
       for (; width <= tableWidth; width++) {
         codes[width] = code;
       }
     }
-    for (int group = 0; group < groupCount; group += 2) {
-      int pair = 0;
-      for (int i = 0; i < 2 && group + i < groupCount; i++) {
-        int code = codes[widths[group + i]];
-        widths[group + i] = (byte) table[code];
-        pair |= code << (4 * i);
+    int pendingBits = 0;
+    for (int group = 0; group < groupCount; group++) {
+      int code = codes[widths[group]];
+      widths[group] = (byte) table[code];
+      pendingBits |= code << (group * codeBits % Byte.SIZE);
+      if (codeBits > 0 && ((group + 1) * codeBits % Byte.SIZE == 0 || group + 1 == groupCount)) {
+        output.writeByte(pendingBits);
+        pendingBits = 0;
       }
-      output.writeByte(pair);
     }
   }
 
-  /** Returns at most 16 ascending widths, dropping those that are cheapest to round up. */
+  private static int getCodeBits(int tableLength) {
+    return tableLength > 4 ? MAX_CODE_BITS : tableLength > 2 ? 2 : tableLength / 2;
+  }
+
+  /**
+   * Returns at most 16 ascending widths. It drops those that are cheapest to round up, as far as
+   * the shorter codes repay that.
+   */
   private int[] selectWidths(int groupCount) {
+    int[] groupCounts = countGroupsByWidth(groupCount);
+    int[] table = new int[Integer.SIZE + 1];
+    int length = listUsedWidths(groupCounts, table);
+    int[] bestTable = {};
+    int leastBits = Integer.MAX_VALUE;
+    for (int roundingBits = 0; length > 0; length--) {
+      int codeBits = getCodeBits(length);
+      int bits = roundingBits + groupCount * codeBits + (Byte.SIZE << codeBits);
+      if (length <= WIDTH_CODE_COUNT && bits < leastBits) {
+        leastBits = bits;
+        bestTable = Arrays.copyOf(table, length);
+      }
+      if (length > 1) {
+        roundingBits += GROUP_LENGTH * dropCheapestWidth(table, length, groupCounts);
+      }
+    }
+    return bestTable;
+  }
+
+  private int[] countGroupsByWidth(int groupCount) {
     int[] groupCounts = new int[Integer.SIZE + 1];
     for (int group = 0; group < groupCount; group++) {
       groupCounts[widths[group]]++;
     }
-    int[] table = new int[groupCounts.length];
+    return groupCounts;
+  }
+
+  /** Writes the widths that have a group to {@code table}, and returns their number. */
+  private static int listUsedWidths(int[] groupCounts, int[] table) {
     int length = 0;
-    for (int width = 0; width < groupCounts.length; width++) {
+    for (int width = 0; width <= Integer.SIZE; width++) {
       if (groupCounts[width] > 0) {
         table[length++] = width;
       }
     }
-    for (; length > WIDTH_CODE_COUNT; length--) {
-      int cheapest = 0;
-      int leastCost = Integer.MAX_VALUE;
-      for (int i = 0; i + 1 < length; i++) {
-        int cost = groupCounts[table[i]] * (table[i + 1] - table[i]);
-        if (cost < leastCost) {
-          leastCost = cost;
-          cheapest = i;
-        }
+    return length;
+  }
+
+  /** Moves the groups of one width to the next, and returns the sum of their added widths. */
+  private static int dropCheapestWidth(int[] table, int length, int[] groupCounts) {
+    int cheapest = 0;
+    int leastCost = Integer.MAX_VALUE;
+    for (int i = 0; i + 1 < length; i++) {
+      int cost = groupCounts[table[i]] * (table[i + 1] - table[i]);
+      if (cost < leastCost) {
+        leastCost = cost;
+        cheapest = i;
       }
-      groupCounts[table[cheapest + 1]] += groupCounts[table[cheapest]];
-      System.arraycopy(table, cheapest + 1, table, cheapest, length - cheapest - 1);
     }
-    return Arrays.copyOf(table, length);
+    groupCounts[table[cheapest + 1]] += groupCounts[table[cheapest]];
+    System.arraycopy(table, cheapest + 1, table, cheapest, length - cheapest - 1);
+    return leastCost;
   }
 
   private int packGroups(int[] residuals, int groupCount, boolean isSigned) {

@@ -34,6 +34,30 @@ final class ByteReader {
     return Byte.toUnsignedInt(buffer.get(skipBytes(1)));
   }
 
+  int peekUnsignedByte() {
+    int value = readUnsignedByte();
+    position--;
+    return value;
+  }
+
+  /** Reads what {@link ByteWriter#writeSignedVarint} writes. */
+  long readSignedVarint() {
+    long bits = 0;
+    for (int shift = 0; shift < Long.SIZE; shift += 7) {
+      int next = readUnsignedByte();
+      bits |= (next & 0x7FL) << shift;
+      if (next < 0x80) {
+        return (bits >>> 1) ^ -(bits & 1);
+      }
+    }
+    throw Corruption.createError("a varint has more than 10 bytes");
+  }
+
+  /** Returns a little-endian view of the next {@code length} bytes. */
+  ByteBuffer readSlice(int length) {
+    return buffer.slice(skipBytes(length), length).order(ByteOrder.LITTLE_ENDIAN);
+  }
+
   int readUnsignedShort() {
     return buffer.getChar(skipBytes(Short.BYTES));
   }

@@ -49,9 +49,26 @@ final class ByteWriter {
     return this;
   }
 
+  /** Appends the zigzag code of {@code value} in LEB128, as Protocol Buffers do for sint64. */
+  ByteWriter writeSignedVarint(long value) {
+    long bits = (value << 1) ^ (value >> 63);
+    for (; (bits & ~0x7FL) != 0; bits >>>= 7) {
+      writeByte((int) bits | 0x80);
+    }
+    return writeByte((int) bits);
+  }
+
   void writeInts(int[] values, int count) {
     reserveBytes(count * Integer.BYTES).asIntBuffer().put(values, 0, count);
     buffer.position(buffer.position() + count * Integer.BYTES);
+  }
+
+  /** Appends the first {@code byteCount} bytes of {@code values}. */
+  void writeLongs(long[] values, int byteCount) {
+    reserveBytes(byteCount + Long.BYTES)
+        .asLongBuffer()
+        .put(values, 0, Math.ceilDiv(byteCount, Long.BYTES));
+    buffer.position(buffer.position() + byteCount);
   }
 
   /** Appends the remaining bytes of {@code bytes} and advances its position. */

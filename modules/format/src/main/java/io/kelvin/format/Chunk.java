@@ -34,8 +34,12 @@ sealed interface Chunk {
     }
   }
 
-  /** Arbitrary readings, given by their row-major indices in the tile. */
-  record Points(Shape tileShape, int[] readingIndices) implements Chunk {
+  /**
+   * Arbitrary readings, given by their row-major indices in the tile.
+   *
+   * @param isInZOrder whether the ranks are in the order of {@link ZOrderEncoder#computeCode}
+   */
+  record Points(Shape tileShape, int[] readingIndices, boolean isInZOrder) implements Chunk {
     static final int ROW_LENGTH = 32;
 
     @Override
@@ -47,6 +51,13 @@ sealed interface Chunk {
     public void findElements(Strides strides, int[] elementIndices) {
       int columnCount = tileShape.columnCount();
       int rowCount = tileShape.rowCount();
+      if (columnCount == tileShape.getReadingCount()) {
+        // The usual shape needs no divisions.
+        for (int i = 0; i < readingIndices.length; i++) {
+          elementIndices[i] = strides.getElementIndex(0, 0, readingIndices[i]);
+        }
+        return;
+      }
       for (int i = 0; i < readingIndices.length; i++) {
         int row = readingIndices[i] / columnCount;
         elementIndices[i] =

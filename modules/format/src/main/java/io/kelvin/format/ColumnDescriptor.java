@@ -5,32 +5,34 @@ package io.kelvin.format;
  *
  * <pre>
  * u8   the {@link PackedType}
- * u8   flags: 1 = float32 arithmetic, 2 = float32 represents every value,
- *      4 = unchanged float32 values whose declared decoded type is float64
+ * u8   flags: 1 = float32 arithmetic, 2 = float32 represents every value, 4 = not scaled,
+ *      8 = unchanged float32 values whose declared decoded type is float64
  * i16  lowest bit exponent
- * f64  scale
- * f64  offset
- * u16  length, and UTF-8 name
- * u16  length, and UTF-8 units
+ * unless flag 4 is set: f64 scale, f64 offset
+ * for a variable, and in version 1 for every column: name and units, each a u16 length and UTF-8
  * </pre>
+ *
+ * <p>In version 1, scale and offset are always present, and flag 4 has the meaning of flag 8.
  */
 record ColumnDescriptor(
     String name,
     String units,
     ValueConverter converter,
+    boolean isWidened,
     int lowestBitExponent,
-    boolean hasFloat32Values,
-    boolean isWidened) {
+    boolean hasFloat32Values) {
 
   private static final PackedType[] TYPES = PackedType.values();
   private static final int FLOAT32_ARITHMETIC = 1;
   private static final int FLOAT32_VALUES = 2;
-  private static final int WIDENED = 4;
+  private static final int UNSCALED = 4;
+  private static final int WIDENED = 8;
+  private static final int VERSION_1_WIDENED = 4;
   private static final int MIN_BIT_EXPONENT = -1074;
 
   /** Returns the descriptor of a column that has no values yet. */
   static ColumnDescriptor createEmpty(String name, String units, ValueConverter converter) {
-    return new ColumnDescriptor(name, units, converter, Double.MAX_EXPONENT, true, false);
+    return new ColumnDescriptor(name, units, converter, false, Double.MAX_EXPONENT, true);
   }
 
   /** Returns the descriptor of a variable that has no values yet. */
@@ -41,7 +43,7 @@ record ColumnDescriptor(
             && variable.type() == PackedType.FLOAT32
             && converter.isIdentity();
     return new ColumnDescriptor(
-        variable.name(), variable.units(), converter, Double.MAX_EXPONENT, true, isWidened);
+        variable.name(), variable.units(), converter, isWidened, Double.MAX_EXPONENT, true);
   }
 
   /** Returns a descriptor that also holds for the values of one more chunk. */
@@ -50,54 +52,74 @@ record ColumnDescriptor(
         name,
         units,
         converter,
+        isWidened,
         Math.min(lowestBitExponent, statistics.lowestBitExponent()),
-        hasFloat32Values && statistics.isFloat32(),
-        isWidened);
+        hasFloat32Values && statistics.isFloat32());
   }
 
-  void writeTo(ByteWriter output) {
+  void writeTo(ByteWriter output, int column, int version) {
+    boolean isScaled = version == 1 || !converter.isIdentity();
     output
         .writeByte(converter.type().ordinal())
         .writeByte(
             (converter.isFloat32Arithmetic() ? FLOAT32_ARITHMETIC : 0)
                 | (hasFloat32Values ? FLOAT32_VALUES : 0)
-                | (isWidened ? WIDENED : 0))
-        .writeShort(lowestBitExponent)
-        .writeDouble(converter.scale())
-        .writeDouble(converter.offset());
-    output.writeString(name);
-    output.writeString(units);
+                | (isScaled ? 0 : UNSCALED)
+                | (isWidened ? getWidenedFlag(version) : 0))
+        .writeShort(lowestBitExponent);
+    if (isScaled) {
+      output.writeDouble(converter.scale()).writeDouble(converter.offset());
+    }
+    if (hasText(column, version)) {
+      output.writeString(name);
+      output.writeString(units);
+    }
   }
 
-  static ColumnDescriptor readFrom(ByteReader input) {
+  private static int getWidenedFlag(int version) {
+    return version == 1 ? VERSION_1_WIDENED : WIDENED;
+  }
+
+  private static boolean hasText(int column, int version) {
+    return version == 1 || column >= TileIndex.FIRST_VARIABLE_COLUMN;
+  }
+
+  static ColumnDescriptor readFrom(ByteReader input, int column, int version) {
     PackedType type =
         TYPES[
             Corruption.checkRange("a packed type", input.readUnsignedByte(), 0, TYPES.length - 1)];
-    int flags = Corruption.checkRange("a column's flags", input.readUnsignedByte(), 0, 7);
+    int flags =
+        Corruption.checkRange(
+            "a column's flags", input.readUnsignedByte(), 0, version == 1 ? 7 : 15);
     int lowestBitExponent =
         Corruption.checkRange(
             "a lowest bit exponent",
             (short) input.readUnsignedShort(),
             MIN_BIT_EXPONENT,
             Double.MAX_EXPONENT);
+    boolean isScaled = version == 1 || (flags & UNSCALED) == 0;
     ValueConverter converter =
         new ValueConverter(
-            type, input.readDouble(), input.readDouble(), (flags & FLOAT32_ARITHMETIC) != 0);
+            type,
+            isScaled ? input.readDouble() : 1,
+            isScaled ? input.readDouble() : 0,
+            (flags & FLOAT32_ARITHMETIC) != 0);
     if (!Double.isFinite(converter.scale())
         || !Double.isFinite(converter.offset())
         || (converter.isFloat32Arithmetic() && type.getPlaneCount() != 1)) {
       throw Corruption.createError("a column has the invalid packing " + converter);
     }
-    String name = input.readString();
-    String units = input.readString();
+    boolean hasText = hasText(column, version);
+    String name = hasText ? input.readString() : TileIndex.COORDINATE_NAMES.get(column);
+    String units = hasText ? input.readString() : TileIndex.COORDINATE_UNITS.get(column);
     Corruption.checkRange("the length of a name", name.length(), 1, TileData.MAX_TEXT_LENGTH);
     Corruption.checkRange("the length of units", units.length(), 0, TileData.MAX_TEXT_LENGTH);
     return new ColumnDescriptor(
         name,
         units,
         converter,
+        (flags & getWidenedFlag(version)) != 0,
         lowestBitExponent,
-        (flags & FLOAT32_VALUES) != 0,
-        (flags & WIDENED) != 0);
+        (flags & FLOAT32_VALUES) != 0);
   }
 }

@@ -1,13 +1,14 @@
 package io.kelvin.format;
 
+import io.kelvin.core.Checksums;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The column descriptors at the end of a tile's index. Immutable. Most tiles of a dataset have the
- * same bytes there, so their indexes share one instance.
+ * The column descriptors in a tile's index. Immutable. Most tiles of a dataset have the same bytes
+ * there, so their indexes share one instance.
  */
 final class ColumnTable {
   private static final int MAX_SHARED_LENGTH = 4096;
@@ -18,9 +19,11 @@ final class ColumnTable {
   final ColumnDescriptor[] descriptors;
 
   private final ByteBuffer bytes;
+  private final int version;
   private final Map<String, Integer> columnIndices = new HashMap<>();
 
-  private ColumnTable(ByteBuffer source, int columnCount) {
+  private ColumnTable(ByteBuffer source, int columnCount, int version) {
+    this.version = version;
     // A shared table must not keep the whole index that it came from.
     bytes =
         source.remaining() <= MAX_SHARED_LENGTH
@@ -29,7 +32,7 @@ final class ColumnTable {
     ByteReader input = new ByteReader(bytes);
     descriptors = new ColumnDescriptor[columnCount];
     for (int column = 0; column < columnCount; column++) {
-      descriptors[column] = ColumnDescriptor.readFrom(input);
+      descriptors[column] = ColumnDescriptor.readFrom(input, column, version);
       String name = descriptors[column].name();
       if (columnIndices.put(name, column) != null
           || (column < TileIndex.FIRST_VARIABLE_COLUMN
@@ -41,11 +44,14 @@ final class ColumnTable {
   }
 
   /** Returns the table of {@code columnCount} descriptors that fill {@code source}. */
-  static ColumnTable parse(ByteBuffer source, int columnCount) {
-    int slot = TileIndex.computeChecksum(source) & (RECENT_TABLES.length - 1);
+  static ColumnTable parse(ByteBuffer source, int columnCount, int version) {
+    int slot = Checksums.computeCrc32c(source) & (RECENT_TABLES.length - 1);
     ColumnTable table = RECENT_TABLES[slot];
-    if (table == null || table.descriptors.length != columnCount || !table.bytes.equals(source)) {
-      table = new ColumnTable(source.duplicate(), columnCount);
+    if (table == null
+        || table.version != version
+        || table.descriptors.length != columnCount
+        || !table.bytes.equals(source)) {
+      table = new ColumnTable(source.duplicate(), columnCount, version);
       if (source.remaining() <= MAX_SHARED_LENGTH) {
         RECENT_TABLES[slot] = table;
       }

@@ -50,7 +50,7 @@ record LongitudeRange(double west, double east) {
     return normalize(west, east);
   }
 
-  private static LongitudeRange normalize(double west, double east) {
+  static LongitudeRange normalize(double west, double east) {
     Bounds bounds = Bounds.normalize(west, 0, east, 0, 0, 0);
     return new LongitudeRange(bounds.west(), bounds.east());
   }

@@ -17,6 +17,8 @@ import jdk.incubator.vector.VectorOperators;
  * CONSTANT:    i32    the key
  * PER_ROW:     i32[]  one key for each row
  * PER_COLUMN:  i32[]  one key for each position in a row
+ * ROW_DIFFERENCES, COLUMN_DIFFERENCES: the second differences of those keys, as signed varints
+ * SCALED:      i32 factor, i32 base, then a plane with residuals
  * otherwise:   u8 memory, u8 shift, i32 base, and for TREND f32 jump threshold ({@link Predictor}),
  *              then the residuals of the present readings ({@link BitPacker})
  * </pre>
@@ -63,13 +65,22 @@ final class PlaneEncoder {
     private boolean isStable;
   }
 
+  /** Version 1 has no kinds after RAMP, and no split residuals. */
+  private final boolean isVersionOne;
+
   private final ResidualEncoder state = new ResidualEncoder();
   private final BitPacker packer;
+  private final SplitPacker splitPacker;
+  private final ByteWriter differences = new ByteWriter();
+  private final int[] quotients;
   private int[] residuals;
   private int[] bestResiduals;
 
-  PlaneEncoder(int capacity) {
+  PlaneEncoder(int capacity, TileFormat format) {
+    isVersionOne = format == TileFormat.VERSION_1;
     packer = new BitPacker(capacity);
+    splitPacker = new SplitPacker(packer, capacity);
+    quotients = new int[capacity];
     residuals = new int[capacity];
     bestResiduals = new int[capacity];
   }
@@ -91,20 +102,70 @@ final class PlaneEncoder {
     if (varyingBits == 0) {
       output.writeByte(PlaneKind.CONSTANT.ordinal()).writeInt(base);
     } else if (hasConstantRows(keys, shape)) {
-      output.writeByte(PlaneKind.PER_ROW.ordinal());
-      for (int row = 0; row < shape.getRowCount(); row++) {
-        output.writeInt(keys[row * shape.rowLength()]);
-      }
+      writeKeyList(
+          keys,
+          shape.getRowCount(),
+          shape.rowLength(),
+          PlaneKind.PER_ROW,
+          PlaneKind.ROW_DIFFERENCES,
+          output);
     } else if (hasEqualRows(keys, shape)) {
-      output.writeByte(PlaneKind.PER_COLUMN.ordinal()).writeInts(keys, shape.rowLength());
+      writeKeyList(
+          keys, shape.rowLength(), 1, PlaneKind.PER_COLUMN, PlaneKind.COLUMN_DIFFERENCES, output);
     } else {
-      int shift = Integer.numberOfTrailingZeros(varyingBits);
-      Predictor predictor =
-          new Search(keys, validity, shape, base, shift, floatSpread).run(history);
+      int factor =
+          Double.isNaN(floatSpread) && !isVersionOne
+              ? CommonFactor.divideKeys(keys, validity, shape.readingCount(), base, quotients)
+              : 1;
+      Search search;
+      if (factor == 1) {
+        search =
+            new Search(
+                keys,
+                validity,
+                shape,
+                base,
+                Integer.numberOfTrailingZeros(varyingBits),
+                floatSpread);
+      } else {
+        output.writeByte(PlaneKind.SCALED.ordinal()).writeInt(factor).writeInt(base);
+        search = new Search(quotients, validity, shape, 0, 0, Double.NaN);
+      }
+      Predictor predictor = search.run(history);
       predictor.writeTo(output.writeByte(predictor.kind().ordinal()));
       validity.removeMissing(bestResiduals);
-      packer.writeResiduals(
-          bestResiduals, validity.getPresentCount(), predictor.kind().hasSignedResiduals(), output);
+      boolean isSigned = predictor.kind().hasSignedResiduals();
+      if (isVersionOne) {
+        packer.writeVersionOneResiduals(
+            bestResiduals, validity.getPresentCount(), isSigned, output);
+      } else {
+        splitPacker.writeResiduals(bestResiduals, validity.getPresentCount(), isSigned, output);
+      }
+    }
+  }
+
+  /** Writes {@code count} keys that are {@code stride} apart, in the shorter of two kinds. */
+  private void writeKeyList(
+      int[] keys,
+      int count,
+      int stride,
+      PlaneKind plainKind,
+      PlaneKind differenceKind,
+      ByteWriter output) {
+    differences.clear();
+    for (int i = 0, key = 0, difference = 0; i < count; i++) {
+      int secondDifference = keys[i * stride] - key - difference;
+      differences.writeSignedVarint(secondDifference);
+      difference += secondDifference;
+      key += difference;
+    }
+    if (!isVersionOne && differences.getLength() < count * Integer.BYTES) {
+      output.writeByte(differenceKind.ordinal()).writeBytes(differences.getBytes());
+    } else {
+      output.writeByte(plainKind.ordinal());
+      for (int i = 0; i < count; i++) {
+        output.writeInt(keys[i * stride]);
+      }
     }
   }
 

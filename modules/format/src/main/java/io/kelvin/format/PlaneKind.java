@@ -17,10 +17,24 @@ enum PlaneKind {
   /** Residuals, in units in the last place, from an alpha-beta filter on the float32s above. */
   TREND,
   /** Residuals from a fixed-point alpha-beta filter on the keys above; 1 bit for a smooth ramp. */
-  RAMP;
+  RAMP,
+  /** As {@link #PER_ROW}, with the second differences of the keys as varints. */
+  ROW_DIFFERENCES,
+  /** As {@link #PER_COLUMN}, likewise. */
+  COLUMN_DIFFERENCES,
+  /** A plane of another kind, whose keys are multiplied by a factor and added to a base. */
+  SCALED;
 
   boolean hasResiduals() {
-    return compareTo(OFFSET) >= 0;
+    return compareTo(OFFSET) >= 0 && compareTo(RAMP) <= 0;
+  }
+
+  boolean hasRowKeys() {
+    return this == PER_ROW || this == ROW_DIFFERENCES;
+  }
+
+  boolean hasDifferences() {
+    return this == ROW_DIFFERENCES || this == COLUMN_DIFFERENCES;
   }
 
   boolean hasSignedResiduals() {

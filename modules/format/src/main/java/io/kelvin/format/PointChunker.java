@@ -8,7 +8,8 @@ import java.util.stream.IntStream;
 
 /**
  * Cuts points into chunks: in Hilbert order, or in their own order if that gives the shorter path,
- * as it does along a track.
+ * as it does along a track. From version 2, a chunk of the first kind is then sorted in the Z-order
+ * of its quanta.
  */
 final class PointChunker {
   private static final int PAGE_LENGTH = ColumnDecoder.MAX_PAGE_LENGTH;
@@ -19,64 +20,90 @@ final class PointChunker {
   /** The cell of a point without coordinates; no valid point has it. */
   private static final int NO_CELL = -1;
 
+  /**
+   * Points are sparse if successive ones are on average this many cells apart, about 1/60 degree.
+   */
+  private static final int SPARSE_STEP_CELLS = 4;
+
+  /** Scattered points fill an area, so that much of a long chunk lies outside a query's box. */
+  static final int MAX_SORTED_CHUNK_LENGTH = 8192;
+
+  record Result(List<Chunk> chunks, CoordinateQuantizer quantizer) {}
+
   private PointChunker() {}
 
-  /**
-   * Returns the number of points in each chunk but the last: enough chunks to fill the sections.
-   */
+  /** Returns the greatest chunk length that gives enough chunks to fill the sections. */
   static int getChunkLength(int pointCount) {
     int pageCount = Math.ceilDiv(pointCount, TileSummary.MAX_SECTION_COUNT * PAGE_LENGTH);
     return Math.clamp((long) pageCount * PAGE_LENGTH, PAGE_LENGTH, TileIndex.MAX_CHUNK_READINGS);
   }
 
-  static List<Chunk> createChunks(TileData data) {
+  static Result createChunks(TileData data, TileFormat format) {
     int pointCount = data.shape().getReadingCount();
     int chunkLength = getChunkLength(pointCount);
-    int[] cells = locatePoints(data, chunkLength);
-    long[] sortKeys = new long[pointCount];
-    Arrays.setAll(sortKeys, point -> getSortPosition(cells[point]) << INDEX_BITS | point);
-    Arrays.sort(sortKeys);
-    IntUnaryOperator hilbertOrder = i -> (int) sortKeys[i] & ((1 << INDEX_BITS) - 1);
-    IntUnaryOperator order =
-        measurePath(cells, hilbertOrder) < measurePath(cells, i -> i) ? hilbertOrder : i -> i;
+    PointCoordinates coordinates = new PointCoordinates(data, chunkLength);
+    int[] cells = locatePoints(coordinates, pointCount, chunkLength);
+    IntUnaryOperator order = i -> i;
+    long pathLength = measurePath(cells, order);
+    boolean isSorted = false;
+    // Every format chooses the same order, since SampleMatcher compares the chunks of two tiles.
+    // Repeated cells add nothing to a path, so a dense track is measured without them.
+    int[] trialCells = pathLength > pointCount / 2 ? cells : removeRepeatedCells(cells);
+    IntUnaryOperator trialOrder = sortPoints(trialCells);
+    long hilbertLength = measurePath(trialCells, trialOrder);
+    if (hilbertLength < pathLength) {
+      order = trialCells.length == pointCount ? trialOrder : sortPoints(cells);
+      pathLength = hilbertLength;
+      isSorted = true;
+    }
+    boolean isInZOrder = isSorted && format != TileFormat.VERSION_1;
+    if (isInZOrder) {
+      chunkLength = Math.min(chunkLength, MAX_SORTED_CHUNK_LENGTH);
+    }
+    CoordinateQuantizer quantizer =
+        format != TileFormat.VERSION_1 && pathLength >= (long) SPARSE_STEP_CELLS * pointCount
+            ? CoordinateQuantizer.SPARSE
+            : CoordinateQuantizer.DEFAULT;
     List<Chunk> chunks = new ArrayList<>();
     for (int start = 0; start < pointCount; start += chunkLength) {
-      int[] points = new int[Math.min(chunkLength, pointCount - start)];
-      for (int i = 0; i < points.length; i++) {
-        points[i] = order.applyAsInt(start + transposePage(i, points.length));
+      int[] path =
+          IntStream.range(start, Math.min(start + chunkLength, pointCount)).map(order).toArray();
+      if (isInZOrder) {
+        path = coordinates.sortByZOrder(path, quantizer);
       }
-      chunks.add(new Chunk.Points(data.shape(), points));
+      int[] points = new int[path.length];
+      for (int rank = 0; rank < points.length; rank++) {
+        points[PageTransposition.getIndex(rank, points.length)] = path[rank];
+      }
+      chunks.add(new Chunk.Points(data.shape(), points, isInZOrder));
     }
-    return chunks;
+    return new Result(chunks, quantizer);
   }
 
-  /**
-   * Returns the rank of the point to store at {@code index}. Within each page, successive points go
-   * down the columns, because a value is predicted from those above it.
-   */
-  private static int transposePage(int index, int count) {
-    int pageStart = index - index % PAGE_LENGTH;
-    int rowCount = Math.min(PAGE_LENGTH, count - pageStart) / Chunk.Points.ROW_LENGTH;
-    int row = (index - pageStart) / Chunk.Points.ROW_LENGTH;
-    return row < rowCount ? pageStart + index % Chunk.Points.ROW_LENGTH * rowCount + row : index;
+  private static int[] removeRepeatedCells(int[] cells) {
+    return IntStream.range(0, cells.length)
+        .filter(i -> i == 0 || cells[i] != cells[i - 1])
+        .map(i -> cells[i])
+        .toArray();
+  }
+
+  /** Returns the point at each rank of the Hilbert order. */
+  private static IntUnaryOperator sortPoints(int[] cells) {
+    long[] sortKeys = new long[cells.length];
+    Arrays.setAll(sortKeys, point -> getSortPosition(cells[point]) << INDEX_BITS | point);
+    Arrays.sort(sortKeys);
+    return rank -> (int) sortKeys[rank] & ((1 << INDEX_BITS) - 1);
   }
 
   /** Returns each point's cell in a global grid, as {@code y << 16 | x}. */
-  private static int[] locatePoints(TileData data, int chunkLength) {
-    int[] cells = new int[data.shape().getReadingCount()];
-    ColumnChunk lat = new ColumnChunk(chunkLength);
-    ColumnChunk lon = new ColumnChunk(chunkLength);
-    ColumnLoader loader = new ColumnLoader(chunkLength);
-    MissingValueFilter latFilter = MissingValueFilter.forColumn(data.lat(), TileIndex.LAT_COLUMN);
-    MissingValueFilter lonFilter = MissingValueFilter.forColumn(data.lon(), TileIndex.LON_COLUMN);
+  private static int[] locatePoints(PointCoordinates coordinates, int pointCount, int chunkLength) {
+    int[] cells = new int[pointCount];
     for (int start = 0; start < cells.length; start += chunkLength) {
       int end = Math.min(start + chunkLength, cells.length);
-      Chunk chunk = new Chunk.Points(data.shape(), IntStream.range(start, end).toArray());
-      loader.loadColumn(data.lat(), latFilter, chunk, lat);
-      loader.loadColumn(data.lon(), lonFilter, chunk, lon);
+      coordinates.loadPoints(IntStream.range(start, end).toArray());
       for (int i = 0; i < end - start; i++) {
-        double y = (lat.values[i] + 90) / 180;
-        double x = (LongitudeRange.wrapLongitude(lon.values[i]) + 180) / 360;
+        double y = (coordinates.lat.values[i] + 90) / 180;
+        double x = (LongitudeRange.wrapLongitude(coordinates.lon.values[i]) + 180) / 360;
         cells[start + i] =
             Double.isNaN(x + y)
                 ? NO_CELL

@@ -100,7 +100,7 @@ public final class PositionSampler {
     loader.loadColumn(
         column,
         MissingValueFilter.forColumn(column, columnIndex),
-        new Chunk.Points(shape, new int[] {readingIndex}),
+        new Chunk.Points(shape, new int[] {readingIndex}, false),
         buffer);
     return buffer.values[0];
   }

@@ -15,105 +15,112 @@ import jdk.incubator.vector.IntVector;
 /**
  * Turns the residuals of {@link ResidualEncoder} back into keys, a page at a time.
  *
- * <p>The common predictors go down a strip of four adjacent vectors with their state in registers.
- * Stores limit a row-wise loop, and the latency of a filter limits a narrower strip. These loops
- * call no method of this package, because the vector operations use up the JIT compiler's inlining
- * budget (journal/tile-decoder-speed.md).
+ * <p>The common predictors go down a strip of two or four adjacent vectors with their state in
+ * registers. Stores limit a row-wise loop, and the latency of a filter limits a narrower strip.
+ * These loops call no method of this package, because the vector operations use up the JIT
+ * compiler's inlining budget (journal/tile-decoder-speed.md).
  */
 final class ResidualDecoder {
   private static final int STRIP_LENGTH = 4 * INT_LANES;
 
+  /** A level has a short dependency chain, and a row of points has only two 512-bit vectors. */
+  private static final int AVERAGE_STRIP_LENGTH = 2 * INT_LANES;
+
+  /**
+   * A loop's vector passes through an operation on this constant before it is stored. As the
+   * receiver of a store, whose type profile has two species, it is allocated in every iteration in
+   * some runs.
+   */
+  private static final IntVector ZERO = IntVector.zero(INTS);
+
   private final int[] levels = new int[ChunkShape.MAX_ROW_LENGTH];
   private final int[] slopes = new int[ChunkShape.MAX_ROW_LENGTH];
   private Predictor predictor = new Predictor(PlaneKind.OFFSET, 0, 0, 0, 0);
+  private int base;
   private int rowLength;
 
   /** The index of the page's first row in the chunk. */
   private int firstRow;
 
-  void reset(Predictor predictor, int rowLength) {
+  /** The keys are those of a predictor with {@code base} in place of its own, and no shift. */
+  void reset(Predictor predictor, int base, int rowLength) {
     this.predictor = predictor;
+    this.base = base;
     this.rowLength = rowLength;
     firstRow = 0;
-    Arrays.fill(levels, predictor.kind() == PlaneKind.TREND ? predictor.base() : 0);
-    Arrays.fill(slopes, 0);
+    int stateLength = Math.ceilDiv(rowLength, STRIP_LENGTH) * STRIP_LENGTH;
+    Arrays.fill(levels, 0, stateLength, predictor.kind() == PlaneKind.RAMP ? 0 : base);
+    Arrays.fill(slopes, 0, stateLength, 0);
   }
 
-  /** Restores the keys of the next {@code count} readings. */
+  /** Restores the keys of the next {@code count} readings. The kind is not OFFSET. */
   void decodeRows(int[] residuals, int count, int[] keys) {
     PlaneKind kind = predictor.kind();
-    if (kind == PlaneKind.OFFSET) {
-      decodeOffsetRows(residuals, count, keys);
+    if (kind == PlaneKind.AVERAGE) {
+      decodeAverageRows(residuals, count, keys);
     } else if (kind == PlaneKind.LINEAR) {
       decodeLinearRows(residuals, count, keys);
     } else {
       // From right to left, so that each strip overwrites what the last one wrote past its rows.
       for (int column = (rowLength - 1) & -STRIP_LENGTH; column >= 0; column -= STRIP_LENGTH) {
-        switch (kind) {
-          case AVERAGE -> decodeAverageStrip(residuals, count, column, keys);
-          case RAMP -> decodeRampStrip(residuals, count, column, keys);
-          default -> decodeTrendStrip(residuals, count, column, keys);
+        if (kind == PlaneKind.RAMP) {
+          decodeRampStrip(residuals, count, column, keys);
+        } else {
+          decodeTrendStrip(residuals, count, column, keys);
         }
       }
     }
     firstRow += Math.ceilDiv(count, rowLength);
   }
 
-  private void decodeOffsetRows(int[] residuals, int count, int[] keys) {
-    int base = predictor.base();
-    int shift = predictor.shift();
-    for (int i = 0; i < count; i += INT_LANES) {
-      IntVector.fromArray(INTS, residuals, i).lanewise(LSHL, shift).add(base).intoArray(keys, i);
+  /** Decodes each run of rows that have the same {@link Predictor#getAverageShift}. */
+  private void decodeAverageRows(int[] residuals, int count, int[] keys) {
+    for (int start = 0, row = firstRow; start < count; ) {
+      int shift = predictor.getAverageShift(row);
+      int endRow = shift == predictor.memory() ? ChunkShape.MAX_ROW_COUNT : (2 << shift) - 1;
+      int end = Math.min(count, start + (endRow - row) * rowLength);
+      for (int column = (rowLength - 1) & -AVERAGE_STRIP_LENGTH;
+          column >= 0;
+          column -= AVERAGE_STRIP_LENGTH) {
+        decodeAverageStrip(residuals, start, end, column, shift, keys);
+      }
+      start = end;
+      row = endRow;
     }
   }
 
   private void decodeLinearRows(int[] residuals, int count, int[] keys) {
-    int base = predictor.base();
-    int shift = predictor.shift();
     for (int start = 0, row = firstRow; start < count; start += rowLength, row++) {
       int slopeMask = Predictor.getSlopeMask(row);
       for (int i = 0; i < rowLength; i += INT_LANES) {
         IntVector slope = IntVector.fromArray(INTS, slopes, i);
         IntVector residual = IntVector.fromArray(INTS, residuals, start + i);
         IntVector value = IntVector.fromArray(INTS, levels, i).add(slope).add(residual);
-        value.lanewise(LSHL, shift).add(base).intoArray(keys, start + i);
+        value.intoArray(keys, start + i);
         value.intoArray(levels, i);
         slope.add(residual.and(slopeMask)).intoArray(slopes, i);
       }
     }
   }
 
-  private void decodeAverageStrip(int[] residuals, int count, int firstColumn, int[] keys) {
+  private void decodeAverageStrip(
+      int[] residuals, int firstIndex, int end, int firstColumn, int shift, int[] keys) {
     int column = firstColumn & INDEX_MASK;
-    int base = predictor.base();
-    int shift = predictor.shift();
-    int memory = predictor.memory();
+    int half = (1 << shift) >> 1;
     int stride = rowLength;
     IntVector level0 = IntVector.fromArray(INTS, levels, column);
     IntVector level1 = IntVector.fromArray(INTS, levels, column + INT_LANES);
-    IntVector level2 = IntVector.fromArray(INTS, levels, column + 2 * INT_LANES);
-    IntVector level3 = IntVector.fromArray(INTS, levels, column + 3 * INT_LANES);
-    for (int start = column, k = firstRow + 1; start < count; start += stride, k++) {
+    for (int start = firstIndex + column; start < end; start += stride) {
       int i = start & INDEX_MASK;
-      int averageShift = Math.min(memory, 31 - Integer.numberOfLeadingZeros(k));
-      int half = (1 << averageShift) >> 1;
       IntVector residual0 = IntVector.fromArray(INTS, residuals, i);
       IntVector residual1 = IntVector.fromArray(INTS, residuals, i + INT_LANES);
-      IntVector residual2 = IntVector.fromArray(INTS, residuals, i + 2 * INT_LANES);
-      IntVector residual3 = IntVector.fromArray(INTS, residuals, i + 3 * INT_LANES);
-      level0.add(residual0).lanewise(LSHL, shift).add(base).intoArray(keys, i);
-      level1.add(residual1).lanewise(LSHL, shift).add(base).intoArray(keys, i + INT_LANES);
-      level2.add(residual2).lanewise(LSHL, shift).add(base).intoArray(keys, i + 2 * INT_LANES);
-      level3.add(residual3).lanewise(LSHL, shift).add(base).intoArray(keys, i + 3 * INT_LANES);
-      level0 = level0.add(residual0.add(half).lanewise(ASHR, averageShift));
-      level1 = level1.add(residual1.add(half).lanewise(ASHR, averageShift));
-      level2 = level2.add(residual2.add(half).lanewise(ASHR, averageShift));
-      level3 = level3.add(residual3.add(half).lanewise(ASHR, averageShift));
+      residual0.add(level0).intoArray(keys, i);
+      residual1.add(level1).intoArray(keys, i + INT_LANES);
+      level0 = residual0.add(half).lanewise(ASHR, shift).add(level0);
+      level1 = residual1.add(half).lanewise(ASHR, shift).add(level1);
     }
-    level0.intoArray(levels, column);
-    level1.intoArray(levels, column + INT_LANES);
-    level2.intoArray(levels, column + 2 * INT_LANES);
-    level3.intoArray(levels, column + 3 * INT_LANES);
+    ZERO.or(level0).intoArray(levels, column);
+    ZERO.or(level1).intoArray(levels, column + INT_LANES);
   }
 
   /**
@@ -122,8 +129,7 @@ final class ResidualDecoder {
    */
   private void decodeRampStrip(int[] residuals, int count, int firstColumn, int[] keys) {
     int column = firstColumn & INDEX_MASK;
-    int shift = predictor.shift();
-    int base = predictor.base() + (1 << shift);
+    int offset = base + 1;
     int memory = predictor.memory();
     int stride = rowLength;
     IntVector prediction0 = IntVector.fromArray(INTS, levels, column);
@@ -155,10 +161,10 @@ final class ResidualDecoder {
       IntVector error1 = value1.lanewise(LSHL, 8).sub(prediction1);
       IntVector error2 = value2.lanewise(LSHL, 8).sub(prediction2);
       IntVector error3 = value3.lanewise(LSHL, 8).sub(prediction3);
-      value0.lanewise(LSHL, shift).add(base).intoArray(keys, i);
-      value1.lanewise(LSHL, shift).add(base).intoArray(keys, i + INT_LANES);
-      value2.lanewise(LSHL, shift).add(base).intoArray(keys, i + 2 * INT_LANES);
-      value3.lanewise(LSHL, shift).add(base).intoArray(keys, i + 3 * INT_LANES);
+      value0.add(offset).intoArray(keys, i);
+      value1.add(offset).intoArray(keys, i + INT_LANES);
+      value2.add(offset).intoArray(keys, i + 2 * INT_LANES);
+      value3.add(offset).intoArray(keys, i + 3 * INT_LANES);
       prediction0 = prediction0.add(error0.mul(levelGain).add(levelRounding).lanewise(ASHR, 8));
       prediction1 = prediction1.add(error1.mul(levelGain).add(levelRounding).lanewise(ASHR, 8));
       prediction2 = prediction2.add(error2.mul(levelGain).add(levelRounding).lanewise(ASHR, 8));
@@ -172,14 +178,14 @@ final class ResidualDecoder {
       prediction2 = prediction2.add(slope2);
       prediction3 = prediction3.add(slope3);
     }
-    prediction0.intoArray(levels, column);
-    prediction1.intoArray(levels, column + INT_LANES);
-    prediction2.intoArray(levels, column + 2 * INT_LANES);
-    prediction3.intoArray(levels, column + 3 * INT_LANES);
-    slope0.intoArray(slopes, column);
-    slope1.intoArray(slopes, column + INT_LANES);
-    slope2.intoArray(slopes, column + 2 * INT_LANES);
-    slope3.intoArray(slopes, column + 3 * INT_LANES);
+    ZERO.or(prediction0).intoArray(levels, column);
+    ZERO.or(prediction1).intoArray(levels, column + INT_LANES);
+    ZERO.or(prediction2).intoArray(levels, column + 2 * INT_LANES);
+    ZERO.or(prediction3).intoArray(levels, column + 3 * INT_LANES);
+    ZERO.or(slope0).intoArray(slopes, column);
+    ZERO.or(slope1).intoArray(slopes, column + INT_LANES);
+    ZERO.or(slope2).intoArray(slopes, column + 2 * INT_LANES);
+    ZERO.or(slope3).intoArray(slopes, column + 3 * INT_LANES);
   }
 
   private void decodeTrendStrip(int[] residuals, int count, int firstColumn, int[] keys) {

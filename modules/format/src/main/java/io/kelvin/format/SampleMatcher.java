@@ -11,11 +11,16 @@ import org.jspecify.annotations.Nullable;
  * sampled. Instead it must have the upload's bounding box, and a reading at each sampled position
  * in a chunk that covers that position in the upload too, all within the sample's tolerance.
  */
-public final class SampleMatcher implements PositionHasher.PositionVisitor {
+public final class SampleMatcher implements ReadingHasher.PositionVisitor {
   private final TileIndex uploadIndex;
 
   /** Null if the stored tile cannot match. */
   private final @Nullable PositionSample sample;
+
+  /** Both are 1 if chunks of the same number correspond. */
+  private final int uploadChunkLength;
+
+  private final int storedChunkLength;
 
   private boolean matchesFirstPosition;
   private boolean matchesSecondPosition;
@@ -34,6 +39,24 @@ public final class SampleMatcher implements PositionHasher.PositionVisitor {
                     <= sample.toleranceDegrees()
             ? sample
             : null;
+    boolean haveOtherChunks =
+        this.sample != null
+            && (hasShorterChunks(uploadIndex, storedIndex)
+                || hasShorterChunks(storedIndex, uploadIndex));
+    uploadChunkLength = haveOtherChunks ? uploadIndex.getReadingCount(0) : 1;
+    storedChunkLength = haveOtherChunks ? storedIndex.getReadingCount(0) : 1;
+  }
+
+  /** Returns whether the format of {@code index} cuts sorted points more often than the other's. */
+  private static boolean hasShorterChunks(TileIndex index, TileIndex other) {
+    ChunkShape otherShape = other.getChunkShape(0);
+    return index.getVersion() > 1
+        && other.getVersion() == 1
+        && index
+            .getChunkShape(0)
+            .equals(new ChunkShape(PointChunker.MAX_SORTED_CHUNK_LENGTH, Chunk.Points.ROW_LENGTH))
+        && otherShape.rowLength() == Chunk.Points.ROW_LENGTH
+        && otherShape.readingCount() > PointChunker.MAX_SORTED_CHUNK_LENGTH;
   }
 
   private static Optional<Bounds> computeBounds(TileIndex index) {
@@ -60,10 +83,23 @@ public final class SampleMatcher implements PositionHasher.PositionVisitor {
     double tolerance = sample.toleranceDegrees();
     if (Math.abs(lat - sample.degrees().get(2 * positionIndex)) > tolerance
         || PositionSample.computeDistance(lon, sample.degrees().get(2 * positionIndex + 1))
-            > tolerance
-        || chunk >= uploadIndex.getChunkCount()) {
+            > tolerance) {
       return false;
     }
+    long firstRank = (long) chunk * storedChunkLength;
+    long lastChunk =
+        Math.min(
+            (firstRank + storedChunkLength - 1) / uploadChunkLength,
+            uploadIndex.getChunkCount() - 1);
+    for (long candidate = firstRank / uploadChunkLength; candidate <= lastChunk; candidate++) {
+      if (coversPosition((int) candidate, lat, lon)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean coversPosition(int chunk, float lat, float lon) {
     Bounds box = uploadIndex.getBounds(chunk);
     double halfSpan = (box.east() - box.west()) / 2;
     // The maximum also covers the rounding to float32 if the tolerance is 0.

@@ -26,10 +26,12 @@ final class Simd {
   static final VectorSpecies<Float> FLOATS = FloatVector.SPECIES_128.withShape(SHAPE);
   static final VectorSpecies<Double> DOUBLES = DoubleVector.SPECIES_128.withShape(SHAPE);
 
-  /** Species with the lane count of {@link #DOUBLES}. */
+  /**
+   * Species with the lane count of {@link #DOUBLES}, only for loads, stores and conversions. The
+   * Vector API's arithmetic has one type profile for all callers, and with two species in it, the
+   * JIT compiler can allocate every vector that any kernel carries from one iteration to the next.
+   */
   static final VectorSpecies<Integer> HALF_INTS = INTS.withShape(HALF_SHAPE);
-
-  static final VectorSpecies<Float> HALF_FLOATS = FLOATS.withShape(HALF_SHAPE);
 
   static final int INT_LANES = BIT_COUNT / Integer.SIZE;
   static final int DOUBLE_LANES = BIT_COUNT / Double.SIZE;
@@ -59,5 +61,22 @@ final class Simd {
   static final LongVector LONG_LANE_BITS =
       LongVector.fromArray(LONGS, LongStream.range(0, DOUBLE_LANES).map(i -> 1L << i).toArray(), 0);
 
+  /**
+   * Without mask registers: for each set of lanes, a vector that expands values to them. A lane of
+   * the set has its source lane and the sign bit, and any other is 0.
+   */
+  static final int[] EXPANSIONS = createExpansions();
+
   private Simd() {}
+
+  private static int[] createExpansions() {
+    int[] expansions = new int[HAS_MASK_REGISTERS ? 0 : INT_LANES * (1 << INT_LANES)];
+    for (int index = 0; index < expansions.length; index++) {
+      int lanes = index / INT_LANES;
+      int laneBit = 1 << (index % INT_LANES);
+      expansions[index] =
+          (lanes & laneBit) == 0 ? 0 : Integer.MIN_VALUE | Integer.bitCount(lanes & (laneBit - 1));
+    }
+    return expansions;
+  }
 }

@@ -5,7 +5,6 @@ import static io.kelvin.format.TileIndex.LON_COLUMN;
 import static io.kelvin.format.TileIndex.TIME_COLUMN;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -14,9 +13,6 @@ import java.util.TreeMap;
 /** Encodes tiles, in the layout that {@link TileWriter} documents. */
 public final class TileEncoder {
   private static final int COORDINATE_COUNT = TIME_COLUMN + 1;
-
-  /** A coarse column that saves less than this many bytes, or a third, is not stored. */
-  private static final int MIN_COARSE_SAVING_BYTES = 512;
 
   /** A source column, with the state that its encoding carries from chunk to chunk. */
   private record Source(
@@ -28,18 +24,12 @@ public final class TileEncoder {
   private final List<Source> sources = new ArrayList<>();
   private final ColumnLoader loader;
   private final PlaneEncoder planeEncoder;
+  private final CoordinateEncoder coordinateEncoder;
   private final TileWriter writer;
   private final ByteWriter columnBytes = new ByteWriter();
 
   /** One buffer for each coordinate; variables reuse that of time. */
   private final ColumnChunk[] buffers = new ColumnChunk[COORDINATE_COUNT];
-
-  /** For lat and lon, the encoded length in the current chunk and the coarse column's history. */
-  private final int[] coordinateLengths = new int[2];
-
-  private final PlaneEncoder.SearchHistory[] coarseHistories = {
-    new PlaneEncoder.SearchHistory(), new PlaneEncoder.SearchHistory()
-  };
 
   /** The readings of the current chunk that have an invalid coordinate. */
   private final int[] invalidReadings;
@@ -47,7 +37,8 @@ public final class TileEncoder {
   private final Map<String, Long> removedByRangeCounts = new TreeMap<>();
   private long invalidCoordinateCount;
 
-  private TileEncoder(TileData data, int maxReadingCount) {
+  private TileEncoder(
+      TileData data, TileFormat format, int maxReadingCount, CoordinateQuantizer quantizer) {
     List<ColumnDescriptor> descriptors = new ArrayList<>();
     for (PackedColumn column : data.getColumns()) {
       int index = sources.size();
@@ -74,26 +65,40 @@ public final class TileEncoder {
           ColumnDescriptor.createEmpty(
               TileIndex.COORDINATE_NAMES.get(column),
               TileIndex.COORDINATE_UNITS.get(column),
-              CoordinateQuantizer.CONVERTER));
+              quantizer.converter));
     }
-    writer = new TileWriter(descriptors);
+    writer = new TileWriter(format, descriptors);
     loader = new ColumnLoader(maxReadingCount);
-    planeEncoder = new PlaneEncoder(ColumnChunk.getCapacity(maxReadingCount));
+    planeEncoder = new PlaneEncoder(ColumnChunk.getCapacity(maxReadingCount), format);
+    coordinateEncoder =
+        new CoordinateEncoder(
+            format, quantizer, planeEncoder, ColumnChunk.getCapacity(maxReadingCount));
     invalidReadings = new int[maxReadingCount];
     for (int i = 0; i < buffers.length; i++) {
       buffers[i] = new ColumnChunk(maxReadingCount);
     }
   }
 
-  /** Returns the tile's bytes, which depend on {@code data} alone. Thread-safe. */
+  /** Encodes {@code data} in the latest format. */
   public static EncodedTile encode(TileData data) {
-    List<Chunk> chunks =
-        RectangleChunker.isApplicable(data.shape())
-            ? RectangleChunker.createChunks(data.shape())
-            : PointChunker.createChunks(data);
+    return encode(data, TileFormat.LATEST);
+  }
+
+  /** Returns the tile's bytes, which depend on the arguments alone. Thread-safe. */
+  public static EncodedTile encode(TileData data, TileFormat format) {
+    if (RectangleChunker.isApplicable(data.shape())) {
+      return encodeChunks(
+          data, format, RectangleChunker.createChunks(data.shape()), CoordinateQuantizer.DEFAULT);
+    }
+    PointChunker.Result points = PointChunker.createChunks(data, format);
+    return encodeChunks(data, format, points.chunks(), points.quantizer());
+  }
+
+  private static EncodedTile encodeChunks(
+      TileData data, TileFormat format, List<Chunk> chunks, CoordinateQuantizer quantizer) {
     int maxReadingCount =
         chunks.stream().mapToInt(chunk -> chunk.getShape().readingCount()).max().orElse(0);
-    TileEncoder encoder = new TileEncoder(data, maxReadingCount);
+    TileEncoder encoder = new TileEncoder(data, format, maxReadingCount, quantizer);
     chunks.forEach(encoder::encodeChunk);
     int readingCount = data.shape().getReadingCount();
     return new EncodedTile(
@@ -112,6 +117,8 @@ public final class TileEncoder {
     }
     int invalidCount = findInvalidReadings(shape.readingCount());
     invalidCoordinateCount += invalidCount;
+    List<EncodedChunk.Column> columns = new ArrayList<>();
+    List<EncodedChunk.Column> coarseColumns = new ArrayList<>();
     for (int column = 0; column < sources.size(); column++) {
       Source source = sources.get(column);
       ColumnChunk buffer = buffers[Math.min(column, TIME_COLUMN)];
@@ -125,49 +132,37 @@ public final class TileEncoder {
         markInvalidReadings(buffer, invalidCount, shape.readingCount());
         ValueStatistics statistics =
             ValueStatistics.measureValues(buffer.values, shape.readingCount());
-        if (column == LON_COLUMN) {
-          writer.addChunk(
-              shape, LongitudeRange.enclose(buffer.values, shape.readingCount(), statistics));
-        }
-        writeColumnChunk(source, buffer, shape, statistics);
-        if (column < TIME_COLUMN) {
-          coordinateLengths[column] = columnBytes.getLength();
-        } else if (column == TIME_COLUMN) {
-          writeCoarseChunk(LAT_COLUMN, shape);
-          writeCoarseChunk(LON_COLUMN, shape);
+        if (column <= LON_COLUMN) {
+          ValueConverter converter = ValueConverter.forColumn(source.column());
+          CoordinateEncoder.Columns coordinate =
+              coordinateEncoder.encodeColumns(
+                  new CoordinateEncoder.Input(
+                      column, converter, buffer, shape, chunk instanceof Chunk.Points, statistics),
+                  () -> encodeColumnChunk(source, buffer, shape, statistics));
+          columns.add(coordinate.exact());
+          coarseColumns.add(coordinate.coarse());
+        } else {
+          BitSummary bits =
+              BitSummary.measureValues(
+                  ValueConverter.forColumn(source.column()), buffer.values, shape.readingCount());
+          columns.add(encodeColumnChunk(source, buffer, shape, statistics).withBits(bits));
         }
       }
     }
-  }
-
-  /** Overwrites the coordinate's buffer, whose own column has been written. */
-  private void writeCoarseChunk(int coordinateColumn, ChunkShape shape) {
-    ColumnChunk buffer = buffers[coordinateColumn];
-    int count = shape.readingCount();
-    int exactLength = coordinateLengths[coordinateColumn];
-    int maxLength = Math.min(exactLength * 2 / 3, exactLength - MIN_COARSE_SAVING_BYTES);
-    double limit = TileIndex.getGreatestValue(coordinateColumn);
-    columnBytes.clear();
-    if (maxLength > 0 && CoordinateQuantizer.quantize(buffer.values, count, limit, buffer.keys)) {
-      buffer.validity.writeTo(columnBytes, shape.getPageLength());
-      planeEncoder.writePlane(
-          buffer.keys,
-          buffer.validity,
-          shape,
-          Double.NaN,
-          coarseHistories[coordinateColumn],
-          columnBytes);
+    if (!columns.isEmpty()) {
+      LongitudeRange longitudes =
+          LongitudeRange.enclose(
+              buffers[LON_COLUMN].values,
+              shape.readingCount(),
+              columns.get(LON_COLUMN).statistics());
+      columns.addAll(
+          TileIndex.COARSE_LAT_COLUMN,
+          chunk instanceof Chunk.Points points && points.isInZOrder()
+              ? coordinateEncoder.combineCoarseColumns(
+                  columns, coarseColumns, buffers[LAT_COLUMN].validity, shape)
+              : coarseColumns);
+      writer.addChunk(new EncodedChunk(shape, longitudes, columns));
     }
-    if (columnBytes.getLength() > 0 && columnBytes.getLength() <= maxLength) {
-      CoordinateQuantizer.decodeKeys(buffer.keys, count, buffer.values);
-    } else {
-      Arrays.fill(buffer.values, 0, count, Double.NaN);
-      buffer.validity.assign(buffer.values, count);
-      columnBytes.clear();
-      buffer.validity.writeTo(columnBytes, shape.getPageLength());
-    }
-    writer.addColumnChunk(
-        columnBytes.getBytes(), ValueStatistics.measureValues(buffer.values, count));
   }
 
   private int findInvalidReadings(int count) {
@@ -194,7 +189,7 @@ public final class TileEncoder {
     }
   }
 
-  private void writeColumnChunk(
+  private EncodedChunk.Column encodeColumnChunk(
       Source source, ColumnChunk buffer, ChunkShape shape, ValueStatistics statistics) {
     PackedType type = source.column().type();
     columnBytes.clear();
@@ -210,6 +205,6 @@ public final class TileEncoder {
             buffer.highKeys, buffer.validity, shape, Double.NaN, source.highHistory(), columnBytes);
       }
     }
-    writer.addColumnChunk(columnBytes.getBytes(), statistics);
+    return EncodedChunk.Column.copyOf(columnBytes, statistics, null);
   }
 }

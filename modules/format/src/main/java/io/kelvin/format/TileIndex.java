@@ -1,6 +1,7 @@
 package io.kelvin.format;
 
 import io.kelvin.core.Bounds;
+import io.kelvin.core.Checksums;
 import io.kelvin.core.CoarseCoordinates;
 import io.kelvin.core.VariableStats;
 import java.nio.ByteBuffer;
@@ -9,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The index at the start of a tile, in the layout that {@link TileWriter} documents. Immutable. No
@@ -45,60 +47,94 @@ public final class TileIndex {
   static final List<String> COORDINATE_UNITS =
       List.of("degrees_north", "degrees_east", "ms", "", "");
 
-  /** "KLVT" as a little-endian integer. */
-  static final int MAGIC = 0x54564C4B;
-
-  static final int VERSION = 1;
-  static final int HEADER_BYTES = 20;
-  static final int CHUNK_BYTES = 20;
-  static final int ENTRY_BYTES = 26;
+  /** The largest number of column chunks in a tile. */
+  static final int MAX_ENTRY_COUNT = 1 << 20;
 
   /** Keeps differences between times exact in float64. */
   private static final double MAX_TIME_MILLIS = 0x1p52;
 
-  private final ByteBuffer bytes;
+  /** The columns of a shorter index are few, and are parsed once for many tiles. */
+  private static final int MAX_SHORT_INDEX_BYTES = 4096;
+
+  /** The objects of one column. All columns take at most four times their encoded length. */
+  private static final long PARSED_COLUMN_BYTES = 256;
+
+  private static final long MAX_PARSED_COLUMN_BYTES = 1 << 20;
+
+  private static final int PARSED_OVERHEAD_BYTES = 1024;
+
+  private final int version;
+  private final int indexLength;
   private final int chunkCount;
   private final int sourceReadingCount;
-  private final int entriesStart;
+  private final IndexRecords records;
   private final ColumnDescriptor[] descriptors;
   private final ColumnTable columnTable;
 
-  private TileIndex(ByteBuffer bytes) {
-    this.bytes = bytes;
-    ByteReader input = new ByteReader(bytes);
-    input.skipBytes(Integer.BYTES + Short.BYTES);
-    int columnCount =
-        Corruption.checkRange(
-            "the column count",
-            input.readUnsignedShort(),
-            COORDINATE_NAMES.size(),
-            COORDINATE_NAMES.size() + TileData.MAX_VARIABLE_COUNT);
-    int maxChunkCount = input.readInt() / (CHUNK_BYTES + columnCount * ENTRY_BYTES);
-    chunkCount = Corruption.checkRange("the chunk count", input.readInt(), 0, maxChunkCount);
-    sourceReadingCount =
-        Corruption.checkRange("the reading count", input.readInt(), 0, Shape.MAX_READING_COUNT);
-    input.skipBytes(chunkCount * CHUNK_BYTES);
-    entriesStart = input.skipBytes(chunkCount * columnCount * ENTRY_BYTES);
-    int tableLength = input.getRemainingLength() - Integer.BYTES;
-    columnTable =
-        ColumnTable.parse(bytes.slice(input.skipBytes(tableLength), tableLength), columnCount);
+  private TileIndex(byte[] bytes) {
+    ByteReader input = new ByteReader(ByteBuffer.wrap(bytes, 0, bytes.length - Integer.BYTES));
+    TileHeader header = TileHeader.readFrom(input);
+    int columnCount = header.columnCount();
+    version = header.version();
+    indexLength = header.indexLength();
+    chunkCount = header.chunkCount();
+    sourceReadingCount = header.sourceReadingCount();
+    if (version == 1) {
+      records = new FixedRecords(input, chunkCount, columnCount);
+      columnTable =
+          ColumnTable.parse(input.readSlice(input.getRemainingLength()), columnCount, version);
+    } else {
+      columnTable = ColumnTable.parse(input.readSlice(input.readInt()), columnCount, version);
+      records =
+          new PackedRecords(
+              new PackedFields(bytes, input, chunkCount, columnCount), columnTable.descriptors);
+      if (indexLength != TileHeader.MIN_INDEX_BYTES_PER_ENTRY * header.getEntryCount()) {
+        Corruption.checkRange("the index's padding length", input.getRemainingLength(), 0, 0);
+      }
+    }
     descriptors = columnTable.descriptors;
   }
 
   /** Returns the length of the index, from at least {@link #PREFIX_LENGTH} bytes of a tile. */
   public static int getIndexLength(ByteBuffer firstBytes) {
     ByteReader input = new ByteReader(firstBytes);
-    if (firstBytes.remaining() < PREFIX_LENGTH || input.readInt() != MAGIC) {
+    if (firstBytes.remaining() < PREFIX_LENGTH || input.readInt() != TileHeader.MAGIC) {
       throw Corruption.createError("it does not start with a tile header");
     }
-    Corruption.checkRange("the format version", input.readUnsignedShort(), VERSION, VERSION);
+    Corruption.checkRange(
+        "the format version", input.readUnsignedShort(), 1, TileFormat.LATEST.getVersion());
     input.skipBytes(Short.BYTES);
     return Corruption.checkRange(
-        "the index length", input.readInt(), HEADER_BYTES + Integer.BYTES, MAX_INDEX_BYTES);
+        "the index length", input.readInt(), TileHeader.LENGTH + Integer.BYTES, MAX_INDEX_BYTES);
+  }
+
+  /** Returns a bound on the heap that an index of {@code indexLength} bytes takes once parsed. */
+  public static long estimateHeapBytes(int indexLength) {
+    long offsetBytes =
+        (long) Integer.BYTES
+            * Math.min(MAX_ENTRY_COUNT, indexLength / TileHeader.MIN_INDEX_BYTES_PER_ENTRY);
+    // A byte encodes either entries or columns, so the latter add only their higher ratio.
+    long columnBytes =
+        indexLength <= MAX_SHORT_INDEX_BYTES
+            ? 0
+            : Math.min(MAX_PARSED_COLUMN_BYTES, 2L * indexLength);
+    return indexLength + offsetBytes + columnBytes + PARSED_OVERHEAD_BYTES;
+  }
+
+  /** Returns the heap that this index takes, which is usually half of the bound or less. */
+  public long estimateHeapBytes() {
+    long addedBytes =
+        descriptors.length * ((long) Integer.BYTES * chunkCount + PARSED_COLUMN_BYTES);
+    return Math.min(
+        estimateHeapBytes(indexLength), indexLength + addedBytes + PARSED_OVERHEAD_BYTES);
+  }
+
+  public int getVersion() {
+    return version;
   }
 
   public int getIndexLength() {
-    return bytes.capacity();
+    return indexLength;
   }
 
   /** Copies and checks the index at the buffer's position; bytes after the index are ignored. */
@@ -122,10 +158,10 @@ public final class TileIndex {
   /** Verifies the checksum of a little-endian buffer that holds just an index, and keeps it. */
   static TileIndex wrapBytes(ByteBuffer bytes) {
     int checksumOffset = bytes.capacity() - Integer.BYTES;
-    if (computeChecksum(bytes.slice(0, checksumOffset)) != bytes.getInt(checksumOffset)) {
+    if (Checksums.computeCrc32c(bytes.slice(0, checksumOffset)) != bytes.getInt(checksumOffset)) {
       throw Corruption.createError("the index does not match its checksum");
     }
-    return new TileIndex(bytes);
+    return new TileIndex(bytes.array());
   }
 
   public int getTileLength() {
@@ -167,7 +203,7 @@ public final class TileIndex {
 
   /** Returns the number of readings that a decoder yields, including invalid ones. */
   public int getReadingCount(int chunk) {
-    return bytes.getChar(getChunkRecord(chunk));
+    return records.getReadingCount(chunk);
   }
 
   /** Returns bounds on the chunk's valid readings, of which it has at least one. */
@@ -188,30 +224,68 @@ public final class TileIndex {
   }
 
   public int getLength(int chunk, int column) {
-    return bytes.getInt(getEntry(chunk, column)) - getOffset(chunk, column);
+    return records.getEntryEnd(getEntryIndex(chunk, column)) - getOffset(chunk, column);
   }
 
   /** Returns how many readings decode to NaN. */
   public int getMissingCount(int chunk, int column) {
-    return bytes.getChar(getEntry(chunk, column) + 8);
+    return records.getMissingCount(chunk, column);
   }
 
-  /** Returns the coarse column of lat or lon if the chunk has it, and otherwise that column. */
+  /**
+   * Returns the coarse column of lat or lon if it gives the chunk's cells in a grid whose edges are
+   * boundaries of quanta, and otherwise {@code coordinateColumn}.
+   */
   public int findCoarsestColumn(int chunk, int coordinateColumn) {
-    int coarseColumn = COARSE_LAT_COLUMN + coordinateColumn;
-    return getMissingCount(chunk, coarseColumn) < getReadingCount(chunk)
-        ? coarseColumn
+    Refinement refinement = getRefinement(chunk, coordinateColumn);
+    return hasQuanta(chunk, coordinateColumn)
+            && (refinement == null || !refinement.touchesBoundary())
+        ? COARSE_LAT_COLUMN + coordinateColumn
         : coordinateColumn;
+  }
+
+  /**
+   * Returns the column whose bytes have the bitmap and the keys of a column chunk. That is the
+   * coarse column for a refined coordinate, and lat/coarse for any quanta in Z-order codes.
+   */
+  public int findKeyColumn(int chunk, int column) {
+    int keyColumn = getRefinement(chunk, column) == null ? column : COARSE_LAT_COLUMN + column;
+    return keyColumn == COARSE_LON_COLUMN && hasZOrderCodes(chunk) ? COARSE_LAT_COLUMN : keyColumn;
+  }
+
+  /** Returns whether lon/coarse is empty, because lat/coarse has both ({@link ZOrderEncoder}). */
+  boolean hasZOrderCodes(int chunk) {
+    return getLength(chunk, COARSE_LON_COLUMN) == records.getTrailerLength();
+  }
+
+  public int getQuantaPerDegree() {
+    return getQuantizer().quantaPerDegree;
+  }
+
+  /**
+   * Returns the buckets of a refined chunk of lat or lon, which is decoded together with its coarse
+   * column. Returns null for any other column chunk.
+   */
+  public @Nullable BucketRange findBuckets(int chunk, int column) {
+    Refinement refinement = getRefinement(chunk, column);
+    return refinement == null
+        ? null
+        : BucketRange.enclose(
+            getQuantizer(), refinement.bucketShift(), getMin(chunk, column), getMax(chunk, column));
   }
 
   /** Returns the least decoded value, or positive infinity if all are missing. */
   public double getMin(int chunk, int column) {
-    return bytes.getDouble(getEntry(chunk, column) + 10);
+    return records.getMin(chunk, column);
   }
 
   /** Returns the greatest decoded value, or negative infinity if all are missing. */
   public double getMax(int chunk, int column) {
-    return bytes.getDouble(getEntry(chunk, column) + 18);
+    return records.getMax(chunk, column);
+  }
+
+  public BitSummary getBits(int chunk, int column) {
+    return records.getBits(chunk, column);
   }
 
   /** Throws CORRUPT_DATA unless the remaining bytes have the recorded length and CRC32C. */
@@ -228,11 +302,23 @@ public final class TileIndex {
     return getEntryIndex(chunk, Objects.checkIndex(column, descriptors.length), chunkCount);
   }
 
+  /** Returns the column at a position in file order. */
+  public int getEntryColumn(int entryIndex) {
+    int firstColumn = getInterleavedColumn(entryIndex);
+    return firstColumn < 0
+        ? entryIndex / chunkCount
+        : firstColumn + (entryIndex - firstColumn * chunkCount) % 2;
+  }
+
+  /** Returns the chunk at a position in file order. */
+  public int getEntryChunk(int entryIndex) {
+    int firstColumn = getInterleavedColumn(entryIndex);
+    return firstColumn < 0 ? entryIndex % chunkCount : (entryIndex - firstColumn * chunkCount) / 2;
+  }
+
   /** Returns the offset in the tile of the column chunk at a position in file order. */
   public int getEntryStart(int entryIndex) {
-    return entryIndex == 0
-        ? getIndexLength()
-        : bytes.getInt(entriesStart + (entryIndex - 1) * ENTRY_BYTES);
+    return entryIndex == 0 ? getIndexLength() : records.getEntryEnd(entryIndex - 1);
   }
 
   /**
@@ -240,17 +326,23 @@ public final class TileIndex {
    * start at the position of {@code entryBytes}, match their CRC32Cs.
    */
   public boolean matchesChecksums(int firstEntry, int endEntry, ByteBuffer entryBytes) {
-    ByteBuffer window = entryBytes.slice();
+    ByteBuffer view = entryBytes.slice();
     int start = getEntryStart(firstEntry);
     CRC32C checksum = new CRC32C();
     for (int entry = firstEntry; entry < endEntry; entry++) {
       checksum.reset();
-      checksum.update(window.limit(getEntryStart(entry + 1) - start));
-      if ((int) checksum.getValue() != bytes.getInt(entriesStart + entry * ENTRY_BYTES + 4)) {
+      checksum.update(view.limit(getEntryStart(entry + 1) - start));
+      if ((int) checksum.getValue() != records.getChecksum(entry)) {
         return false;
       }
     }
     return true;
+  }
+
+  /** Returns whether the remaining bytes are intact buckets of a refined column chunk. */
+  public boolean matchesBucketChecksum(int entryIndex, ByteBuffer bucketBytes) {
+    return bucketBytes.remaining() > records.getTrailerLength()
+        && Checksums.computeCrc32c(bucketBytes) == records.getChecksum(entryIndex);
   }
 
   public TileSummary getSummary() {
@@ -286,11 +378,7 @@ public final class TileIndex {
     for (int chunk = 0; chunk < chunkCount; chunk++) {
       min = Math.min(min, getMin(chunk, column));
       max = Math.max(max, getMax(chunk, column));
-      // The size of a coarse column is what a query that can use it reads.
-      boolean isCoarse = column == COARSE_LAT_COLUMN || column == COARSE_LON_COLUMN;
-      storedBytes +=
-          getLength(
-              chunk, isCoarse ? findCoarsestColumn(chunk, column - COARSE_LAT_COLUMN) : column);
+      storedBytes += getScannedLength(chunk, column);
     }
     ColumnDescriptor descriptor = descriptors[column];
     return new VariableStats(
@@ -303,17 +391,44 @@ public final class TileIndex {
         storedBytes);
   }
 
+  /** Returns the length of a column chunk and of the one that it depends on or is replaced by. */
+  private int getScannedLength(int chunk, int column) {
+    if (isCoarse(column) && !hasQuanta(chunk, column - COARSE_LAT_COLUMN)) {
+      return getLength(chunk, column - COARSE_LAT_COLUMN);
+    }
+    return getLength(chunk, column)
+        + (getRefinement(chunk, column) == null ? 0 : getLength(chunk, COARSE_LAT_COLUMN + column));
+  }
+
+  boolean hasQuanta(int chunk, int coordinateColumn) {
+    return getMissingCount(chunk, COARSE_LAT_COLUMN + coordinateColumn) < getReadingCount(chunk);
+  }
+
+  @Nullable Refinement getRefinement(int chunk, int column) {
+    return column <= LON_COLUMN ? records.getRefinement(chunk, column) : null;
+  }
+
   int getSourceReadingCount() {
     return sourceReadingCount;
   }
 
-  ChunkShape getChunkShape(int chunk) {
-    return new ChunkShape(getReadingCount(chunk), bytes.getChar(getChunkRecord(chunk) + 2));
+  public ChunkShape getChunkShape(int chunk) {
+    return new ChunkShape(getReadingCount(chunk), records.getRowLength(chunk));
   }
 
   LongitudeRange getLongitudeRange(int chunk) {
-    int start = getChunkRecord(chunk);
-    return new LongitudeRange(bytes.getDouble(start + 4), bytes.getDouble(start + 12));
+    return records.getLongitudeRange(chunk);
+  }
+
+  /** Returns the remaining bytes of a column chunk without its trailer. */
+  ByteBuffer sliceContents(ByteBuffer columnBytes) {
+    return columnBytes.slice(
+        columnBytes.position(), Math.max(0, columnBytes.remaining() - records.getTrailerLength()));
+  }
+
+  /** Returns the quantizer of both coarse columns. */
+  CoordinateQuantizer getQuantizer() {
+    return CoordinateQuantizer.forConverter(getConverter(COARSE_LAT_COLUMN));
   }
 
   ColumnDescriptor getDescriptor(int column) {
@@ -352,17 +467,16 @@ public final class TileIndex {
     };
   }
 
-  static int computeChecksum(ByteBuffer buffer) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(buffer.duplicate());
-    return (int) checksum.getValue();
+  /** Returns the first of the two columns that alternate at {@code entryIndex}, or -1. */
+  private int getInterleavedColumn(int entryIndex) {
+    return switch (entryIndex / chunkCount) {
+      case LAT_COLUMN, LON_COLUMN -> LAT_COLUMN;
+      case COARSE_LAT_COLUMN, COARSE_LON_COLUMN -> COARSE_LAT_COLUMN;
+      default -> -1;
+    };
   }
 
-  private int getChunkRecord(int chunk) {
-    return HEADER_BYTES + Objects.checkIndex(chunk, chunkCount) * CHUNK_BYTES;
-  }
-
-  private int getEntry(int chunk, int column) {
-    return entriesStart + getEntryIndex(chunk, column) * ENTRY_BYTES;
+  public static boolean isCoarse(int column) {
+    return column == COARSE_LAT_COLUMN || column == COARSE_LON_COLUMN;
   }
 }

@@ -13,8 +13,7 @@ final class TileIndexChecker {
     if (time.type() != PackedType.INT64 || !time.isIdentity()) {
       throw Corruption.createError("the time column has the packing " + time);
     }
-    if (!index.getConverter(TileIndex.COARSE_LAT_COLUMN).equals(CoordinateQuantizer.CONVERTER)
-        || !index.getConverter(TileIndex.COARSE_LON_COLUMN).equals(CoordinateQuantizer.CONVERTER)) {
+    if (!index.getConverter(TileIndex.COARSE_LON_COLUMN).equals(index.getQuantizer().converter)) {
       throw Corruption.createError("a coarse coordinate column has an unexpected packing");
     }
     int unclaimedCount = index.getSourceReadingCount();
@@ -22,10 +21,12 @@ final class TileIndexChecker {
       int maxReadingCount = Math.min(unclaimedCount, TileIndex.MAX_CHUNK_READINGS);
       unclaimedCount -=
           checkRange("a chunk's reading count", index.getReadingCount(chunk), 1, maxReadingCount);
-      checkChunk(index, chunk);
       for (int column = 0; column < index.getColumnCount(); column++) {
         checkColumnChunk(index, chunk, column);
       }
+      checkChunk(index, chunk);
+      checkRefinement(index, chunk, LAT_COLUMN);
+      checkRefinement(index, chunk, TileIndex.LON_COLUMN);
     }
     checkRange("the tile length", index.getTileLength(), 0, TileIndex.MAX_TILE_BYTES);
   }
@@ -69,6 +70,17 @@ final class TileIndexChecker {
     if (!isValid) {
       throw Corruption.createError(
           index.describe(chunk, column) + " has the invalid range " + min + " to " + max);
+    }
+  }
+
+  private static void checkRefinement(TileIndex index, int chunk, int column) {
+    BucketRange buckets = index.findBuckets(chunk, column);
+    if (buckets != null
+        && !(index.hasQuanta(chunk, column)
+            && CenterKeys.create(index.getConverter(column), buckets.quantaPerDegree())
+                .canRepresent(buckets))) {
+      throw Corruption.createError(
+          index.describe(chunk, column) + " is refined, but lacks quanta or a suitable packing");
     }
   }
 }

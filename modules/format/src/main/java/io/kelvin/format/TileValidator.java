@@ -1,22 +1,32 @@
 package io.kelvin.format;
 
-import static io.kelvin.format.TileIndex.LAT_COLUMN;
-import static io.kelvin.format.TileIndex.LON_COLUMN;
-import static io.kelvin.format.TileIndex.TIME_COLUMN;
-
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks a tile whose bytes arrive in order, holding only its index and one column chunk. Every
+ * Checks a tile whose bytes arrive in order, holding only its index and a few column chunks. Every
  * defect is reported as CORRUPT_DATA.
  *
  * <p>It decodes every value, because pruning and exact sums rely on the index's statistics.
  */
 public final class TileValidator {
+  /** Random access to the bytes that have arrived. */
+  public interface RangeReader {
+    /** Returns a buffer that stays valid after later calls. */
+    ByteBuffer readRange(int offset, int length);
+  }
+
+  /** A valid tile's index and its {@link ReadingHasher#getHash}. */
+  public record Result(TileIndex index, long positionHash) {}
+
+  private record Contents(TileIndex index, ChunkChecker checker) {}
+
   private ByteWriter pending = new ByteWriter();
-  private @Nullable ColumnChecker checker;
+  private @Nullable Contents contents;
+  private int nextEntry;
   private int expectedLength = TileIndex.PREFIX_LENGTH;
   private long receivedLength;
 
@@ -24,7 +34,9 @@ public final class TileValidator {
   public static TileIndex validate(ByteBuffer tile) {
     TileValidator validator = new TileValidator();
     validator.update(tile);
-    return validator.finish();
+    return validator
+        .finish((offset, length) -> tile.slice(tile.position() + offset, length))
+        .index();
   }
 
   /** Checks the next bytes, without changing the buffer's position or keeping the buffer. */
@@ -44,17 +56,31 @@ public final class TileValidator {
     }
   }
 
-  /** Checks that the tile is complete, and returns its index. */
-  public TileIndex finish() {
-    if (checker == null || expectedLength != 0) {
+  /**
+   * Checks that the tile is complete, and checks its coordinates. It reads those again, since the
+   * columns of one chunk arrive far apart, and fails with UNAVAILABLE if they have changed.
+   */
+  public Result finish(RangeReader tile) {
+    if (contents == null || expectedLength != 0) {
       throw Corruption.createError("it is truncated after " + receivedLength + " bytes");
     }
-    return checker.index;
+    TileIndex index = contents.index();
+    ReadingHasher hasher = new ReadingHasher(index, (_, _, _) -> {});
+    ByteBuffer[] columns = new ByteBuffer[TileIndex.FIRST_VARIABLE_COLUMN];
+    for (int chunk = 0; chunk < index.getChunkCount(); chunk++) {
+      for (int column = 0; column < columns.length; column++) {
+        columns[column] =
+            tile.readRange(index.getOffset(chunk, column), index.getLength(chunk, column));
+        checkRereadBytes(index, chunk, column, columns[column]);
+      }
+      contents.checker().checkCoordinates(chunk, column -> columns[column], hasher);
+    }
+    return new Result(index, hasher.getHash());
   }
 
   private void checkPending() {
-    if (checker != null) {
-      checker.checkNext(pending.getBytes());
+    if (contents != null) {
+      checkEntry(contents, nextEntry++, pending.getBytes());
     } else if (expectedLength == TileIndex.PREFIX_LENGTH) {
       expectedLength = TileIndex.getIndexLength(pending.getBytes());
       ByteBuffer prefix = pending.getBytes();
@@ -64,116 +90,33 @@ public final class TileValidator {
     } else {
       TileIndex index = TileIndex.wrapBytes(pending.getBytes().order(ByteOrder.LITTLE_ENDIAN));
       TileIndexChecker.checkIndex(index);
-      checker = new ColumnChecker(index);
+      contents = new Contents(index, new ChunkChecker(index));
       pending = new ByteWriter();
     }
     pending.clear();
-    expectedLength = checker.getNextLength();
+    TileIndex index = contents.index();
+    int start = index.getEntryStart(nextEntry);
+    expectedLength =
+        start == index.getTileLength() ? 0 : index.getEntryStart(nextEntry + 1) - start;
   }
 
-  /** Compares the column chunks, in file order, with the index. */
-  private static final class ColumnChecker {
-    private final TileIndex index;
-    private final ColumnDecoder decoder = new ColumnDecoder();
-    private final double[] page = new double[ColumnDecoder.OUTPUT_LENGTH];
-    private final double[] values;
-
-    /** The checksum of each chunk's lat bitmap, which lon and time must repeat. */
-    private final int[] validityChecksums;
-
-    /** By chunk and axis, the hash of the quanta, or null if they cannot stand for the values. */
-    private final @Nullable Integer[] quantumHashes;
-
-    private final int[] quanta;
-    private int chunk;
-    private int column;
-
-    ColumnChecker(TileIndex index) {
-      this.index = index;
-      int maxReadingCount = Math.min(index.getSourceReadingCount(), TileIndex.MAX_CHUNK_READINGS);
-      values = new double[maxReadingCount + Simd.PADDING];
-      validityChecksums = new int[index.getChunkCount()];
-      quantumHashes = new Integer[2 * index.getChunkCount()];
-      quanta = new int[maxReadingCount + Simd.PADDING];
+  private static void checkEntry(Contents contents, int entry, ByteBuffer bytes) {
+    int chunk = contents.index().getEntryChunk(entry);
+    int column = contents.index().getEntryColumn(entry);
+    contents.index().verify(chunk, column, bytes);
+    if (column >= TileIndex.FIRST_VARIABLE_COLUMN) {
+      contents.checker().checkColumn(chunk, column, bytes);
     }
+  }
 
-    /** Returns 0 after the last column chunk. */
-    int getNextLength() {
-      boolean hasNext = chunk < index.getChunkCount() && column < index.getColumnCount();
-      return hasNext ? index.getLength(chunk, column) : 0;
-    }
-
-    void checkNext(ByteBuffer bytes) {
-      index.verify(chunk, column, bytes);
-      decoder.open(index, chunk, column, bytes);
-      int count = 0;
-      for (int length = decoder.read(page); length > 0; length = decoder.read(page)) {
-        System.arraycopy(page, 0, values, count, length);
-        count += length;
-      }
-      checkStatistics(count);
-      if (column < TileIndex.FIRST_VARIABLE_COLUMN
-          && index.getMissingCount(chunk, column) < count) {
-        checkCoordinateValidity(bytes);
-        if (column != TIME_COLUMN) {
-          checkQuanta(count);
-        }
-      }
-      advancePosition();
-    }
-
-    private void checkStatistics(int count) {
-      ValueStatistics actual = ValueStatistics.measureValues(values, count);
-      ColumnDescriptor descriptor = index.getDescriptor(column);
-      if (actual.min() != index.getMin(chunk, column)
-          || actual.max() != index.getMax(chunk, column)
-          || actual.missingCount() != index.getMissingCount(chunk, column)
-          || !descriptor.include(actual).equals(descriptor)
-          || (column == LON_COLUMN
-              && !LongitudeRange.enclose(values, count, actual)
-                  .equals(index.getLongitudeRange(chunk)))) {
-        throw Corruption.createError(
-            "the index does not describe the values of " + index.describe(chunk, column));
-      }
-    }
-
-    private void checkCoordinateValidity(ByteBuffer bytes) {
-      int wordCount = new ByteReader(bytes).readUnsignedShort();
-      int checksum = TileIndex.computeChecksum(bytes.slice(Short.BYTES, wordCount * Integer.BYTES));
-      if (column == LAT_COLUMN) {
-        validityChecksums[chunk] = checksum;
-      } else if (checksum != validityChecksums[chunk]) {
-        throw Corruption.createError(
-            index.describe(chunk, column) + " is not missing in the same readings as lat");
-      }
-    }
-
-    private void checkQuanta(int count) {
-      int axis = column % TileIndex.COARSE_LAT_COLUMN;
-      if (index.findCoarsestColumn(chunk, axis) == axis) {
-        return;
-      }
-      Integer hash =
-          CoordinateQuantizer.quantize(values, count, TileIndex.getGreatestValue(axis), quanta)
-              ? CoordinateQuantizer.hashKeys(quanta, count)
-              : null;
-      if (column == axis) {
-        quantumHashes[2 * chunk + axis] = hash;
-      } else if (hash == null || !hash.equals(quantumHashes[2 * chunk + axis])) {
-        throw Corruption.createError(
-            index.describe(chunk, column) + " does not hold the quanta of its coordinate");
-      }
-    }
-
-    private void advancePosition() {
-      if (column == LAT_COLUMN || column == TileIndex.COARSE_LAT_COLUMN) {
-        column++;
-      } else if (++chunk == index.getChunkCount()) {
-        chunk = 0;
-        column++;
-      } else if (column == LON_COLUMN || column == TileIndex.COARSE_LON_COLUMN) {
-        column--;
-      }
+  /** The bytes were intact when they arrived, so a mismatch is the fault of their storage. */
+  private static void checkRereadBytes(TileIndex index, int chunk, int column, ByteBuffer bytes) {
+    int entry = index.getEntryIndex(chunk, column);
+    if (!index.matchesChecksums(entry, entry + 1, bytes)) {
+      throw new KelvinException(
+          ErrorCode.UNAVAILABLE,
+          "reading the spooled tile failed: %s has changed since it arrived"
+              .formatted(index.describe(chunk, column)));
     }
   }
 }

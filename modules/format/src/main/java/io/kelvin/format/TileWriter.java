@@ -1,122 +1,161 @@
 package io.kelvin.format;
 
+import io.kelvin.core.ChecksumTrailer;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.zip.CRC32C;
 
 /**
- * Assembles encoded column chunks into a tile.
+ * Assembles encoded chunks into a tile.
  *
  * <pre>
  * index:
  *   u8[4]  magic "KLVT"
- *   u16    version, 1
+ *   u16    version, 2
  *   u16    column count: lat, lon, time, coarse lat, coarse lon and the variables
  *   u32    index length, including the checksum
  *   u32    chunk count
  *   u32    reading count of the source
- *   for each chunk:                       u16 reading count, u16 row length, f64 west, f64 east
- *   for each column chunk, in file order: u32 end offset, u32 CRC32C, u16 missing count,
- *                                         f64 min, f64 max
- *   for each column:                      a {@link ColumnDescriptor}
+ *   u32    length of the descriptors, and for each column a {@link ColumnDescriptor}
+ *   the {@link PackedRecords}
+ *   zeros, if the index would otherwise have less than 2 bytes for each column chunk
  *   u32    CRC32C of the preceding bytes
  * column chunks, in file order: lat and lon of chunk 0, lat and lon of chunk 1, ...; time of all
  * chunks; coarse lat and lon, alternating likewise; then all chunks of each variable. Each is
  *   a {@link ValidityBitmap}
  *   unless every value is missing, the low plane and, for a 64-bit type or UINT32, the high plane
  *   ({@link PlaneEncoder})
+ *   a {@link ChecksumTrailer}
  * </pre>
+ *
+ * <p>A chunk of lat or lon can be a {@link Refinement} instead, and the two coarse columns can be
+ * one ({@link ZOrderEncoder}).
  *
  * <p>In this order a range of chunks is one byte range for the coordinates and one for each
  * variable.
+ *
+ * <p>In version 1, the reading count is followed by the {@link FixedRecords}, the descriptors and
+ * the checksum, and a column chunk has no trailer.
  */
 final class TileWriter {
-  private record Entry(byte[] bytes, ValueStatistics statistics) {}
-
+  private final int version;
   private final List<ColumnDescriptor> descriptors;
-  private final ByteWriter chunkRecords = new ByteWriter();
-  private final List<Entry> entries = new ArrayList<>();
-  private int chunkCount;
+  private final List<EncodedChunk> chunks = new ArrayList<>();
   private long dataLength;
 
-  TileWriter(List<ColumnDescriptor> emptyDescriptors) {
+  TileWriter(TileFormat format, List<ColumnDescriptor> emptyDescriptors) {
+    version = format.getVersion();
     descriptors = new ArrayList<>(emptyDescriptors);
   }
 
-  /** Adds the record of the next chunk. */
-  void addChunk(ChunkShape shape, LongitudeRange longitudes) {
-    chunkCount++;
-    chunkRecords
-        .writeShort(shape.readingCount())
-        .writeShort(shape.rowLength())
-        .writeDouble(longitudes.west())
-        .writeDouble(longitudes.east());
-  }
-
-  /** Adds the next column of the current chunk, or the first of the next chunk. */
-  void addColumnChunk(ByteBuffer encoded, ValueStatistics statistics) {
-    int column = entries.size() % descriptors.size();
-    descriptors.set(column, descriptors.get(column).include(statistics));
-    byte[] bytes = new byte[encoded.remaining()];
-    encoded.get(bytes);
-    entries.add(new Entry(bytes, statistics));
-    dataLength += bytes.length;
-    checkLengths((long) entries.size() * TileIndex.ENTRY_BYTES);
+  void addChunk(EncodedChunk chunk) {
+    chunks.add(chunk);
+    for (int column = 0; column < descriptors.size(); column++) {
+      EncodedChunk.Column entry = chunk.columns().get(column);
+      descriptors.set(column, descriptors.get(column).include(entry.statistics()));
+      dataLength += version == 1 ? entry.contents().remaining() : entry.getStoredLength();
+    }
+    checkLimits(0);
   }
 
   byte[] finish(int sourceReadingCount) {
-    ByteWriter descriptorBytes = new ByteWriter();
-    descriptors.forEach(descriptor -> descriptor.writeTo(descriptorBytes));
-    int indexLength =
-        TileIndex.HEADER_BYTES
-            + chunkRecords.getLength()
-            + entries.size() * TileIndex.ENTRY_BYTES
-            + descriptorBytes.getLength()
-            + Integer.BYTES;
-    checkLengths(indexLength);
-    ByteWriter index = new ByteWriter();
-    index
-        .writeInt(TileIndex.MAGIC)
-        .writeShort(TileIndex.VERSION)
-        .writeShort(descriptors.size())
-        .writeInt(indexLength)
-        .writeInt(chunkCount)
-        .writeInt(sourceReadingCount)
-        .writeBytes(chunkRecords.getBytes());
-    ByteBuffer tile = ByteBuffer.allocate(indexLength + (int) dataLength).position(indexLength);
-    for (Entry entry : sortEntries()) {
-      tile.put(entry.bytes());
-      index
-          .writeInt(tile.position())
-          .writeInt(TileIndex.computeChecksum(ByteBuffer.wrap(entry.bytes())))
-          .writeShort(entry.statistics().missingCount())
-          .writeDouble(entry.statistics().min())
-          .writeDouble(entry.statistics().max());
+    EncodedChunk.Column[] entries = sortEntries();
+    if (version == 1) {
+      ByteBuffer tile = allocateTile(createVersionOneIndex(sourceReadingCount, entries));
+      for (EncodedChunk.Column entry : entries) {
+        tile.put(entry.contents().duplicate());
+      }
+      return tile.array();
     }
-    index.writeBytes(descriptorBytes.getBytes());
-    index.writeInt(TileIndex.computeChecksum(index.getBytes()));
-    return tile.rewind().put(index.getBytes()).array();
+    int salt = computeFirstSalt(entries);
+    ByteBuffer tile = allocateTile(createIndex(sourceReadingCount, salt));
+    for (EncodedChunk.Column entry : entries) {
+      ByteBuffer stored = tile.slice(tile.position(), entry.getStoredLength());
+      tile.put(entry.contents().duplicate()).putInt(0);
+      ChecksumTrailer.writeTrailer(stored, salt++);
+    }
+    return tile.array();
   }
 
-  private Entry[] sortEntries() {
-    Entry[] sorted = new Entry[entries.size()];
-    for (int i = 0; i < sorted.length; i++) {
-      int chunk = i / descriptors.size();
-      sorted[TileIndex.getEntryIndex(chunk, i % descriptors.size(), chunkCount)] = entries.get(i);
+  /** Returns a buffer of the tile's length, positioned after {@code index}. */
+  private ByteBuffer allocateTile(ByteBuffer index) {
+    checkLimits(index.remaining());
+    return ByteBuffer.allocate(index.remaining() + (int) dataLength).put(index);
+  }
+
+  private ByteWriter encodeDescriptors() {
+    ByteWriter output = new ByteWriter();
+    for (int column = 0; column < descriptors.size(); column++) {
+      descriptors.get(column).writeTo(output, column, version);
+    }
+    return output;
+  }
+
+  private ByteBuffer createVersionOneIndex(int sourceReadingCount, EncodedChunk.Column[] entries) {
+    ByteWriter descriptorBytes = encodeDescriptors();
+    int indexLength =
+        TileHeader.LENGTH
+            + chunks.size() * FixedRecords.CHUNK_BYTES
+            + entries.length * FixedRecords.ENTRY_BYTES
+            + descriptorBytes.getLength()
+            + Integer.BYTES;
+    ByteWriter body = new ByteWriter();
+    FixedRecords.writeRecords(chunks, entries, indexLength, body);
+    body.writeBytes(descriptorBytes.getBytes());
+    return new TileHeader(
+            version, descriptors.size(), indexLength, chunks.size(), sourceReadingCount)
+        .createIndex(body.getBytes());
+  }
+
+  private ByteBuffer createIndex(int sourceReadingCount, int firstSalt) {
+    ByteWriter descriptorBytes = encodeDescriptors();
+    ByteWriter body = new ByteWriter();
+    body.writeInt(descriptorBytes.getLength()).writeBytes(descriptorBytes.getBytes());
+    PackedRecords.writeRecords(chunks, descriptors, firstSalt, body);
+    int unpaddedLength = TileHeader.LENGTH + body.getLength() + Integer.BYTES;
+    int indexLength =
+        Math.max(
+            unpaddedLength,
+            TileHeader.MIN_INDEX_BYTES_PER_ENTRY * chunks.size() * descriptors.size());
+    body.writeBytes(ByteBuffer.allocate(indexLength - unpaddedLength));
+    return new TileHeader(
+            version, descriptors.size(), indexLength, chunks.size(), sourceReadingCount)
+        .createIndex(body.getBytes());
+  }
+
+  /** Hashes all contents, so that a column chunk of another tile fails its checksum in this one. */
+  private static int computeFirstSalt(EncodedChunk.Column[] entries) {
+    CRC32C checksum = new CRC32C();
+    for (EncodedChunk.Column entry : entries) {
+      checksum.update(entry.contents().duplicate());
+    }
+    return (int) checksum.getValue();
+  }
+
+  private EncodedChunk.Column[] sortEntries() {
+    EncodedChunk.Column[] sorted = new EncodedChunk.Column[chunks.size() * descriptors.size()];
+    for (int chunk = 0; chunk < chunks.size(); chunk++) {
+      for (int column = 0; column < descriptors.size(); column++) {
+        sorted[TileIndex.getEntryIndex(chunk, column, chunks.size())] =
+            chunks.get(chunk).columns().get(column);
+      }
     }
     return sorted;
   }
 
-  private void checkLengths(long indexLength) {
+  private void checkLimits(int indexLength) {
     if (indexLength > TileIndex.MAX_INDEX_BYTES
-        || indexLength + dataLength > TileIndex.MAX_TILE_BYTES) {
+        || indexLength + dataLength > TileIndex.MAX_TILE_BYTES
+        || chunks.size() * descriptors.size() > TileIndex.MAX_ENTRY_COUNT) {
       throw new KelvinException(
           ErrorCode.TOO_LARGE,
-          ("the tile exceeds the limit of %d bytes, or %d for its index; split the file or select"
-                  + " fewer variables")
-              .formatted(TileIndex.MAX_TILE_BYTES, TileIndex.MAX_INDEX_BYTES));
+          ("the tile exceeds the limit of %d bytes, %d bytes of index, or %d column chunks; split"
+                  + " the file or select fewer variables")
+              .formatted(
+                  TileIndex.MAX_TILE_BYTES, TileIndex.MAX_INDEX_BYTES, TileIndex.MAX_ENTRY_COUNT));
     }
   }
 }

@@ -82,13 +82,20 @@ final class ValidityBitmap {
 
   /** Moves the elements of present readings to the start of the array. */
   void removeMissing(int[] elements) {
-    if (presentCount == count) {
-      return;
+    if (presentCount < count) {
+      compressElements(words, elements, count);
     }
+  }
+
+  /**
+   * Moves the elements whose bits are set to the start of the array, and returns their number. No
+   * bit from {@code count} on may be set in the last word.
+   */
+  static int compressElements(int[] words, int[] elements, int count) {
     int length = 0;
     if (Simd.HAS_COMPRESS) {
       for (int i = 0; i < count; i += INT_LANES) {
-        int bits = getWord(i) & ((1 << INT_LANES) - 1);
+        int bits = (words[i >>> 5] >>> i) & ((1 << INT_LANES) - 1);
         IntVector.fromArray(INTS, elements, i)
             .compress(INT_LANE_BITS.and(~bits).eq(0))
             .intoArray(elements, length);
@@ -100,6 +107,7 @@ final class ValidityBitmap {
         length += (words[i >>> 5] >>> i) & 1;
       }
     }
+    return length;
   }
 
   void writeTo(ByteWriter output, int pageLength) {

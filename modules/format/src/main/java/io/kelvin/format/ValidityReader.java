@@ -7,6 +7,7 @@ import static io.kelvin.format.Simd.INTS;
 import static io.kelvin.format.Simd.INT_LANES;
 import static io.kelvin.format.Simd.INT_LANE_BITS;
 import static io.kelvin.format.Simd.LONG_LANE_BITS;
+import static jdk.incubator.vector.VectorOperators.ASHR;
 
 import java.util.Arrays;
 import jdk.incubator.vector.DoubleVector;
@@ -101,13 +102,18 @@ final class ValidityReader {
         int word = pageWords[k];
         int start = (k * Integer.SIZE) & Simd.INDEX_MASK;
         for (int bit = 0; bit < Integer.SIZE; bit += INT_LANES) {
-          IntVector.fromArray(INTS, compact, next)
-              .expand(
-                  Simd.HAS_MASK_REGISTERS
-                      ? VectorMask.fromLong(INTS, word >>> bit)
-                      : INT_LANE_BITS.and(~word >>> bit).eq(0))
-              .intoArray(expanded, start + bit);
-          next += Integer.bitCount((word >>> bit) & ((1 << INT_LANES) - 1));
+          int lanes = (word >>> bit) & ((1 << INT_LANES) - 1);
+          IntVector source = IntVector.fromArray(INTS, compact, next);
+          if (Simd.HAS_MASK_REGISTERS) {
+            source.expand(VectorMask.fromLong(INTS, lanes)).intoArray(expanded, start + bit);
+          } else {
+            IntVector expansion = IntVector.fromArray(INTS, Simd.EXPANSIONS, lanes * INT_LANES);
+            expansion
+                .selectFrom(source)
+                .and(expansion.lanewise(ASHR, 31))
+                .intoArray(expanded, start + bit);
+          }
+          next += Integer.bitCount(lanes);
         }
       }
     } else {

@@ -28,6 +28,11 @@ record ValueStatistics(
   private static final long FLOAT64_ONLY_MANTISSA_MASK = (1L << 29) - 1;
   private static final int MIN_FLOAT32_BIT_EXPONENT = -149;
 
+  static ValueStatistics ofMissing(int count) {
+    return new ValueStatistics(
+        Double.POSITIVE_INFINITY, Double.NEGATIVE_INFINITY, count, Double.MAX_EXPONENT, true);
+  }
+
   /** Measures the first {@code count} values, and overwrites the padding after them. */
   static ValueStatistics measureValues(double[] values, int count) {
     Arrays.fill(values, count, count + DOUBLE_LANES, Double.NaN);

@@ -1,25 +1,28 @@
 package io.kelvin.format;
 
+import static io.kelvin.format.RoundTrip.sliceColumn;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.kelvin.core.ChecksumTrailer;
+import io.kelvin.core.Checksums;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 
 class CorruptionTest {
   private static final int SST_COLUMN = TileIndex.FIRST_VARIABLE_COLUMN;
-  private static final int MISSING_COUNT_FIELD = 8;
-  private static final int MAX_FIELD = 18;
 
-  private final byte[] tile = createSmallTile();
+  private final byte[] tile = createSmallTile(1000);
   private final TileIndex index = TileIndex.parse(ByteBuffer.wrap(tile));
 
   @Test
@@ -30,7 +33,7 @@ class CorruptionTest {
         validator.update(
             ByteBuffer.wrap(tile, start, Math.min(fragmentLength, tile.length - start)));
       }
-      assertEquals(index.getSummary(), validator.finish().getSummary());
+      assertEquals(index.getSummary(), validator.finish(wrap(tile)::slice).index().getSummary());
     }
   }
 
@@ -54,7 +57,7 @@ class CorruptionTest {
         ByteBuffer bytes = ByteBuffer.wrap(tile, index.getOffset(0, column), length);
         int truncatedColumn = column;
         assertCorrupt(() -> index.verify(0, truncatedColumn, bytes));
-        assertCorrupt(() -> decoder.open(index, 0, truncatedColumn, bytes));
+        assertCorrupt(() -> decoder.open(index, 0, truncatedColumn, _ -> bytes));
       }
     }
   }
@@ -69,48 +72,138 @@ class CorruptionTest {
   }
 
   @Test
+  void intactColumnChunkOfAnotherColumnOrTileIsRejected() {
+    ByteBuffer coarseLat = sliceColumn(tile, index, 0, TileIndex.COARSE_LAT_COLUMN);
+    assertEquals(index.getLength(0, TileIndex.COARSE_LON_COLUMN), coarseLat.remaining());
+    assertCorrupt(() -> index.verify(0, TileIndex.COARSE_LON_COLUMN, coarseLat));
+    byte[] laterTile = createSmallTile(2000);
+    assertEquals(tile.length, laterTile.length);
+    assertCorrupt(
+        () ->
+            index.verify(
+                0, TileIndex.TIME_COLUMN, sliceColumn(laterTile, index, 0, TileIndex.TIME_COLUMN)));
+  }
+
+  @Test
+  void bytesThatChangeAfterTheirArrivalAreNotBlamedOnTheUpload() {
+    TileValidator validator = new TileValidator();
+    validator.update(wrap(tile));
+    tile[index.getOffset(0, TileIndex.LON_COLUMN)] ^= 1;
+    assertEquals(
+        ErrorCode.UNAVAILABLE,
+        assertThrows(KelvinException.class, () -> validator.finish(wrap(tile)::slice)).getCode());
+  }
+
+  @Test
   void anotherVersionIsNamed() {
-    tile[4] = 2;
-    assertInvalid(tile, "the format version is 2");
+    tile[4] = 3;
+    assertInvalid(tile, "the format version is 3");
   }
 
   @Test
   void falseStatisticsAreRejectedDespiteValidChecksums() {
     String message = "does not describe the values";
-    int sstEntry = getEntryOffset(index, 0, SST_COLUMN);
-    byte[] falseMax = tile.clone();
-    wrap(falseMax).putDouble(sstEntry + MAX_FIELD, index.getMax(0, SST_COLUMN) - 0.5);
-    assertInvalid(repairChecksums(falseMax, index), message);
+    LongitudeRange arc = index.getLongitudeRange(0);
+    assertEquals(wrap(tile), wrap(rewriteTile(arc, statistics -> statistics)));
+    assertInvalid(
+        rewriteTile(new LongitudeRange(arc.west() + 0.01, arc.east()), statistics -> statistics),
+        message);
+    assertInvalid(rewriteTile(arc, statistics -> shiftStatistics(statistics, -0.5, 0, 0)), message);
+    assertInvalid(rewriteTile(arc, statistics -> shiftStatistics(statistics, 0, -1, 0)), message);
+    assertInvalid(rewriteTile(arc, statistics -> shiftStatistics(statistics, 0, 0, 1)), message);
+  }
 
-    byte[] falseMissingCount = tile.clone();
-    falseMissingCount[sstEntry + MISSING_COUNT_FIELD]--;
-    assertInvalid(repairChecksums(falseMissingCount, index), message);
+  @Test
+  void falseBitsAreRejectedDespiteValidChecksums() {
+    LongitudeRange arc = index.getLongitudeRange(0);
+    assertEquals(new BitSummary(0, 511), index.getBits(0, SST_COLUMN));
+    for (BitSummary bits : List.of(new BitSummary(1, 511), new BitSummary(0, 510))) {
+      assertInvalid(
+          rewriteTile(arc, statistics -> statistics, bits), "does not describe the values");
+    }
+  }
 
-    byte[] falseWest = tile.clone();
-    wrap(falseWest).putDouble(TileIndex.HEADER_BYTES + 4, index.getBounds(0).west() + 0.01);
-    assertInvalid(repairChecksums(falseWest, index), message);
+  private static ValueStatistics shiftStatistics(
+      ValueStatistics statistics, double maxError, int missingCountError, int exponentError) {
+    return new ValueStatistics(
+        statistics.min(),
+        statistics.max() + maxError,
+        statistics.missingCount() + missingCountError,
+        statistics.lowestBitExponent() + exponentError,
+        statistics.isFloat32());
+  }
 
-    byte[] falseLatExponent = tile.clone();
-    wrap(falseLatExponent).putShort(sstEntry + TileIndex.ENTRY_BYTES + 2, (short) 0);
-    assertInvalid(repairChecksums(falseLatExponent, index), message);
+  /** Writes the small tile's columns with an index that has another arc or statistics of sst. */
+  private byte[] rewriteTile(LongitudeRange arc, UnaryOperator<ValueStatistics> sstChange) {
+    return rewriteTile(arc, sstChange, index.getBits(0, SST_COLUMN));
+  }
+
+  private byte[] rewriteTile(
+      LongitudeRange arc, UnaryOperator<ValueStatistics> sstChange, BitSummary sstBits) {
+    List<ColumnDescriptor> descriptors = new ArrayList<>();
+    List<EncodedChunk.Column> columns = new ArrayList<>();
+    for (int column = 0; column < index.getColumnCount(); column++) {
+      ColumnDescriptor descriptor = index.getDescriptor(column);
+      descriptors.add(
+          ColumnDescriptor.createEmpty(
+              descriptor.name(), descriptor.units(), descriptor.converter()));
+      ByteBuffer bytes = sliceColumn(tile, index, 0, column);
+      double[] values = RoundTrip.decodeColumn(new ColumnDecoder(), index, 0, column, tile);
+      ValueStatistics statistics =
+          ValueStatistics.measureValues(
+              Arrays.copyOf(values, values.length + Simd.PADDING), values.length);
+      columns.add(
+          new EncodedChunk.Column(
+              index.sliceContents(bytes),
+              column == SST_COLUMN ? sstChange.apply(statistics) : statistics,
+              null,
+              column == SST_COLUMN ? sstBits : BitSummary.UNKNOWN));
+    }
+    TileWriter writer = new TileWriter(TileFormat.VERSION_2, descriptors);
+    writer.addChunk(new EncodedChunk(index.getChunkShape(0), arc, columns));
+    return writer.finish(index.getSourceReadingCount());
   }
 
   @Test
   void quantaOfOtherCoordinatesAreRejectedDespiteValidChecksums() {
     Shape shape = Shape.ofRows(64, 64);
     Random random = new Random(1);
-    double[] coordinates = random.doubles(shape.getReadingCount(), 10.001, 11).toArray();
+    double[] coordinates = random.doubles(shape.getReadingCount(), 20.002, 22).toArray();
+    // Scaled floats are never refined, so they do not depend on their quanta.
+    Packing packing = Packing.IDENTITY.withScaling(0.5, 0, false);
+    PackedColumn column =
+        new PackedColumn(
+            "lat", "", PackedType.FLOAT64, coordinates, shape.getDenseStrides(), packing);
+    PackedColumn time = PackedColumn.ofTime(new long[] {1000}, Strides.PER_TILE);
+    byte[] bytes = TileEncoder.encode(new TileData(shape, column, column, time, List.of())).bytes();
+    byte[] original = bytes.clone();
+    TileIndex coarseIndex = TileValidator.validate(ByteBuffer.wrap(bytes));
+
+    // Exchanging two words of residuals permutes the quanta, and keeps their range.
+    int offset = coarseIndex.getOffset(0, TileIndex.COARSE_LON_COLUMN) - 3 * Integer.BYTES;
+    wrap(bytes).putLong(offset, Long.rotateLeft(wrap(bytes).getLong(offset), Integer.SIZE));
+    assertInvalid(repairChecksums(bytes, original, coarseIndex), "does not hold the quanta");
+  }
+
+  @Test
+  void bucketsThatDoNotMatchTheQuantaAreRejectedDespiteValidChecksums() {
+    Shape shape = Shape.ofRows(64, 64);
+    double[] coordinates = new Random(1).doubles(shape.getReadingCount(), 10.001, 11).toArray();
     PackedColumn column =
         new PackedColumn(
             "lat", "", PackedType.FLOAT64, coordinates, shape.getDenseStrides(), Packing.IDENTITY);
     PackedColumn time = PackedColumn.ofTime(new long[] {1000}, Strides.PER_TILE);
-    byte[] bytes = TileEncoder.encode(new TileData(shape, column, column, time, List.of())).bytes();
-    TileIndex coarseIndex = TileValidator.validate(ByteBuffer.wrap(bytes));
-
-    // Exchanging two words of residuals permutes the quanta, and keeps their range.
-    int offset = coarseIndex.getOffset(0, TileIndex.COARSE_LON_COLUMN) - 2 * Integer.BYTES;
-    wrap(bytes).putLong(offset, Long.rotateLeft(wrap(bytes).getLong(offset), Integer.SIZE));
-    assertInvalid(repairChecksums(bytes, coarseIndex), "does not hold the quanta");
+    byte[] original =
+        TileEncoder.encode(new TileData(shape, column, column, time, List.of())).bytes();
+    TileIndex refinedIndex = TileValidator.validate(ByteBuffer.wrap(original));
+    assertEquals(600, refinedIndex.findBuckets(0, TileIndex.LAT_COLUMN).count());
+    // Each change moves the boundary between two buckets.
+    for (int offset = 100; offset < 600; offset++) {
+      byte[] bytes = original.clone();
+      bytes[refinedIndex.getOffset(0, TileIndex.LAT_COLUMN) + offset]++;
+      bytes[refinedIndex.getOffset(0, TileIndex.LAT_COLUMN) + offset + 1]--;
+      assertInvalid(repairChecksums(bytes, original, refinedIndex), "corrupt tile");
+    }
   }
 
   @Test
@@ -122,7 +215,7 @@ class CorruptionTest {
       TileIndex originalIndex = TileIndex.parse(ByteBuffer.wrap(original));
       for (int attempt = 0; attempt < 400; attempt++) {
         byte[] fuzzed =
-            repairChecksums(mutateBytes(original, originalIndex, random), originalIndex);
+            repairChecksums(mutateBytes(original, originalIndex, random), original, originalIndex);
         try {
           checkRanges(fuzzed, TileValidator.validate(ByteBuffer.wrap(fuzzed)));
         } catch (KelvinException error) {
@@ -153,8 +246,8 @@ class CorruptionTest {
     ColumnDecoder decoder = new ColumnDecoder();
     for (int chunk = 0; chunk < index.getChunkCount(); chunk++) {
       for (int column = 0; column < index.getColumnCount(); column++) {
-        ByteBuffer columnBytes = sliceColumn(bytes, index, chunk, column);
-        for (double value : RoundTrip.decodeColumn(decoder, index, chunk, column, columnBytes)) {
+
+        for (double value : RoundTrip.decodeColumn(decoder, index, chunk, column, bytes)) {
           assertTrue(
               Double.isNaN(value)
                   || (value >= index.getMin(chunk, column)
@@ -165,26 +258,16 @@ class CorruptionTest {
   }
 
   /** Recomputes the checksums at the offsets that {@code index} gives. */
-  private static byte[] repairChecksums(byte[] bytes, TileIndex index) {
+  private static byte[] repairChecksums(byte[] bytes, byte[] original, TileIndex index) {
     for (int chunk = 0; chunk < index.getChunkCount(); chunk++) {
       for (int column = 0; column < index.getColumnCount(); column++) {
-        int checksum = TileIndex.computeChecksum(sliceColumn(bytes, index, chunk, column));
-        wrap(bytes).putInt(getEntryOffset(index, chunk, column) + 4, checksum);
+        int salt = ChecksumTrailer.recoverSalt(sliceColumn(original, index, chunk, column));
+        ChecksumTrailer.writeTrailer(sliceColumn(bytes, index, chunk, column), salt);
       }
     }
     int end = index.getIndexLength() - Integer.BYTES;
-    wrap(bytes).putInt(end, TileIndex.computeChecksum(ByteBuffer.wrap(bytes, 0, end)));
+    wrap(bytes).putInt(end, Checksums.computeCrc32c(ByteBuffer.wrap(bytes, 0, end)));
     return bytes;
-  }
-
-  private static int getEntryOffset(TileIndex index, int chunk, int column) {
-    return TileIndex.HEADER_BYTES
-        + index.getChunkCount() * TileIndex.CHUNK_BYTES
-        + TileIndex.getEntryIndex(chunk, column, index.getChunkCount()) * TileIndex.ENTRY_BYTES;
-  }
-
-  private static ByteBuffer sliceColumn(byte[] bytes, TileIndex index, int chunk, int column) {
-    return ByteBuffer.wrap(bytes, index.getOffset(chunk, column), index.getLength(chunk, column));
   }
 
   private static ByteBuffer wrap(byte[] bytes) {
@@ -202,7 +285,7 @@ class CorruptionTest {
     return error.getMessage();
   }
 
-  private static byte[] createSmallTile() {
+  private static byte[] createSmallTile(long timeMillis) {
     Shape shape = Shape.ofRows(20, 21);
     float[] lat = new float[shape.getReadingCount()];
     float[] lon = new float[lat.length];
@@ -219,7 +302,7 @@ class CorruptionTest {
                 shape,
                 new PackedColumn("lat", "", PackedType.FLOAT32, lat, dense, none),
                 new PackedColumn("lon", "", PackedType.FLOAT32, lon, dense, none),
-                PackedColumn.ofTime(new long[] {1000}, Strides.PER_TILE),
+                PackedColumn.ofTime(new long[] {timeMillis}, Strides.PER_TILE),
                 List.of(
                     new PackedColumn(
                         "sst", "K", PackedType.INT16, sst, dense, none.withMissingValues(-1)))))

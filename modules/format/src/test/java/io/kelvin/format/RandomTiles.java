@@ -72,7 +72,13 @@ final class RandomTiles {
   }
 
   private PackedColumn createCoordinate(Strides strides, double min, double span, boolean wraps) {
-    PackedType type = random.nextInt(4) == 0 ? PackedType.FLOAT64 : PackedType.FLOAT32;
+    PackedType type =
+        List.of(PackedType.FLOAT32, PackedType.FLOAT64, PackedType.INT32).get(random.nextInt(3));
+    Packing packing =
+        type == PackedType.INT32
+            ? Packing.IDENTITY.withScaling(
+                random.nextBoolean() ? 1e-6 : -1e-5, random.nextInt(3), false)
+            : Packing.IDENTITY;
     double start = random.nextDouble() * span;
     double rowStep = random.nextGaussian() * 0.1;
     double columnStep = random.nextGaussian() * 0.05;
@@ -84,14 +90,15 @@ final class RandomTiles {
       double offset = start + rowStep * row + columnStep * (i % shape.columnCount());
       offset += noise * random.nextGaussian();
       double value = min + (wraps ? offset - span * Math.floor(offset / span) : offset);
-      setElement(values, i, isFill[i] && isFill.length % 3 == 0 ? -999 : value);
+      value = isFill[i] && isFill.length % 3 == 0 ? -999 : value;
+      setElement(values, i, (value - packing.offset()) / packing.scale());
     }
-    return new PackedColumn("coordinate", "", type, values, strides, Packing.IDENTITY);
+    return new PackedColumn("coordinate", "", type, values, strides, packing);
   }
 
   private PackedColumn createTime() {
     long start = (long) (random.nextGaussian() * 2e12);
-    long step = 1L << random.nextInt(28);
+    long step = (1L + random.nextInt(3)) << random.nextInt(27);
     boolean[] isMissing = createMissingPattern();
     boolean hasMissing = random.nextInt(4) == 0;
     long[] times = new long[isMissing.length];
@@ -104,6 +111,7 @@ final class RandomTiles {
   private PackedColumn createVariable(PackedType type) {
     boolean[] isMissing = createMissingPattern();
     Object values = Array.newInstance(type.getArrayClass().getComponentType(), isMissing.length);
+    int step = random.nextBoolean() ? 16 : 10;
     int signal = random.nextInt(7);
     double amplitude = Math.scalb(1.0, random.nextInt(type.getByteCount() * 8));
     for (int i = 0; i < isMissing.length; i++) {
@@ -114,7 +122,7 @@ final class RandomTiles {
         case 0 -> setElement(values, i, amplitude);
         case 1 -> setBits(values, i, random.nextLong());
         case 2 -> setBits(values, i, random.nextLong() >> (row % 64));
-        case 3 -> setElement(values, i, 16 * Math.rint(amplitude * wave / 16));
+        case 3 -> setElement(values, i, step * Math.rint(amplitude * wave / step));
         case 4 -> setElement(values, i, amplitude * (wave + 0.01 * random.nextGaussian()));
         case 5 -> setElement(values, i, (type.isFloatingPoint() ? 3.4e38 : amplitude) * wave);
         default -> setElement(values, i, amplitude * (2 + wave));

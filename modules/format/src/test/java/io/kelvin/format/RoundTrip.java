@@ -14,6 +14,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /** Encodes a tile, and compares all that it says with a scalar evaluation of the source. */
@@ -25,29 +26,41 @@ final class RoundTrip {
   private final ColumnDecoder decoder = new ColumnDecoder();
   private final Map<String, Long> removedCounts = new TreeMap<>();
 
-  private RoundTrip(TileData data) {
+  private RoundTrip(TileData data, EncodedTile tile) {
     this.data = data;
-    tile = TileEncoder.encode(data);
+    this.tile = tile;
     index = TileValidator.validate(ByteBuffer.wrap(tile.bytes()));
     summary = index.getSummary();
   }
 
   /** Checks a tile that has the variable {@link RandomTiles#READING_INDEX}. */
   static EncodedTile checkTile(TileData data) {
-    RoundTrip roundTrip = new RoundTrip(data);
-    roundTrip.checkReadings();
-    return roundTrip.tile;
+    EncodedTile tile = TileEncoder.encode(data);
+    checkTile(data, tile);
+    return tile;
+  }
+
+  static void checkTile(TileData data, EncodedTile tile) {
+    new RoundTrip(data, tile).checkReadings();
   }
 
   static double[] decodeColumn(
-      ColumnDecoder decoder, TileIndex index, int chunk, int column, ByteBuffer bytes) {
+      ColumnDecoder decoder, TileIndex index, int chunk, int column, byte[] tile) {
     double[] values = new double[index.getReadingCount(chunk)];
     double[] page = new double[ColumnDecoder.OUTPUT_LENGTH];
-    decoder.open(index, chunk, column, bytes);
+    decoder.open(index, chunk, column, needed -> sliceColumn(tile, index, chunk, needed));
     for (int count = 0, length; (length = decoder.read(page)) > 0; count += length) {
       System.arraycopy(page, 0, values, count, length);
     }
     return values;
+  }
+
+  static ByteBuffer sliceColumn(byte[] tile, TileIndex index, int chunk, int column) {
+    return ByteBuffer.wrap(tile, index.getOffset(chunk, column), index.getLength(chunk, column));
+  }
+
+  private static ByteBuffer copyUnaligned(ByteBuffer bytes) {
+    return ByteBuffer.allocateDirect(bytes.remaining() + 3).position(3).put(bytes).position(3);
   }
 
   private void checkReadings() {
@@ -81,9 +94,10 @@ final class RoundTrip {
           Arrays.stream(readings).map(i -> Double.isNaN(i) ? i : source[(int) i]).toArray();
       assertArrayEquals(values, decodeEveryWay(chunk, column), index.describe(chunk, column));
       checkStatistics(chunk, column, Arrays.stream(values).filter(Double::isFinite).toArray());
-      if (column < TileIndex.TIME_COLUMN && index.findCoarsestColumn(chunk, column) != column) {
+      if (column < TileIndex.TIME_COLUMN && index.hasQuanta(chunk, column)) {
+        int scale = index.getQuantaPerDegree();
         double[] centers =
-            Arrays.stream(values).map(value -> (Math.floor(value * 600) + 0.5) / 600).toArray();
+            Arrays.stream(values).map(value -> (Math.floor(value * scale) + 0.5) / scale).toArray();
         assertArrayEquals(
             centers, decodeEveryWay(chunk, TileIndex.COARSE_LAT_COLUMN + column), 1e-4);
       }
@@ -127,15 +141,12 @@ final class RoundTrip {
 
   /** Decodes from a heap buffer, from an unaligned direct one, and with the scalar decoder. */
   private double[] decodeEveryWay(int chunk, int column) {
-    ByteBuffer bytes =
-        ByteBuffer.wrap(
-            tile.bytes(), index.getOffset(chunk, column), index.getLength(chunk, column));
-    index.verify(chunk, column, bytes);
-    double[] values = decodeColumn(decoder, index, chunk, column, bytes);
+    IntFunction<ByteBuffer> bytes = needed -> sliceColumn(tile.bytes(), index, chunk, needed);
+    index.verify(chunk, column, bytes.apply(column));
+    double[] values = decodeColumn(decoder, index, chunk, column, tile.bytes());
     assertArrayEquals(ScalarDecoder.decodeColumn(index, chunk, column, bytes), values);
     if (index.isFloat32(column)) {
-      ByteBuffer direct = ByteBuffer.allocateDirect(bytes.remaining() + 3).position(3);
-      decoder.open(index, chunk, column, direct.put(bytes).position(3));
+      decoder.open(index, chunk, column, needed -> copyUnaligned(bytes.apply(needed)));
       float[] page = new float[ColumnDecoder.OUTPUT_LENGTH];
       for (int count = 0, length; (length = decoder.readKeys()) > 0; count += length) {
         decoder.convertPresent(page);

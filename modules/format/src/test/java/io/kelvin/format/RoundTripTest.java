@@ -17,8 +17,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RoundTripTest {
-  /** Changes only if the encoder's output does. */
-  private static final long SAMPLE_CHECKSUM = 818078928L;
+  /** Must never change, like the bytes of each {@link TileFormat}. */
+  private static final long SAMPLE_CHECKSUM = 89146865L;
+
+  private static final long VERSION_1_SAMPLE_CHECKSUM = 3101431210L;
 
   private static final int SAMPLE_COUNT = 12;
   private static final int SAMPLE_EXTENT = 70;
@@ -26,6 +28,12 @@ class RoundTripTest {
   @Property(tries = 300)
   void smallTilesMatchTheirSource(@ForAll long seed) {
     RoundTrip.checkTile(RandomTiles.createTile(seed, 40));
+  }
+
+  @Property(tries = 100)
+  void versionOneTilesMatchTheirSource(@ForAll long seed) {
+    TileData source = RandomTiles.createTile(seed, 150);
+    RoundTrip.checkTile(source, TileEncoder.encode(source, TileFormat.VERSION_1));
   }
 
   @Property(tries = 30)
@@ -64,6 +72,7 @@ class RoundTripTest {
     String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
     assertEquals(0, process.waitFor(), output);
     assertTrue(output.contains("checksum " + SAMPLE_CHECKSUM), output);
+    assertTrue(output.contains("version 1: " + VERSION_1_SAMPLE_CHECKSUM), output);
   }
 
   /** Checks the sample tiles, and prints the checksum of their bytes. */
@@ -72,10 +81,14 @@ class RoundTripTest {
 
     public static void main(String[] arguments) {
       CRC32 checksum = new CRC32();
+      CRC32 versionOneChecksum = new CRC32();
       for (int seed = 0; seed < SAMPLE_COUNT; seed++) {
-        checksum.update(RoundTrip.checkTile(RandomTiles.createTile(seed, SAMPLE_EXTENT)).bytes());
+        TileData source = RandomTiles.createTile(seed, SAMPLE_EXTENT);
+        checksum.update(RoundTrip.checkTile(source).bytes());
+        versionOneChecksum.update(TileEncoder.encode(source, TileFormat.VERSION_1).bytes());
       }
       System.out.println("checksum " + checksum.getValue());
+      System.out.println("version 1: " + versionOneChecksum.getValue());
     }
   }
 }

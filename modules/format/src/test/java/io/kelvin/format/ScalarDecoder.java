@@ -3,6 +3,7 @@ package io.kelvin.format;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.function.IntFunction;
 
 /** Decodes a column chunk one value and one bit at a time, from the documented layout. */
 final class ScalarDecoder {
@@ -18,16 +19,33 @@ final class ScalarDecoder {
     isPresent = new boolean[count];
   }
 
-  static double[] decodeColumn(TileIndex index, int chunk, int column, ByteBuffer bytes) {
-    ScalarDecoder decoder = new ScalarDecoder(bytes, index.getChunkShape(chunk));
+  static double[] decodeColumn(
+      TileIndex index, int chunk, int column, IntFunction<ByteBuffer> bytes) {
+    BucketRange buckets = index.findBuckets(chunk, column);
+    int planeColumn = buckets == null ? column : TileIndex.COARSE_LAT_COLUMN + column;
+    boolean hasCodes =
+        TileIndex.isCoarse(planeColumn) && index.getLength(chunk, TileIndex.COARSE_LON_COLUMN) == 4;
+    ScalarDecoder decoder =
+        new ScalarDecoder(
+            bytes.apply(hasCodes ? TileIndex.COARSE_LAT_COLUMN : planeColumn),
+            index.getChunkShape(chunk));
     double[] values = new double[decoder.count];
     Arrays.fill(values, Double.NaN);
     int presentCount = decoder.count - index.getMissingCount(chunk, column);
     if (presentCount > 0) {
       decoder.readValidity();
       ValueConverter converter = index.getConverter(column);
-      int[] low = decoder.readPlane(presentCount);
-      int[] high = converter.type().getPlaneCount() == 2 ? decoder.readPlane(presentCount) : low;
+      int[] low =
+          hasCodes
+              ? decoder.readCodes(presentCount, planeColumn - TileIndex.COARSE_LAT_COLUMN)
+              : decoder.readPlane(presentCount);
+      int[] high = new int[low.length];
+      if (buckets != null) {
+        new ScalarDecoder(bytes.apply(column), index.getChunkShape(chunk))
+            .refineQuanta(buckets, converter, decoder.isPresent, low, high);
+      } else if (converter.type().getPlaneCount() == 2) {
+        high = decoder.readPlane(presentCount);
+      }
       for (int i = 0; i < values.length; i++) {
         if (decoder.isPresent[i]) {
           values[i] = unpackValue(converter, toPackedValue(converter.type(), low[i], high[i]));
@@ -54,6 +72,41 @@ final class ScalarDecoder {
     };
   }
 
+  /** Replaces the quanta in {@code low} by the halves of the coordinate's keys. */
+  private void refineQuanta(
+      BucketRange buckets, ValueConverter converter, boolean[] hasQuantum, int[] low, int[] high) {
+    int varintLength = input.position(15).getChar();
+    int[] positions = new int[buckets.count()];
+    int[] widths = new int[buckets.count()];
+    for (int bucket = 0, offset = input.position() + varintLength;
+        bucket < widths.length;
+        bucket++) {
+      widths[bucket] = input.get(offset) & 63;
+      positions[bucket] = 8 * offset + 6;
+      offset += readVarint();
+    }
+    double step = 1.0 / buckets.quantaPerDegree() / converter.scale();
+    double origin = (0.5 / buckets.quantaPerDegree() - converter.offset()) / converter.scale();
+    for (int i = 0; i < count; i++) {
+      if (hasQuantum[i]) {
+        int bucket = (low[i] >> buckets.shift()) - buckets.origin();
+        long zigzag = 0;
+        for (int bit = 0; bit < widths[bucket]; bit++, positions[bucket]++) {
+          zigzag |= (long) getBit(input.get(positions[bucket] / 8), positions[bucket] % 8) << bit;
+        }
+        long center =
+            switch (converter.type()) {
+              case FLOAT32 -> Float.floatToRawIntBits(low[i] * (float) step + (float) origin);
+              case FLOAT64 -> Double.doubleToRawLongBits(low[i] * step + origin);
+              default -> (long) Math.rint(low[i] * step + origin);
+            };
+        long key = center + ((zigzag >>> 1) ^ -(zigzag & 1));
+        low[i] = (int) key;
+        high[i] = (int) (key >> 32);
+      }
+    }
+  }
+
   private void readValidity() {
     if (input.getShort() == 0) {
       Arrays.fill(isPresent, true);
@@ -73,16 +126,49 @@ final class ScalarDecoder {
     }
   }
 
+  /** Returns the quanta of LAT_COLUMN or LON_COLUMN. */
+  private int[] readCodes(int presentCount, int column) {
+    int minQuantum = new int[] {input.getInt(), input.getInt()}[column];
+    int[] residuals = readResiduals(presentCount, false);
+    int[] quanta = new int[count];
+    for (int rank = 0, code = 0; rank < count; rank++) {
+      int offset = rank % 1024;
+      int rowCount = Math.min(1024, count - rank + offset) / 32;
+      int i =
+          offset < 32 * rowCount
+              ? rank - offset + offset % rowCount * 32 + offset / rowCount
+              : rank;
+      code += residuals[i];
+      int lowBits =
+          Integer.compress(code, column == TileIndex.LON_COLUMN ? 0x5555_5555 : 0xAAAA_AAAA);
+      quanta[i] = minQuantum + Math.floorMod(lowBits - minQuantum, 1 << 16);
+    }
+    return quanta;
+  }
+
   private int[] readPlane(int presentCount) {
     int[] keys = new int[count];
     PlaneKind kind = PlaneKind.values()[input.get()];
     if (kind.hasResiduals()) {
       readPredictedKeys(kind, presentCount, keys);
+    } else if (kind == PlaneKind.SCALED) {
+      int factor = input.getInt();
+      int base = input.getInt();
+      return Arrays.stream(readPlane(presentCount)).map(key -> key * factor + base).toArray();
     } else {
+      int key = 0;
+      int difference = 0;
       for (int i = 0; i < count; i++) {
-        int period = kind == PlaneKind.PER_COLUMN ? rowLength : 1;
-        boolean isStored = i < period || (kind == PlaneKind.PER_ROW && i % rowLength == 0);
-        keys[i] = isStored ? input.getInt() : keys[i - period];
+        int period = kind == PlaneKind.CONSTANT || kind.hasRowKeys() ? 1 : rowLength;
+        boolean isStored = i < period || (kind.hasRowKeys() && i % rowLength == 0);
+        if (isStored && kind.hasDifferences()) {
+          int zigzag = readVarint();
+          difference += (zigzag >>> 1) ^ -(zigzag & 1);
+          key += difference;
+        } else {
+          key = isStored ? input.getInt() : keys[i - period];
+        }
+        keys[i] = key;
       }
     }
     return keys;
@@ -135,29 +221,77 @@ final class ScalarDecoder {
 
   /** Returns one residual per reading, 0 where it is missing. */
   private int[] readResiduals(int presentCount, boolean isSigned) {
-    byte[] widthTable = new byte[16];
-    byte[] codes = new byte[Math.ceilDiv(presentCount, 64)];
-    input.get(widthTable).get(codes);
+    int[] stored = readSplitValues(presentCount, isSigned);
     int[] residuals = new int[count];
-    int groupStart = 0;
-    int width = 0;
     for (int i = 0, rank = 0; i < count; i++) {
-      if (isPresent[i]) {
-        if (rank % 32 == 0) {
-          groupStart += width;
-          width = widthTable[(codes[rank / 64] >> (rank / 32 % 2 * 4)) & 15];
-        }
-        for (int bit = 0; bit < width; bit++) {
-          int wordIndex = (groupStart + bit) / 32 * 32 + rank % 32;
-          int word = input.getInt(input.position() + 4 * wordIndex);
-          residuals[i] |= getBit(word, (groupStart + bit) % 32) << bit;
-        }
-        residuals[i] -= isSigned && width > 0 ? 1 << (width - 1) : 0;
-        rank++;
+      residuals[i] = isPresent[i] ? stored[rank++] : 0;
+    }
+    return residuals;
+  }
+
+  private int[] readSplitValues(int valueCount, boolean isSigned) {
+    if (input.get(input.position()) >= 0) {
+      return readPackedValues(valueCount, isSigned);
+    }
+    int width = input.get() & 127;
+    int[] summary = new int[Math.ceilDiv(valueCount, 1024)];
+    Arrays.setAll(summary, _ -> input.getInt());
+    int[] masks = new int[Math.ceilDiv(valueCount, 32)];
+    Arrays.setAll(
+        masks, group -> getBit(summary[group / 32], group % 32) == 1 ? input.getInt() : 0);
+    int[] values = width == 0 ? new int[valueCount] : readPackedValues(valueCount, isSigned);
+    int[] highParts = readSplitValues(Arrays.stream(masks).map(Integer::bitCount).sum(), isSigned);
+    for (int i = 0, rank = 0; i < valueCount; i++) {
+      if (getBit(masks[i / 32], i % 32) == 1) {
+        int high = highParts[rank++];
+        values[i] += (high < 0 ? high : high + 1) << width;
       }
     }
-    input.position(input.position() + Math.ceilDiv(groupStart + width, 32) * 128);
-    return residuals;
+    return values;
+  }
+
+  private int[] readPackedValues(int valueCount, boolean isSigned) {
+    boolean hasHeader = input.get(input.position()) >= 64;
+    int codeBits = hasHeader ? input.get() - 64 : 4;
+    byte[] widthTable = new byte[1 << codeBits];
+    int[] widths = new int[Math.ceilDiv(valueCount, 32)];
+    byte[] codes = new byte[Math.ceilDiv(widths.length * codeBits, 8)];
+    input.get(widthTable).get(codes);
+    Arrays.setAll(
+        widths,
+        group ->
+            widthTable[
+                codeBits == 0
+                    ? 0
+                    : (codes[group * codeBits / 8] >> (group * codeBits % 8))
+                        & (widthTable.length - 1)]);
+    int bitCount = Arrays.stream(widths).sum();
+    int[] words = new int[Math.ceilDiv(bitCount, 32) * 32];
+    int wholeWordCount = hasHeader ? bitCount / 32 * 32 : words.length;
+    Arrays.setAll(words, index -> index < wholeWordCount ? input.getInt() : 0);
+    for (int i = 0; hasHeader && i < Math.ceilDiv(bitCount % 32, 8) * 32; i++) {
+      words[wholeWordCount + i % 32] |= (input.get() & 0xFF) << (i / 32 * 8);
+    }
+    int[] values = new int[valueCount];
+    int groupStart = 0;
+    int width = 0;
+    for (int i = 0; i < valueCount; i++) {
+      if (i % 32 == 0) {
+        groupStart += width;
+        width = widths[i / 32];
+      }
+      for (int bit = 0; bit < width; bit++) {
+        int wordIndex = (groupStart + bit) / 32 * 32 + i % 32;
+        values[i] |= getBit(words[wordIndex], (groupStart + bit) % 32) << bit;
+      }
+      values[i] -= isSigned && width > 0 ? 1 << (width - 1) : 0;
+    }
+    return values;
+  }
+
+  private int readVarint() {
+    int next = input.get();
+    return next >= 0 ? next : (next & 127) | (readVarint() << 7);
   }
 
   private static int getBit(int word, int index) {

@@ -35,6 +35,22 @@ class TileEncoderTest {
   }
 
   @Test
+  void projectedRasterIsNoLargerThanInVersionOne() {
+    Shape shape = Shape.ofRows(256, 256);
+    double[] lat = new double[shape.getReadingCount()];
+    double[] lon = new double[lat.length];
+    for (int i = 0; i < lat.length; i++) {
+      int row = i / shape.columnCount();
+      int column = i % shape.columnCount();
+      lat[i] = 33.3 - 0.000271 * row + 1.3e-6 * column - 1e-11 * column * column;
+      lon[i] = -80.1 + 0.000322 * column + 1.7e-6 * row + 1e-11 * row * column;
+    }
+    TileData data = ReadingHasherTest.createTile(shape, lat, lon, new long[lat.length]);
+    int length = TileEncoder.encode(data).bytes().length;
+    assertTrue(length <= TileEncoder.encode(data, TileFormat.VERSION_1).bytes().length);
+  }
+
+  @Test
   void boundsIncludeTheInteriorOfATileAroundThePole() {
     Bounds bounds = encode(Shape.ofRows(3, 3), i -> i == 4 ? 89.9 : 88, i -> 40.0 * i).getBounds(0);
     assertEquals(89.9f, bounds.north());
@@ -110,11 +126,12 @@ class TileEncoderTest {
   @Test
   void regularGridsStoreOneCoordinatePerRowOrColumnAndCoordinatesAreAdjacent() {
     TileIndex index = encode(Shape.ofRows(256, 128), i -> 0.1 * (i >> 7), i -> 0.1 * (i & 127));
-    assertEquals(3 + 128 * Float.BYTES, index.getLength(0, TileIndex.LAT_COLUMN));
-    assertEquals(3 + 128 * Float.BYTES, index.getLength(0, TileIndex.LON_COLUMN));
+    int latLength = index.getLength(0, TileIndex.LAT_COLUMN);
+    int lonLength = index.getLength(0, TileIndex.LON_COLUMN);
+    assertTrue(latLength + lonLength < 4 * 128, latLength + " and " + lonLength + " bytes");
     assertEquals(
-        index.getOffset(0, TileIndex.LAT_COLUMN) + 3 * index.getLength(0, TileIndex.LAT_COLUMN),
-        index.getOffset(1, TileIndex.LON_COLUMN));
+        index.getOffset(0, TileIndex.LAT_COLUMN) + latLength + lonLength,
+        index.getOffset(1, TileIndex.LAT_COLUMN));
   }
 
   @Test

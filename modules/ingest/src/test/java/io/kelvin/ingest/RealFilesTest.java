@@ -2,14 +2,20 @@ package io.kelvin.ingest;
 
 import static io.kelvin.ingest.Readings.decode;
 import static io.kelvin.ingest.Readings.parseOptions;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kelvin.core.Json;
+import io.kelvin.format.ColumnDecoder;
 import io.kelvin.format.TileData;
 import io.kelvin.format.TileEncoder;
+import io.kelvin.format.TileFormat;
+import io.kelvin.format.TileIndex;
+import io.kelvin.format.TileValidator;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -18,6 +24,7 @@ import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
@@ -67,6 +74,8 @@ class RealFilesTest {
         description.variables().stream().map(FileDescription.Variable::name).toList(),
         Readings.getVariableNames(tile));
     assertEquals(description.readingCount(), TileEncoder.encode(tile).readingCount());
+    assertArrayEquals(
+        hashReadings(tile, TileFormat.VERSION_1), hashReadings(tile, TileFormat.VERSION_2));
 
     double[] lats = decode(tile, "lat");
     double[] lons = decode(tile, "lon");
@@ -108,6 +117,40 @@ class RealFilesTest {
         }
       }
     }
+  }
+
+  /** Returns a hash of the bits of all values of each stored reading, sorted. */
+  private static long[] hashReadings(TileData data, TileFormat format) {
+    ByteBuffer tile = ByteBuffer.wrap(TileEncoder.encode(data, format).bytes());
+    TileIndex index = TileValidator.validate(tile);
+    ColumnDecoder decoder = new ColumnDecoder();
+    double[] page = new double[ColumnDecoder.OUTPUT_LENGTH];
+    LongStream.Builder readings = LongStream.builder();
+    for (int chunk : IntStream.range(0, index.getChunkCount()).toArray()) {
+      long[] hashes = new long[index.getReadingCount(chunk)];
+      boolean[] hasValue = new boolean[hashes.length];
+      for (int column = 0; column < index.getColumnCount(); column++) {
+        if (TileIndex.isCoarse(column)) {
+          continue;
+        }
+        decoder.open(
+            index,
+            chunk,
+            column,
+            needed -> tile.slice(index.getOffset(chunk, needed), index.getLength(chunk, needed)));
+        for (int start = 0, length; (length = decoder.read(page)) > 0; start += length) {
+          for (int i = 0; i < length; i++) {
+            long bits = hashes[start + i] ^ Double.doubleToLongBits(page[i]);
+            hashes[start + i] = Long.rotateLeft(bits * 0x9e3779b97f4a7c15L, 31);
+            hasValue[start + i] |= !Double.isNaN(page[i]);
+          }
+        }
+      }
+      IntStream.range(0, hashes.length)
+          .filter(i -> hasValue[i])
+          .forEach(i -> readings.add(hashes[i]));
+    }
+    return readings.build().sorted().toArray();
   }
 
   private static void checkStatistics(

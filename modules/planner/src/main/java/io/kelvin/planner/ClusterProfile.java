@@ -19,6 +19,22 @@ public final class ClusterProfile {
   private static final double MAX_COST_UNITS_PER_ENCODED_BYTE = 30;
   private static final double MIN_PEER_TO_STORAGE_SPEED_RATIO = 1.0 / 16;
 
+  private static final int MAX_UNCROWDED_NODES_PER_HOST = 32;
+
+  /** The compute nodes that take work. */
+  final List<Member> computeNodes;
+
+  /** The compute nodes that have regions, which includes dead ones. */
+  final List<Member> regionNodes;
+
+  // Of the bytes that tasks need on their region's node, the fractions that they do not read from
+  // storage.
+  final double cachedByteFraction;
+  final double sharedByteFraction;
+
+  /** The mean time of a storage node's disk for one read, without queueing; 0 until measured. */
+  final double secondsPerDiskRead;
+
   final int computeNodeCount;
   final int storageNodeCount;
   final double coresPerNode;
@@ -32,6 +48,9 @@ public final class ClusterProfile {
   /** The mean number of running queries per compute node. */
   final double load;
 
+  /** Whether the mean host has so many compute nodes that they wait for its cores. */
+  final boolean isCrowded;
+
   /** Whether any node has measured its speed. */
   final boolean isMeasured;
 
@@ -44,6 +63,18 @@ public final class ClusterProfile {
   /** Describes the live members, of which at least one must be a compute node. */
   public ClusterProfile(List<Member> members, ClusterState state) {
     List<Member> compute = filterAvailable(members, NodeRole.NODE_ROLE_COMPUTE);
+    computeNodes = compute;
+    regionNodes =
+        members.stream()
+            .filter(
+                member ->
+                    member.getInfo().getRole() == NodeRole.NODE_ROLE_COMPUTE
+                        && !member.getIsDraining())
+            .toList();
+    cachedByteFraction = getMedian(compute, NodeSpeed::getCachedByteFraction, 0);
+    sharedByteFraction =
+        Math.min(1 - cachedByteFraction, getMedian(compute, NodeSpeed::getSharedByteFraction, 0));
+    secondsPerDiskRead = getMedian(compute, NodeSpeed::getSecondsPerDiskRead, 0);
     computeNodeCount = compute.size();
     storageNodeCount = Math.max(1, filterAvailable(members, NodeRole.NODE_ROLE_STORAGE).size());
     long coreCount = 0;
@@ -55,6 +86,8 @@ public final class ClusterProfile {
     coresPerNode = Math.max(1, (double) coreCount / computeNodeCount);
     budget = new MemoryBudget(budgetBytes);
     largestBudget = new MemoryBudget(findLargestBudgetBytes(members));
+    long hostCount = compute.stream().map(member -> member.getInfo().getHost()).distinct().count();
+    isCrowded = computeNodeCount / hostCount > MAX_UNCROWDED_NODES_PER_HOST;
     load = state.getQueriesPerNode();
     isMeasured = getMedian(compute, NodeSpeed::getNanosPerCostUnit, 0) > 0;
     initialRates = computeInitialRates(compute);

@@ -1,9 +1,15 @@
 package io.kelvin.planner;
 
+import com.google.protobuf.ByteString;
 import io.kelvin.core.Strategy;
 import io.kelvin.planner.TrafficEstimator.Distribution;
+import io.kelvin.protocol.RegionTree;
 import io.kelvin.protocol.SessionMemory;
+import io.kelvin.protocol.proto.Member;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Predicts the memory, traffic and time of the ways to run one query. */
 final class CostModel {
@@ -27,6 +33,27 @@ final class CostModel {
   /** Blocks are small enough to exceed this share only if a node holds few of them. */
   private static final double MAX_BLOCK_OVERHEAD_SHARE = 1.0 / 8;
 
+  /**
+   * On an idle cluster a node keeps this multiple of the mean work. Each other query allows 1 more,
+   * since it fills the idle nodes.
+   */
+  private static final double MAX_IDLE_LOAD_RATIO = 1.05;
+
+  /**
+   * Per other query on the node, a core also keeps this much work: about one task, for which it
+   * would wait elsewhere too.
+   */
+  private static final double MIN_COST_UNITS_PER_QUERY = 1e8;
+
+  /**
+   * Replicas along regions are sparse, borrow free memory and can spill, so a plan reserves only
+   * this share for them.
+   */
+  private static final double REGIONAL_MEMORY_SHARE = 1.0 / 32;
+
+  /** The largest read of a storage node from its disk. */
+  private static final long DISK_READ_BYTES = 1 << 20;
+
   /** A plan, and the work that its prediction rests on. */
   record Candidate(Plan plan, Workload workload) {}
 
@@ -45,6 +72,7 @@ final class CostModel {
 
   private final double selectedReadingCount;
   private final double busiestStorageShare;
+  private final @Nullable RegionAssignment assignment;
 
   CostModel(
       QueryModel model,
@@ -60,7 +88,10 @@ final class CostModel {
     largestSliceBytes = decomposition.getLargestSliceBytes();
     stateBytes =
         SessionMemory.estimateStateBytes(
-            model.query(), decomposition.slices().size(), (int) Math.ceil(cluster.coresPerNode));
+            model.query(),
+            decomposition.shape(),
+            decomposition.slices().size(),
+            (int) Math.ceil(cluster.coresPerNode));
     scanExcessBytes =
         SessionMemory.estimateScanExcessBytes(
             model.query(), model.accumulator().getRowBytes(), cluster.budget);
@@ -70,6 +101,12 @@ final class CostModel {
             (double) (BLOCK_BYTES_PER_AGGREGATE * model.query().aggregates().size())
                 / (double) Math.max(1, decomposition.blockBytes()));
     selectedReadingCount = decomposition.slices().stream().mapToDouble(Slice::readingCount).sum();
+    ByteString regions = decomposition.shape().getRegions();
+    assignment =
+        regions.isEmpty()
+            ? null
+            : new RegionAssignment(
+                new RegionTree(regions), model.query().dataset(), cluster.regionNodes, control);
     busiestStorageShare = decomposition.sections().computeBusiestNodeShare();
   }
 
@@ -82,22 +119,66 @@ final class CostModel {
   Candidate evaluateForced(Strategy strategy, int groupCount) {
     Distribution distribution =
         new Distribution(
-            cluster.computeNodeCount, groupCount, Double.POSITIVE_INFINITY, capacityBytes);
+            cluster.computeNodeCount,
+            groupCount,
+            Double.POSITIVE_INFINITY,
+            capacityBytes,
+            groupCount == 1 && hasRegions() ? createPlacement(cluster.computeNodeCount) : null,
+            cluster.computeNodes);
     TrafficEstimator traffic = new TrafficEstimator(model, decomposition, distribution, control);
     long nodeBytes =
         Math.min(capacityBytes, Math.max(getSinglePassBytes(groupCount), traffic.peakNodeBytes));
     return createCandidate(strategy, distribution, traffic, nodeBytes, nodeBytes);
   }
 
+  boolean hasRegions() {
+    return assignment != null && !decomposition.tasks().isEmpty();
+  }
+
+  /**
+   * Evaluates running tasks on their regions' nodes, spread over at least about {@code
+   * minNodeCount}.
+   */
+  Candidate evaluateRegional(int minNodeCount) {
+    control.checkCancelled();
+    TaskPlacement placement = createPlacement(minNodeCount);
+    List<Member> nodes =
+        Arrays.stream(placement.placeTasks(decomposition.tasks(), cluster.computeNodes))
+            .distinct()
+            .mapToObj(cluster.computeNodes::get)
+            .toList();
+    long singlePassBytes = getSinglePassBytes(nodes.size());
+    long limit =
+        limitDenseBytes(
+            Math.clamp(
+                2 * singlePassBytes,
+                (long) (REGIONAL_MEMORY_SHARE * (double) capacityBytes),
+                capacityBytes * 3 / 4));
+    Distribution distribution = new Distribution(nodes.size(), 1, 0, limit, placement, nodes);
+    TrafficEstimator traffic = new TrafficEstimator(model, decomposition, distribution, control);
+    long nodeBytes = Math.min(denseBytes, limit);
+    return createCandidate(
+        Strategy.REPLICATED,
+        distribution,
+        traffic,
+        nodeBytes,
+        Math.min(nodeBytes, singlePassBytes));
+  }
+
+  private TaskPlacement createPlacement(int minNodeCount) {
+    return new TaskPlacement(
+        Objects.requireNonNull(assignment),
+        (MAX_IDLE_LOAD_RATIO + cluster.load) / minNodeCount,
+        cluster.load * MIN_COST_UNITS_PER_QUERY / model.costPerReading());
+  }
+
   /** Evaluates a plan that reserves what it should touch, and at most {@code maxNodeBytes}. */
   Candidate evaluateAuto(int nodeCount, int groupCount, long maxNodeBytes) {
-    long maxDenseBytes =
-        (long) ((double) (capacityBytes - stateBytes - scanExcessBytes) / (1 + blockOverheadShare));
-    long limit =
-        Math.min(capacityBytes, Math.max(Math.min(maxNodeBytes, maxDenseBytes), largestSliceBytes));
+    long limit = limitDenseBytes(maxNodeBytes);
     // A holder of more than half a node's share of the readings would limit the query.
     double hotReadingCount = selectedReadingCount / (2.0 * nodeCount);
-    Distribution distribution = new Distribution(nodeCount, groupCount, hotReadingCount, limit);
+    Distribution distribution =
+        new Distribution(nodeCount, groupCount, hotReadingCount, limit, null, List.of());
     TrafficEstimator traffic = new TrafficEstimator(model, decomposition, distribution, control);
     double peakBytes = (double) traffic.peakNodeBytes;
     double slackBytes =
@@ -114,6 +195,14 @@ final class CostModel {
     return createCandidate(strategy, distribution, traffic, nodeBytes, minBytes);
   }
 
+  /** Returns the part of {@code maxNodeBytes} that fits beside the session, or else one slice. */
+  private long limitDenseBytes(long maxNodeBytes) {
+    long maxDenseBytes =
+        (long) ((double) (capacityBytes - stateBytes - scanExcessBytes) / (1 + blockOverheadShare));
+    return Math.min(
+        capacityBytes, Math.max(Math.min(maxNodeBytes, maxDenseBytes), largestSliceBytes));
+  }
+
   private Candidate createCandidate(
       Strategy strategy,
       Distribution distribution,
@@ -121,8 +210,7 @@ final class CostModel {
       long nodeBytes,
       long minBytes) {
     int nodeCount = distribution.nodeCount();
-    double variableBytes =
-        selectedReadingCount / nodeCount * model.accumulator().getVariableBytesPerReading();
+    double variableBytes = selectedReadingCount / nodeCount * model.getVariableBytesPerReading();
     long overflowBytes = Math.min(capacityBytes / 64, MIN_GROWTH_BYTES + nodeBytes / 16);
     // A query that fills a node runs alone there, and the heap beyond the budget has its state.
     long freeBytes = capacityBytes - nodeBytes;
@@ -139,6 +227,8 @@ final class CostModel {
             workload.predictSeconds(cluster.rates),
             workload.predictCoreSeconds(cluster.rates),
             getBytesRead(traffic),
+            getBytesCached(traffic),
+            getBytesShared(traffic),
             traffic.shuffledBytes,
             traffic.mergedBytes);
     return new Candidate(
@@ -152,6 +242,8 @@ final class CostModel {
             sessionBytes,
             sessionBytes - reservedStateBytes,
             minBytes + sessionBytes,
+            distribution.placement(),
+            distribution.nodes().stream().map(node -> node.getInfo().getNodeId()).toList(),
             prediction),
         workload);
   }
@@ -183,7 +275,7 @@ final class CostModel {
               * ((nodeCount > 1 ? 3 : 1) + getFetchRoundCount(traffic.peakHolderCount - 1));
       case DECODING_UNIT -> traffic.scannedReadingCount * model.decodingCost();
       case EXPRESSION_UNIT -> traffic.scannedReadingCount * model.expressionCost();
-      case ACCUMULATION_UNIT -> selectedReadingCount * model.accumulator().getCostPerReading();
+      case ACCUMULATION_UNIT -> selectedReadingCount * model.getAccumulationCost();
       case READ_BYTE -> getBytesRead(traffic);
       case TASK -> traffic.taskCount;
       case CHUNK_RANGE -> traffic.rangeCount;
@@ -196,6 +288,8 @@ final class CostModel {
           (traffic.peakShuffledBytes + traffic.peakMergedBytes) / cluster.coresPerNode;
       case BUSIEST_STORAGE_BYTE -> getBytesRead(traffic) * busiestStorageShare;
       case BUSIEST_STORAGE_RANGE -> traffic.rangeCount * busiestStorageShare;
+      case BUSIEST_DISK_SECOND ->
+          countDiskReads(traffic) * busiestStorageShare * cluster.secondsPerDiskRead;
       case NODE_READ_BYTE -> getBytesRead(traffic) / Math.clamp(traffic.taskCount, 1, nodeCount);
       case NODE_SHUFFLED_BYTE -> traffic.peakShuffledBytes;
       case MERGED_BYTE -> traffic.mergedBytes;
@@ -213,8 +307,33 @@ final class CostModel {
     return Math.ceilDiv(sourceCount, Math.max(1, fetchCount));
   }
 
+  /** A chunk range takes a read per column, and more if a column exceeds the size of a read. */
+  private double countDiskReads(TrafficEstimator traffic) {
+    double neededBytes = traffic.scannedReadingCount * model.storedBytesPerReading();
+    return Math.max(traffic.rangeCount * model.getColumnCount(), neededBytes / DISK_READ_BYTES)
+        * getBytesRead(traffic)
+        / Math.max(1, neededBytes);
+  }
+
   private double getBytesRead(TrafficEstimator traffic) {
-    return traffic.scannedReadingCount * model.storedBytesPerReading();
+    return Math.max(
+        0,
+        traffic.scannedReadingCount * model.storedBytesPerReading()
+            - getBytesCached(traffic)
+            - getBytesShared(traffic));
+  }
+
+  private double getBytesCached(TrafficEstimator traffic) {
+    return model.query().cache()
+        ? traffic.regionalReadingCount * model.storedBytesPerReading() * cluster.cachedByteFraction
+        : 0;
+  }
+
+  private double getBytesShared(TrafficEstimator traffic) {
+    return traffic.regionalReadingCount
+        * model.storedBytesPerReading()
+        * cluster.sharedByteFraction
+        * Math.min(1, cluster.load);
   }
 
   private static double getBusyCoreCount(double jobCount, double coreCount) {

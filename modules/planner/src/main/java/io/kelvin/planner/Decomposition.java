@@ -4,8 +4,10 @@ import io.kelvin.core.Optimization;
 import io.kelvin.core.Query;
 import io.kelvin.protocol.BlockLayouts;
 import io.kelvin.protocol.proto.PlanShape;
+import io.kelvin.protocol.proto.TaskKind;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -34,7 +36,17 @@ public record Decomposition(
     }
     List<Slice> slices = cutSlices(model.query(), readingCounts, blockBytes, shape, windowControl);
     List<Task> tasks =
-        new TaskCutter(sections, footprints, slices, shape, windowControl).cutTasks();
+        shape.hasBase()
+            ? new Decomposition(sections, shape, blockBytes, slices, List.of())
+                .cutTasks(model, sections, control)
+            : new TaskCutter(
+                    sections,
+                    footprints,
+                    slices,
+                    shape,
+                    TaskKind.TASK_KIND_NEW_TILES,
+                    windowControl)
+                .cutTasks();
     long planHash = computeHash(model, sections, shape, slices, tasks);
     PlanShape fixedShape =
         shape.toBuilder().setWindowPageCount(sections.getPageCount()).setPlanHash(planHash).build();
@@ -49,8 +61,36 @@ public record Decomposition(
   List<Task> cutTasks(QueryModel model, SectionTable window, PlanningControl control) {
     PlanningControl windowControl = reserveWindow(model, window, shape, control);
     windowControl.reserveBytes(slices.size() * PlanSize.BYTES_PER_PLANNED_SLICE);
-    SectionFootprints footprints = measureFootprints(model, window, shape, windowControl);
-    return new TaskCutter(window, footprints, slices, shape, windowControl).cutTasks();
+    if (!shape.hasBase()) {
+      return cutTasks(model, window, TaskKind.TASK_KIND_NEW_TILES, windowControl);
+    }
+    List<Task> allTasks = new ArrayList<>();
+    for (TaskKind kind :
+        List.of(
+            TaskKind.TASK_KIND_NEW_TILES, TaskKind.TASK_KIND_NEW_TIMES, TaskKind.TASK_KIND_KEPT)) {
+      SectionTable part = window.selectSections(kind, model.query().grid(), shape.getBase());
+      PlanningControl partControl = windowControl.addBytes(PlanSize.estimateTaskBytes(allTasks));
+      allTasks.addAll(cutTasks(model, part, kind, partControl));
+    }
+    allTasks.sort(
+        Comparator.comparingLong(shape.getRegions().isEmpty() ? Task::centerSlice : Task::key));
+    return allTasks;
+  }
+
+  /**
+   * Returns the tasks of {@code part}. The caller has reserved {@link #reserveWindow its arrays}.
+   */
+  List<Task> cutTasks(QueryModel model, SectionTable part, TaskKind kind, PlanningControl control) {
+    if (part.getSectionCount() == 0) {
+      return List.of();
+    }
+    SectionFootprints footprints = measureFootprints(model, part, shape, control);
+    return new TaskCutter(part, footprints, slices, shape, kind, control).cutTasks();
+  }
+
+  /** Returns an estimate of the slices' readings. */
+  public double getReadingCount() {
+    return slices.stream().mapToDouble(Slice::readingCount).sum();
   }
 
   public long getDenseBytes() {
@@ -62,17 +102,15 @@ public record Decomposition(
   }
 
   /** Reserves the arrays per section and block, and returns a control for the bytes beyond them. */
-  private static PlanningControl reserveWindow(
+  static PlanningControl reserveWindow(
       QueryModel model, SectionTable sections, PlanShape shape, PlanningControl control) {
-    long windowBytes =
-        sections.getSectionCount() * PlanSize.BYTES_PER_SECTION
-            + BlockLayouts.create(model.query().grid(), shape).getBlockCount()
-                * PlanSize.BYTES_PER_BLOCK;
+    long blockCount = BlockLayouts.create(model.query().grid(), shape).getBlockCount();
+    long windowBytes = PlanSize.estimateWindowBytes(sections, shape, blockCount);
     control.reserveBytes(windowBytes);
-    return control.mapBytes(bytes -> windowBytes + bytes);
+    return control.addBytes(windowBytes);
   }
 
-  private static SectionFootprints measureFootprints(
+  static SectionFootprints measureFootprints(
       QueryModel model, SectionTable sections, PlanShape shape, PlanningControl control) {
     return new SectionFootprints(
         sections,
@@ -128,12 +166,16 @@ public record Decomposition(
     hash = mixHash(hash, (long) sections.getTotalPageCount() << 32 | sections.getPageCount());
     // These cut the later windows, whose tasks are not hashed.
     hash = mixHash(hash, shape.getTaskReadingCount());
+    hash = mixHash(hash, shape.getUnitReadingCount());
     hash = mixHash(hash, shape.getTaskRowCount());
     hash = mixHash(hash, shape.getTaskBlockCount());
-    hash = mixHash(hash, (long) shape.getRegionColumnCount() << 32 | shape.getRegionRowCount());
+    hash = mixHash(hash, Arrays.hashCode(shape.getRegions().toByteArray()));
     hash = mixHash(hash, shape.getBlockWidthLog2());
     hash = mixHash(hash, shape.getBlockHeightLog2());
     hash = mixHash(hash, shape.getStepsPerBlock());
+    if (shape.hasBase()) {
+      hash = mixHash(hash, shape.getBase().getQueryId());
+    }
     for (Slice slice : slices) {
       hash = mixHash(hash, slice.blockCount());
     }

@@ -66,7 +66,9 @@ public final class Feasibility {
   static Optional<String> findObstacle(
       QueryModel model, Strategy strategy, int groupCount, MemoryBudget budget) {
     double shareBytes = Math.ceil(model.getDenseBytes() / groupCount);
-    if (shareBytes <= (double) budget.getAccumulatorBytes()) {
+    // This exceeds the accumulator memory of a large node. Other holders or passes take the rest.
+    long maxBytes = budget.totalBytes() - budget.getBufferBytes();
+    if (shareBytes <= (double) maxBytes) {
       return Optional.empty();
     }
     return Optional.of(
@@ -76,9 +78,9 @@ public final class Feasibility {
                 + " coarser grid, or at least %.0f groups of nodes",
             strategy.getWireName(),
             shareBytes,
-            budget.getAccumulatorBytes(),
+            maxBytes,
             budget.totalBytes(),
-            Math.ceil(model.getDenseBytes() / (double) budget.getAccumulatorBytes())));
+            Math.ceil(model.getDenseBytes() / (double) maxBytes)));
   }
 
   private static void checkMinimalPass(QueryModel model, MemoryBudget budget) {

@@ -11,8 +11,6 @@ import java.util.List;
  * nodes after the home of a hot slice get no slices, and take its tasks instead.
  */
 public final class HomeAssigner {
-  /** Allocating, encoding and storing one byte of accumulator, in readings. */
-  private static final double READINGS_PER_DENSE_BYTE = 0.3;
 
   private static final int BISECTION_STEP_COUNT = 16;
 
@@ -26,9 +24,7 @@ public final class HomeAssigner {
     for (int index = 0; index < sliceBytes.length; index++) {
       Slice slice = slices.get(index);
       sliceBytes[index] = slice.denseBytes();
-      sliceWork[index] =
-          (hasEqualWork ? slice.readingCount() : 0)
-              + READINGS_PER_DENSE_BYTE * (double) slice.denseBytes();
+      sliceWork[index] = (hasEqualWork ? slice.readingCount() : 0) + slice.getFinishingWork();
     }
   }
 

@@ -1,6 +1,8 @@
 package io.kelvin.planner;
 
 import io.kelvin.core.Strategy;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How a query is to run, and what that should cost.
@@ -13,6 +15,8 @@ import io.kelvin.core.Strategy;
  * @param sessionBytes the memory per node for all else that the query holds
  * @param scanExcessBytes the part of {@code sessionBytes} for a scan that exceeds the buffers
  * @param minBytes the least memory per node with which the query can run, with {@code sessionBytes}
+ * @param placement null if tasks run at the homes of their slices
+ * @param preferredNodeIds the nodes that {@code placement} gives tasks to
  */
 public record Plan(
     Strategy strategy,
@@ -24,6 +28,8 @@ public record Plan(
     long sessionBytes,
     long scanExcessBytes,
     long minBytes,
+    @Nullable TaskPlacement placement,
+    List<String> preferredNodeIds,
     Prediction prediction) {
 
   /**
@@ -38,6 +44,8 @@ public record Plan(
       double seconds,
       double coreSeconds,
       double bytesRead,
+      double bytesCached,
+      double bytesShared,
       double bytesShuffled,
       double bytesMerged) {}
 
@@ -56,6 +64,8 @@ public record Plan(
         sessionBytes,
         scanExcessBytes,
         Math.min(minBytes, limitedDenseBytes + sessionBytes),
+        placement,
+        preferredNodeIds,
         prediction);
   }
 

@@ -7,7 +7,8 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * The search of strategy auto: first over node counts, then over group counts and reservations.
+ * The search of strategy auto: first over the spill-over from regions, then for tasks at the homes
+ * of their slices over node counts, and then over group counts and reservations.
  *
  * <p>It minimizes the query's own time plus the delay that it causes others, through the CPU time
  * and the memory that it takes.
@@ -32,9 +33,15 @@ final class PlanSearch {
 
   /**
    * A plan with several groups must be predicted to be this much better. Its tasks wait for other
-   * nodes' workers and links, which the model does not see, and it shares no scans.
+   * nodes' workers and links, which the model does not see.
    */
   private static final double SHUFFLE_SCORE_FACTOR = 1.06;
+
+  /**
+   * On an idle cluster, a plan that ignores the regions must be this much better, since it fills no
+   * cache for later queries.
+   */
+  private static final double NON_REGIONAL_SCORE_FACTOR = 1.5;
 
   private static final int GROUP_COUNT_RATIO = 4;
 
@@ -50,6 +57,26 @@ final class PlanSearch {
   }
 
   Candidate findBestCandidate() {
+    if (costModel.hasRegions()) {
+      searchRegionalPlans();
+    }
+    searchSlicePlans();
+    return getBestCandidate();
+  }
+
+  private void searchRegionalPlans() {
+    for (int nodeCount = cluster.computeNodeCount; nodeCount > 0; nodeCount /= 2) {
+      Candidate candidate = costModel.evaluateRegional(nodeCount);
+      candidates.add(candidate);
+      // Once the regions alone spread the query wider, a lower count changes little.
+      if (candidate.plan().nodeCount() > nodeCount
+          || getScore(candidate) > MAX_SCORE_RATIO * getScore(getBestCandidate())) {
+        return;
+      }
+    }
+  }
+
+  private void searchSlicePlans() {
     for (int nodeCount = cluster.computeNodeCount; ; nodeCount = Math.ceilDiv(nodeCount, 2)) {
       double score = evaluate(nodeCount, 1, getMaxNodeBytes(nodeCount));
       if (nodeCount == 1) {
@@ -59,6 +86,9 @@ final class PlanSearch {
       if (score > MAX_SCORE_RATIO * getScore(getBestCandidate())) {
         break;
       }
+    }
+    if (getBestCandidate().plan().placement() != null) {
+      return;
     }
     int nodeCount = getBestCandidate().plan().nodeCount();
     for (int groupCount = 2; groupCount < nodeCount; groupCount *= GROUP_COUNT_RATIO) {
@@ -73,7 +103,6 @@ final class PlanSearch {
     if (best.denseBytes() > fairBytes) {
       evaluate(nodeCount, best.groupCount(), fairBytes);
     }
-    return getBestCandidate();
   }
 
   List<Candidate> getCandidates() {
@@ -97,13 +126,23 @@ final class PlanSearch {
   }
 
   private double getScore(Candidate candidate) {
-    Plan plan = candidate.plan();
-    double seconds = plan.prediction().seconds();
+    return getScore(candidate.plan());
+  }
+
+  /** Returns how long {@code plan} delays another query, through its CPU time and its memory. */
+  double getDelaySeconds(Plan plan) {
     double excessMemoryShare =
         Math.max(0, (double) plan.getReservationBytes() / capacityBytes - FAIR_MEMORY_SHARE);
-    double delaySeconds =
-        plan.prediction().coreSeconds() / cluster.getCoreCount() + excessMemoryShare * seconds;
-    return (seconds + Math.max(MIN_LOAD, cluster.load) * delaySeconds)
+    return plan.prediction().coreSeconds() / cluster.getCoreCount()
+        + excessMemoryShare * plan.prediction().seconds();
+  }
+
+  /** Returns the value that the search minimizes. {@link Explanation} names its terms. */
+  double getScore(Plan plan) {
+    return (plan.prediction().seconds() + Math.max(MIN_LOAD, cluster.load) * getDelaySeconds(plan))
+        * (plan.placement() == null && costModel.hasRegions()
+            ? NON_REGIONAL_SCORE_FACTOR + cluster.load
+            : 1)
         * (plan.groupCount() > 1 ? SHUFFLE_SCORE_FACTOR : 1);
   }
 }

@@ -5,8 +5,11 @@ import io.kelvin.core.KelvinException;
 import io.kelvin.core.Optimization;
 import io.kelvin.core.QueryLimits;
 import io.kelvin.protocol.MemoryBudget;
+import io.kelvin.protocol.proto.BaseListing;
+import io.kelvin.protocol.proto.PlanShape;
 import io.kelvin.protocol.proto.QuerySpec;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * The heap that the planner and a driver take; docs/strategies.md lists the allocations. A
@@ -26,13 +29,19 @@ public final class PlanSize {
   private static final long EXPRESSION_BYTES_PER_CHARACTER = 64;
   private static final long MAX_EXPRESSION_BYTES = 128L * QueryLimits.MAX_OPERATION_COUNT;
   private static final long BYTES_PER_PARTICIPANT = 2 << 10;
-  private static final long BYTES_PER_SECTION_ROW = 56;
+  private static final long BYTES_PER_SECTION_ROW = 64;
   private static final long BYTES_PER_RANGE = 28;
   private static final long BYTES_PER_TILE = 52;
   private static final long BYTES_PER_SLICE = 900;
   private static final long BYTES_PER_PARTIAL = 80;
   private static final long BYTES_PER_BOUND_PARTIAL = 140;
   private static final long BYTES_PER_RUNNING_PAIR = 8;
+
+  /** A region is encoded in 6 bits. It has a key, a weight, a node, and a boxed index in a sort. */
+  private static final long BYTES_PER_ENCODED_REGION_BYTE = 64;
+
+  /** A {@code StateRef} of a base, with its address and its entry in a sorted map. */
+  static final long BYTES_PER_KEPT_STATE = 240;
 
   /** A task set has a container for each such range of task numbers: an array, runs or a bitmap. */
   public static final int TASKS_PER_CONTAINER = 1 << 16;
@@ -71,15 +80,49 @@ public final class PlanSize {
     return BYTES_PER_DRIVER + BYTES_PER_SPEC_BYTE * spec.getSerializedSize() + expressionBytes;
   }
 
+  /** Returns the arrays per section and block with which a window is cut. */
+  static long estimateWindowBytes(SectionTable window, PlanShape shape, long blockCount) {
+    // With a base, the sections of one TaskKind at a time are copied and measured again.
+    return (shape.hasBase() ? 2 : 1)
+        * (window.getSectionCount() * BYTES_PER_SECTION + blockCount * BYTES_PER_BLOCK);
+  }
+
+  static long estimateTaskBytes(long taskCount, long pairCount) {
+    return taskCount * BYTES_PER_TASK + pairCount * BYTES_PER_PAIR;
+  }
+
+  static long estimateTaskBytes(List<Task> tasks) {
+    return estimateTaskBytes(tasks.size(), countPairs(tasks));
+  }
+
+  /** Returns the removed tiles and the empty blocks of a base, as listed and as decoded. */
+  static long estimateListingBytes(BaseListing listing) {
+    return listing.getRemovedTiles().getBoxesCount() * BYTES_PER_SECTION
+        + listing.getState().getSerializedSize() * BYTES_PER_SPEC_BYTE;
+  }
+
+  /** Returns an upper bound for the decoded regions and their assignment to nodes. */
+  static long estimateRegionBytes(PlanShape shape) {
+    return shape.getRegions().size() * BYTES_PER_ENCODED_REGION_BYTE;
+  }
+
+  /** Returns what remains of {@link Decomposition#create} when it has returned. */
+  static long estimateRetainedBytes(Decomposition decomposition) {
+    return decomposition.sections().getSectionCount() * (BYTES_PER_SECTION_ROW + BYTES_PER_RANGE)
+        + decomposition.slices().size() * BYTES_PER_PLANNED_SLICE
+        + estimateTaskBytes(decomposition.tasks());
+  }
+
   /** Returns what a driver sets aside for cutting a later window. */
   static long estimateCuttingBytes(Decomposition decomposition) {
     Slice lastSlice = decomposition.slices().getLast();
     long firstWindowBytes =
-        decomposition.sections().getSectionCount() * BYTES_PER_SECTION
-            + (lastSlice.firstBlock() + lastSlice.blockCount()) * BYTES_PER_BLOCK
+        estimateWindowBytes(
+                decomposition.sections(),
+                decomposition.shape(),
+                lastSlice.firstBlock() + lastSlice.blockCount())
             + decomposition.slices().size() * BYTES_PER_PLANNED_SLICE
-            + decomposition.tasks().size() * BYTES_PER_TASK
-            + countPairs(decomposition) * BYTES_PER_PAIR;
+            + estimateTaskBytes(decomposition.tasks());
     // Windows are even samples, so they differ little.
     return firstWindowBytes * 5 / 4;
   }
@@ -90,7 +133,7 @@ public final class PlanSize {
     SectionTable sections = decomposition.sections();
     double sliceCount = decomposition.slices().size();
     double windowTaskCount = Math.max(1, decomposition.tasks().size());
-    double pairsPerTask = (double) countPairs(decomposition) / windowTaskCount;
+    double pairsPerTask = (double) countPairs(decomposition.tasks()) / windowTaskCount;
     double taskCount = windowTaskCount * sections.getScale();
     double pairCount = taskCount * pairsPerTask;
     double coreCount = plan.nodeCount() * cluster.coresPerNode;
@@ -148,6 +191,11 @@ public final class PlanSize {
     double meanSliceBytes = Math.max(1, (double) decomposition.getDenseBytes() / sliceCount);
     double partialCount =
         plan.nodeCount() * Math.min(sliceCount, (double) plan.denseBytes() / meanSliceBytes + 1);
+    if (plan.placement() != null) {
+      // No reservation limits the replicas along regions, and stolen tasks add some.
+      int holderCount = Math.min(plan.nodeCount(), 2 * plan.prediction().maxHolderCount());
+      partialCount = Math.max(partialCount, sliceCount * holderCount);
+    }
     return model.query().isEnabled(Optimization.SPARSE_REPLICAS)
         ? Math.min(partialCount, sliceCount + pairCount)
         : partialCount;
@@ -167,7 +215,7 @@ public final class PlanSize {
     return runCount;
   }
 
-  private static long countPairs(Decomposition decomposition) {
-    return decomposition.tasks().stream().mapToLong(task -> task.slices().length).sum();
+  private static long countPairs(List<Task> tasks) {
+    return tasks.stream().mapToLong(task -> task.slices().length).sum();
   }
 }

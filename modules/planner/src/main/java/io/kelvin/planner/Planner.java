@@ -1,7 +1,8 @@
 package io.kelvin.planner;
 
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
 import io.kelvin.core.Strategy;
-import io.kelvin.planner.CostModel.Candidate;
 import io.kelvin.protocol.MemoryBudget;
 import io.kelvin.protocol.proto.PlanShape;
 import io.kelvin.protocol.proto.QueryObservation;
@@ -13,53 +14,92 @@ import org.jspecify.annotations.Nullable;
 
 /** Plans one query: cuts it into slices and tasks, and chooses how to distribute them. */
 public final class Planner {
+  // Fetching this many bytes takes about as long as computing this many units of cost.
+  private static final double TYPICAL_BYTES_PER_READING = 4;
+  private static final double TYPICAL_COST_PER_READING = 200;
+
+  /**
+   * On an idle cluster, tasks of sections must be this much faster than those of tile units, since
+   * they share no reads and no cache with them. Each other query on a node adds 1.
+   */
+  private static final double MIN_SECTION_SPEEDUP = 1.25;
+
   private final QueryModel model;
   private final ClusterProfile cluster;
   private final MemoryBudget planBudget;
-  private final Decomposition decomposition;
-  private final Candidate chosen;
-  private final CostModel costModel;
-  private final List<Candidate> autoCandidates;
+  private final ShapePlan best;
   private final long driverBytes;
 
+  /** Null unless the shape has a base, and some of its state is left. */
+  private final @Nullable BaseState base;
+
   /**
-   * Plans with {@code earlierShape} if an earlier driver has fixed one. Throws REFUSED if no driver
-   * could hold the plan.
+   * Plans with {@code earlierShape} if an earlier driver has fixed one, and starts from {@code
+   * offeredBase} if that is usable. An {@code earlierShape} with a plan hash must not be offered
+   * another base than its own. Throws REFUSED if no driver could hold the plan.
    */
   public Planner(
       QueryModel model,
       SectionTable sections,
       ClusterProfile cluster,
       @Nullable PlanShape earlierShape,
+      @Nullable BaseState offeredBase,
       PlanningControl control) {
     this.model = model;
     this.cluster = cluster;
     // A new plan must fit every node. One with a fixed shape must survive a smaller node's joining.
     planBudget = earlierShape == null ? cluster.budget : cluster.largestBudget;
     PlanShape shape =
-        earlierShape != null
-            ? earlierShape
-            : ShapeChooser.chooseShape(
-                model, sections.extrapolateCount(sections.getReadingCount()), cluster);
-    long fixedBytes = PlanSize.estimateFixedBytes(model.spec());
-    decomposition = Decomposition.create(model, sections, shape, limitControl(control, fixedBytes));
-    costModel = new CostModel(model, decomposition, cluster, control);
-    if (model.query().strategy() == Strategy.AUTO) {
-      PlanSearch search = new PlanSearch(costModel, cluster);
-      chosen = search.findBestCandidate();
-      autoCandidates = search.getCandidates();
-    } else {
-      chosen = evaluateForced(model.query().strategy());
-      autoCandidates = List.of();
-    }
-    driverBytes =
-        fixedBytes + PlanSize.estimateDriverBytes(model, decomposition, chosen.plan(), cluster);
+        earlierShape != null ? earlierShape : ShapeChooser.chooseShape(model, sections, cluster);
+    base = offeredBase != null && offeredBase.isUsable(model, cluster.budget) ? offeredBase : null;
+    shape = base == null ? shape : base.adaptShape(shape);
+    long fixedBytes =
+        PlanSize.estimateFixedBytes(model.spec())
+            + PlanSize.estimateRegionBytes(shape)
+            + (base == null ? 0 : base.estimateBytes(0));
+    PlanningControl planControl = limitControl(control, fixedBytes);
+    ShapePlan first = new ShapePlan(model, sections, cluster, shape, base, planControl);
+    best = earlierShape == null ? splitUnitsIfFaster(first, planControl) : first;
+    driverBytes = fixedBytes + best.estimateDriverBytes();
     checkDriverBudget(planBudget);
+  }
+
+  /**
+   * Whole tile units take fewer disk reads, but widen the area of which each node holds replicas.
+   * Returns the plan that gives each section to its own region, if that is clearly faster.
+   */
+  private ShapePlan splitUnitsIfFaster(ShapePlan units, PlanningControl control) {
+    PlanShape shape = units.decomposition.shape();
+    SectionTable sections = units.decomposition.sections();
+    double maxSeconds = units.getSeconds() / (MIN_SECTION_SPEEDUP + cluster.load);
+    if (shape.getUnitReadingCount() == 0
+        || sections.getSectionCount() == sections.getTileCount()
+        || cluster.secondsPerDiskRead == 0
+        || units.chosen.workload().predictSecondsWithoutReplicas(cluster.rates) > maxSeconds) {
+      return units;
+    }
+    try {
+      ShapePlan split =
+          new ShapePlan(
+              model,
+              sections,
+              cluster,
+              shape.toBuilder().clearUnitReadingCount().build(),
+              base,
+              control.addBytes(units.estimateRetainedBytes()));
+      control.reserveBytes(split.estimateDriverBytes());
+      return split.getSeconds() < maxSeconds ? split : units;
+    } catch (KelvinException failure) {
+      if (failure.getCode() != ErrorCode.REFUSED) {
+        throw failure;
+      }
+      return units;
+    }
   }
 
   /** Throws REFUSED unless a node of {@code budget} has room for the plan and one slice. */
   public void checkDriverBudget(MemoryBudget budget) {
-    long floorBytes = chosen.plan().getFloorBytes(decomposition.getLargestSliceBytes());
+    long floorBytes = best.chosen.plan().getFloorBytes(best.decomposition.getLargestSliceBytes());
     PlanSize.checkBytes(driverBytes + Math.max(0, floorBytes - budget.getUnlentBytes()), budget);
   }
 
@@ -72,8 +112,8 @@ public final class Planner {
 
   /** Returns the tasks of one window. It reserves the bytes of the whole driver meanwhile. */
   public List<Task> cutWindow(SectionTable window, PlanningControl control) {
-    long otherBytes = driverBytes - PlanSize.estimateCuttingBytes(decomposition);
-    return decomposition.cutTasks(model, window, limitControl(control, otherBytes));
+    long otherBytes = driverBytes - PlanSize.estimateCuttingBytes(best.decomposition);
+    return best.decomposition.cutTasks(model, window, limitControl(control, otherBytes));
   }
 
   private PlanningControl limitControl(PlanningControl control, long otherBytes) {
@@ -85,11 +125,41 @@ public final class Planner {
   }
 
   public Decomposition getDecomposition() {
-    return decomposition;
+    return best.decomposition;
+  }
+
+  /**
+   * Returns the base if its state stands in for the slice's tasks of kind KEPT, and otherwise null.
+   */
+  public @Nullable BaseState findBase(int slice) {
+    return best.reusedSlices.get(slice) ? base : null;
+  }
+
+  /** Returns whether the owners are to keep the slices' merged state for later queries. */
+  public boolean keepsState() {
+    return best.keepsState;
+  }
+
+  /** Returns whether a kept state has most of the readings. */
+  public boolean isMostlyReused() {
+    return best.reusedReadingCount > best.decomposition.getReadingCount();
   }
 
   public Plan getPlan() {
-    return chosen.plan();
+    return best.chosen.plan();
+  }
+
+  /** Returns the query's size, which unlike its predicted time does not depend on the load. */
+  public double getReadingsPerCore() {
+    double readingWeight =
+        Math.max(
+            model.storedBytesPerReading() / TYPICAL_BYTES_PER_READING,
+            model.costPerReading() / TYPICAL_COST_PER_READING);
+    double work =
+        best.decomposition.slices().stream()
+            .mapToDouble(slice -> slice.readingCount() * readingWeight + slice.getFinishingWork())
+            .sum();
+    return work / cluster.getCoreCount();
   }
 
   /** Returns the chosen plan and the candidates of the search as a JSON object. */
@@ -113,16 +183,15 @@ public final class Planner {
   }
 
   private Map<String, Object> explain(List<Strategy> forcedStrategies) {
-    Explanation explanation = new Explanation(model, decomposition, cluster);
-    forcedStrategies.forEach(strategy -> explanation.addForced(evaluateForced(strategy).plan()));
-    autoCandidates.forEach(candidate -> explanation.addAuto(candidate.plan()));
-    return explanation.describe(chosen.plan());
-  }
-
-  private Candidate evaluateForced(Strategy strategy) {
-    return costModel.evaluateForced(
-        strategy,
-        Feasibility.getGroupCount(strategy, model.query().groupCount(), cluster.computeNodeCount));
+    Explanation explanation = new Explanation(model, best.decomposition, cluster, best.search);
+    forcedStrategies.forEach(
+        strategy -> explanation.addForced(best.evaluateForced(strategy).plan()));
+    if (best.search != null) {
+      best.search.getCandidates().forEach(candidate -> explanation.addAuto(candidate.plan()));
+    }
+    Map<String, Object> description = explanation.describe(best.chosen.plan());
+    description.put("reused_reading_count", Math.max(0, (long) best.reusedReadingCount));
+    return description;
   }
 
   /**
@@ -132,12 +201,12 @@ public final class Planner {
    * @param meanQueriesPerNode the cluster's load during the run, this query included
    */
   public QueryObservation createObservation(double seconds, double meanQueriesPerNode) {
-    if (!cluster.isMeasured || !model.query().disabledOptimizations().isEmpty()) {
+    if (!cluster.isMeasured || base != null || !model.query().disabledOptimizations().isEmpty()) {
       return QueryObservation.getDefaultInstance();
     }
-    Workload workload = chosen.workload();
+    Workload workload = best.chosen.workload();
     // The queries of a burst are planned on an idle cluster, and the last one also ends on one.
-    double ownLoad = (double) chosen.plan().nodeCount() / cluster.computeNodeCount;
+    double ownLoad = (double) best.chosen.plan().nodeCount() / cluster.computeNodeCount;
     double[] amounts = workload.amounts().clone();
     amounts[CostTerm.LOAD.getIndex()] = Math.max(cluster.load, meanQueriesPerNode - ownLoad);
     return QueryObservation.newBuilder()

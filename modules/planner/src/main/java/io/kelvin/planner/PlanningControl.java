@@ -20,6 +20,11 @@ public interface PlanningControl {
   /** Is called before the plan grows to {@code totalBytes} of heap. */
   void reserveBytes(long totalBytes);
 
+  /** Returns a control for the bytes beyond {@code otherBytes}. */
+  default PlanningControl addBytes(long otherBytes) {
+    return mapBytes(bytes -> otherBytes + bytes);
+  }
+
   /** Returns a control that passes each reservation through {@code mapping} to this one. */
   default PlanningControl mapBytes(LongUnaryOperator mapping) {
     PlanningControl target = this;

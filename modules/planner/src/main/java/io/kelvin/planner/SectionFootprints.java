@@ -2,6 +2,7 @@ package io.kelvin.planner;
 
 import io.kelvin.core.BlockLayout;
 import io.kelvin.core.Bounds;
+import io.kelvin.core.CellMapping;
 import io.kelvin.core.Grid;
 import io.kelvin.protocol.proto.PlanShape;
 import java.util.Arrays;
@@ -29,6 +30,9 @@ final class SectionFootprints {
   /** The least length of an interval, and of its overlap with a block that it touches. */
   private static final double MIN_LENGTH = 1e-6;
 
+  /** The fixed cost of the 16 sections that a tile unit can have. */
+  private static final long UNIT_OVERHEAD_READINGS = 16 * TaskCutter.RANGE_OVERHEAD_READINGS;
+
   private static final float ABSENT = -1;
 
   private final SectionTable sections;
@@ -39,13 +43,11 @@ final class SectionFootprints {
   private final double[] blockReadingCounts;
   private final int[] centerBlocks;
   private final int[] order;
-  private final Grid.LongitudeRangeVisitor addToExtent = this::addLongitudeRange;
-  private final double columnScale;
-  private final double rowScale;
+  private final CellMapping.RectangleVisitor addToExtent = this::addRectangle;
 
   // The section being measured.
   private int extentOffset;
-  private double selectedDegrees;
+  private double selectedAreaShare;
 
   /** Orders the sections along the block curve, or keeps the catalog's order. */
   SectionFootprints(
@@ -57,8 +59,6 @@ final class SectionFootprints {
     this.sections = sections;
     this.layout = layout;
     grid = layout.grid();
-    columnScale = grid.getColumnScale();
-    rowScale = grid.getRowScale();
     blockOfRaster = mapRasterToCurve(layout);
     extents = new float[Math.multiplyExact(FIELD_COUNT, sections.getSectionCount())];
     centerBlocks = new int[sections.getSectionCount()];
@@ -88,12 +88,18 @@ final class SectionFootprints {
    */
   private long countMinPairs(PlanShape shape) {
     double pairCount = 0;
+    long maxTaskWork =
+        Math.max(
+            shape.getTaskReadingCount(),
+            shape.getUnitReadingCount() == 0
+                ? 0
+                : shape.getUnitReadingCount() + UNIT_OVERHEAD_READINGS);
     for (int section = 0; section < centerBlocks.length; section++) {
       if (centerBlocks[section] >= 0) {
         double work =
             (double) (sections.getReadingCount(section) + TaskCutter.RANGE_OVERHEAD_READINGS);
         pairCount +=
-            Math.min(1, work / (double) shape.getTaskReadingCount())
+            Math.min(1, work / (double) maxTaskWork)
                 * (double) Math.min(countBlocks(section), blockOfRaster.length)
                 / Math.max(1, shape.getSliceBlockCount());
       }
@@ -104,6 +110,10 @@ final class SectionFootprints {
   /** Returns an estimate per block, which is 0 only if no section can touch the block. */
   double[] getBlockReadingCounts() {
     return blockReadingCounts;
+  }
+
+  Grid getGrid() {
+    return grid;
   }
 
   int getBlock(int rasterIndex) {
@@ -199,13 +209,13 @@ final class SectionFootprints {
     return (high < block + 1 ? high : block + 1) - (low > block ? low : block) + MIN_LENGTH;
   }
 
-  /** Returns the row-major index of the equal part of the box that has the section's centre. */
-  int findRegion(int section, int columnCount, int rowCount) {
-    int offset = section * FIELD_COUNT;
-    double x = getMiddle(findWiderColumns(offset)) * (1 << layout.widthLog2()) / grid.width();
-    double y = getMiddle(offset + ROWS) * (1 << layout.heightLog2()) / grid.height();
-    return Math.min((int) (y * rowCount), rowCount - 1) * columnCount
-        + Math.min((int) (x * columnCount), columnCount - 1);
+  /** Returns the square degrees of a block. */
+  double getBlockArea() {
+    CellMapping.Extent extent = grid.mapping().getExtent();
+    double degreesPerUnit = grid.mapping().getDegreesPerUnit();
+    double cellArea = extent.spanX() / grid.width() * extent.getSpanY() / grid.height();
+    return Math.scalb(
+        cellArea * degreesPerUnit * degreesPerUnit, layout.widthLog2() + layout.heightLog2());
   }
 
   private int findCenter(int section) {
@@ -231,18 +241,15 @@ final class SectionFootprints {
     extentOffset = section * FIELD_COUNT;
     extents[extentOffset + COLUMNS] = ABSENT;
     extents[extentOffset + WRAPPED_COLUMNS] = ABSENT;
-    selectedDegrees = 0;
-    grid.forEachLongitudeRange(bounds, addToExtent);
+    selectedAreaShare = 0;
+    grid.forEachRectangle(bounds, addToExtent);
     if (extents[extentOffset + COLUMNS] == ABSENT) {
       return false;
     }
-    extents[extentOffset + ROWS] = toBlockRows(bounds.south());
-    extents[extentOffset + ROWS + 1] = toBlockRows(bounds.north());
     extents[extentOffset + GROUPS] = toStepGroups(bounds.minTimeMillis());
     extents[extentOffset + GROUPS + 1] = toStepGroups(bounds.maxTimeMillis());
     double share =
-        getShare(selectedDegrees, bounds.east() - bounds.west())
-            * getShare(bounds.south(), bounds.north(), grid.south(), grid.north())
+        Math.min(1, selectedAreaShare)
             * getShare(
                 (double) bounds.minTimeMillis(),
                 (double) bounds.maxTimeMillis() + 1,
@@ -252,23 +259,26 @@ final class SectionFootprints {
     return true;
   }
 
-  private void addLongitudeRange(double minOffset, double maxOffset) {
-    selectedDegrees += Math.min(maxOffset, grid.span()) - Math.max(minOffset, 0);
+  private void addRectangle(double minColumn, double maxColumn, double minRow, double maxRow) {
+    selectedAreaShare +=
+        getShare(minColumn, maxColumn, 0, grid.width())
+            * getShare(minRow, maxRow, 0, grid.height());
+    extents[extentOffset + ROWS] = toBlockRows(minRow);
+    extents[extentOffset + ROWS + 1] = toBlockRows(maxRow);
     int interval =
         extentOffset + (extents[extentOffset + COLUMNS] == ABSENT ? COLUMNS : WRAPPED_COLUMNS);
     // The ranges ascend. A third, which only rounding margins cause, extends the second.
     if (extents[interval] == ABSENT) {
-      extents[interval] = toBlockColumns(minOffset);
+      extents[interval] = toBlockColumns(minColumn);
     }
-    extents[interval + 1] = toBlockColumns(maxOffset);
+    extents[interval + 1] = toBlockColumns(maxColumn);
   }
 
-  private float toBlockColumns(double offset) {
-    return toBlocks(offset * columnScale, grid.width(), 1 << layout.widthLog2());
+  private float toBlockColumns(double column) {
+    return toBlocks(column, grid.width(), 1 << layout.widthLog2());
   }
 
-  private float toBlockRows(double latitude) {
-    double row = (latitude - grid.south()) * rowScale;
+  private float toBlockRows(double row) {
     return toBlocks(row, grid.height(), 1 << layout.heightLog2());
   }
 
@@ -296,10 +306,8 @@ final class SectionFootprints {
   }
 
   private static double getShare(double low, double high, double minimum, double maximum) {
-    return getShare(Math.min(high, maximum) - Math.max(low, minimum), high - low);
-  }
-
-  private static double getShare(double part, double whole) {
+    double part = Math.min(high, maximum) - Math.max(low, minimum);
+    double whole = high - low;
     return part >= whole ? 1 : part > 0 ? part / whole : 0;
   }
 

@@ -1,9 +1,14 @@
 package io.kelvin.planner;
 
+import com.google.protobuf.ByteString;
 import io.kelvin.core.Bounds;
+import io.kelvin.core.Grid;
 import io.kelvin.protocol.PackedBox;
+import io.kelvin.protocol.proto.BaseRef;
+import io.kelvin.protocol.proto.TaskKind;
 import io.kelvin.protocol.proto.TilePage;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 
 /** The tiles and sections of one window: some or all of the pages that a query selects. */
@@ -32,6 +37,58 @@ public final class SectionTable {
       sum += getReadingCount(section);
     }
     readingCount = sum;
+  }
+
+  /** Returns the encoded regions of the dataset, if this is the first window. */
+  ByteString getRegions() {
+    return rows.getRegions();
+  }
+
+  /** Returns {@code TilePage.selection_hash}, if this is the first window. */
+  public long getSelectionHash() {
+    return rows.getSelectionHash();
+  }
+
+  /** Returns {@code TilePage.is_repeated}, if this is the first window. */
+  boolean isRepeated() {
+    return rows.getIsRepeated();
+  }
+
+  /** Returns the sections that can have readings of {@code kind}. The tiles stay as they are. */
+  SectionTable selectSections(TaskKind kind, Grid grid, BaseRef base) {
+    TilePage.Builder page =
+        TilePage.newBuilder()
+            .addAllBlobIds(rows.getBlobIdsList())
+            .addAllIndexLengths(rows.getIndexLengthsList())
+            .addAllReplicaCounts(rows.getReplicaCountsList())
+            .addAllReplicaNodeNumbers(rows.getReplicaNodeNumbersList())
+            .addAllSectionCounts(Collections.nCopies(getTileCount(), 0));
+    for (int section = 0; section < getSectionCount(); section++) {
+      if (mayHaveReadings(section, kind, grid, base)) {
+        page.setSectionCounts(getTile(section), page.getSectionCounts(getTile(section)) + 1)
+            .addBoxes(rows.getBoxes(section))
+            .addMinTimeMillis(rows.getMinTimeMillis(section))
+            .addMaxTimeMillis(rows.getMaxTimeMillis(section))
+            .addFirstChunks(getFirstChunk(section))
+            .addChunkCounts(getChunkCount(section))
+            .addReadingCounts(getReadingCount(section))
+            .addUnitKeys(getUnitKey(section));
+      }
+    }
+    return new SectionTable(List.of(page.build()));
+  }
+
+  private boolean mayHaveReadings(int section, TaskKind kind, Grid grid, BaseRef base) {
+    boolean isInBase = rows.getIsInBase(getTile(section));
+    long minMillis = Math.max(rows.getMinTimeMillis(section), grid.startMillis());
+    long maxMillis = Math.min(rows.getMaxTimeMillis(section), grid.endMillis() - 1);
+    return switch (kind) {
+      case TASK_KIND_KEPT ->
+          isInBase && maxMillis >= base.getStartMillis() && minMillis < base.getEndMillis();
+      case TASK_KIND_NEW_TIMES ->
+          isInBase && (minMillis < base.getStartMillis() || maxMillis >= base.getEndMillis());
+      default -> !isInBase;
+    };
   }
 
   public int getPageCount() {
@@ -73,9 +130,38 @@ public final class SectionTable {
     return tileOfSection[section];
   }
 
+  long getBlobId(int section) {
+    return rows.getBlobIds(getTile(section));
+  }
+
   public Bounds getBounds(int section) {
     return PackedBox.unpack(
         rows.getBoxes(section), rows.getMinTimeMillis(section), rows.getMaxTimeMillis(section));
+  }
+
+  /** Returns the square degrees of the section's bounds. */
+  double getArea(int section) {
+    Bounds bounds = getBounds(section);
+    return (bounds.east() - bounds.west()) * (bounds.north() - bounds.south());
+  }
+
+  /** Returns the {@link io.kelvin.protocol.RegionTree} key of the section's tile unit. */
+  long getUnitKey(int section) {
+    return rows.getUnitKeys(section);
+  }
+
+  boolean isSameUnit(int section, int otherSection) {
+    return getTile(section) == getTile(otherSection)
+        && getUnitKey(section) == getUnitKey(otherSection);
+  }
+
+  /** Returns the first of the sections that this window has of the section's unit. */
+  int findUnitStart(int section) {
+    int start = section;
+    while (start > 0 && isSameUnit(start - 1, section)) {
+      start--;
+    }
+    return start;
   }
 
   public int getFirstChunk(int section) {

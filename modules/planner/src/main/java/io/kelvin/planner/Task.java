@@ -1,17 +1,21 @@
 package io.kelvin.planner;
 
+import io.kelvin.protocol.proto.TaskKind;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
- * A fixed part of a query's input. Every selected chunk is in exactly one task.
+ * A fixed part of a query's input. Every selected reading is in exactly one task; with footprints,
+ * in one task per slice ({@link TaskSplitter}).
  *
  * @param readingCount an estimate of the readings that the task scans
  * @param centerSlice the slice around which the task's readings lie
  * @param slices ascending; a superset of the slices that the task's readings fall in
  * @param sliceReadingCounts an estimate for each of {@code slices}
  * @param sliceBlockCounts how many blocks of each of {@code slices} the task can touch
- * @param keyRange present if the tasks follow the {@link SharedScanOrder}
+ * @param key the {@link io.kelvin.protocol.RegionTree} key of a section, or 0 if the tasks follow
+ *     the blocks
+ * @param exceedsBuffers whether it exceeds both the shape's rows and its blocks, so that one
+ *     attempt must not send all of its readings as contributions
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record Task(
@@ -21,19 +25,9 @@ public record Task(
     int[] slices,
     float[] sliceReadingCounts,
     int[] sliceBlockCounts,
-    @Nullable KeyRange keyRange) {
-
-  /**
-   * The least and the greatest key of a task's sections.
-   *
-   * @param fraction the share of the window's work that precedes the task's middle
-   */
-  public record KeyRange(long firstKey, long lastKey, double fraction) {
-    /** Returns the node that runs the task if each gets an equal run of consecutive tasks. */
-    public int getNodeIndex(int nodeCount) {
-      return Math.min((int) (fraction * nodeCount), nodeCount - 1);
-    }
-  }
+    long key,
+    TaskKind kind,
+    boolean exceedsBuffers) {
 
   /**
    * A stored tile.

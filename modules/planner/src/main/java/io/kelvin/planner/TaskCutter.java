@@ -1,6 +1,7 @@
 package io.kelvin.planner;
 
 import io.kelvin.protocol.proto.PlanShape;
+import io.kelvin.protocol.proto.TaskKind;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -14,9 +15,14 @@ final class TaskCutter {
   private final SectionTable sections;
   private final SectionFootprints footprints;
   private final PlanShape shape;
+  private final TaskKind kind;
   private final PlanningControl control;
   private final long taskReadingCount;
-  private final @Nullable SharedScanOrder sharedOrder;
+  private final @Nullable RegionOrder regionOrder;
+
+  /** Null unless the query has footprints; it then cuts the sections that exceed a task. */
+  private final @Nullable TaskSplitter splitter;
+
   private final int[] sliceOfBlock;
   private final Task.Tile[] tiles;
   private final List<Task> tasks = new ArrayList<>();
@@ -31,30 +37,37 @@ final class TaskCutter {
   private final int[] sliceBlockCounts;
   private final int[] touchedBlocks;
   private int touchedBlockCount;
+  private long storedReadingCount;
   private double scannedReadingCount;
   private long work;
+  private double lastStretch;
   private int centerBlock;
-  private int firstPosition;
-  private int lastPosition;
+  private long key;
 
   TaskCutter(
       SectionTable sections,
       SectionFootprints footprints,
       List<Slice> slices,
       PlanShape shape,
+      TaskKind kind,
       PlanningControl control) {
     this.control = control;
     reservedBytes = slices.size() * PlanSize.BYTES_PER_PLANNED_SLICE;
     this.sections = sections;
     this.footprints = footprints;
     this.shape = shape;
+    this.kind = kind;
     taskReadingCount = shape.getTaskReadingCount();
+    splitter =
+        footprints.getGrid().hasFootprints()
+            ? new TaskSplitter(footprints.getGrid().mapping(), shape)
+            : null;
     tiles = new Task.Tile[sections.getTileCount()];
     Arrays.setAll(tiles, sections::createTile);
-    sharedOrder =
-        shape.getRegionColumnCount() == 0
+    regionOrder =
+        shape.getRegions().isEmpty()
             ? null
-            : new SharedScanOrder(
+            : new RegionOrder(
                 sections,
                 footprints,
                 shape,
@@ -71,44 +84,104 @@ final class TaskCutter {
   }
 
   List<Task> cutTasks() {
-    int[] order = sharedOrder == null ? footprints.getOrder() : sharedOrder.getOrder();
-    for (int position = 0; position < order.length; position++) {
-      if (sharedOrder != null && sharedOrder.startsTask(position)) {
+    int[] order = regionOrder == null ? footprints.getOrder() : regionOrder.getOrder();
+    for (int start = 0, end; start < order.length; start = end) {
+      if (regionOrder != null && regionOrder.startsTask(start)) {
         closeTask();
       }
-      int section = order[position];
-      int chunkCount = sections.getChunkCount(section);
-      long readingCount = sections.getReadingCount(section);
-      long maxCount = getMaxWork(footprints.countBlocks(section));
-      if (readingCount <= maxCount) {
-        addRange(position, section, 0, chunkCount);
-        continue;
-      }
-      long partCount = Math.min(Math.ceilDiv(readingCount, maxCount), chunkCount);
-      for (long part = 0; part < partCount; part++) {
-        int start = (int) (part * chunkCount / partCount);
-        addRange(position, section, start, (int) ((part + 1) * chunkCount / partCount) - start);
+      end = start + 1;
+      if (regionOrder == null || shape.getUnitReadingCount() == 0) {
+        addSection(order[start]);
+      } else {
+        while (end < order.length && sections.isSameUnit(order[start], order[end])) {
+          end++;
+        }
+        addUnit(Arrays.copyOfRange(order, start, end));
       }
     }
     closeTask();
     return tasks;
   }
 
-  private void addRange(int position, int section, int chunkOffset, int chunkCount) {
+  private void addSection(int section) {
+    int chunkCount = sections.getChunkCount(section);
+    long readingCount = sections.getReadingCount(section);
+    long blockCount = footprints.countBlocks(section);
+    long partCount =
+        splitter != null
+            ? 1
+            : Math.clamp(
+                Math.ceilDiv(readingCount, getMaxWork(blockCount)), 1, Math.max(1, chunkCount));
+    for (long part = 0; part < partCount; part++) {
+      int start = (int) (part * chunkCount / partCount);
+      int count = (int) ((part + 1) * chunkCount / partCount) - start;
+      closeTaskIfFull(getRangeWork(section, count), blockCount);
+      addRange(section, start, count);
+    }
+  }
+
+  /**
+   * Adds a tile unit whole, or in equal parts of at most the shape's unit size. A task exceeds the
+   * shape's other limits only if it has nothing else.
+   */
+  private void addUnit(int[] unit) {
+    long chunkCount = 0;
+    long readingCount = 0;
+    long unitWork = 0;
+    long blockCount = 0;
+    for (int section : unit) {
+      chunkCount += sections.getChunkCount(section);
+      readingCount += sections.getReadingCount(section);
+      unitWork += getRangeWork(section, sections.getChunkCount(section));
+      blockCount += footprints.countBlocks(section);
+    }
+    closeTaskIfFull(unitWork, blockCount);
+    long partCount = Math.max(1, Math.ceilDiv(readingCount, shape.getUnitReadingCount()));
+    long partChunkCount = Math.ceilDiv(chunkCount, partCount);
+    long addedCount = 0;
+    for (int section : unit) {
+      for (int start = 0, count; start < sections.getChunkCount(section); start += count) {
+        if (addedCount > 0 && addedCount % partChunkCount == 0) {
+          closeTask();
+        }
+        long freeCount = partChunkCount - addedCount % partChunkCount;
+        count = (int) Math.min(freeCount, sections.getChunkCount(section) - start);
+        addRange(section, start, count);
+        addedCount += count;
+      }
+    }
+  }
+
+  private void closeTaskIfFull(long addedWork, long addedBlockCount) {
+    if (work + addedWork > getMaxWork(touchedBlockCount + addedBlockCount)) {
+      closeTask();
+    }
+  }
+
+  private long getRangeWork(int section, int chunkCount) {
+    double share = (double) chunkCount / sections.getChunkCount(section);
+    double readingCount = share * (double) sections.getReadingCount(section);
+    return getWork(section, (long) (estimateStretch(section) * readingCount));
+  }
+
+  private double estimateStretch(int section) {
+    return splitter == null ? 1 : splitter.estimateStretch(sections.getBounds(section));
+  }
+
+  private void addRange(int section, int chunkOffset, int chunkCount) {
     control.checkCancelled();
     double share = (double) chunkCount / sections.getChunkCount(section);
     double readingCount = share * (double) sections.getReadingCount(section);
     Task.Tile tile = tiles[sections.getTile(section)];
-    long rangeWork = getWork(section, (long) readingCount);
-    if (work + rangeWork > getMaxWork(touchedBlockCount + footprints.countBlocks(section))) {
-      closeTask();
-    }
     if (work <= taskReadingCount / 2) {
       centerBlock = footprints.getCenterBlock(section);
     }
-    firstPosition = ranges.isEmpty() ? position : firstPosition;
-    lastPosition = position;
-    work += rangeWork;
+    if (ranges.isEmpty() && regionOrder != null) {
+      key = regionOrder.getKey(section);
+    }
+    work += getRangeWork(section, chunkCount);
+    storedReadingCount += Math.round(readingCount);
+    lastStretch = estimateStretch(section);
     // Chunks outside the grid are skipped, but those on its edge are scanned whole.
     double selectedShare = footprints.getSelectedShare(section);
     scannedReadingCount +=
@@ -155,6 +228,10 @@ final class TaskCutter {
     if (ranges.isEmpty()) {
       return;
     }
+    boolean exceedsBuffers =
+        shape.getUnitReadingCount() > 0
+            && storedReadingCount > shape.getTaskRowCount()
+            && touchedBlockCount > shape.getTaskBlockCount();
     int[] slices = sumBlocksBySlice();
     float[] readingCounts = new float[slices.length];
     int[] blockCounts = new int[slices.length];
@@ -164,7 +241,7 @@ final class TaskCutter {
       sliceReadingCounts[slices[index]] = 0;
       sliceBlockCounts[slices[index]] = 0;
     }
-    tasks.add(
+    addTask(
         new Task(
             List.copyOf(ranges),
             Math.round(scannedReadingCount),
@@ -172,11 +249,25 @@ final class TaskCutter {
             slices,
             readingCounts,
             blockCounts,
-            sharedOrder == null ? null : sharedOrder.getKeyRange(firstPosition, lastPosition)));
+            key,
+            kind,
+            exceedsBuffers));
     ranges.clear();
     touchedBlockCount = 0;
+    storedReadingCount = 0;
     scannedReadingCount = 0;
     work = 0;
+  }
+
+  private void addTask(Task task) {
+    if (splitter == null) {
+      tasks.add(task);
+    } else {
+      List<Task> parts = splitter.splitTask(task, lastStretch, control.addBytes(reservedBytes));
+      reservedBytes +=
+          PlanSize.estimateTaskBytes(parts) - PlanSize.estimateTaskBytes(List.of(task));
+      tasks.addAll(parts);
+    }
   }
 
   /** Moves the counts of the touched blocks to their slices, and returns those, ascending. */
@@ -191,7 +282,7 @@ final class TaskCutter {
       sliceReadingCounts[slice] += rasterReadingCounts[rasterIndex];
       rasterReadingCounts[rasterIndex] = 0;
     }
-    reservedBytes += PlanSize.BYTES_PER_TASK + sliceCount * PlanSize.BYTES_PER_PAIR;
+    reservedBytes += PlanSize.estimateTaskBytes(1, sliceCount);
     control.reserveBytes(reservedBytes);
     int[] slices = Arrays.copyOf(touchedBlocks, sliceCount);
     Arrays.sort(slices);

@@ -1,9 +1,12 @@
 package io.kelvin.planner;
 
 import io.kelvin.core.Optimization;
+import io.kelvin.protocol.proto.Member;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Estimates a plan's memory and traffic by placing its slices and tasks as the driver would, with
@@ -30,9 +33,17 @@ final class TrafficEstimator {
    *
    * @param hotSliceReadingCount any node may hold a slice with more readings than this
    * @param maxNodeBytes the memory that a node may fill with slices
+   * @param placement if not null, it places the tasks on {@code nodes}
    */
   record Distribution(
-      int nodeCount, int groupCount, double hotSliceReadingCount, long maxNodeBytes) {}
+      int nodeCount,
+      int groupCount,
+      double hotSliceReadingCount,
+      long maxNodeBytes,
+      @Nullable TaskPlacement placement,
+      List<Member> nodes) {}
+
+  private record PlacedTask(int taskIndex, int node, boolean isOnRegionNode) {}
 
   // Sums over all passes.
   int passCount;
@@ -41,6 +52,7 @@ final class TrafficEstimator {
   double bindingCount;
   double messageCount;
   double scannedReadingCount;
+  double regionalReadingCount;
   double touchedBytes;
   double replicaBytes;
   double shuffledBytes;
@@ -100,17 +112,43 @@ final class TrafficEstimator {
     HomeAssigner assigner = new HomeAssigner(model.query(), slices);
     long minPassCount = decomposition.getDenseBytes() / Math.max(1, freeBytes[0]) / nodeCount;
     long passStride = Math.max(1, minPassCount / MIN_PASS_SAMPLE_COUNT);
+    List<PlacedTask> regionalPlacement = placeTasksByRegion();
     int placedCount = 0;
     for (int first = 0; first < slices.size(); passCount++) {
       control.checkCancelled();
       int[] homes = assigner.assignHomes(first, freeBytes);
       if (passCount % passStride == 0) {
-        new Pass(first, homes).placeTasks();
+        Pass pass = new Pass(first, homes);
+        if (regionalPlacement == null) {
+          pass.placeTasksAtHomes();
+        } else {
+          pass.placeTasksByRegion(regionalPlacement);
+        }
+        pass.recordPeaks();
         placedCount++;
       }
       first += homes.length;
     }
     scaleSums((double) passCount / placedCount);
+  }
+
+  /** Returns the tasks in the order of their nodes, or null if they run at their slices' homes. */
+  private @Nullable List<PlacedTask> placeTasksByRegion() {
+    TaskPlacement placement = distribution.placement();
+    if (placement == null) {
+      return null;
+    }
+    int[] nodes = placement.placeTasks(tasks, distribution.nodes());
+    return IntStream.range(0, nodes.length)
+        .mapToObj(
+            index ->
+                new PlacedTask(
+                    index,
+                    nodes[index],
+                    placement.isRegionNode(
+                        tasks.get(index), distribution.nodes().get(nodes[index]))))
+        .sorted(Comparator.comparingInt(PlacedTask::node))
+        .toList();
   }
 
   private void scaleSums(double factor) {
@@ -119,6 +157,7 @@ final class TrafficEstimator {
     bindingCount *= factor;
     messageCount *= factor;
     scannedReadingCount *= factor;
+    regionalReadingCount *= factor;
     touchedBytes *= factor;
     replicaBytes *= factor;
     shuffledBytes *= factor;
@@ -167,7 +206,18 @@ final class TrafficEstimator {
       }
     }
 
-    void placeTasks() {
+    void placeTasksByRegion(List<PlacedTask> placement) {
+      for (PlacedTask placed : placement) {
+        double readingCount = taskWeight * estimateScannedReadings(placed.taskIndex());
+        if (readingCount > 0) {
+          scannedReadingCount += readingCount;
+          regionalReadingCount += placed.isOnRegionNode() ? readingCount : 0;
+          placeTask(tasks.get(placed.taskIndex()), placed.node());
+        }
+      }
+    }
+
+    void placeTasksAtHomes() {
       double[] readingCounts = new double[tasks.size()];
       double[] queuedCounts = new double[groups.length];
       for (int index = 0; index < readingCounts.length; index++) {
@@ -195,6 +245,9 @@ final class TrafficEstimator {
         scannedReadingCount += taskWeight * readingCount;
         placeTask(tasks.get(index), node);
       }
+    }
+
+    void recordPeaks() {
       for (int offset = 0; offset < homes.length; offset++) {
         closeReplica(offset);
         peakHolderCount = Math.max(peakHolderCount, replicaCounts[offset] + 1);
@@ -205,10 +258,6 @@ final class TrafficEstimator {
     }
 
     private int findHome(int task) {
-      Task.KeyRange keyRange = tasks.get(task).keyRange();
-      if (keyRange != null && distribution.groupCount() == 1 && homes.length == slices.size()) {
-        return keyRange.getNodeIndex(groups.length);
-      }
       return model.query().isEnabled(Optimization.TASK_LOCALITY)
           ? homes[Math.clamp(tasks.get(task).centerSlice() - firstSlice, 0, homes.length - 1)]
           : task % groups.length;
@@ -239,7 +288,7 @@ final class TrafficEstimator {
       control.checkCancelled();
       taskCount += taskWeight;
       rangeCount += taskWeight * task.ranges().size();
-      int rowBytes = model.accumulator().getRowBytes();
+      double rowBytes = model.getRowBytesPerReading();
       int lastReceiver = node;
       int end = findPosition(task, firstSlice + homes.length);
       for (int index = findPosition(task, firstSlice); index < end; index++) {
@@ -271,7 +320,10 @@ final class TrafficEstimator {
       boolean mayHold =
           groups[node] == groups[homes[offset]]
               || slice.readingCount() > distribution.hotSliceReadingCount();
-      if (!mayHold || nodeBytes[node] + slice.denseBytes() > distribution.maxNodeBytes()) {
+      boolean fits =
+          distribution.placement() != null
+              || nodeBytes[node] + slice.denseBytes() <= distribution.maxNodeBytes();
+      if (!mayHold || !fits) {
         return false;
       }
       closeReplica(offset);
@@ -287,8 +339,8 @@ final class TrafficEstimator {
       double bytes =
           Math.min(
                   REPLICA_FILL_RATIO * latestTouchedBytes[offset],
-                  readingCount * (double) model.accumulator().getBytesPerCell())
-              + readingCount * model.accumulator().getVariableBytesPerReading();
+                  readingCount * model.cellsPerReading() * model.accumulator().getBytesPerCell())
+              + readingCount * model.getVariableBytesPerReading();
       replicaBytes += latestTouchedBytes[offset];
       mergedBytes += bytes;
       nodeMergedBytes[homes[offset]] += bytes;

@@ -11,7 +11,7 @@ import io.kelvin.protocol.proto.TilePage;
  */
 public final class WindowSize {
   private static final int MAX_PAGE_COUNT = 8;
-  private static final long MAX_BYTES = 48 << 20;
+  private static final long MAX_BYTES = 24 << 20;
 
   /** A window is at most this part of a node's accumulator memory. */
   private static final int MEMORY_DIVISOR = 12;
@@ -20,13 +20,21 @@ public final class WindowSize {
 
   /** Returns the number of pages per window for the query whose first page is given. */
   public static int choosePageCount(
-      QueryModel model, SectionTable firstPage, ClusterProfile cluster) {
-    PlanShape shape =
-        ShapeChooser.chooseShape(
-            model, firstPage.extrapolateCount(firstPage.getReadingCount()), cluster);
+      QueryModel model, SectionTable firstPage, ClusterProfile cluster, PlanningControl control) {
+    PlanShape shape = ShapeChooser.chooseShape(model, firstPage, cluster);
+    long taskCount =
+        model.query().grid().hasFootprints()
+            ? TaskSplitter.estimateTaskCount(
+                Decomposition.measureFootprints(
+                    model,
+                    firstPage,
+                    shape,
+                    Decomposition.reserveWindow(model, firstPage, shape, control)),
+                shape)
+            : firstPage.getReadingCount() / shape.getTaskReadingCount();
     long pageBytes =
         firstPage.getSectionCount() * PlanSize.BYTES_PER_SECTION
-            + firstPage.getReadingCount() / shape.getTaskReadingCount() * PlanSize.BYTES_PER_TASK;
+            + taskCount * PlanSize.BYTES_PER_TASK;
     return countPages(pageBytes, cluster.budget);
   }
 
@@ -35,6 +43,7 @@ public final class WindowSize {
       QuerySpec spec, TilePage firstPage, MemoryBudget budget) {
     long pageBytes = firstPage.getBoxesCount() * PlanSize.BYTES_PER_SECTION;
     return PlanSize.estimateFixedBytes(spec)
+        + PlanSize.estimateListingBytes(firstPage.getBase())
         + pageBytes * Math.clamp(firstPage.getPageCount(), 1, countPages(pageBytes, budget));
   }
 

@@ -1,5 +1,7 @@
 package io.kelvin.planner;
 
+import static io.kelvin.planner.CostTerm.ALLOCATED_BYTE;
+import static io.kelvin.planner.CostTerm.BUSIEST_DISK_SECOND;
 import static io.kelvin.planner.CostTerm.BUSIEST_HOLDER_BYTE;
 import static io.kelvin.planner.CostTerm.BUSIEST_STORAGE_BYTE;
 import static io.kelvin.planner.CostTerm.BUSIEST_STORAGE_RANGE;
@@ -17,6 +19,8 @@ import static io.kelvin.planner.CostTerm.SCALE;
 import static io.kelvin.planner.CostTerm.SHARED_CORE;
 import static io.kelvin.planner.CostTerm.SLICE;
 import static io.kelvin.planner.CostTerm.STORED_RESULT_BYTE;
+
+import java.util.List;
 
 /**
  * The work of a plan, and the formula that turns it into time.
@@ -37,7 +41,9 @@ record Workload(double[] amounts, double scanCoreCount, double finishCoreCount) 
                 * computeSmoothMaximum(1 / scanCoreCount, sharedRate),
             computeSmoothMaximum(
                 getSeconds(DRIVER_BINDING, rates), getSeconds(BUSIEST_HOLDER_BYTE, rates)),
-            sumSeconds(BUSIEST_STORAGE_BYTE, BUSIEST_STORAGE_RANGE, rates),
+            computeSmoothMaximum(
+                sumSeconds(BUSIEST_STORAGE_BYTE, BUSIEST_STORAGE_RANGE, rates),
+                getSeconds(BUSIEST_DISK_SECOND, rates)),
             sumSeconds(NODE_READ_BYTE, NODE_SHUFFLED_BYTE, rates));
     double finishSeconds =
         computeSmoothMaximum(
@@ -47,6 +53,16 @@ record Workload(double[] amounts, double scanCoreCount, double finishCoreCount) 
     return (sumSeconds(QUERY, ROUND_TRIP, rates) + scanSeconds + finishSeconds)
         * (1 + getSeconds(LOAD, rates))
         * rates[SCALE.getIndex()];
+  }
+
+  /** Returns the time without the work that grows with the replicas of slices. */
+  double predictSecondsWithoutReplicas(double[] rates) {
+    double[] remaining = amounts.clone();
+    for (CostTerm term :
+        List.of(ALLOCATED_BYTE, MESSAGE, BUSIEST_HOLDER_BYTE, MERGED_BYTE, NODE_MERGED_BYTE)) {
+      remaining[term.getIndex()] = 0;
+    }
+    return new Workload(remaining, scanCoreCount, finishCoreCount).predictSeconds(rates);
   }
 
   /** Returns the CPU time on all nodes together. */

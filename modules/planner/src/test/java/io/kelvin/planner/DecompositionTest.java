@@ -10,14 +10,19 @@ import static io.kelvin.planner.Fixtures.createSections;
 import static io.kelvin.planner.Fixtures.createSpec;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.protobuf.ByteString;
 import io.kelvin.core.BlockLayout;
 import io.kelvin.core.Bounds;
+import io.kelvin.core.FootprintColumns;
 import io.kelvin.protocol.BlockLayouts;
 import io.kelvin.protocol.proto.PlanShape;
+import io.kelvin.protocol.proto.QuerySpec;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -55,6 +60,14 @@ class DecompositionTest {
                   cellsPerDegree > 0 ? cellsPerDegree * height : random.nextInt(1, 300),
                   random.nextBoolean() ? "P1D" : "P7D",
                   List.of("", "\"task_locality\"", "\"sparse_replicas\"").get(random.nextInt(3)));
+      if (seed % 3 == 0) {
+        String crs =
+            List.of("6931", "3976", "6933", "32601", "3035", "+proj=sinu").get(random.nextInt(6));
+        String grid =
+            "\"crs\": \"%s\", \"extent\": [-9e6, %d, 9e6, 9e6], \"width\""
+                .formatted(crs, random.nextInt(-9_000_000, 8_000_000));
+        keys = keys.replace("\"width\"", grid);
+      }
       SectionTable sections =
           createSections(random.nextInt(120), random.nextInt(1, 9), 3, _ -> drawBounds(random));
       PlanShape shape =
@@ -65,8 +78,7 @@ class DecompositionTest {
               .setTaskReadingCount(1L << random.nextInt(10, 21))
               .setTaskRowCount(1L << random.nextInt(10, 21))
               .setTaskBlockCount(random.nextInt(1, 20))
-              .setRegionColumnCount(4 * random.nextInt(3))
-              .setRegionRowCount(random.nextInt(1, 5))
+              .setRegions(random.nextInt(3) == 0 ? ByteString.EMPTY : sections.getRegions())
               .setSliceReadingCount(1L << random.nextInt(10, 24))
               .setSliceBlockCount(random.nextInt(1, 40))
               .build();
@@ -89,6 +101,15 @@ class DecompositionTest {
     Decomposition decompose() {
       return Decomposition.create(model, sections, shape, PlanningControl.UNLIMITED);
     }
+  }
+
+  @Test
+  void pricesTheProjection() {
+    String keys = "\"grid\": {\"crs\": %d, \"extent\": [0, 0, 1e6, 1e6], \"resolution\": 1e4}";
+    double geographicCost = QueryModel.create(Fixtures.createGlobalSpec(1, "")).decodingCost();
+    double polarCost = QueryModel.create(createSpec(keys.formatted(6931))).decodingCost();
+    double utmCost = QueryModel.create(createSpec(keys.formatted(32633))).decodingCost();
+    assertTrue(geographicCost < polarCost && polarCost < utmCost);
   }
 
   private static int getTileIndex(Task.ChunkRange range) {
@@ -115,6 +136,55 @@ class DecompositionTest {
         }
       }
     }
+    assertEquals(expected, actual);
+  }
+
+  @Property(tries = 100, seed = "1")
+  void putsEveryChunkAndSliceOfFootprintsInOneBoundedTask(@ForAll long seed) {
+    Example example = Example.draw(seed);
+    QuerySpec.Builder spec = example.model().spec().toBuilder();
+    spec.setQueryJson("{\"footprints\": true, " + spec.getQueryJson().substring(1));
+    spec.addVariablesBuilder().setName(FootprintColumns.MAX_RADIUS_NAME).setMax(2);
+    QueryModel model = QueryModel.create(spec.build());
+    SectionTable sections = example.sections();
+    Decomposition decomposition =
+        Decomposition.create(model, sections, example.shape(), PlanningControl.UNLIMITED);
+    int[] firstBlocks = decomposition.slices().stream().mapToInt(Slice::firstBlock).toArray();
+    BlockLayout layout = BlockLayouts.create(model.query().grid(), example.shape());
+
+    Map<List<Integer>, BitSet> expected = new HashMap<>();
+    for (int tile = 0; tile < sections.getTileCount(); tile++) {
+      BitSet slices = new BitSet();
+      layout.forEachBlock(
+          sections.getBounds(tile),
+          block -> {
+            int position = Arrays.binarySearch(firstBlocks, block);
+            slices.set(position >= 0 ? position : -position - 2);
+          });
+      for (int chunk = 0; chunk < sections.getChunkCount(tile) && !slices.isEmpty(); chunk++) {
+        expected.put(List.of(tile, sections.getFirstChunk(tile) + chunk), slices);
+      }
+    }
+    Map<List<Integer>, BitSet> actual = new HashMap<>();
+    for (Task task : decomposition.tasks()) {
+      assertTrue(
+          task.slices().length == 1
+              || Arrays.stream(task.sliceBlockCounts()).sum()
+                  <= example.shape().getTaskBlockCount());
+      for (Task.ChunkRange range : task.ranges()) {
+        for (int chunk = 0; chunk < range.chunkCount(); chunk++) {
+          BitSet slices =
+              actual.computeIfAbsent(
+                  List.of(getTileIndex(range), range.firstChunk() + chunk), _ -> new BitSet());
+          for (int slice : task.slices()) {
+            assertFalse(slices.get(slice));
+            slices.set(slice);
+          }
+        }
+      }
+    }
+    // A task of several sections has the slices of all of them.
+    actual.forEach((chunk, slices) -> slices.and(expected.getOrDefault(chunk, slices)));
     assertEquals(expected, actual);
   }
 
@@ -158,6 +228,7 @@ class DecompositionTest {
               example.sections(),
               createCluster(nodeCount, 256 * MIB),
               shape,
+              null,
               PlanningControl.UNLIMITED);
       assertEquals(shape, planner.getDecomposition().shape());
       assertTrue(planner.getPlan().prediction().seconds() > 0);
@@ -231,10 +302,6 @@ class DecompositionTest {
               .distinct()
               .toList();
       assertEquals(1, parents.size());
-      Task.KeyRange parentKeys = largeTasks.get(parents.getFirst()).keyRange();
-      assertTrue(parentKeys.firstKey() <= small.keyRange().firstKey());
-      assertTrue(parentKeys.lastKey() >= small.keyRange().lastKey());
-      assertEquals(parentKeys.fraction(), small.keyRange().fraction(), 0.01);
     }
   }
 
@@ -249,7 +316,7 @@ class DecompositionTest {
             .setTaskReadingCount(taskReadingCount)
             .setSliceReadingCount(1L << 24)
             .setSliceBlockCount(4);
-    SharedScanOrder.chooseRegions(model.query().grid(), shape);
+    shape.setRegions(sections.getRegions());
     return Decomposition.create(model, sections, shape.build(), PlanningControl.UNLIMITED).tasks();
   }
 

@@ -2,6 +2,7 @@ package io.kelvin.planner;
 
 import io.kelvin.core.Bounds;
 import io.kelvin.protocol.PackedBox;
+import io.kelvin.protocol.RegionTree;
 import io.kelvin.protocol.proto.ClusterState;
 import io.kelvin.protocol.proto.Member;
 import io.kelvin.protocol.proto.NodeInfo;
@@ -12,6 +13,7 @@ import io.kelvin.protocol.proto.TilePage;
 import io.kelvin.protocol.proto.VariableInfo;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
@@ -23,6 +25,7 @@ final class Fixtures {
   static final long START_MILLIS = Instant.parse("2026-01-01T00:00:00Z").toEpochMilli();
   static final int CHUNK_READINGS = 16_384;
   static final int STORAGE_NODE_COUNT = 8;
+  static final int MIN_REGION_COUNT = 64;
   static final NodeSpeed SPEED = NodeSpeed.newBuilder().setNanosPerCostUnit(0.05).build();
 
   private Fixtures() {}
@@ -58,6 +61,13 @@ final class Fixtures {
   /** Returns tiles of one section each, with replicas on 2 of {@code storageNodeCount} nodes. */
   static SectionTable createSections(
       int count, int chunkCount, int storageNodeCount, IntFunction<Bounds> bounds) {
+    TilePage.Builder page = createPage(count, chunkCount, storageNodeCount, bounds);
+    return new SectionTable(List.of(addRegions(page, 1, MIN_REGION_COUNT)));
+  }
+
+  /** Returns the rows of {@link #createSections}, without units and regions. */
+  static TilePage.Builder createPage(
+      int count, int chunkCount, int storageNodeCount, IntFunction<Bounds> bounds) {
     TilePage.Builder page = TilePage.newBuilder().setPageCount(1);
     for (int tile = 0; tile < count; tile++) {
       Bounds box = bounds.apply(tile);
@@ -74,7 +84,48 @@ final class Fixtures {
           .addChunkCounts(chunkCount)
           .addReadingCounts((long) chunkCount * CHUNK_READINGS);
     }
-    return new SectionTable(List.of(page.build()));
+    return page;
+  }
+
+  /** Returns the page with its tiles' units and their regions, as the catalog derives them. */
+  static TilePage addRegions(TilePage.Builder page, int unitsPerTile, int minRegionCount) {
+    RegionTree.Builder regions = new RegionTree.Builder();
+    for (int tile = 0; tile < page.getBlobIdsCount(); tile++) {
+      int sectionCount = page.getSectionCounts(tile) / unitsPerTile;
+      for (int unit = 0; unit < unitsPerTile; unit++) {
+        int middle = page.getUnitKeysCount() + sectionCount / 2;
+        Bounds bounds = PackedBox.unpack(page.getBoxes(middle), 0, 0);
+        long key = RegionTree.computeKey(bounds, page.getBlobIds(tile));
+        regions.addUnit(key, sectionCount * page.getReadingCounts(middle));
+        page.addAllUnitKeys(Collections.nCopies(sectionCount, key));
+      }
+    }
+    return page.setRegions(regions.encode(minRegionCount)).build();
+  }
+
+  /** Returns tiles of 4 x 4 sections, in one unit, whose bounds divide those of the tile. */
+  static SectionTable createTiles(int count, int chunksPerSection, IntFunction<Bounds> bounds) {
+    TilePage.Builder page = TilePage.newBuilder().setPageCount(1);
+    for (int tile = 0; tile < count; tile++) {
+      Bounds box = bounds.apply(tile);
+      double size = (box.east() - box.west()) / 4;
+      page.addBlobIds(tile + 1)
+          .addIndexLengths(1000)
+          .addReplicaCounts(1)
+          .addReplicaNodeNumbers(tile % STORAGE_NODE_COUNT)
+          .addSectionCounts(16);
+      for (int section = 0; section < 16; section++) {
+        Bounds part =
+            createBox(box.west() + section % 4 * size, box.south() + (section >> 2) * size, size);
+        page.addBoxes(PackedBox.pack(part))
+            .addMinTimeMillis(START_MILLIS + 60_000L * (16 * tile + section))
+            .addMaxTimeMillis(START_MILLIS + 60_000L * (16 * tile + section + 1))
+            .addFirstChunks(section * chunksPerSection)
+            .addChunkCounts(chunksPerSection)
+            .addReadingCounts((long) chunksPerSection * CHUNK_READINGS);
+      }
+    }
+    return new SectionTable(List.of(addRegions(page, 1, MIN_REGION_COUNT)));
   }
 
   static SectionTable createSections(int count, IntFunction<Bounds> bounds) {
@@ -109,12 +160,19 @@ final class Fixtures {
     NodeInfo storage = NodeInfo.newBuilder().setRole(NodeRole.NODE_ROLE_STORAGE).build();
     for (int index = 0; index < computeCount + STORAGE_NODE_COUNT; index++) {
       NodeInfo info = index < computeCount ? createComputeNode(budgetBytes) : storage;
-      members.add(Member.newBuilder().setInfo(info).setIsLive(true).setSpeed(speed).build());
+      members.add(
+          Member.newBuilder()
+              .setNodeNumber(index)
+              .setInfo(info.toBuilder().setNodeId("node-" + index).setHost("host-" + index))
+              .setIsLive(true)
+              .setSpeed(speed)
+              .build());
     }
     return new ClusterProfile(members, state);
   }
 
   static Planner planQuery(QuerySpec spec, SectionTable sections, ClusterProfile cluster) {
-    return new Planner(QueryModel.create(spec), sections, cluster, null, PlanningControl.UNLIMITED);
+    return new Planner(
+        QueryModel.create(spec), sections, cluster, null, null, PlanningControl.UNLIMITED);
   }
 }

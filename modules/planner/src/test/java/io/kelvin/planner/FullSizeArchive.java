@@ -30,7 +30,7 @@ final class FullSizeArchive {
 
   private FullSizeArchive() {}
 
-  /** Plans a global mean over tiles at random positions, with 4 x 4 sections each. */
+  /** Plans a global mean over tiles at random positions, with 4 x 4 sections in 2 units each. */
   static Planner planMean(int tileCount, int gridWidth) {
     return planMean(tileCount, gridWidth, createCluster(List.of()));
   }
@@ -60,11 +60,13 @@ final class FullSizeArchive {
     int windowPageCount =
         Math.max(
             minWindowPageCount,
-            WindowSize.choosePageCount(model, new SectionTable(pages), cluster));
+            WindowSize.choosePageCount(
+                model, new SectionTable(pages), cluster, PlanningControl.UNLIMITED));
     while (pages.size() < Math.min(pageCount, windowPageCount)) {
       pages.add(createPage(tileCount, pageCount, random));
     }
-    return new Planner(model, new SectionTable(pages), cluster, null, PlanningControl.UNLIMITED);
+    return new Planner(
+        model, new SectionTable(pages), cluster, null, null, PlanningControl.UNLIMITED);
   }
 
   private static VariableInfo createVariable(String name, double bytesPerReading) {
@@ -103,7 +105,7 @@ final class FullSizeArchive {
             .addMaxTimeMillis(0);
       }
     }
-    return page.build();
+    return Fixtures.addRegions(page, 2, 2 * COMPUTE_NODE_COUNT);
   }
 
   /** Uses the default rates if {@code fittedRates} is empty. */

@@ -8,6 +8,7 @@ import io.kelvin.core.BlockLayout;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.BlockLayouts;
+import io.kelvin.protocol.proto.QuerySpec;
 import org.junit.jupiter.api.Test;
 
 class FullSizeTest {
@@ -66,6 +67,17 @@ class FullSizeTest {
     Planner planner =
         FullSizeArchive.planMean(1_000_000, 1000, Fixtures.createCluster(8, 64 * Fixtures.MIB));
     assertTrue(planner.getDecomposition().shape().getWindowPageCount() < 8);
+  }
+
+  @Test
+  void slicesWhoseStateExceedsTheHeapAreRefused() {
+    QuerySpec spec = Fixtures.createGlobalSpec(0.002, "");
+    SectionTable sections = Fixtures.createSections(1, _ -> Fixtures.createBox(-180, -90, 180));
+    Fixtures.planQuery(spec, sections, Fixtures.createCluster(3, 256 * Fixtures.MIB));
+    ClusterProfile smallNodes = Fixtures.createCluster(3, 8 * Fixtures.MIB);
+    KelvinException refusal =
+        assertThrows(KelvinException.class, () -> Fixtures.planQuery(spec, sections, smallNodes));
+    assertEquals(ErrorCode.REFUSED, refusal.getCode());
   }
 
   @Test

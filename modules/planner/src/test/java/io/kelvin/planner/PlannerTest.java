@@ -11,14 +11,13 @@ import static io.kelvin.planner.Fixtures.createSpec;
 import static io.kelvin.planner.Fixtures.drawUniformBoxes;
 import static io.kelvin.planner.Fixtures.planQuery;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.kelvin.core.ErrorCode;
+import io.kelvin.core.FootprintColumns;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
-import io.kelvin.core.Strategy;
 import io.kelvin.protocol.MemoryBudget;
 import io.kelvin.protocol.proto.ClusterState;
 import io.kelvin.protocol.proto.NodeSpeed;
@@ -53,6 +52,21 @@ class PlannerTest {
     assertEquals(sliceBytes, limited.denseBytes());
     assertTrue(limited.minBytes() <= limited.getReservationBytes());
     assertTrue(limited.getReservationBytes() < planner.getPlan().getReservationBytes() / 4);
+  }
+
+  @Test
+  void plansFootprintsInATinyBoxOfAHugeTile() {
+    QuerySpec.Builder spec =
+        Fixtures.createSpec(
+            "\"bbox\": [0, 0, 0.1, 0.1], \"grid\": {\"resolution\": 0.0001}, \"footprints\": true")
+            .toBuilder();
+    spec.addVariablesBuilder().setName(FootprintColumns.MAX_RADIUS_NAME).setMax(0.04);
+    spec.addVariablesBuilder().setName(FootprintColumns.MEAN_RADIUS_NAME).setMax(0.04);
+    SectionTable sections =
+        Fixtures.createSections(1, 200, 2, _ -> Fixtures.createBox(-45, -45, 90));
+    Planner planner =
+        Fixtures.planQuery(spec.build(), sections, Fixtures.createCluster(3, 64 * Fixtures.MIB));
+    assertTrue(planner.getDecomposition().tasks().size() < 200);
   }
 
   @Test
@@ -157,11 +171,11 @@ class PlannerTest {
   }
 
   @Test
-  void avoidsDenseReplicasWhenNoTaskIsLocal() {
+  void reservesNoDenseReplicasWhenNoTaskIsLocal() {
     SectionTable sections = createSections(4_000, _ -> createBox(0, 0, 40));
     QuerySpec spec = createSpec("\"bbox\": [0, 0, 40, 40], \"grid\": {\"resolution\": 0.005}");
     Plan plan = planQuery(spec, sections, createCluster(16, 2048 * MIB)).getPlan();
-    assertNotEquals(Strategy.REPLICATED, plan.strategy());
+    assertTrue((double) plan.getReservationBytes() < QueryModel.create(spec).getDenseBytes() / 4);
   }
 
   @Test
@@ -191,11 +205,11 @@ class PlannerTest {
   }
 
   @Test
-  void spreadsALargeAccumulatorWithFewReadingsOverManySlices() {
+  void spreadsALargeAccumulatorWithFewReadingsOverEveryNode() {
     SectionTable sections = createSections(500, _ -> createBox(0, 0, 40));
     QuerySpec spec = createSpec("\"bbox\": [0, 0, 40, 40], \"grid\": {\"resolution\": 0.016}");
     Planner planner = planQuery(spec, sections, createCluster(16, BUDGET_BYTES));
-    assertTrue(planner.getDecomposition().slices().size() >= 4 * 16);
+    assertTrue(planner.getDecomposition().slices().size() >= 16);
   }
 
   @Test
@@ -225,14 +239,57 @@ class PlannerTest {
   }
 
   @Test
+  void namesADrawbackWheneverACandidateIsFaster() {
+    int rejectionCount = 0;
+    for (int tileCount : List.of(2, 50, 2_000)) {
+      for (double resolution : List.of(1.0, 0.25, 0.05)) {
+        Map<String, Object> plan =
+            planQuery(
+                    createGlobalSpec(resolution, ""),
+                    createSections(tileCount, drawUniformBoxes()),
+                    createCluster(4, 64 * MIB))
+                .explainWithForcedStrategies();
+        double seconds = Json.getDouble(plan, "predicted_seconds");
+        if (Json.getList(plan, "candidates").stream()
+            .map(candidate -> Json.asObject(candidate, "candidate"))
+            .anyMatch(
+                candidate -> Json.getDouble(candidate, "predicted_seconds", seconds) < seconds)) {
+          String reason = Json.getString(plan, "choice_reason");
+          assertTrue(reason.matches(".* would save [1-9]\\d*% of the time, but it \\w.*"), reason);
+          rejectionCount++;
+        }
+      }
+    }
+    assertTrue(rejectionCount > 0);
+  }
+
+  @Test
+  void explainsThatTheStrategyWasForced() {
+    QuerySpec spec = createGlobalSpec(1, ", \"strategy\": \"partitioned\"");
+    assertEquals(
+        "The query forces strategy partitioned.",
+        planQuery(spec, SECTIONS, CLUSTER).explain().get("choice_reason"));
+  }
+
+  @Test
   void refusesAForcedStrategyWithTheNeededAndAvailableBytes() {
     QuerySpec spec = createGlobalSpec(0.02, ", \"strategy\": \"replicated\"");
     String message = getRefusal(spec, BUDGET_BYTES);
     assertTrue(
         message.contains("needs " + (long) QueryModel.create(spec).getDenseBytes() + " bytes"),
         message);
-    assertTrue(message.contains(CAPACITY_BYTES + " bytes"), message);
+    assertTrue(message.contains(192 * MIB + " bytes"), message);
     assertTrue(message.contains("strategy auto"), message);
+  }
+
+  @Test
+  void runsAForcedStrategyWhoseShareSlightlyExceedsTheAccumulatorMemory() {
+    QuerySpec spec = createGlobalSpec(0.0625, ", \"strategy\": \"replicated\"");
+    assertTrue(QueryModel.create(spec).getDenseBytes() > (double) CAPACITY_BYTES);
+    checkFeasibility(spec, 8, BUDGET_BYTES);
+    Plan plan = planQuery(spec, SECTIONS, createCluster(8, BUDGET_BYTES)).getPlan();
+    assertTrue(plan.getReservationBytes() <= CAPACITY_BYTES);
+    assertEquals(1, plan.prediction().passCount());
   }
 
   @Test

@@ -6,6 +6,10 @@ import io.kelvin.protocol.proto.Empty;
 import io.kelvin.protocol.proto.FetchContributionRequest;
 import io.kelvin.protocol.proto.FetchPartialRequest;
 import io.kelvin.protocol.proto.FetchPartialResponse;
+import io.kelvin.protocol.proto.FetchStateRequest;
+import io.kelvin.protocol.proto.FetchStateResponse;
+import io.kelvin.protocol.proto.ListStatesRequest;
+import io.kelvin.protocol.proto.ListStatesResponse;
 import io.kelvin.protocol.proto.OpenQueryRequest;
 import io.kelvin.protocol.proto.OpenQueryResponse;
 import io.kelvin.protocol.proto.SyncRequest;
@@ -28,6 +32,13 @@ public final class ExecutorMethods {
   public static final Method<FetchPartialRequest, FetchPartialResponse> FETCH_PARTIAL =
       new Method<>(
               405, "fetch_partial", FetchPartialRequest.parser(), FetchPartialResponse.parser())
+          .asBulk();
+
+  public static final Method<ListStatesRequest, ListStatesResponse> LIST_STATES =
+      new Method<>(420, "list_states", ListStatesRequest.parser(), ListStatesResponse.parser());
+
+  public static final Method<FetchStateRequest, FetchStateResponse> FETCH_STATE =
+      new Method<>(421, "fetch_state", FetchStateRequest.parser(), FetchStateResponse.parser())
           .asBulk();
 
   private ExecutorMethods() {}

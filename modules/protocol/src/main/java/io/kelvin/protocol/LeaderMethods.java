@@ -1,5 +1,7 @@
 package io.kelvin.protocol;
 
+import io.kelvin.protocol.proto.AwaitIdenticalQueryRequest;
+import io.kelvin.protocol.proto.AwaitIdenticalQueryResponse;
 import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.CheckTicketRequest;
 import io.kelvin.protocol.proto.CheckTicketResponse;
@@ -53,6 +55,14 @@ public final class LeaderMethods {
   public static final Method<RecoverSliceRequest, RecoverSliceResponse> RECOVER_SLICE =
       new Method<>(
           215, "recover_slice", RecoverSliceRequest.parser(), RecoverSliceResponse.parser());
+
+  public static final Method<AwaitIdenticalQueryRequest, AwaitIdenticalQueryResponse>
+      AWAIT_IDENTICAL_QUERY =
+          new Method<>(
+              245,
+              "await_identical_query",
+              AwaitIdenticalQueryRequest.parser(),
+              AwaitIdenticalQueryResponse.parser());
 
   public static final Method<PlaceTileRequest, PlaceTileResponse> PLACE_TILE =
       new Method<>(210, "place_tile", PlaceTileRequest.parser(), PlaceTileResponse.parser());

@@ -20,21 +20,24 @@ public record MemoryBudget(long totalBytes) {
   private static final long MIN_INDEX_POOL_BYTES = 3 << 19;
 
   private static final long AMPLE_BUFFER_BYTES = 128L << 20;
+  private static final long MAX_SMALL_NODE_BYTES = 2L << 30;
   private static final int MIN_FETCH_COUNT = 4;
   private static final int MAX_FETCH_COUNT = 32;
 
   /**
-   * Either the heap or direct memory can hold three quarters of the buffers, so a node provides for
-   * them one and a half times. Up to this size of the buffers, the JVM's allowance pays for that.
+   * Either the heap or direct memory can hold nearly all of the buffers, so a node provides for
+   * them twice. Up to this size of the buffers, the JVM's allowance pays for that; see
+   * journal/heap-bounds.md.
    */
-  private static final long SMALL_BUFFER_BYTES = 64L << 20;
+  private static final long SMALL_BUFFER_BYTES = 40L << 20;
 
   /** Returns what queries can reserve for accumulators, which are on the heap. */
   public long getAccumulatorBytes() {
     long bufferBytes = getBufferBytes();
     return totalBytes
         - bufferBytes
-        - Math.clamp(bufferBytes - SMALL_BUFFER_BYTES, 0, bufferBytes / 2);
+        - Math.max(0, bufferBytes - SMALL_BUFFER_BYTES)
+        - getExtraCacheMemoryBytes();
   }
 
   /** Returns how much of the accumulators' memory all plans together may borrow. */
@@ -67,7 +70,7 @@ public record MemoryBudget(long totalBytes) {
     return getTaskPoolBytes() * 3 / 4;
   }
 
-  /** Returns the pool for the indexes and chunk plans of running tasks, and the index cache. */
+  /** Returns the pool for the indexes and chunk plans of running tasks. */
   public long getIndexPoolBytes() {
     return Math.max(MIN_INDEX_POOL_BYTES, getBufferBytes() / 4);
   }
@@ -91,8 +94,26 @@ public record MemoryBudget(long totalBytes) {
     return Math.min(sourceCount, Math.clamp(fittingCount, MIN_FETCH_COUNT, MAX_FETCH_COUNT));
   }
 
-  /** Returns the capacity of the cache of tile indexes. */
-  public long getIndexCacheBytes() {
-    return getBufferBytes() / 8;
+  /**
+   * Returns the heap for parsed tile indexes and the tables of the disk cache and the kept states.
+   * Apart from {@link #getExtraCacheMemoryBytes}, it is what tasks leave free in the index pool.
+   */
+  public long getCacheMemoryBytes() {
+    return getBufferBytes() / 8 + getExtraCacheMemoryBytes();
+  }
+
+  /** Returns the part of {@link #getCacheMemoryBytes} for the table of kept states. */
+  public long getStateTableBytes() {
+    return getCacheMemoryBytes() / 8;
+  }
+
+  /** Returns the part of {@link #getCacheMemoryBytes} for tile indexes and the disk cache. */
+  public long getTileCacheMemoryBytes() {
+    return getCacheMemoryBytes() - getStateTableBytes();
+  }
+
+  /** Returns the heap beside the buffers with which a large node addresses a cache of terabytes. */
+  public long getExtraCacheMemoryBytes() {
+    return Math.max(0, totalBytes - MAX_SMALL_NODE_BYTES) / 40;
   }
 }

@@ -64,7 +64,8 @@ public record PeerProber(Transport transport, EventLoop loop) {
         .call(address, method, request, timeoutMillis)
         .handleAsync(
             (_, failure) -> {
-              if (failure != null && loop.getMillis() - startMillis <= timeoutMillis * 3 / 2) {
+              boolean wasPaused = loop.getMillis() - startMillis > timeoutMillis * 3 / 2;
+              if (failure != null && !wasPaused) {
                 throw KelvinException.from(failure);
               }
               return failure == null;

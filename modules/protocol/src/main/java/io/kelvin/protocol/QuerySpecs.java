@@ -1,9 +1,11 @@
 package io.kelvin.protocol;
 
+import io.kelvin.core.FootprintColumns;
 import io.kelvin.core.LanguageVersion;
 import io.kelvin.core.Query;
 import io.kelvin.core.QueryParser;
 import io.kelvin.protocol.proto.QuerySpec;
+import io.kelvin.protocol.proto.VariableInfo;
 
 /** Reads accepted queries. */
 public final class QuerySpecs {
@@ -20,7 +22,22 @@ public final class QuerySpecs {
 
   /** Parses the query with the meaning that it had when it was accepted. */
   public static Query parseQuery(QuerySpec spec) {
-    return QueryParser.parse(
-        decodeQueryJson(spec), LanguageVersion.fromNumber(spec.getLanguageVersion()));
+    Query query =
+        QueryParser.parse(
+            decodeQueryJson(spec), LanguageVersion.fromNumber(spec.getLanguageVersion()));
+    return query.grid().hasFootprints()
+        ? query.withGrid(
+            query.grid().withFootprints(getRadiusDegrees(spec, FootprintColumns.MAX_RADIUS_NAME)))
+        : query;
+  }
+
+  /** Returns the dataset's greatest value of a radius column; 0 if the query has no footprints. */
+  public static double getRadiusDegrees(QuerySpec spec, String columnName) {
+    for (VariableInfo variable : spec.getVariablesList()) {
+      if (variable.getName().equals(columnName)) {
+        return Math.clamp(variable.getMax(), 0, 180);
+      }
+    }
+    return 0;
   }
 }

@@ -3,6 +3,7 @@ package io.kelvin.protocol;
 import io.kelvin.core.Mask;
 import io.kelvin.core.Query;
 import io.kelvin.core.ScanMemory;
+import io.kelvin.protocol.proto.PlanShape;
 
 /** Estimates the heap that a query holds on each of its nodes beside its accumulators. */
 public final class SessionMemory {
@@ -20,6 +21,12 @@ public final class SessionMemory {
   /** A slice's bounds and size, its last partial id, and the tasks that did not touch it. */
   private static final long SLICE_BYTES = 160;
 
+  /** With a base, one scan plan keeps the readings in its time range, and one those outside it. */
+  private static final int FILTERED_PLAN_COUNT = 2;
+
+  /** A plan's condition on the time, and its tables. */
+  private static final long FILTERED_PLAN_BYTES = 8 << 10;
+
   private static final long MASK_RASTER_BYTES = 256 << 10;
 
   /** A vertex in its ring and as an edge, and its share of a polygon. */
@@ -36,11 +43,14 @@ public final class SessionMemory {
   private SessionMemory() {}
 
   /** Returns the size of the query's definitions, its mask's index and its queued tasks. */
-  public static long estimateStateBytes(Query query, int sliceCount, int coreCount) {
+  public static long estimateStateBytes(
+      Query query, PlanShape shape, int sliceCount, int coreCount) {
+    long scanPlanBytes = query.countOperations() * OPERATION_BYTES;
     return BASE_BYTES
         + coreCount * CORE_BYTES
         + query.json().length() * BYTES_PER_CHARACTER
-        + query.countOperations() * OPERATION_BYTES
+        + scanPlanBytes
+        + (shape.hasBase() ? FILTERED_PLAN_COUNT * (FILTERED_PLAN_BYTES + scanPlanBytes) : 0)
         + (long) query.grid().getStepCount() * Long.BYTES
         + sliceCount * SLICE_BYTES
         + (query.mask() == null ? 0 : estimateMaskBytes(query.mask()));
@@ -55,9 +65,11 @@ public final class SessionMemory {
   public static long estimateScanExcessBytes(Query query, int rowBytes, MemoryBudget budget) {
     int columnCount = COORDINATE_COLUMN_COUNT + query.getVariableNames().size();
     long scanBytes =
-        ScanMemory.estimateScannerBytes(columnCount, columnCount, query.getInputs().size())
-            + columnCount
-                * (MAX_COLUMN_CHUNK_BYTES + ScanMemory.estimateDecoderBytes(MAX_COLUMN_CHUNK_BYTES))
+        ScanMemory.estimateScannerBytes(
+                query.grid(), columnCount, columnCount, query.getInputs().size())
+            + (long) columnCount * MAX_COLUMN_CHUNK_BYTES
+            + ScanMemory.estimateDecodersBytes(
+                ScanMemory.countDecoders(columnCount), MAX_COLUMN_CHUNK_BYTES)
             + 2L * CHUNK_READING_COUNT * rowBytes;
     long coveredBytes =
         ScanMemory.UNCHARGED_BYTES

@@ -32,6 +32,10 @@ public final class StoredFields {
     if (!visitedMessages.add(message)) {
       return;
     }
+    for (var range : message.toProto().getReservedRangeList()) {
+      lines.add(
+          "%s %d-%d reserved".formatted(message.getName(), range.getStart(), range.getEnd() - 1));
+    }
     for (FieldDescriptor field : message.getFields()) {
       String type = field.getType().name();
       if (field.getType() == FieldDescriptor.Type.MESSAGE) {

@@ -21,14 +21,16 @@ import net.jpountz.lz4.LZ4Factory;
  * </pre>
  *
  * <p>A last block that is shorter than the others is one stream, not one per plane. Input that is
- * tiny or incompressible follows the header unchanged.
+ * tiny or incompressible follows the header unchanged. An unshuffled frame, with one block and an
+ * element size of 1, is read but not written, since clients of 0.4.0 cannot decode it.
  */
 @SuppressWarnings(
     "ByteBufferBackingArray") // This class allocates the buffers whose arrays it uses.
 public final class BloscFrame {
   static final int HEADER_BYTES = 16;
   static final byte FORMAT_VERSION = 2;
-  static final byte SHUFFLED_LZ4_FLAGS = 0x21;
+  static final byte LZ4_FLAGS = 0x20;
+  static final byte SHUFFLE_FLAG = 0x01;
   static final byte UNCOMPRESSED_FLAG = 0x02;
 
   private BloscFrame() {}
@@ -45,11 +47,11 @@ public final class BloscFrame {
       int elementBytes = frame.get(3);
       int blockBytes = frame.getInt(8);
       if (frame.get(0) != FORMAT_VERSION
-          || (flags & ~UNCOMPRESSED_FLAG) != SHUFFLED_LZ4_FLAGS
+          || (flags & ~UNCOMPRESSED_FLAG) != (LZ4_FLAGS | (elementBytes > 1 ? SHUFFLE_FLAG : 0))
           || frame.getInt(4) != length
           || frame.getInt(12) != bytes.length
           || elementBytes < 1
-          || blockBytes < elementBytes
+          || blockBytes < (elementBytes > 1 ? elementBytes : length)
           || blockBytes > length
           || blockBytes % elementBytes != 0) {
         throw new IllegalArgumentException("it is not a Blosc LZ4 frame of " + length + " bytes");
@@ -68,7 +70,8 @@ public final class BloscFrame {
 
   private static void decodeBlocks(
       ByteBuffer frame, int elementBytes, int blockBytes, byte[] decoded) {
-    byte[] planes = new byte[blockBytes];
+    boolean isShuffled = elementBytes > 1;
+    byte[] planes = isShuffled ? new byte[blockBytes] : decoded;
     for (int block = 0; block < Math.ceilDiv(decoded.length, blockBytes); block++) {
       int position = frame.getInt(HEADER_BYTES + block * Integer.BYTES);
       int length = Math.min(blockBytes, decoded.length - block * blockBytes);
@@ -86,7 +89,9 @@ public final class BloscFrame {
         }
         position += size;
       }
-      unshuffleBytes(planes, length, elementBytes, decoded, block * blockBytes);
+      if (isShuffled) {
+        unshuffleBytes(planes, length, elementBytes, decoded, block * blockBytes);
+      }
     }
   }
 

@@ -1,6 +1,5 @@
 package io.kelvin.result;
 
-import java.nio.ByteBuffer;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorOperators;
@@ -19,16 +18,20 @@ final class ByteShuffle {
   private byte[] planes = new byte[0];
   private byte[] scratch = new byte[0];
 
-  /**
-   * Returns the planes of {@code length} bytes of {@code source}, which are valid until the next
-   * call. {@code elementBytes} is a power of two.
-   */
-  byte[] shuffleBytes(ByteBuffer source, int offset, int length, int elementBytes) {
-    if (planes.length < length) {
-      planes = new byte[length];
-      scratch = new byte[length];
+  /** Returns the array that the next {@link #shuffleBytes} reads. */
+  byte[] getInput(int minLength) {
+    if (planes.length < minLength) {
+      planes = new byte[minLength];
+      scratch = new byte[minLength];
     }
-    source.get(offset, planes, 0, length);
+    return planes;
+  }
+
+  /**
+   * Returns the planes of the first {@code length} bytes of the input, which are valid until the
+   * next call. {@code elementBytes} is a power of two.
+   */
+  byte[] shuffleBytes(int length, int elementBytes) {
     // Each pass moves the lowest bit of a byte's index to the top.
     for (int planeCount = 1; planeCount < elementBytes; planeCount *= 2) {
       byte[] target = scratch;

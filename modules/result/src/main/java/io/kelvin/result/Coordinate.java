@@ -1,8 +1,10 @@
 package io.kelvin.result;
 
 import io.kelvin.core.Aggregate;
+import io.kelvin.core.CellMapping;
 import io.kelvin.core.Grid;
 import io.kelvin.core.Json;
+import io.kelvin.core.ProjectedMapping;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
@@ -22,8 +24,6 @@ record Coordinate(
     IntToLongFunction elementBits,
     Map<String, Object> attributes) {
   static final String TIME = "time";
-  static final String LATITUDE = "lat";
-  static final String LONGITUDE = "lon";
   static final String INT64 = "int64";
   private static final String FLOAT64 = "float64";
 
@@ -38,15 +38,24 @@ record Coordinate(
     return new Coordinate(TIME, grid.getStepCount(), INT64, grid::getStepStartMillis, attributes);
   }
 
-  static Coordinate createLatitude(Grid grid) {
-    Map<String, Object> attributes = describeAxis("latitude", "degrees_north", "Y");
-    double span = grid.north() - grid.south();
-    return createCenters(LATITUDE, grid.south(), span, grid.height(), attributes);
+  static Coordinate createRows(CellMapping mapping) {
+    CellMapping.Extent extent = mapping.getExtent();
+    Map<String, Object> attributes =
+        mapping instanceof ProjectedMapping projected
+            ? describeAxis("projection_y_coordinate", projected.crs().formatUnits(), "Y")
+            : describeAxis("latitude", "degrees_north", "Y");
+    String name = mapping.getDimensionNames().getFirst();
+    return createCenters(name, extent.minY(), extent.getSpanY(), mapping.height(), attributes);
   }
 
-  static Coordinate createLongitude(Grid grid) {
-    Map<String, Object> attributes = describeAxis("longitude", "degrees_east", "X");
-    return createCenters(LONGITUDE, grid.west(), grid.span(), grid.width(), attributes);
+  static Coordinate createColumns(CellMapping mapping) {
+    CellMapping.Extent extent = mapping.getExtent();
+    Map<String, Object> attributes =
+        mapping instanceof ProjectedMapping projected
+            ? describeAxis("projection_x_coordinate", projected.crs().formatUnits(), "X")
+            : describeAxis("longitude", "degrees_east", "X");
+    String name = mapping.getDimensionNames().getLast();
+    return createCenters(name, extent.minX(), extent.spanX(), mapping.width(), attributes);
   }
 
   static Coordinate createBins(Aggregate.Histogram histogram, @Nullable Object units) {

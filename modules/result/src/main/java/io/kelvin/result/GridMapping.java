@@ -1,11 +1,13 @@
 package io.kelvin.result;
 
+import io.kelvin.core.CellMapping;
 import io.kelvin.core.Grid;
 import io.kelvin.core.Json;
+import io.kelvin.core.ProjectedMapping;
 import java.util.List;
 import java.util.Map;
 
-/** The CF grid mapping of a result: a scalar without a chunk, whose attributes state WGS 84. */
+/** The CF grid mapping of a result: a scalar without a chunk, whose attributes give its system. */
 public final class GridMapping {
   /** The attribute of a result array that names its grid mapping. */
   public static final String ATTRIBUTE_NAME = "grid_mapping";
@@ -14,10 +16,11 @@ public final class GridMapping {
 
   private static final double SEMI_MAJOR_AXIS_METERS = 6378137;
   private static final double INVERSE_FLATTENING = 298.257223563;
-  private static final String WKT =
+  static final String ANGLES_WKT = "PRIMEM[\"Greenwich\",0],UNIT[\"degree\",0.0174532925199433]";
+  static final String WKT =
       "GEOGCS[\"WGS 84\",DATUM[\"WGS_1984\",SPHEROID[\"WGS 84\","
           + (SEMI_MAJOR_AXIS_METERS + "," + INVERSE_FLATTENING)
-          + "]],PRIMEM[\"Greenwich\",0],UNIT[\"degree\",0.0174532925199433],"
+          + ("]]," + ANGLES_WKT + ",")
           + "AXIS[\"Latitude\",NORTH],AXIS[\"Longitude\",EAST],AUTHORITY[\"EPSG\",\"4326\"]]";
 
   private static final String SPATIAL_CONVENTION_UUID = "689b58e2-cf7b-45e0-9fff-9cfc0883d6b4";
@@ -43,24 +46,36 @@ public final class GridMapping {
         "zarr_conventions",
         Json.write(List.of(Json.createObject("uuid", SPATIAL_CONVENTION_UUID, "name", "spatial:"))),
         "spatial:dimensions",
-        List.of(Coordinate.LATITUDE, Coordinate.LONGITUDE),
+        grid.mapping().getDimensionNames(),
         "spatial:transform",
         getTransform(grid));
   }
 
-  /** Returns the row-major affine matrix from (column, row, 1) to (longitude, latitude). */
+  /**
+   * Returns the row-major affine matrix from (column, row, 1) to (x, y) or (longitude, latitude).
+   */
   private static List<Double> getTransform(Grid grid) {
-    double cellHeight = (grid.north() - grid.south()) / grid.height();
-    return List.of(grid.span() / grid.width(), 0.0, grid.west(), 0.0, cellHeight, grid.south());
+    CellMapping.Extent extent = grid.mapping().getExtent();
+    double cellHeight = (extent.maxY() - extent.minY()) / grid.height();
+    return List.of(
+        extent.spanX() / grid.width(), 0.0, extent.minX(), 0.0, cellHeight, extent.minY());
   }
 
-  static ArrayMetadata describeArray() {
+  static ArrayMetadata describeArray(CellMapping mapping) {
+    Map<String, Object> attributes =
+        mapping instanceof ProjectedMapping projected
+            ? new CrsDescription(projected.crs()).createCfAttributes()
+            : createGeographicAttributes();
+    return new ArrayMetadata(
+        List.of(), Coordinate.INT64, 0, List.of(ArrayMetadata.BYTES_CODEC), attributes);
+  }
+
+  private static Map<String, Object> createGeographicAttributes() {
     Map<String, Object> attributes = Json.createObject("grid_mapping_name", "latitude_longitude");
     attributes.put("semi_major_axis", SEMI_MAJOR_AXIS_METERS);
     attributes.put("inverse_flattening", INVERSE_FLATTENING);
     attributes.put("longitude_of_prime_meridian", 0.0);
     attributes.put("crs_wkt", WKT);
-    return new ArrayMetadata(
-        List.of(), Coordinate.INT64, 0, List.of(ArrayMetadata.BYTES_CODEC), attributes);
+    return attributes;
   }
 }

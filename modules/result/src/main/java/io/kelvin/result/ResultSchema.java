@@ -64,7 +64,7 @@ public final class ResultSchema {
       objects.put(coordinate.name() + CHUNK_PREFIX + 0, coordinate.encodeChunk());
     }
     Map<String, Object> groupAttributes = createGroupAttributes();
-    arrayMetadata.put(gridMappingName, GridMapping.describeArray().toJson());
+    arrayMetadata.put(gridMappingName, GridMapping.describeArray(layout.grid().mapping()).toJson());
     groupAttributes.put(COORDINATES_ATTRIBUTE, gridMappingName);
     for (ResultArray array : arrays) {
       arrayMetadata.put(array.name(), describeArray(array).toJson());
@@ -96,8 +96,8 @@ public final class ResultSchema {
     if (grid.hasTimeStep()) {
       coordinates.add(Coordinate.createTime(grid));
     }
-    coordinates.add(Coordinate.createLatitude(grid));
-    coordinates.add(Coordinate.createLongitude(grid));
+    coordinates.add(Coordinate.createRows(grid.mapping()));
+    coordinates.add(Coordinate.createColumns(grid.mapping()));
     for (Aggregate aggregate : query.aggregates()) {
       for (ResultArray array : arrays) {
         if (aggregate instanceof Aggregate.Histogram histogram
@@ -115,8 +115,9 @@ public final class ResultSchema {
     if (grid.hasTimeStep()) {
       dimensions.add(new Dimension(Coordinate.TIME, grid.getStepCount(), layout.stepsPerBlock()));
     }
-    dimensions.add(new Dimension(Coordinate.LATITUDE, grid.height(), 1 << layout.heightLog2()));
-    dimensions.add(new Dimension(Coordinate.LONGITUDE, grid.width(), 1 << layout.widthLog2()));
+    List<String> names = grid.mapping().getDimensionNames();
+    dimensions.add(new Dimension(names.getFirst(), grid.height(), 1 << layout.heightLog2()));
+    dimensions.add(new Dimension(names.getLast(), grid.width(), 1 << layout.widthLog2()));
     if (array.binCount() > 0) {
       String name = Coordinate.getBinName(array.name());
       dimensions.add(new Dimension(name, array.binCount(), array.binCount()));

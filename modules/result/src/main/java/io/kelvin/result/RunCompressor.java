@@ -11,7 +11,7 @@ import java.nio.ByteOrder;
 final class RunCompressor {
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-  private static final int MIN_MATCH_LENGTH = 4;
+  static final int MIN_MATCH_LENGTH = 4;
   private static final int MAX_NIBBLE = 15;
   private static final int MAX_LENGTH_BYTE = 255;
 
@@ -26,9 +26,11 @@ final class RunCompressor {
 
   /**
    * Compresses bytes {@code [start, end)} of {@code source} to {@code target} at {@code offset},
-   * and returns the offset of the output's end.
+   * and returns the offset of the output's end. The runs regain what {@code cuts} took from them.
    */
-  static int compressRuns(byte[] source, int start, int end, byte[] target, int offset) {
+  static int compressRuns(
+      byte[] source, int start, int end, RunShortener cuts, byte[] target, int offset) {
+    int cutIndex = 0;
     int lastWord = end - LITERAL_TAIL_BYTES - Long.BYTES;
     int literalStart = start;
     for (int position = findRun(source, start, lastWord);
@@ -42,16 +44,17 @@ final class RunCompressor {
       position = findRunEnd(source, position + Long.BYTES, lastWord, word);
       // The run's first byte is a literal, which a match at distance 1 repeats.
       int matchCode = position - (runStart + 1) - MIN_MATCH_LENGTH;
+      while (cuts.getCutPosition(cutIndex) <= position - start) {
+        matchCode += cuts.getCutLength(cutIndex++);
+      }
       offset = writeLiterals(source, literalStart, runStart + 1, matchCode, target, offset);
-      target[offset++] = 1;
-      target[offset++] = 0;
-      offset = writeLengthBytes(matchCode, target, offset);
+      offset = writeMatch(1, matchCode, target, offset);
       literalStart = position;
     }
     return writeLiterals(source, literalStart, end, 0, target, offset);
   }
 
-  private static long getWord(byte[] source, int position) {
+  static long getWord(byte[] source, int position) {
     return (long) WORDS.get(source, position);
   }
 
@@ -76,13 +79,21 @@ final class RunCompressor {
     return position;
   }
 
-  private static int writeLiterals(
+  /** Writes the token and the literals of a sequence, and returns the offset after them. */
+  static int writeLiterals(
       byte[] source, int start, int end, int matchCode, byte[] target, int offset) {
     int length = end - start;
     target[offset] = (byte) ((Math.min(length, MAX_NIBBLE) << 4) | Math.min(matchCode, MAX_NIBBLE));
     offset = writeLengthBytes(length, target, offset + 1);
     System.arraycopy(source, start, target, offset, length);
     return offset + length;
+  }
+
+  /** Writes the match that follows the literals, and returns the offset after it. */
+  static int writeMatch(int distance, int matchCode, byte[] target, int offset) {
+    target[offset] = (byte) distance;
+    target[offset + 1] = (byte) (distance >> Byte.SIZE);
+    return writeLengthBytes(matchCode, target, offset + 2);
   }
 
   /** Writes the part of {@code length} that its nibble of the token cannot hold. */

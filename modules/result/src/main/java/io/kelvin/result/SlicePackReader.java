@@ -6,7 +6,9 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.zip.CRC32C;
 
 /**
@@ -35,6 +37,16 @@ public final class SlicePackReader {
     index = Arrays.copyOf(index, SlicePackIndex.getIndexLength(ByteBuffer.wrap(index)));
     readFully(index, SlicePackIndex.HEADER_BYTES, index.length - SlicePackIndex.HEADER_BYTES);
     entries = SlicePackIndex.parse(ByteBuffer.wrap(index)).getEntries();
+  }
+
+  /** Returns every object of the pack in {@code input}, by key. */
+  public static Map<String, byte[]> readObjects(InputStream input) throws IOException {
+    SlicePackReader reader = new SlicePackReader(input);
+    Map<String, byte[]> objects = new LinkedHashMap<>();
+    while (reader.nextEntry()) {
+      objects.put(reader.getKey(), reader.readValue());
+    }
+    return objects;
   }
 
   /** Advances to the next entry, and returns false if there is none. */

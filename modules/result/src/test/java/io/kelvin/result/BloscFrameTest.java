@@ -6,8 +6,10 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Random;
+import net.jpountz.lz4.LZ4Factory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -46,6 +48,41 @@ final class BloscFrameTest {
         }
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {128, 270, 4096, 32768, 100_003})
+  void roundTripRestoresRunsOfWholeElements(int elementCount) {
+    Random random = new Random(elementCount);
+    for (int trial = 0; trial < 40 + 500_000 / elementCount; trial++) {
+      int elementBytes = 4 << (trial % 2);
+      byte[] bytes = generateElements(random, elementCount, elementBytes, 1 << random.nextInt(6));
+      int maxRunLength = 32 << random.nextInt(10);
+      int maxDistance = 1 << random.nextInt(16);
+      for (int element = random.nextInt(maxDistance); element < elementCount; ) {
+        int end = Math.min(elementCount, element + 1 + random.nextInt(maxRunLength));
+        for (int index = (element + 1) * elementBytes; index < end * elementBytes; index++) {
+          bytes[index] = bytes[index - elementBytes];
+        }
+        element = end + random.nextInt(maxDistance);
+      }
+      byte[] frame = BloscEncoder.encodeFrame(ByteBuffer.wrap(bytes), elementBytes);
+      assertArrayEquals(bytes, BloscFrame.decodeFrame(frame, bytes.length));
+    }
+  }
+
+  @Test
+  void decodesAnUnshuffledFrame() {
+    byte[] bytes = generateElements(new Random(1), 4096, Integer.BYTES, 2);
+    byte[] stream = LZ4Factory.safeInstance().fastCompressor().compress(bytes);
+    int streamOffset = BloscFrame.HEADER_BYTES + Integer.BYTES;
+    ByteBuffer frame =
+        ByteBuffer.allocate(streamOffset + Integer.BYTES + stream.length)
+            .order(ByteOrder.LITTLE_ENDIAN);
+    frame.put(new byte[] {BloscFrame.FORMAT_VERSION, 1, BloscFrame.LZ4_FLAGS, 1});
+    frame.putInt(bytes.length).putInt(bytes.length).putInt(frame.capacity());
+    frame.putInt(streamOffset).putInt(stream.length).put(stream);
+    assertArrayEquals(bytes, BloscFrame.decodeFrame(frame.array(), bytes.length));
   }
 
   @Test

@@ -163,6 +163,18 @@ final class ResultSchemaTest {
         reader.getArray("spread").getDimensions().stream().map(Dimension::name).toList());
   }
 
+  @Test
+  void gridMappingAvoidsTheNamesOfResultArrays() throws IOException {
+    List<ResultArray> arrays = List.of(new ResultArray("crs", DataType.FLOAT32, 0, Map.of()));
+    writeObject(
+        "zarr.json", new ResultSchema(QUERY, LAYOUT, arrays, 1).getMetadata().get("zarr.json"));
+    ZarrReader reader = ZarrReader.open(directory);
+    assertEquals(List.of("crs"), reader.getArrayNames());
+    assertEquals("crs_", reader.getArray("crs").getAttributes().get("grid_mapping"));
+    assertEquals(
+        "latitude_longitude", reader.getArray("crs_").getAttributes().get("grid_mapping_name"));
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {

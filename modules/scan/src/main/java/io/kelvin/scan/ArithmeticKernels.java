@@ -45,6 +45,12 @@ final class ArithmeticKernels {
     }
   }
 
+  static void divideByConstant(double[] values, double divisor, double[] output, int count) {
+    for (int index = 0; index < count; index++) {
+      output[index] = normalize(values[index] / divisor);
+    }
+  }
+
   static void min(double[] first, double[] second, double[] output, int count) {
     for (int index = 0; index < count; index++) {
       output[index] = Math.min(first[index], second[index]);

@@ -6,6 +6,7 @@ import static io.kelvin.scan.Species.HALF_INTS;
 import static io.kelvin.scan.Species.INTS;
 import static io.kelvin.scan.Species.INT_LANES;
 
+import io.kelvin.core.GeographicMapping;
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorMask;
@@ -42,15 +43,25 @@ final class AxisKernels {
     }
   }
 
+  /** Maps valid or missing latitudes; the row of one outside the grid is -1. */
+  static void mapAnyLatitudes(double[] latitudes, GeographicMapping grid, int[] output, int count) {
+    mapRange(
+        latitudes,
+        grid.south(),
+        grid.getLatitudeLimit(),
+        grid.edgeToleranceDegrees(),
+        grid.getRowScale(),
+        output,
+        count);
+  }
+
   /** Maps valid or missing longitudes; the column of one outside the grid is -1. */
   static void mapAnyLongitudes(
-      double[] longitudes,
-      double west,
-      double span,
-      double tolerance,
-      double scale,
-      int[] output,
-      int count) {
+      double[] longitudes, GeographicMapping grid, int[] output, int count) {
+    double west = grid.west();
+    double span = grid.span();
+    double tolerance = grid.edgeToleranceDegrees();
+    double scale = grid.getColumnScale();
     for (int index = 0; index < count; index += DOUBLE_LANES) {
       DoubleVector offset = DoubleVector.fromArray(DOUBLES, longitudes, index).sub(west);
       offset = offset.add(360.0, offset.compare(VectorOperators.LT, 0.0));
@@ -64,24 +75,24 @@ final class AxisKernels {
     }
   }
 
-  /** Maps valid or missing latitudes; the row of one outside {@code [south, limit)} is -1. */
-  static void mapAnyLatitudes(
-      double[] latitudes,
-      double south,
+  /** Maps valid or missing coordinates; the index of one outside {@code [start, limit)} is -1. */
+  static void mapRange(
+      double[] coordinates,
+      double start,
       double limit,
       double tolerance,
       double scale,
       int[] output,
       int count) {
     for (int index = 0; index < count; index += DOUBLE_LANES) {
-      DoubleVector latitude = DoubleVector.fromArray(DOUBLES, latitudes, index);
+      DoubleVector coordinate = DoubleVector.fromArray(DOUBLES, coordinates, index);
       VectorMask<Double> isSelected =
-          latitude
-              .compare(VectorOperators.GE, south)
-              .and(latitude.compare(VectorOperators.LT, limit));
+          coordinate
+              .compare(VectorOperators.GE, start)
+              .and(coordinate.compare(VectorOperators.LT, limit));
       DoubleVector position =
           DoubleVector.broadcast(DOUBLES, -1.0)
-              .blend(latitude.sub(south).add(tolerance).mul(scale), isSelected);
+              .blend(coordinate.sub(start).add(tolerance).mul(scale), isSelected);
       ((IntVector) position.convertShape(VectorOperators.D2I, HALF_INTS, 0))
           .intoArray(output, index);
     }

@@ -26,6 +26,7 @@ final class BatchSplitter {
   private final InputEvaluator evaluator;
   private final @Nullable BlockBuffer[] buffers = new BlockBuffer[BUFFER_COUNT];
   private final long[] blockSelection = new long[Page.WORD_COUNT];
+  private final int[] selectedKeys = new int[Page.LENGTH];
   private final int[] cachedKeys = new int[INDEX_CACHE_SIZE];
   private final int[] cachedIndices = new int[INDEX_CACHE_SIZE];
   private @Nullable KeyGrouper grouper;
@@ -49,8 +50,15 @@ final class BatchSplitter {
     sink = newSink;
   }
 
+  boolean isActive() {
+    return sink.isActive();
+  }
+
   /** Takes the selected readings of a mapped page, and clears or changes {@code selection}. */
   void addPage(long[] selection, int count) {
+    if (Page.isEmpty(selection)) {
+      return;
+    }
     for (int column : plan.inputProgram.columns()) {
       mayBeMissing[column] =
           !columns[column].isComplete()
@@ -113,7 +121,7 @@ final class BatchSplitter {
         if (chosen != null && chosen.count == 0) {
           break;
         }
-        buffer = new BlockBuffer(plan.inputProgram.columns(), columns, plan.inputNodes.size());
+        buffer = new BlockBuffer(plan.inputProgram, columns, plan.inputNodes.size(), selectedKeys);
         buffers[index] = buffer;
       }
       if (buffer.blockKey == key && buffer.count > 0) {
@@ -138,6 +146,10 @@ final class BatchSplitter {
   }
 
   private void emitBatch(BlockBuffer buffer) {
+    if (!isActive()) {
+      buffer.clear();
+      return;
+    }
     Batch batch = evaluator.evaluateInputs(buffer, chunkPlan);
     buffer.clear();
     if (batch.count > 0) {

@@ -4,13 +4,13 @@ package io.kelvin.scan;
 final class BitwiseKernels {
   private BitwiseKernels() {}
 
-  /** Computes {@code value & mask}, the usual test of a flag. */
-  static void andConstant(double[] values, double mask, double[] output, int count) {
+  /** Computes {@code (value >> distance) & mask}, the usual test of a flag. */
+  static void extractBits(double[] values, int distance, double mask, double[] output, int count) {
     long maskBits = truncate(mask);
     double zeroOrMissing = mask * 0;
     for (int index = 0; index < count; index++) {
       double value = values[index];
-      output[index] = (double) (truncate(value) & maskBits) + value * zeroOrMissing;
+      output[index] = (double) ((truncate(value) >> distance) & maskBits) + value * zeroOrMissing;
     }
   }
 

@@ -1,11 +1,12 @@
 package io.kelvin.scan;
 
 import io.kelvin.core.Batch;
+import io.kelvin.format.ValueConverter;
 import java.util.Arrays;
 
 /**
  * Readings of one block, collected from the pages of one chunk. A column is held as float32 if its
- * values in the chunk are.
+ * values in the chunk are, unless only expressions read it.
  */
 final class BlockBuffer {
   static final int LENGTH = Batch.CAPACITY + Batch.PADDING;
@@ -19,18 +20,26 @@ final class BlockBuffer {
   int blockKey;
   int count;
 
-  private final int[] usedColumns;
+  private final Program program;
   private final PageColumn[] columns;
   private final float[][] floats;
   private final double[][] values;
 
-  BlockBuffer(int[] usedColumns, PageColumn[] columns, int inputCount) {
-    this.usedColumns = usedColumns;
+  /** Work space of {@link Page#LENGTH} elements, which a scanner's buffers share. */
+  private final int[] selectedKeys;
+
+  BlockBuffer(Program program, PageColumn[] columns, int inputCount, int[] selectedKeys) {
+    this.selectedKeys = selectedKeys;
+    this.program = program;
     this.columns = columns;
     batch = new Batch(new int[LENGTH], new double[inputCount][]);
     mayBeMissing = new boolean[columns.length];
     floats = new float[columns.length][0];
     values = new double[columns.length][0];
+  }
+
+  boolean holdsFloats(int column) {
+    return columns[column].isFloat32() && program.isOutput(column);
   }
 
   float[] getFloats(int column) {
@@ -57,10 +66,26 @@ final class BlockBuffer {
     int selectedCount = Page.countSelected(selection);
     boolean isWholePage = selectedCount == pageLength;
     boolean hasCells = false;
-    for (int column : usedColumns) {
+    for (int column : program.columns()) {
       mayBeMissing[column] |= mayLackValue[column];
       PageColumn source = columns[column];
-      if (!source.isFloat32()) {
+      ValueConverter converter = mayLackValue[column] ? null : source.getKeyConverter();
+      boolean holdsFloats = holdsFloats(column);
+      if (converter != null && (isWholePage || hasCells || !holdsFloats)) {
+        // Only the selected keys are converted, and they are at most as wide as their values.
+        int[] keys = source.getKeys();
+        if (!isWholePage) {
+          CompressKernels.compress(keys, selection, selectedKeys, 0, pageLength);
+          keys = selectedKeys;
+        }
+        if (holdsFloats) {
+          converter.convertKeys(keys, selectedCount, getFloats(column), count);
+        } else {
+          converter.convertKeys(keys, selectedCount, getValues(column), count);
+        }
+      } else if (!holdsFloats && isWholePage) {
+        System.arraycopy(source.getValues(), 0, getValues(column), count, pageLength);
+      } else if (!holdsFloats) {
         CompressKernels.compress(
             source.getValues(), selection, getValues(column), count, pageLength);
       } else if (isWholePage) {
@@ -92,9 +117,9 @@ final class BlockBuffer {
     for (int position = start; position < end; position++) {
       batch.cells[offset + position] = pageCells[order[position]];
     }
-    for (int column : usedColumns) {
+    for (int column : program.columns()) {
       mayBeMissing[column] |= mayLackValue[column];
-      if (columns[column].isFloat32()) {
+      if (holdsFloats(column)) {
         float[] source = columns[column].getFloats(mayLackValue[column]);
         float[] target = getFloats(column);
         for (int position = start; position < end; position++) {

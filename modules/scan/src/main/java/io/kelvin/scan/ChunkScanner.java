@@ -6,6 +6,7 @@ import static io.kelvin.format.TileIndex.TIME_COLUMN;
 
 import java.util.Arrays;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns the pages of a {@link ChunkReader} into one query's batches: filters, maps to cells, splits
@@ -21,9 +22,16 @@ public final class ChunkScanner {
   private final PageColumn[] columns;
 
   private final PageColumn[] constants;
-  private final PageFilter filter;
+
+  /** By conjunct. */
+  private final PageFilter[] filters;
+
   private final CellMapper mapper;
   private final BatchSplitter splitter;
+
+  /** Replaces the mapper and the splitter if the query has footprints. */
+  private final @Nullable FootprintSpreader spreader;
+
   private ChunkPlan chunkPlan = ChunkPlan.SKIPPED;
 
   ChunkScanner(ScanPlan plan) {
@@ -31,35 +39,57 @@ public final class ChunkScanner {
     constants = new PageColumn[plan.graph.getColumnNames().size()];
     Arrays.setAll(constants, _ -> PageColumn.createConstant());
     columns = constants.clone();
-    filter = new PageFilter(plan.whereProgram, columns);
-    mapper = new CellMapper(plan.layout);
+    filters =
+        plan.conjuncts.stream()
+            .map(conjunct -> new PageFilter(conjunct, columns))
+            .toArray(PageFilter[]::new);
+    mapper = CellMapper.create(plan.layout);
     splitter = new BatchSplitter(plan, columns, mapper);
+    spreader = plan.layout.grid().hasFootprints() ? new FootprintSpreader(plan, columns) : null;
   }
 
   void beginChunk(ChunkReader reader, ChunkPlan newPlan, BatchSink sink) {
     chunkPlan = newPlan;
     for (int position = 0; position < chunkPlan.decodedColumns().length; position++) {
-      columns[chunkPlan.decodedColumns()[position]] =
-          reader.getColumn(chunkPlan.tileColumns()[position]);
+      int tileColumn = chunkPlan.tileColumns()[position];
+      PageColumn column = reader.getColumn(tileColumn);
+      column.addNeededBuckets(chunkPlan.getBucketFilter(tileColumn));
+      columns[chunkPlan.decodedColumns()[position]] = column;
     }
     for (int position = 0; position < chunkPlan.constantColumns().length; position++) {
       int column = chunkPlan.constantColumns()[position];
       columns[column] = constants[column];
       columns[column].setConstant(chunkPlan.constants()[position]);
     }
+    for (ChunkPlan.Condition condition : chunkPlan.conditions()) {
+      filters[condition.conjunct()].beginChunk(chunkPlan.float32Columns(), condition.tableOrigin());
+    }
+    mapper.beginChunk(reader.getShape());
     splitter.beginChunk(chunkPlan, sink);
+    if (spreader != null) {
+      spreader.beginChunk(chunkPlan, sink);
+    }
   }
 
-  void scanPage(int count) {
+  /** Scans the {@code count} readings from index {@code start} of the chunk. */
+  void scanPage(int start, int count) {
+    if (!splitter.isActive()) {
+      return;
+    }
     Page.selectAll(selection, count);
     if (chunkPlan.dropsMissing() && plan.primaryColumns.length > 0) {
       deselectMissing();
     }
-    if (chunkPlan.needsWhere() && !Page.isEmpty(selection)) {
-      filter.applyWhere(chunkPlan, selection, count);
+    for (ChunkPlan.Condition condition : chunkPlan.conditions()) {
+      if (!Page.isEmpty(selection)) {
+        filters[condition.conjunct()].applyCondition(selection, count);
+      }
     }
-    if (!Page.isEmpty(selection)) {
-      mapReadings(count);
+    if (spreader != null) {
+      applyMask();
+      spreader.addPage(selection, count);
+    } else if (!Page.isEmpty(selection)) {
+      mapReadings(start, count);
       splitter.addPage(selection, count);
     }
   }
@@ -68,6 +98,17 @@ public final class ChunkScanner {
     splitter.endChunk();
     // An idle scanner must not keep the decoders that the reader discards.
     System.arraycopy(constants, 0, columns, 0, columns.length);
+    if (spreader != null) {
+      spreader.endChunk();
+    }
+  }
+
+  private void applyMask() {
+    if (chunkPlan.needsMask()) {
+      Objects.requireNonNull(plan.findMaskIndex())
+          .deselectOutside(
+              columns[LAT_COLUMN].getValues(), columns[LON_COLUMN].getValues(), selection);
+    }
   }
 
   private void deselectMissing() {
@@ -79,50 +120,14 @@ public final class ChunkScanner {
     Page.intersect(selection, present, selection);
   }
 
-  private void mapReadings(int count) {
+  private void mapReadings(int start, int count) {
     int step = Math.max(chunkPlan.step(), 0);
     PageColumn latitudes = columns[LAT_COLUMN];
     PageColumn longitudes = columns[LON_COLUMN];
-    ChunkPlan.QuantumAxes quantumAxes = chunkPlan.quantumAxes();
-    ChunkPlan.Float32Axes axes = chunkPlan.float32Axes();
-    if (quantumAxes != null) {
-      int[] longitudeKeys = longitudes.getKeys();
-      if (!chunkPlan.isInterior()) {
-        Page.intersect(selection, latitudes.getPresent(), selection);
-        longitudeKeys =
-            mapper.selectQuanta(latitudes.getKeys(), longitudeKeys, quantumAxes, selection, count);
-      }
-      mapper.mapQuanta(
-          latitudes.getKeys(), longitudeKeys, quantumAxes, step, chunkPlan.blockKey() < 0, count);
-    } else if (axes != null) {
-      mapper.mapFloat32(
-          latitudes.getFloats(false),
-          longitudes.getFloats(false),
-          axes,
-          chunkPlan.longitudeShift(),
-          step,
-          count);
-    } else {
-      mapFloat64(step, count);
-    }
+    mapper.mapPage(chunkPlan, latitudes, longitudes, step, selection, start, count);
+    applyMask();
     if (chunkPlan.step() < 0) {
       mapper.applyTimes(columns[TIME_COLUMN].getValues(), selection, count);
-    }
-  }
-
-  private void mapFloat64(int step, int count) {
-    double[] latitudes = columns[LAT_COLUMN].getValues();
-    double[] longitudes = columns[LON_COLUMN].getValues();
-    if (!chunkPlan.isInterior()) {
-      mapper.mapBoundary(latitudes, longitudes, step, selection, count);
-    } else if (columns[LAT_COLUMN].isConstant() && columns[LON_COLUMN].isConstant()) {
-      mapper.mapConstant(latitudes[0], longitudes[0], step, count);
-    } else {
-      mapper.mapInterior(latitudes, longitudes, chunkPlan.longitudeShift(), step, count);
-    }
-    if (chunkPlan.needsMask()) {
-      Objects.requireNonNull(plan.findMaskIndex())
-          .deselectOutside(latitudes, longitudes, selection);
     }
   }
 }

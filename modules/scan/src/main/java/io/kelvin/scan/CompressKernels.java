@@ -27,6 +27,9 @@ final class CompressKernels {
     int outputIndex = start;
     for (int word = 0; word < Page.getWordCount(count); word++) {
       long bits = selection[word];
+      if (bits == 0) {
+        continue;
+      }
       int index = (word * Long.SIZE) & INDEX_MASK;
       for (int bit = 0; bit < Long.SIZE; bit += DOUBLE_LANES) {
         int lanes = (int) (bits >>> bit) & ((1 << DOUBLE_LANES) - 1);
@@ -48,6 +51,9 @@ final class CompressKernels {
     int outputIndex = start;
     for (int word = 0; word < Page.getWordCount(count); word++) {
       long bits = selection[word];
+      if (bits == 0) {
+        continue;
+      }
       int index = (word * Long.SIZE) & INDEX_MASK;
       for (int bit = 0; bit < Long.SIZE; bit += INT_LANES) {
         int lanes = (int) (bits >>> bit) & ((1 << INT_LANES) - 1);

@@ -93,7 +93,7 @@ final class ExpressionGraph {
     return new Node.Operation(nodes.size(), operator, operands);
   }
 
-  private int addColumn(String name) {
+  int addColumn(String name) {
     if (!columnNames.contains(name)) {
       columnNames.add(name);
     }

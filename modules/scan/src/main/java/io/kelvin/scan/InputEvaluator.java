@@ -33,7 +33,7 @@ final class InputEvaluator {
         registers, register -> new double[register < columns.length ? 0 : BlockBuffer.LENGTH]);
     widenedValues = new double[columns.length][];
     for (int column : program.columns()) {
-      widenedValues[column] = new double[BlockBuffer.LENGTH];
+      widenedValues[column] = new double[program.isOutput(column) ? BlockBuffer.LENGTH : 0];
     }
     selections = new long[program.selectionCount()][WORD_COUNT];
     int[] outputs = program.outputs();
@@ -49,10 +49,10 @@ final class InputEvaluator {
     batch.count = buffer.count;
     for (int column : program.columns()) {
       registers[column] =
-          columns[column].isFloat32() ? widenedValues[column] : buffer.getValues(column);
+          buffer.holdsFloats(column) ? widenedValues[column] : buffer.getValues(column);
     }
     for (int column : program.operandColumns()) {
-      if (columns[column].isFloat32()) {
+      if (buffer.holdsFloats(column)) {
         Batch.widenFloats(buffer.getFloats(column), registers[column], batch.count);
       }
     }
@@ -63,7 +63,7 @@ final class InputEvaluator {
       batch.inputs[input] = registers[register];
       batch.setInput(
           input,
-          isColumn && columns[register].isFloat32() ? buffer.getFloats(register) : null,
+          isColumn && buffer.holdsFloats(register) ? buffer.getFloats(register) : null,
           !isColumn || buffer.mayBeMissing[register]);
     }
     // The scanner has already dropped the readings that lack bare columns.

@@ -26,6 +26,15 @@ record Program(
         double[][] registers, long[][] selections, boolean[] float32Columns, int readingCount);
   }
 
+  boolean isOutput(int register) {
+    for (int output : outputs) {
+      if (output == register) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   void execute(
       double[][] registers, long[][] selections, boolean[] float32Columns, int readingCount) {
     for (int index = 0; index < instructions.size(); index++) {

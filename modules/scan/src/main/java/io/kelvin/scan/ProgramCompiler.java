@@ -60,9 +60,13 @@ final class ProgramCompiler {
       return emitAffine(term, 0);
     }
     if (operator == Operator.BIT_AND && operands.getLast() instanceof Node.Constant mask) {
+      return emitBitField(operands.getFirst(), mask.value());
+    }
+    if (operator == Operator.DIVIDE && operands.getLast() instanceof Node.Constant divisor) {
       return builder.addValue(
           operator.getCost(),
-          (x, _, _, output, count) -> BitwiseKernels.andConstant(x, mask.value(), output, count),
+          (x, _, _, output, count) ->
+              ArithmeticKernels.divideByConstant(x, divisor.value(), output, count),
           getValue(operands.getFirst()));
     }
     return switch (operator) {
@@ -80,6 +84,25 @@ final class ProgramCompiler {
         yield builder.addValue(operator.getCost(), getKernel(operator), values);
       }
     };
+  }
+
+  /** Emits {@code node & mask}, which absorbs a right shift by a constant. */
+  private int emitBitField(Node node, double mask) {
+    if (node instanceof Node.Operation shift
+        && shift.operator() == Operator.SHIFT_RIGHT
+        && shift.operands().getLast() instanceof Node.Constant distance
+        && distance.value() >= 0
+        && distance.value() < Long.SIZE) {
+      return emitBitField(shift.operands().getFirst(), (int) distance.value(), mask);
+    }
+    return emitBitField(node, 0, mask);
+  }
+
+  private int emitBitField(Node node, int distance, double mask) {
+    return builder.addValue(
+        Operator.BIT_AND.getCost(),
+        (x, _, _, output, count) -> BitwiseKernels.extractBits(x, distance, mask, output, count),
+        getValue(node));
   }
 
   private static ValueKernel getKernel(Operator operator) {
@@ -255,7 +278,7 @@ final class ProgramCompiler {
         : Math.max(above, below);
   }
 
-  private static Operator swapOperands(Operator comparison) {
+  static Operator swapOperands(Operator comparison) {
     return switch (comparison) {
       case LESS -> Operator.GREATER;
       case LESS_EQUAL -> Operator.GREATER_EQUAL;

@@ -2,14 +2,16 @@ package io.kelvin.scan;
 
 import io.kelvin.core.Aggregate;
 import io.kelvin.core.BlockLayout;
-import io.kelvin.core.CoarseCoordinates;
 import io.kelvin.core.Expression;
+import io.kelvin.core.GeographicMapping;
 import io.kelvin.core.Mask;
+import io.kelvin.core.ProjectedMapping;
 import io.kelvin.core.Query;
 import io.kelvin.core.ScanMemory;
 import io.kelvin.format.TileIndex;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** What a query needs from every chunk, compiled once. Thread-safe. */
@@ -17,8 +19,9 @@ public final class ScanPlan {
   final BlockLayout layout;
   final ExpressionGraph graph = new ExpressionGraph();
   final Node whereNode;
+  final List<Expression> inputs;
   final List<Node> inputNodes;
-  final Program whereProgram;
+  final List<Conjunct> conjuncts;
   final Program inputProgram;
 
   /**
@@ -30,32 +33,58 @@ public final class ScanPlan {
   /** The columns of {@link #primaryInputs} if all of them are bare columns; otherwise empty. */
   final int[] primaryColumns;
 
-  /** By LAT_COLUMN and LON_COLUMN, whether quanta suffice for the mapping to cells. */
-  final boolean[] canUseCoarse = new boolean[2];
+  /** The columns that {@link FootprintSpreader} reads; empty if readings are points. */
+  final int[] footprintColumns;
 
-  private final @Nullable Mask mask;
-  private volatile @Nullable MaskIndex maskIndex;
+  final CoordinatePlanner coordinatePlanner;
+
+  private final Query query;
+
+  /** Also the lock of its construction. The plans of {@link #addCondition} share it. */
+  private final AtomicReference<@Nullable MaskIndex> maskIndex;
 
   public ScanPlan(Query query, BlockLayout layout) {
+    this(query, layout, new AtomicReference<>());
+  }
+
+  private ScanPlan(
+      Query query, BlockLayout layout, AtomicReference<@Nullable MaskIndex> maskIndex) {
+    this.query = query;
+    this.maskIndex = maskIndex;
     this.layout = layout;
-    List<Expression> inputs = query.getInputs();
+    inputs = query.getInputs();
     whereNode = graph.add(query.where() == null ? new Expression.Constant(1) : query.where());
-    inputNodes = inputs.stream().map(graph::add).toList();
-    whereProgram = ProgramCompiler.compileCondition(graph, whereNode);
+    inputNodes =
+        inputs.stream()
+            .map(
+                input ->
+                    graph.add(
+                        input instanceof Expression.Overlap overlap ? overlap.factor() : input))
+            .toList();
+    footprintColumns =
+        layout.grid().hasFootprints() ? FootprintSpreader.addColumns(graph) : new int[0];
+    conjuncts = query.where() == null ? List.of() : Conjunct.splitCondition(graph, query.where());
     inputProgram = ProgramCompiler.compileValues(graph, inputNodes);
-    mask = query.mask();
     primaryInputs = findPrimaryInputs(query.aggregates(), inputs);
     int[] registers = Arrays.stream(primaryInputs).map(i -> inputProgram.outputs()[i]).toArray();
     int columnCount = graph.getColumnNames().size();
     boolean areColumns = Arrays.stream(registers).allMatch(register -> register < columnCount);
     primaryColumns = areColumns ? registers : new int[0];
-    canUseCoarse[TileIndex.LAT_COLUMN] = CoarseCoordinates.canMapRows(layout.grid());
-    canUseCoarse[TileIndex.LON_COLUMN] = CoarseCoordinates.canMapColumns(layout.grid());
+    coordinatePlanner =
+        switch (layout.grid().mapping()) {
+          case GeographicMapping mapping -> new GeographicCoordinatePlanner(layout, mapping);
+          case ProjectedMapping mapping -> new ProjectedCoordinatePlanner(mapping);
+        };
+  }
+
+  /** Returns the plan for the readings that also meet {@code condition}, with this mask index. */
+  public ScanPlan addCondition(Expression condition) {
+    return new ScanPlan(query.addCondition(condition), layout, maskIndex);
   }
 
   /** Returns whether the query has a mask whose index has not been built. */
   public boolean needsMaskIndex() {
-    return mask != null && maskIndex == null;
+    return query.mask() != null && maskIndex.get() == null;
   }
 
   /**
@@ -63,9 +92,12 @@ public final class ScanPlan {
    *
    * @param onStep called every few milliseconds; it can throw to abandon the index
    */
-  public synchronized void buildMaskIndex(Runnable onStep) {
-    if (mask != null && maskIndex == null) {
-      maskIndex = new MaskIndex(mask, onStep);
+  public void buildMaskIndex(Runnable onStep) {
+    Mask mask = query.mask();
+    synchronized (maskIndex) {
+      if (mask != null && maskIndex.get() == null) {
+        maskIndex.set(new MaskIndex(mask, onStep));
+      }
     }
   }
 
@@ -74,7 +106,7 @@ public final class ScanPlan {
     if (needsMaskIndex()) {
       buildMaskIndex(() -> {});
     }
-    return maskIndex;
+    return maskIndex.get();
   }
 
   /** Returns the number of the query's columns, with lat, lon and time. */
@@ -86,9 +118,11 @@ public final class ScanPlan {
   public long estimateScannerBytes() {
     int columnCount = getColumnCount();
     int registerCount =
-        inputProgram.registerCount() + whereProgram.registerCount() - 2 * columnCount;
+        inputProgram.registerCount()
+            + conjuncts.stream().mapToInt(c -> c.program().registerCount() - columnCount).sum()
+            - columnCount;
     return ScanMemory.estimateScannerBytes(
-        columnCount, inputProgram.columns().length, registerCount);
+        layout.grid(), columnCount, inputProgram.columns().length, registerCount);
   }
 
   /** Binds the plan to a tile's columns. */

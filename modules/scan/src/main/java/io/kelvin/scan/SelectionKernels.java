@@ -61,6 +61,24 @@ final class SelectionKernels {
     }
   }
 
+  /** Keeps a reading selected only if {@code (key & mask) - first < length}, both unsigned. */
+  static void deselectByRange(
+      int[] keys, int mask, int first, int length, long[] selection, int count) {
+    // Adding MIN_VALUE to both sides makes the signed comparison an unsigned one.
+    int offset = Integer.MIN_VALUE - first;
+    int limit = length + Integer.MIN_VALUE;
+    for (int word = 0; word < Page.getWordCount(count); word++) {
+      int index = (word * Long.SIZE) & INDEX_MASK;
+      long bits = 0;
+      for (int bit = 0; bit < Long.SIZE; bit += INT_LANES) {
+        bits |=
+            IntVector.fromArray(INTS, keys, index + bit).and(mask).add(offset).lt(limit).toLong()
+                << bit;
+      }
+      selection[word] &= bits;
+    }
+  }
+
   /** Moves the readings whose key is {@code key} from {@code remaining} to {@code output}. */
   static void extractEqual(int[] keys, int key, long[] remaining, long[] output) {
     IntVector keyVector = IntVector.broadcast(INTS, key);

@@ -5,13 +5,13 @@ import static io.kelvin.format.TileIndex.LON_COLUMN;
 import static io.kelvin.format.TileIndex.TIME_COLUMN;
 
 import io.kelvin.core.Bounds;
+import io.kelvin.core.BucketFilter;
 import io.kelvin.core.Grid;
 import io.kelvin.format.TileIndex;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import org.jspecify.annotations.Nullable;
 
 /** A plan bound to one tile: decides which chunks and columns are read. Thread-safe. */
 public final class TileScan {
@@ -57,6 +57,11 @@ public final class TileScan {
     return getChunkPlan(chunk).tileColumns();
   }
 
+  /** Returns the buckets that the scan needs of one of {@link #getColumns}; ALL if it has none. */
+  public BucketFilter getBucketFilter(int chunk, int tileColumn) {
+    return getChunkPlan(chunk).getBucketFilter(tileColumn);
+  }
+
   ChunkPlan getChunkPlan(int chunk) {
     return chunkPlans.computeIfAbsent(chunk, this::createChunkPlan);
   }
@@ -71,7 +76,7 @@ public final class TileScan {
     }
     ValueRange[] columnRanges = new ValueRange[tileColumns.length];
     for (int column = 0; column < columnRanges.length; column++) {
-      columnRanges[column] = getColumnRange(chunk, tileColumns[column]);
+      columnRanges[column] = ValueRange.ofColumn(index, chunk, tileColumns[column]);
     }
     ValueRange[] ranges = plan.graph.computeRanges(columnRanges, float32Columns);
     ValueRange where = ranges[plan.whereNode.id()];
@@ -97,17 +102,8 @@ public final class TileScan {
         columnRanges,
         firstStep == grid.findStep(bounds.maxTimeMillis()) ? firstStep : -1,
         coverage == MaskIndex.Coverage.PARTIAL,
-        !where.isAlwaysTrue(),
+        findConditions(ranges, columnRanges),
         mayLackAllInputs);
-  }
-
-  private ValueRange getColumnRange(int chunk, int tileColumn) {
-    return tileColumn < 0
-        ? ValueRange.MISSING
-        : new ValueRange(
-            index.getMin(chunk, tileColumn),
-            index.getMax(chunk, tileColumn),
-            index.getMissingCount(chunk, tileColumn) > 0);
   }
 
   /** Replaces a coordinate's element of {@code ranges} if its coarse column is chosen. */
@@ -116,42 +112,24 @@ public final class TileScan {
       ValueRange[] ranges,
       int step,
       boolean needsMask,
-      boolean needsWhere,
+      ChunkPlan.Condition[] conditions,
       boolean dropsMissing) {
     boolean[] isNeeded = new boolean[tileColumns.length];
     for (int column : plan.inputProgram.columns()) {
       isNeeded[column] = true;
     }
-    if (needsWhere) {
-      for (int column : plan.whereProgram.columns()) {
+    for (int column : plan.footprintColumns) {
+      isNeeded[column] = true;
+    }
+    for (ChunkPlan.Condition condition : conditions) {
+      for (int column : plan.conjuncts.get(condition.conjunct()).program().columns()) {
         isNeeded[column] = true;
       }
     }
     int[] sourceColumns = tileColumns.clone();
-    for (int column = LAT_COLUMN; column <= LON_COLUMN; column++) {
-      if (plan.canUseCoarse[column] && !isNeeded[column] && !needsMask) {
-        sourceColumns[column] = index.findCoarsestColumn(chunk, column);
-        ranges[column] = getColumnRange(chunk, sourceColumns[column]);
-      }
-    }
-    ValueRange latitudes = ranges[LAT_COLUMN];
-    ValueRange longitudes = ranges[LON_COLUMN];
-    double shift = findInteriorShift(latitudes, longitudes);
-    boolean isInterior = !Double.isNaN(shift);
-    boolean needsFloat64 = needsMask || !isInterior;
-    boolean spansRows = grid.findRow(latitudes.min()) != grid.findRow(latitudes.max());
-    boolean spansColumns = grid.findColumn(longitudes.min()) != grid.findColumn(longitudes.max());
-    boolean decodesLatitudes = (needsFloat64 || spansRows) && !latitudes.isConstant();
-    boolean decodesLongitudes = (needsFloat64 || spansColumns) && !longitudes.isConstant();
-    ChunkPlan.QuantumAxes quantumAxes =
-        decodesLatitudes && decodesLongitudes ? createQuantumAxes(sourceColumns, longitudes) : null;
-    boolean isExpressionInput = isNeeded[LAT_COLUMN] || isNeeded[LON_COLUMN];
-    ChunkPlan.Float32Axes axes =
-        quantumAxes != null || needsFloat64 || isExpressionInput || !spansRows || !spansColumns
-            ? null
-            : createFloat32Axes(sourceColumns, latitudes, longitudes, shift);
-    isNeeded[LAT_COLUMN] |= decodesLatitudes;
-    isNeeded[LON_COLUMN] |= decodesLongitudes;
+    CoordinatePlanner.Plan coordinates =
+        plan.coordinatePlanner.planChunk(
+            index, chunk, step, needsMask, isNeeded, sourceColumns, ranges);
     isNeeded[TIME_COLUMN] |= step < 0;
     int[] decodedColumns = new int[ranges.length];
     int[] decodedTileColumns = new int[ranges.length];
@@ -171,78 +149,60 @@ public final class TileScan {
     }
     return new ChunkPlan(
         Arrays.copyOf(decodedColumns, decodedCount),
-        Arrays.copyOf(decodedTileColumns, decodedCount),
+        appendKeyColumns(chunk, decodedTileColumns, decodedCount),
+        coordinates.bucketFilters(),
         Arrays.copyOf(constantColumns, constantCount),
         constants,
         float32Columns,
-        shift,
-        quantumAxes,
-        axes,
+        coordinates.longitudeShift(),
+        coordinates.quantumAxes(),
+        coordinates.float32Axes(),
         step,
-        isInterior && step >= 0 ? findBlockKey(step, latitudes, longitudes) : -1,
-        needsWhere ? findTableOrigin(ranges) : Double.NaN,
+        coordinates.blockKey(),
+        conditions,
         needsMask,
-        needsWhere,
         dropsMissing);
   }
 
-  /** Returns {@link ChunkPlan#blockKey} for an interior chunk, whose mapping is monotonic. */
-  private int findBlockKey(int step, ValueRange latitudes, ValueRange longitudes) {
-    int minKey =
-        CellMapper.getBlockKey(
-            plan.layout, step, grid.findRow(latitudes.min()), grid.findColumn(longitudes.min()));
-    int maxKey =
-        CellMapper.getBlockKey(
-            plan.layout, step, grid.findRow(latitudes.max()), grid.findColumn(longitudes.max()));
-    return minKey == maxKey ? minKey : -1;
+  /** Returns the first {@code count} columns, followed by the others that have their keys. */
+  private int[] appendKeyColumns(int chunk, int[] columns, int count) {
+    int[] allColumns = Arrays.copyOf(columns, count + 2);
+    int length = count;
+    for (int position = 0; position < count; position++) {
+      int keyColumn = index.findKeyColumn(chunk, columns[position]);
+      int listed = 0;
+      while (listed < length && allColumns[listed] != keyColumn) {
+        listed++;
+      }
+      if (listed == length) {
+        allColumns[length++] = keyColumn;
+      }
+    }
+    return Arrays.copyOf(allColumns, length);
   }
 
-  /** Returns {@link ChunkPlan#whereTableOrigin}; 0 where possible, so that tables are reused. */
-  private double findTableOrigin(ValueRange[] ranges) {
-    if (plan.whereProgram.columns().length != 1) {
+  private ChunkPlan.Condition[] findConditions(ValueRange[] nodeRanges, ValueRange[] columnRanges) {
+    ChunkPlan.Condition[] conditions = new ChunkPlan.Condition[plan.conjuncts.size()];
+    int count = 0;
+    for (int position = 0; position < conditions.length; position++) {
+      Conjunct conjunct = plan.conjuncts.get(position);
+      if (!nodeRanges[conjunct.node().id()].isAlwaysTrue()) {
+        conditions[count++] =
+            new ChunkPlan.Condition(position, findTableOrigin(conjunct.program(), columnRanges));
+      }
+    }
+    return count == conditions.length ? conditions : Arrays.copyOf(conditions, count);
+  }
+
+  /**
+   * Returns {@link ChunkPlan.Condition#tableOrigin}; 0 where possible, so that tables are reused.
+   */
+  private static double findTableOrigin(Program program, ValueRange[] ranges) {
+    if (program.columns().length != 1) {
       return Double.NaN;
     }
-    ValueRange range = ranges[plan.whereProgram.columns()[0]];
+    ValueRange range = ranges[program.columns()[0]];
     double origin = range.min() >= 0 && range.max() < PageFilter.MAX_TABLE_LENGTH ? 0 : range.min();
     return range.max() - origin < PageFilter.MAX_TABLE_LENGTH ? origin : Double.NaN;
-  }
-
-  private ChunkPlan.@Nullable QuantumAxes createQuantumAxes(
-      int[] sourceColumns, ValueRange longitudes) {
-    if (sourceColumns[LAT_COLUMN] != TileIndex.COARSE_LAT_COLUMN
-        || sourceColumns[LON_COLUMN] != TileIndex.COARSE_LON_COLUMN) {
-      return null;
-    }
-    QuantumAxis rows = QuantumAxis.create(grid.south(), grid.north() - grid.south(), grid.height());
-    QuantumAxis columns =
-        QuantumAxis.create(grid.west(), grid.span(), grid.width()).alignWithLongitudes(longitudes);
-    return columns == null ? null : new ChunkPlan.QuantumAxes(rows, columns);
-  }
-
-  private ChunkPlan.@Nullable Float32Axes createFloat32Axes(
-      int[] sourceColumns, ValueRange latitudes, ValueRange longitudes, double shift) {
-    if (!index.isFloat32(sourceColumns[LAT_COLUMN])
-        || !index.isFloat32(sourceColumns[LON_COLUMN])) {
-      return null;
-    }
-    double minRow = grid.getRowPosition(latitudes.min());
-    double minColumn = grid.getColumnPosition(longitudes.min() - grid.west() + shift);
-    Float32Axis rows = Float32Axis.create(latitudes, minRow, grid.getRowScale());
-    Float32Axis columns = Float32Axis.create(longitudes, minColumn, grid.getColumnScale());
-    return rows == null || columns == null ? null : new ChunkPlan.Float32Axes(rows, columns);
-  }
-
-  /** Returns {@link ChunkPlan#longitudeShift}. The mapping is monotonic, so the ends decide. */
-  private double findInteriorShift(ValueRange latitudes, ValueRange longitudes) {
-    double minOffset = longitudes.min() - grid.west();
-    double maxOffset = longitudes.max() - grid.west();
-    double shift = maxOffset < 0 ? 360 : minOffset >= 360 ? -360 : 0;
-    boolean isInterior =
-        !latitudes.mayBeMissing()
-            && grid.findRow(latitudes.min()) >= 0
-            && grid.findRow(latitudes.max()) >= 0
-            && minOffset + shift >= 0
-            && maxOffset + shift < grid.span();
-    return isInterior ? shift : Double.NaN;
   }
 }

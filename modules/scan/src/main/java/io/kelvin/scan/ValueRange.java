@@ -1,18 +1,36 @@
 package io.kelvin.scan;
 
 import io.kelvin.core.Operator;
+import io.kelvin.format.BitSummary;
+import io.kelvin.format.TileIndex;
 
 /**
  * A superset of the values that an expression takes in a chunk. Rounding is monotonic, so interval
  * arithmetic in float64 needs no margin.
  *
  * @param min greater than {@code max} if every value is missing
+ * @param bits known only of values that are ints
  */
-record ValueRange(double min, double max, boolean mayBeMissing) {
+record ValueRange(double min, double max, boolean mayBeMissing, BitSummary bits) {
   static final ValueRange MISSING =
       new ValueRange(Double.POSITIVE_INFINITY, Double.NEGATIVE_INFINITY, true);
   private static final ValueRange UNKNOWN =
       new ValueRange(-Double.MAX_VALUE, Double.MAX_VALUE, true);
+
+  ValueRange(double min, double max, boolean mayBeMissing) {
+    this(min, max, mayBeMissing, BitSummary.UNKNOWN);
+  }
+
+  /** Returns the range of a chunk's column; {@code tileColumn} is -1 if the tile lacks it. */
+  static ValueRange ofColumn(TileIndex index, int chunk, int tileColumn) {
+    return tileColumn < 0
+        ? MISSING
+        : new ValueRange(
+            index.getMin(chunk, tileColumn),
+            index.getMax(chunk, tileColumn),
+            index.getMissingCount(chunk, tileColumn) > 0,
+            index.getBits(chunk, tileColumn));
+  }
 
   static ValueRange of(double value) {
     return Double.isNaN(value) ? MISSING : new ValueRange(value, value, false);
@@ -96,9 +114,18 @@ record ValueRange(double min, double max, boolean mayBeMissing) {
               mayBeMissing);
       case BIT_AND ->
           new ValueRange(
-              first.isNonNegativeLong() || second.isNonNegativeLong() ? 0 : -0x1p63,
+              first.isNonNegativeLong() || second.isNonNegativeLong()
+                  ? (double) (first.getCommonBits() & second.getCommonBits())
+                  : -0x1p63,
               (double) (first.getPossibleBits() & second.getPossibleBits()),
               mayBeMissing);
+      case SHIFT_RIGHT ->
+          second.min == second.max
+                  && second.min >= 0
+                  && second.min < Integer.SIZE
+                  && first.max < 0x1p63
+              ? shiftRight(first, (int) second.min, mayBeMissing)
+              : UNKNOWN;
       default -> UNKNOWN;
     };
   }
@@ -125,9 +152,24 @@ record ValueRange(double min, double max, boolean mayBeMissing) {
   /** Returns the bits, except the sign bit, that a truncated value may have. */
   private long getPossibleBits() {
     if (!isNonNegativeLong()) {
-      return Long.MAX_VALUE;
+      return Long.MAX_VALUE & bits.possibleBits();
     }
-    return min == max ? (long) max : Long.MAX_VALUE >>> (Long.numberOfLeadingZeros((long) max) - 1);
+    return min == max
+        ? (long) max
+        : bits.possibleBits() & (Long.MAX_VALUE >>> (Long.numberOfLeadingZeros((long) max) - 1));
+  }
+
+  /** Returns bits that every truncated value has. */
+  private long getCommonBits() {
+    return min == max && isNonNegativeLong() ? (long) min : bits.commonBits();
+  }
+
+  private static ValueRange shiftRight(ValueRange range, int distance, boolean mayBeMissing) {
+    return new ValueRange(
+        (double) ((long) range.min >> distance),
+        (double) ((long) range.max >> distance),
+        mayBeMissing,
+        new BitSummary(range.bits.commonBits() >> distance, range.bits.possibleBits() >> distance));
   }
 
   private static ValueRange ofBoolean(boolean mayBeTrue, boolean mayBeFalse, boolean mayBeMissing) {

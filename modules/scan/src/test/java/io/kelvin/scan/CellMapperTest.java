@@ -3,6 +3,7 @@ package io.kelvin.scan;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.kelvin.core.BlockLayout;
+import io.kelvin.core.GeographicMapping;
 import io.kelvin.core.Grid;
 import io.kelvin.core.QueryParser;
 import java.util.Arrays;
@@ -30,15 +31,18 @@ class CellMapperTest {
                     .formatted(
                         west, south, west + size, south + size, drawSide(random), drawSide(random)))
             .grid();
+    GeographicMapping mapping = (GeographicMapping) grid.mapping();
     float[] longitudes = drawCoordinates(random, west, size, grid.width());
     float[] latitudes = drawCoordinates(random, south, size, grid.height());
     Float32Axis columns =
         createAxis(
-            longitudes, grid.getColumnScale(), degrees -> grid.getColumnPosition(degrees - west));
-    Float32Axis rows = createAxis(latitudes, grid.getRowScale(), grid::getRowPosition);
+            longitudes,
+            mapping.getColumnScale(),
+            degrees -> mapping.getColumnPosition(degrees - west));
+    Float32Axis rows = createAxis(latitudes, mapping.getRowScale(), mapping::getRowPosition);
     Assume.that(columns != null && rows != null);
     BlockLayout layout = new BlockLayout(grid, 12, 12, 1);
-    CellMapper mapper = new CellMapper(layout);
+    GeographicCellMapper mapper = new GeographicCellMapper(layout, mapping);
 
     // Short pages keep the number of uncertain readings below that of the float64 fallback.
     for (int start = 0; start < COUNT; start += 32) {
@@ -49,8 +53,8 @@ class CellMapperTest {
       mapper.mapFloat32(
           pageLatitudes, pageLongitudes, new ChunkPlan.Float32Axes(rows, columns), 0, 0, 32);
       for (int index = 0; index < 32; index++) {
-        int row = grid.findRow(pageLatitudes[index]);
-        int column = grid.findColumn(pageLongitudes[index]);
+        int row = mapping.findRow(pageLatitudes[index]);
+        int column = mapping.findColumn(pageLongitudes[index]);
         assertEquals(layout.getCellInBlock(0, row, column), mapper.cells[index]);
       }
     }

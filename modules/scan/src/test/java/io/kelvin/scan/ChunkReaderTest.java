@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.kelvin.format.Shape;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
@@ -25,6 +26,7 @@ class ChunkReaderTest {
     int[] columns = bands.keySet().stream().mapToInt(tile.index::getColumnIndex).toArray();
     ChunkReader reader = new ChunkReader();
     reader.openChunk(tile.index, 0, columns, tile.sliceColumns(columns, 0));
+    Arrays.stream(columns).forEach(reader::getColumn);
     assertTrue(reader.estimateRetainedBytes() > 6 << 20);
 
     reader.trimDecoders();
@@ -34,7 +36,7 @@ class ChunkReaderTest {
     bands.forEach(
         (name, values) -> {
           PageColumn column = reader.getColumn(tile.index.getColumnIndex(name));
-          column.readPage();
+          column.advancePage();
           assertEquals(values[0], column.getValues()[0]);
         });
   }

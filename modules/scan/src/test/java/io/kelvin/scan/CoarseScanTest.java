@@ -49,10 +49,12 @@ class CoarseScanTest {
     double[] coordinates = new Random(1).doubles(SIDE * SIDE, 10, 11).toArray();
     TestTile tile = createTile(coordinates, coordinates);
     assertArrayEquals(new int[] {3, 4, 5}, findColumns(createQuery(10, 10, 11, 11, 24, "x"), tile));
-    assertArrayEquals(new int[] {0, 1, 5}, findColumns(createQuery(10, 10, 11, 11, 7, "x"), tile));
     assertArrayEquals(
-        new int[] {1, 3, 5}, findColumns(createQuery(10.0001, 10, 11.0001, 11, 24, "x"), tile));
-    assertArrayEquals(new int[] {0, 4}, findColumns(createQuery(10, 10, 11, 11, 24, "lat"), tile));
+        new int[] {0, 1, 3, 4, 5}, findColumns(createQuery(10, 10, 11, 11, 7, "x"), tile));
+    assertArrayEquals(
+        new int[] {1, 3, 4, 5}, findColumns(createQuery(10.0001, 10, 11.0001, 11, 24, "x"), tile));
+    assertArrayEquals(
+        new int[] {0, 3, 4}, findColumns(createQuery(10, 10, 11, 11, 24, "lat"), tile));
   }
 
   private static int[] findColumns(Query query, TestTile tile) {

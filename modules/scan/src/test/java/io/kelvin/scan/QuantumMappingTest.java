@@ -1,9 +1,11 @@
 package io.kelvin.scan;
 
 import static io.kelvin.core.CoarseCoordinates.QUANTA_PER_DEGREE;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 
 import io.kelvin.core.BlockLayout;
+import io.kelvin.core.CoarseCoordinates;
 import io.kelvin.core.Query;
 import io.kelvin.core.QueryParser;
 import io.kelvin.format.PackedColumn;
@@ -26,7 +28,7 @@ class QuantumMappingTest {
     int cellQuanta = CELL_QUANTA[random.nextInt(CELL_QUANTA.length)];
     int west = 75 * random.nextInt(-1440, 2880);
     int south = 75 * random.nextInt(-720, 0);
-    int maxSpan = QuantumAxis.QUANTA_PER_TURN - (west > 0 ? 1 : 0);
+    int maxSpan = 360 * QUANTA_PER_DEGREE - (west > 0 ? 1 : 0);
     int width = 1 + random.nextInt(maxSpan / cellQuanta);
     int height = 1 + random.nextInt((90 * QUANTA_PER_DEGREE - south) / cellQuanta);
     int east = west + width * cellQuanta;
@@ -43,7 +45,11 @@ class QuantumMappingTest {
                     width,
                     height));
     ScanPlan plan = new ScanPlan(query, new BlockLayout(query.grid(), 9, 8, 1));
-    Assume.that(plan.canUseCoarse[0] && plan.canUseCoarse[1]);
+    boolean isSparse = random.nextInt(3) == 0;
+    int quantaPerDegree = isSparse ? CoarseCoordinates.SPARSE_QUANTA_PER_DEGREE : QUANTA_PER_DEGREE;
+    var planner = (GeographicCoordinatePlanner) plan.coordinatePlanner;
+    Assume.that(
+        planner.canUseCoarse(0, quantaPerDegree) && planner.canUseCoarse(1, quantaPerDegree));
 
     int minLongitude = random.nextBoolean() ? -180 : 0;
     double[] latitudes = new double[SIDE * SIDE];
@@ -56,7 +62,9 @@ class QuantumMappingTest {
       longitudes[reading] = longitude - 360 * Math.floor((longitude - minLongitude) / 360);
       times[reading] = random.nextInt(100) == 0 ? PackedColumn.MISSING_TIME : 0;
     }
-    TestTile tile = new TestTile(Shape.ofRows(SIDE, SIDE), latitudes, longitudes, times, Map.of());
+    Shape shape = isSparse ? Shape.ofPoints(SIDE * SIDE) : Shape.ofRows(SIDE, SIDE);
+    TestTile tile = new TestTile(shape, latitudes, longitudes, times, Map.of());
+    assertEquals(quantaPerDegree, tile.index.getQuantaPerDegree());
     assertNotNull(plan.bind(tile.index).getChunkPlan(0).quantumAxes());
     ScanPropertyTest.assertRowsMatch(query, plan, plan.newScanner(), tile);
   }

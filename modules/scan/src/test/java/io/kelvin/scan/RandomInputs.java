@@ -67,6 +67,24 @@ final class RandomInputs {
     return random.nextInt(bound);
   }
 
+  /** Draws a query on an azimuthal map around the tiles, with or without a bbox. */
+  Query drawProjectedQuery() {
+    Map<String, Object> query = Json.parseObject(drawQuery(1, random.nextInt(4) == 0).json());
+    double radius = Math.scalb(1e5, random.nextInt(8));
+    Map<String, Object> grid = Json.getObject(query, "grid");
+    grid.put(
+        "crs",
+        "+proj=laea +lat_0=%d +lon_0=%d"
+            .formatted(
+                Math.abs(centerLatitude) == 85 ? centerLatitude / 85 * 90 : centerLatitude,
+                centerLongitude));
+    grid.put("extent", List.of(-radius, -radius, radius, radius));
+    if (random.nextBoolean()) {
+      query.remove("bbox");
+    }
+    return QueryParser.parse(Json.write(query));
+  }
+
   Query drawQuery(int expressionDepth, boolean hasMask) {
     Map<String, Object> grid =
         Json.createObject(
@@ -86,6 +104,17 @@ final class RandomInputs {
           switch (random.nextInt(8)) {
             case 0 -> Map.of("op", "count");
             case 1 -> Map.of("op", "best", "score", value, "values", List.of(drawExpression(1)));
+            case 2 -> Map.of("op", "count", "where", value);
+            case 3 ->
+                Map.of(
+                    "op",
+                    "mean",
+                    "value",
+                    value,
+                    "weight",
+                    drawExpression(1),
+                    "where",
+                    drawExpression(1));
             default -> Map.of("op", "sum", "value", value);
           });
     }

@@ -25,11 +25,11 @@ final class ScalarScan {
       ToDoubleFunction<String> variables = name -> tile.getValue(name, currentReading);
       long time = tile.timesMillis[reading];
       int step = time == PackedColumn.MISSING_TIME ? -1 : grid.findStep(time);
-      int row = grid.findRow(tile.latitudes[reading]);
-      int column = grid.findColumn(tile.longitudes[reading]);
+      long cell = grid.mapping().findCell(tile.latitudes[reading], tile.longitudes[reading]);
+      int row = (int) (cell / grid.width());
+      int column = (int) (cell % grid.width());
       if (step < 0
-          || row < 0
-          || column < 0
+          || cell < 0
           || (query.where() != null
               && !(Math.abs(query.where().evaluate(variables, tile.float32Names)) > 0))
           || (query.mask() != null

@@ -4,11 +4,13 @@ import static java.lang.Double.NaN;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
+import io.kelvin.core.Batch;
 import io.kelvin.core.BlockLayout;
 import io.kelvin.core.Json;
 import io.kelvin.core.Query;
 import io.kelvin.core.QueryParser;
 import io.kelvin.format.Shape;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -109,7 +111,7 @@ class ScanExamplesTest {
   }
 
   @Test
-  void windowBetweenTwoScanLinesIsEmpty() {
+  void timeRangeBetweenTwoScanLinesIsEmpty() {
     double[] ones = {1, 1};
     TestTile tile =
         new TestTile(
@@ -178,6 +180,47 @@ class ScanExamplesTest {
         new FutureTask<>(() -> sumPoints(where, 0, 0, 5, 0, 0, 0));
     new Thread(null, task, "small-stack", 256 << 10).start();
     assertEquals(Map.of("90,180", 5.0), task.get());
+  }
+
+  @Test
+  void wideConjunctionFitsASmallStack() throws Exception {
+    String group = "(x" + " and x".repeat(20) + ")";
+    String where = "'where': 'x > 1" + (" and " + group).repeat(24) + "'";
+    FutureTask<Map<String, Double>> task =
+        new FutureTask<>(() -> sumPoints(where, 0, 0, 5, 0, 0, 0));
+    new Thread(null, task, "small-stack", 256 << 10).start();
+    assertEquals(Map.of("90,180", 5.0), task.get());
+  }
+
+  @Test
+  void inactiveSinkGetsNoFurtherBatchAndLeavesTheScannerReusable() {
+    int readingCount = 4 * Batch.CAPACITY;
+    double[] triples = new double[3 * readingCount];
+    // Alternating blocks leave readings in a buffer when the first batch is emitted.
+    Arrays.setAll(triples, index -> index % 6 == 0 ? 50 : 1);
+    TestTile tile = TestTile.ofPoints(triples);
+    ScanPlan plan = createPlan("'where': 'x > 0'");
+    ChunkScanner scanner = plan.newScanner();
+    List<Integer> batchCounts = new ArrayList<>();
+    tile.scanChunks(
+        plan,
+        scanner,
+        new BatchSink() {
+          @Override
+          public void accept(int block, Batch batch) {
+            batchCounts.add(batch.count);
+          }
+
+          @Override
+          public boolean isActive() {
+            return batchCounts.isEmpty();
+          }
+        });
+    assertEquals(1, batchCounts.size());
+
+    batchCounts.clear();
+    tile.scanChunks(plan, scanner, (_, batch) -> batchCounts.add(batch.count));
+    assertEquals(readingCount, batchCounts.stream().mapToInt(Integer::intValue).sum());
   }
 
   private static String createMask(String rings) {

@@ -42,30 +42,54 @@ class ScanPropertyTest {
   @Property(tries = 400, seed = "4")
   void queriesThatShareTheDecodingMatch(@ForAll long seed) {
     RandomInputs inputs = new RandomInputs(seed);
-    List<Query> queries = Stream.generate(() -> inputs.drawQuery(2, false)).limit(3).toList();
+    assertSharedScansMatch(
+        inputs, Stream.generate(() -> inputs.drawQuery(2, false)).limit(3).toList());
+  }
+
+  @Property(tries = 400, seed = "5")
+  void projectedGridsMatch(@ForAll long seed) {
+    RandomInputs inputs = new RandomInputs(seed);
+    assertScansMatch(inputs, inputs.drawProjectedQuery(), 100);
+    assertSharedScansMatch(
+        inputs,
+        List.of(
+            inputs.drawProjectedQuery(), inputs.drawQuery(1, false), inputs.drawProjectedQuery()));
+  }
+
+  private static void assertSharedScansMatch(RandomInputs inputs, List<Query> queries) {
     List<ScanPlan> plans = queries.stream().map(query -> drawPlan(inputs, query)).toList();
     List<ChunkScanner> scanners = plans.stream().map(ScanPlan::newScanner).toList();
     ChunkReader reader = new ChunkReader();
     for (int tileIndex = 0; tileIndex < 2; tileIndex++) {
-      TestTile tile = inputs.drawTile(70);
-      List<TileScan> scans = plans.stream().map(plan -> plan.bind(tile.index)).toList();
-      List<List<double[]>> rows = Stream.<List<double[]>>generate(ArrayList::new).limit(3).toList();
-      for (int chunk : IntStream.range(0, tile.index.getChunkCount()).toArray()) {
-        int[] columns =
-            scans.stream()
-                .flatMapToInt(scan -> Arrays.stream(scan.getColumns(chunk)))
-                .distinct()
-                .toArray();
-        reader.openChunk(tile.index, chunk, columns, tile.sliceColumns(columns, chunk));
-        for (int query = 0; query < queries.size(); query++) {
-          BatchSink sink = createSink(plans.get(query), tile, chunk, rows.get(query));
-          reader.addQuery(scanners.get(query), scans.get(query), sink);
-        }
-        reader.scanChunk();
-      }
+      assertSharedRowsMatch(queries, plans, scanners, reader, inputs.drawTile(70));
+    }
+  }
+
+  /** Scans whole column chunks once for all of {@code queries}. */
+  static void assertSharedRowsMatch(
+      List<Query> queries,
+      List<ScanPlan> plans,
+      List<ChunkScanner> scanners,
+      ChunkReader reader,
+      TestTile tile) {
+    List<TileScan> scans = plans.stream().map(plan -> plan.bind(tile.index)).toList();
+    List<List<double[]>> rows =
+        Stream.<List<double[]>>generate(ArrayList::new).limit(queries.size()).toList();
+    for (int chunk : IntStream.range(0, tile.index.getChunkCount()).toArray()) {
+      int[] columns =
+          scans.stream()
+              .flatMapToInt(scan -> Arrays.stream(scan.getColumns(chunk)))
+              .distinct()
+              .toArray();
+      reader.openChunk(tile.index, chunk, columns, tile.sliceColumns(columns, chunk));
       for (int query = 0; query < queries.size(); query++) {
-        assertRowsEqual(queries.get(query), plans.get(query), tile, rows.get(query));
+        BatchSink sink = createSink(plans.get(query), tile, chunk, rows.get(query));
+        reader.addQuery(scanners.get(query), scans.get(query), sink);
       }
+      reader.scanChunk();
+    }
+    for (int query = 0; query < queries.size(); query++) {
+      assertRowsEqual(queries.get(query), plans.get(query), tile, rows.get(query));
     }
   }
 

@@ -1,5 +1,7 @@
 package io.kelvin.scan;
 
+import io.kelvin.core.BucketDirectory;
+import io.kelvin.core.BucketFilter;
 import io.kelvin.format.PackedColumn;
 import io.kelvin.format.PackedType;
 import io.kelvin.format.Packing;
@@ -8,7 +10,6 @@ import io.kelvin.format.TileData;
 import io.kelvin.format.TileEncoder;
 import io.kelvin.format.TileIndex;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,7 @@ import java.util.stream.Collectors;
 
 /** Readings as plain arrays, together with their encoded tile. */
 final class TestTile {
+  final Shape shape;
   final double[] latitudes;
   final double[] longitudes;
   final long[] timesMillis;
@@ -32,22 +34,42 @@ final class TestTile {
       double[] longitudes,
       long[] timesMillis,
       Map<String, double[]> variables) {
+    this(
+        shape,
+        latitudes,
+        longitudes,
+        timesMillis,
+        variables,
+        variables.entrySet().stream()
+            .map(entry -> createColumn(entry.getKey(), entry.getValue(), shape))
+            .toList());
+  }
+
+  private TestTile(
+      Shape shape,
+      double[] latitudes,
+      double[] longitudes,
+      long[] timesMillis,
+      Map<String, double[]> variables,
+      List<PackedColumn> columns) {
+    this.shape = shape;
     this.latitudes = latitudes;
     this.longitudes = longitudes;
     this.timesMillis = timesMillis;
     this.variables = variables;
-    List<PackedColumn> columns = new ArrayList<>();
-    variables.forEach((name, values) -> columns.add(createColumn(name, values, shape)));
     float32Names =
         columns.stream()
-            .filter(column -> column.type() == PackedType.FLOAT32)
+            .filter(
+                column ->
+                    column.packing().isFloat32Arithmetic()
+                        || (column.type() == PackedType.FLOAT32 && column.packing().scale() == 1))
             .map(PackedColumn::name)
             .collect(Collectors.toSet());
     TileData data =
         new TileData(
             shape,
-            createColumn("lat", latitudes, shape),
-            createColumn("lon", longitudes, shape),
+            createCoordinate("lat", latitudes, shape),
+            createCoordinate("lon", longitudes, shape),
             PackedColumn.ofTime(timesMillis, shape.getDenseStrides()),
             columns);
     bytes = ByteBuffer.wrap(TileEncoder.encode(data).bytes());
@@ -63,6 +85,18 @@ final class TestTile {
     int count = columns[0].length;
     return new TestTile(
         Shape.ofPoints(count), columns[0], columns[1], new long[count], Map.of("x", columns[2]));
+  }
+
+  /** Returns readings at latitude, longitude and time 0, with one variable of any packing. */
+  static TestTile ofVariable(Shape shape, PackedColumn variable) {
+    int count = shape.getReadingCount();
+    return new TestTile(
+        shape,
+        new double[count],
+        new double[count],
+        new long[count],
+        Map.of(variable.name(), variable.decodeValues()),
+        List.of(variable));
   }
 
   double getValue(String name, int reading) {
@@ -85,9 +119,22 @@ final class TestTile {
 
   void scanChunk(ChunkScanner scanner, TileScan scan, int chunk, BatchSink sink) {
     int[] columns = scan.getColumns(chunk);
-    reader.openChunk(index, chunk, columns, sliceColumns(columns, chunk));
+    reader.openChunk(index, chunk, columns, readColumns(scan, chunk));
     reader.addQuery(scanner, scan, sink);
     reader.scanChunk();
+  }
+
+  /** Returns what a storage node would: of a refined coordinate, only the needed buckets. */
+  ByteBuffer[] readColumns(TileScan scan, int chunk) {
+    int[] columns = scan.getColumns(chunk);
+    ByteBuffer[] slices = sliceColumns(columns, chunk);
+    for (int position = 0; position < columns.length; position++) {
+      BucketFilter filter = scan.getBucketFilter(chunk, columns[position]);
+      if (!filter.isAll()) {
+        slices[position] = new BucketDirectory().selectBuckets(slices[position], filter);
+      }
+    }
+    return slices;
   }
 
   ByteBuffer[] sliceColumns(int[] columns, int chunk) {
@@ -98,6 +145,22 @@ final class TestTile {
               index.getOffset(chunk, columns[position]), index.getLength(chunk, columns[position]));
     }
     return slices;
+  }
+
+  /** Uses scaled integers if the values are microdegrees that float32 cannot hold. */
+  private static PackedColumn createCoordinate(String name, double[] values, Shape shape) {
+    double[] present = Arrays.stream(values).filter(value -> !Double.isNaN(value)).toArray();
+    if (Arrays.stream(present).allMatch(value -> value == (float) value)
+        || Arrays.stream(present).anyMatch(value -> value != (int) Math.rint(value * 1e6) * 1e-6)) {
+      return createColumn(name, values, shape);
+    }
+    int[] packed =
+        Arrays.stream(values)
+            .mapToInt(
+                value -> Double.isNaN(value) ? Integer.MIN_VALUE : (int) Math.rint(value * 1e6))
+            .toArray();
+    Packing packing = Packing.IDENTITY.withScaling(1e-6, 0, false);
+    return new PackedColumn(name, "", PackedType.INT32, packed, shape.getDenseStrides(), packing);
   }
 
   /** Uses the first of int16, float32 and float64 that holds every value. */

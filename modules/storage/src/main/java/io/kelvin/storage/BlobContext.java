@@ -13,6 +13,7 @@ import java.util.concurrent.Executor;
  * @param self this node's id and incarnation
  * @param tileExecutor runs blocking work on tiles, which waits for fsync
  * @param resultExecutor runs blocking work on slice packs, which queries wait for
+ * @param diskQueue runs the reads that the page cache cannot serve
  */
 public record BlobContext(
     BlobStore store,
@@ -21,7 +22,28 @@ public record BlobContext(
     EventLoop loop,
     BlobCopy self,
     Executor tileExecutor,
-    Executor resultExecutor) {
+    Executor resultExecutor,
+    DiskQueue diskQueue) {
+
+  /** Creates a context whose disk queue shares {@code tileExecutor}, as in a simulation. */
+  public BlobContext(
+      BlobStore store,
+      Transport transport,
+      Leader leader,
+      EventLoop loop,
+      BlobCopy self,
+      Executor tileExecutor,
+      Executor resultExecutor) {
+    this(
+        store,
+        transport,
+        leader,
+        loop,
+        self,
+        tileExecutor,
+        resultExecutor,
+        new DiskQueue(store, loop, tileExecutor));
+  }
 
   public Executor getExecutor(BlobKind kind) {
     return kind == BlobKind.BLOB_KIND_TILE ? tileExecutor : resultExecutor;

@@ -175,9 +175,12 @@ final class BlobCopier {
     }
 
     private void fetchPiece(long offset) {
-      source
-          .read(
-              offset, (int) Math.min(PIECE_LENGTH, info.getLength() - offset), READ_TIMEOUT_MILLIS)
+      int length = (int) Math.min(PIECE_LENGTH, info.getLength() - offset);
+      IoClass ioClass = source.key().isTile() ? IoClass.REPAIR : IoClass.QUERY;
+      context
+          .diskQueue()
+          .admitWrite(ioClass, length)
+          .thenCompose(_ -> source.read(offset, length, READ_TIMEOUT_MILLIS))
           .thenAcceptAsync(piece -> writePiece(offset, piece), executor)
           .exceptionally(
               failure -> {

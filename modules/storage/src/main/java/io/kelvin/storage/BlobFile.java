@@ -2,15 +2,17 @@ package io.kelvin.storage;
 
 import io.kelvin.protocol.BlobHeader;
 import io.kelvin.transport.FilePayload;
-import io.kelvin.transport.Prefetcher;
+import io.kelvin.transport.PageCache;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.util.ArrayList;
+import java.nio.file.Path;
 import java.util.BitSet;
-import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -21,29 +23,72 @@ final class BlobFile {
   /** The unit in which the page cache reports I/O errors. */
   static final int PAGE_LENGTH = 4096;
 
-  private static final int READ_AHEAD_LENGTH = 8 << 20;
-
-  /** Linux truncates a longer request for read-ahead to the device's largest request. */
-  private static final int READ_AHEAD_PIECE_LENGTH = 1 << 20;
-
   private static final long SIZE_CHECK_INTERVAL_NANOS = 2_000_000_000;
 
+  /** The last close of a deleted file frees its blocks, which waits for the disk. */
+  private static final Executor CLOSER =
+      new ThreadPoolExecutor(
+          0,
+          1,
+          30,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(),
+          Thread.ofPlatform().name("file-close").daemon().factory());
+
+  private final Path path;
   private final FileChannel channel;
   private final AtomicInteger referenceCount = new AtomicInteger(1);
   private volatile long sizeCheckNanos = System.nanoTime();
 
-  BlobFile(FileChannel channel) {
+  /** Set by {@link #readHeader}, before other threads get the file. */
+  private @Nullable PageCache pageCache;
+
+  BlobFile(Path path, FileChannel channel) {
+    this.path = path;
     this.channel = channel;
   }
 
-  /** Returns null unless the header names {@code key} and agrees with the file's size. */
-  BlobStore.@Nullable Info readHeader(BlobKey key) throws IOException {
+  /** Returns the path that the file had when it was opened. */
+  Path getPath() {
+    return path;
+  }
+
+  /**
+   * Returns null unless the header names {@code key} and agrees with the file's size. Called once.
+   *
+   * @param prefixLength how many of the file's first bytes to load in the same disk request
+   */
+  BlobStore.@Nullable Info readHeader(BlobKey key, int prefixLength, DiskMeter meter)
+      throws IOException {
+    long fileLength = channel.size();
+    pageCache = new PageCache(channel, fileLength);
+    boolean isCached = isCached(0, HEADER_LENGTH);
+    if (!isCached) {
+      startLoading(new Extent(0, prefixLength));
+    }
     ByteBuffer header = ByteBuffer.allocate(HEADER_LENGTH);
-    new FilePayload.Range(channel, 0, HEADER_LENGTH).readInto(header);
+    readExtent(new Extent(0, HEADER_LENGTH), header);
+    if (!isCached) {
+      meter.recordRead(prefixLength, true);
+    }
     BlobHeader parsed = BlobHeader.parse(key.toMessage(), header.flip());
-    return parsed != null && channel.size() == HEADER_LENGTH + parsed.contentLength()
+    return parsed != null && fileLength == HEADER_LENGTH + parsed.contentLength()
         ? new BlobStore.Info(parsed.contentLength(), parsed.contentChecksum())
         : null;
+  }
+
+  /** Returns true only if the page cache has the bytes. Never blocks. */
+  boolean isCached(long fileOffset, long length) {
+    return pageCache != null && pageCache.containsRange(fileOffset, length);
+  }
+
+  void startLoading(Extent extent) {
+    PageCache.startLoading(channel, extent.start(), extent.getLength());
+  }
+
+  /** Appends the bytes of {@code extent} to {@code destination}. */
+  void readExtent(Extent extent, ByteBuffer destination) throws IOException {
+    new FilePayload.Range(channel, extent.start(), extent.getLength()).readInto(destination);
   }
 
   /**
@@ -77,32 +122,6 @@ final class BlobFile {
 
   FilePayload.Range getRange(long contentOffset, int length) {
     return new FilePayload.Range(channel, HEADER_LENGTH + contentOffset, length);
-  }
-
-  /**
-   * Returns the CRC32C of the first {@code length} content bytes, read through {@code buffer}.
-   * Calls {@code onProgress} after each read.
-   */
-  int computeChecksum(long length, ByteBuffer buffer, Runnable onProgress) throws IOException {
-    CRC32C checksum = new CRC32C();
-    for (long offset = 0; offset < length; offset += buffer.capacity()) {
-      if (length > buffer.capacity() && offset % (READ_AHEAD_LENGTH / 2) == 0) {
-        prefetchContent(offset, Math.min(length, offset + READ_AHEAD_LENGTH));
-      }
-      getRange(offset, (int) Math.min(buffer.capacity(), length - offset)).readInto(buffer.clear());
-      checksum.update(buffer.flip());
-      onProgress.run();
-    }
-    return (int) checksum.getValue();
-  }
-
-  /** One small read at a time would get a tiny share of a disk that has a queue of queries. */
-  private void prefetchContent(long start, long end) {
-    List<FilePayload.Range> ranges = new ArrayList<>();
-    for (long offset = start; offset < end; offset += READ_AHEAD_PIECE_LENGTH) {
-      ranges.add(getRange(offset, (int) Math.min(READ_AHEAD_PIECE_LENGTH, end - offset)));
-    }
-    new Prefetcher().prefetchRanges(ranges, System.nanoTime());
   }
 
   /** Reads a range up to the end of the file. After an I/O error it reads page by page. */
@@ -147,11 +166,24 @@ final class BlobFile {
 
   void release() {
     if (referenceCount.decrementAndGet() == 0) {
-      try {
-        channel.close();
-      } catch (IOException failure) {
-        LoggerFactory.getLogger(BlobFile.class).warn("a blob file failed to close", failure);
-      }
+      closeFile();
+    }
+  }
+
+  void releaseWithoutBlocking() {
+    if (referenceCount.decrementAndGet() == 0) {
+      CLOSER.execute(this::closeFile);
+    }
+  }
+
+  private void closeFile() {
+    if (pageCache != null) {
+      pageCache.close();
+    }
+    try {
+      channel.close();
+    } catch (IOException failure) {
+      LoggerFactory.getLogger(BlobFile.class).warn("a blob file failed to close", failure);
     }
   }
 }

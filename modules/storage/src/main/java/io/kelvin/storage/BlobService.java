@@ -6,7 +6,6 @@ import io.kelvin.cluster.NodeRuntime;
 import io.kelvin.cluster.Setting;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
-import io.kelvin.protocol.BlobHeader;
 import io.kelvin.protocol.BlobMethods;
 import io.kelvin.protocol.PeerProber;
 import io.kelvin.protocol.proto.BlobCopy;
@@ -14,40 +13,31 @@ import io.kelvin.protocol.proto.BlobId;
 import io.kelvin.protocol.proto.BlobKind;
 import io.kelvin.protocol.proto.ConfirmBlobResponse;
 import io.kelvin.protocol.proto.CopyBlobRequest;
+import io.kelvin.protocol.proto.DiskQueueUsage;
 import io.kelvin.protocol.proto.Empty;
 import io.kelvin.protocol.proto.HeartbeatRequest;
 import io.kelvin.protocol.proto.NodeInfo;
 import io.kelvin.protocol.proto.NodeRole;
 import io.kelvin.protocol.proto.PutBlobRequest;
 import io.kelvin.protocol.proto.PutBlobResponse;
-import io.kelvin.protocol.proto.ReadBlobsRequest;
-import io.kelvin.protocol.proto.ReadBlobsResponse;
 import io.kelvin.protocol.proto.StatBlobResponse;
 import io.kelvin.transport.Envelope;
 import io.kelvin.transport.Failures;
-import io.kelvin.transport.FilePayload;
 import io.kelvin.transport.Method;
 import io.kelvin.transport.Payload;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.zip.CRC32C;
 
 /** Serves {@link BlobMethods} from a blob store, on storage nodes and compute nodes alike. */
 public final class BlobService {
-  public static final int MAX_RANGE_COUNT = 16_384;
-  public static final int MAX_READ_BYTES = 256 << 20;
   private static final int MAX_OPEN_TILES = 8192;
   private static final int MAX_OPEN_RESULTS = 64;
   private static final int STORAGE_TILE_THREADS = 8;
-  private static final int RESULT_THREADS = 2;
+  private static final int MIN_RESULT_THREADS = 2;
   private static final int WRITE_PIECE_LENGTH = 256 << 10;
 
   private final BlobContext context;
@@ -56,7 +46,6 @@ public final class BlobService {
   private final WriteAdmission admission;
   private final BlobCopier copier;
   private final Inventory inventory;
-  private final AtomicLong servedBytes = new AtomicLong();
   private volatile LongSupplier unverifiedAgeMillis = () -> 0;
   private volatile boolean hasDiskFault;
   private volatile boolean isDiskSlow;
@@ -70,7 +59,7 @@ public final class BlobService {
     copier = new BlobCopier(context, verifier);
     inventory = new Inventory(context.store(), verifier, context.self().getIncarnation());
     Empty empty = Empty.getDefaultInstance();
-    context.transport().register(BlobMethods.READ_BLOBS, this::read);
+    context.transport().register(BlobMethods.READ_BLOBS, new ReadHandler(context, verifier));
     context.transport().register(BlobMethods.PUT_BLOB, this::put);
     register(BlobMethods.PING, _ -> CompletableFuture.completedFuture(empty));
     register(BlobMethods.ECHO, CompletableFuture::completedFuture);
@@ -131,7 +120,12 @@ public final class BlobService {
                 .build(),
             runtime.createThreadPool(
                 "tile-disk", isStorage ? STORAGE_TILE_THREADS : info.getCoreCount()),
-            runtime.createThreadPool("result-disk", RESULT_THREADS));
+            runtime.createThreadPool(
+                "result-disk", Math.max(MIN_RESULT_THREADS, info.getCoreCount())),
+            new DiskQueue(
+                store,
+                runtime.getLoop(),
+                runtime.createThreadPool("disk-read", DiskQueue.THREAD_COUNT)));
     if (limits.maxStoredBytes() == Long.MAX_VALUE) {
       context.tileExecutor().execute(store::measureStoredBytes);
     } else {
@@ -151,7 +145,12 @@ public final class BlobService {
    */
   public void startScrub(long bytesPerSecond, long periodMillis) {
     Scrubber scrubber =
-        new Scrubber(context, verifier, bytesPerSecond, periodMillis, servedBytes::get);
+        new Scrubber(
+            context,
+            verifier,
+            bytesPerSecond,
+            periodMillis,
+            context.diskQueue()::getQueryCostBytes);
     scrubber.start();
     unverifiedAgeMillis = scrubber::getUnverifiedAgeMillis;
   }
@@ -180,8 +179,15 @@ public final class BlobService {
 
   /** Returns a heartbeat with the node's description and disk usage. */
   public HeartbeatRequest.Builder createHeartbeat(NodeInfo info) {
+    DiskScheduler.Status disk = context.diskQueue().getStatus();
     return HeartbeatRequest.newBuilder()
         .setInfo(info)
+        .setDiskQueue(
+            DiskQueueUsage.newBuilder()
+                .setWaitingCount(disk.waitingCount())
+                .setStartedCount(disk.startedCount())
+                .setWaitMillis(disk.waitMillis())
+                .setBusyMillis(disk.busyMillis()))
         .setHasDiskFault(hasDiskFault)
         .setIsDiskSlow(isDiskSlow)
         .setUnverifiedAgeMillis(unverifiedAgeMillis.getAsLong())
@@ -197,84 +203,6 @@ public final class BlobService {
 
   void setDiskFault(boolean hasDiskFault) {
     this.hasDiskFault = hasDiskFault;
-  }
-
-  /** Runs on the connection's bulk thread, which also does the {@code sendfile}. */
-  private CompletableFuture<Envelope<ReadBlobsResponse>> read(Envelope<ReadBlobsRequest> request) {
-    request.payload().close();
-    List<BlobStore.Range> ranges = parseRanges(request.message());
-    ReadBlobsResponse.Builder response = ReadBlobsResponse.newBuilder();
-    Payload payload = readRanges(ranges, response);
-    if (payload instanceof FilePayload files) {
-      Executor executor = context.getExecutor(request.message().getKind());
-      files.setSendFailureListener(() -> executor.execute(() -> verifier.checkRanges(ranges)));
-    }
-    servedBytes.addAndGet(payload.getLength());
-    for (int index : response.getMissingRangeIndicesList()) {
-      verify(ranges.get(index).key());
-    }
-    return CompletableFuture.completedFuture(new Envelope<>(response.build(), payload));
-  }
-
-  /**
-   * Leaves out the unreadable tiles that have no partial file. An error during {@code sendfile}
-   * closes the connection, which would fail the other tiles' ranges too.
-   */
-  private Payload readRanges(List<BlobStore.Range> ranges, ReadBlobsResponse.Builder response) {
-    UnreadableTiles unreadableTiles = verifier.getUnreadableTiles();
-    if (unreadableTiles.isEmpty()) {
-      return context.store().read(ranges, response::addMissingRangeIndices);
-    }
-    BitSet missingIndices = new BitSet();
-    List<Integer> readIndices = new ArrayList<>();
-    for (int index = 0; index < ranges.size(); index++) {
-      BlobKey key = ranges.get(index).key();
-      if (key.isTile()
-          && unreadableTiles.contains(key.id())
-          && !context.store().hasPartialFile(key)) {
-        missingIndices.set(index);
-      } else {
-        readIndices.add(index);
-      }
-    }
-    Payload payload =
-        context
-            .store()
-            .read(
-                readIndices.stream().map(ranges::get).toList(),
-                position -> missingIndices.set(readIndices.get(position)));
-    missingIndices.stream().forEach(response::addMissingRangeIndices);
-    return payload;
-  }
-
-  private static List<BlobStore.Range> parseRanges(ReadBlobsRequest request) {
-    int count = request.getIdsCount();
-    boolean hasParts = request.getPartsCount() > 0;
-    boolean isValid =
-        request.getOffsetsCount() == count
-            && request.getLengthsCount() == count
-            && (!hasParts || request.getPartsCount() == count);
-    List<BlobStore.Range> ranges = new ArrayList<>();
-    long byteCount = 0;
-    for (int index = 0; isValid && index < Math.min(count, MAX_RANGE_COUNT); index++) {
-      int part = hasParts ? request.getParts(index) : 0;
-      BlobKey key = new BlobKey(request.getKind(), request.getIds(index), part);
-      ranges.add(new BlobStore.Range(key, request.getOffsets(index), request.getLengths(index)));
-      byteCount += Integer.toUnsignedLong(request.getLengths(index));
-      isValid = request.getOffsets(index) >= BlobHeader.OFFSET;
-    }
-    if (!isValid) {
-      throw new KelvinException(
-          ErrorCode.INVALID_INPUT,
-          "the ranges have an offset before the header or arrays of unequal length");
-    }
-    if (count > MAX_RANGE_COUNT || byteCount > MAX_READ_BYTES) {
-      throw new KelvinException(
-          ErrorCode.TOO_LARGE,
-          "a read of %d ranges and %d bytes exceeds the limits of %d ranges and %d bytes"
-              .formatted(count, byteCount, MAX_RANGE_COUNT, MAX_READ_BYTES));
-    }
-    return ranges;
   }
 
   private CompletableFuture<Envelope<PutBlobResponse>> put(Envelope<PutBlobRequest> request) {

@@ -34,6 +34,15 @@ public interface BlobStore {
     UNREADABLE
   }
 
+  /** A verification of one blob, whose steps run one at a time. */
+  interface Verification extends AutoCloseable {
+    /** Returns null if there is more to read. */
+    @Nullable Condition verifyNextPiece(DiskMeter meter);
+
+    @Override
+    default void close() {}
+  }
+
   /** Space for the bytes of a blob, invisible until it is published. A restart discards it. */
   interface Draft extends AutoCloseable {
     /** Writes the remaining bytes, without changing the buffer's position. */
@@ -83,6 +92,24 @@ public interface BlobStore {
    */
   Payload read(List<Range> ranges, IntConsumer onMissing);
 
+  /**
+   * Like {@link #read}, but never blocks: returns null unless the blobs are open and the page cache
+   * has all the bytes. The default is for a store without a disk.
+   */
+  default @Nullable OpenRanges openCached(List<Range> ranges) {
+    return openInMemory(ranges);
+  }
+
+  /** Reads the ranges of several requests in few disk reads, and returns those of each request. */
+  default List<OpenRanges> load(List<List<Range>> requests, DiskMeter meter) {
+    return requests.stream().map(this::openInMemory).toList();
+  }
+
+  private OpenRanges openInMemory(List<Range> ranges) {
+    return (startIndex, endIndex, onMissing) ->
+        read(ranges.subList(startIndex, endIndex), index -> onMissing.accept(startIndex + index));
+  }
+
   /** Reads a file of a tile whatever its damage, or returns null if there is none of that kind. */
   @Nullable FileBytes readFile(BlobFileKind fileKind, Range range);
 
@@ -93,6 +120,11 @@ public interface BlobStore {
 
   /** Reads the whole blob and compares its checksum. */
   Condition verify(BlobKey key);
+
+  /** Like {@link #verify}, in steps that read a few megabytes each. This call does not block. */
+  default Verification startVerification(BlobKey key) {
+    return _ -> verify(key);
+  }
 
   /**
    * Verifies a blob again, and returns its condition. A corrupt tile moves to the quarantine, where

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -55,9 +56,27 @@ final class BlobVerifier {
     return verify(key).thenApply(condition -> reportIfLost(key, condition));
   }
 
-  /** Like {@link #verifyExpected}, but the verification starts after this call. */
+  /** Like {@link #verifyExpected}, but starts after this call, and within repair's disk share. */
   CompletableFuture<Boolean> verifyExpectedAgain(BlobKey key) {
-    return verifyAgain(key).thenApply(condition -> reportIfLost(key, condition));
+    return (key.isTile() ? verifyInQueue(key, IoClass.REPAIR) : verifyAgain(key))
+        .thenApply(condition -> reportIfLost(key, condition));
+  }
+
+  /**
+   * Like {@link #verifyAgain}, but reads a tile within the share that {@code ioClass} has of the
+   * disk. Only a tile that is or was damaged is then verified at full speed.
+   */
+  CompletableFuture<BlobStore.Condition> verifyInQueue(BlobKey key, IoClass ioClass) {
+    BlobStore.Verification verification = context.store().startVerification(key);
+    CompletableFuture<Boolean> isHealthy = new CompletableFuture<>();
+    verifyNextPiece(key, verification, ioClass, isHealthy);
+    return isHealthy
+        .whenComplete((_, _) -> verification.close())
+        .thenCompose(
+            isIntact ->
+                isIntact
+                    ? CompletableFuture.completedFuture(BlobStore.Condition.INTACT)
+                    : verifyAgain(key));
   }
 
   /** Returns the outcome of a verification that starts after this call. */
@@ -82,6 +101,31 @@ final class BlobVerifier {
       pending.put(key, result);
     }
     return result;
+  }
+
+  private void verifyNextPiece(
+      BlobKey key,
+      BlobStore.Verification verification,
+      IoClass ioClass,
+      CompletableFuture<Boolean> isHealthy) {
+    context
+        .diskQueue()
+        .runJob(ioClass, meter -> Optional.ofNullable(verification.verifyNextPiece(meter)))
+        .thenAccept(
+            condition -> {
+              if (condition.isEmpty()) {
+                verifyNextPiece(key, verification, ioClass, isHealthy);
+              } else {
+                isHealthy.complete(
+                    condition.get() == BlobStore.Condition.INTACT
+                        && !unreadableTiles.contains(key.id()));
+              }
+            })
+        .exceptionally(
+            failure -> {
+              isHealthy.completeExceptionally(failure);
+              return null;
+            });
   }
 
   private boolean isReadable(BlobStore.Range range) {

@@ -1,5 +1,6 @@
 package io.kelvin.storage;
 
+import io.kelvin.core.Checksums;
 import io.kelvin.protocol.BlobHeader;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -72,7 +73,7 @@ final class BlockRecovery {
 
   private CompletableFuture<Boolean> trySource(int source) {
     return loadBlock(source)
-        .thenApply(_ -> Checksums.computeChecksum(bytes) == checksum && isValid.test(getBytes()));
+        .thenApply(_ -> Checksums.computeCrc32c(bytes) == checksum && isValid.test(getBytes()));
   }
 
   private CompletableFuture<Boolean> trySplices(int firstSource) {

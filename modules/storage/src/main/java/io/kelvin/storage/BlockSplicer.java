@@ -1,5 +1,6 @@
 package io.kelvin.storage;
 
+import io.kelvin.core.Checksums;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -107,11 +108,11 @@ final class BlockSplicer {
 
   /** A CRC is linear, so each group changes it by a constant, whatever the other groups hold. */
   private boolean tryGrouping(List<Integer> starts, int checksum, BooleanSupplier isValid) {
-    int initialChecksum = Checksums.computeChecksum(block);
+    int initialChecksum = Checksums.computeCrc32c(block);
     int[] changes = new int[starts.size()];
     for (int group = 0; group < changes.length; group++) {
       toggleGroups(starts, 1 << group);
-      changes[group] = Checksums.computeChecksum(block) ^ initialChecksum;
+      changes[group] = Checksums.computeCrc32c(block) ^ initialChecksum;
       toggleGroups(starts, 1 << group);
     }
     for (int mask = 1; mask < 1 << changes.length; mask++) {

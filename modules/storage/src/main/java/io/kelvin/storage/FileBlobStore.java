@@ -7,10 +7,9 @@ import io.kelvin.protocol.BlobHeader;
 import io.kelvin.protocol.proto.BlobFileKind;
 import io.kelvin.protocol.proto.BlobKind;
 import io.kelvin.transport.FilePayload;
+import io.kelvin.transport.PageCache;
 import io.kelvin.transport.Payload;
 import io.kelvin.transport.PayloadPool;
-import io.kelvin.transport.Prefetcher;
-import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -45,14 +44,12 @@ public final class FileBlobStore implements BlobStore, AutoCloseable {
   /** Of the space that tiles do not occupy, slice packs leave one part in this many. */
   private static final int TILE_RESERVE_DIVISOR = 4;
 
-  private static final int VERIFY_BUFFER_LENGTH = 256 * 1024;
-
   private final Path directory;
   private final Path draftDirectory;
   private final Limits limits;
   private final PayloadPool pool;
   private final OpenFileCache cache;
-  private final Prefetcher prefetcher = new Prefetcher();
+  private final RangeLoader loader;
   private final AtomicLong tileBytes = new AtomicLong();
   private final AtomicLong resultBytes = new AtomicLong();
   private final AtomicLong draftBytes = new AtomicLong();
@@ -61,7 +58,7 @@ public final class FileBlobStore implements BlobStore, AutoCloseable {
   private final List<Shard> resultShards;
   private final Quarantine quarantine;
   private final MaintenanceFiles maintenanceFiles;
-  private final RunningReads verifications = new RunningReads();
+  private final RunningReads runningReads = new RunningReads();
 
   /** The probe repeats the start of this range, because it cannot observe a {@code sendfile}. */
   private volatile @Nullable Range lastTileRange;
@@ -75,6 +72,7 @@ public final class FileBlobStore implements BlobStore, AutoCloseable {
     this.limits = limits;
     this.pool = pool;
     cache = new OpenFileCache(limits.maxOpenFiles());
+    loader = new RangeLoader(pool, new CacheBypass(this::getStoredBytes, this::isEvicted));
     quarantine = new Quarantine(directory.resolve("corrupt"));
     maintenanceFiles = new MaintenanceFiles(directory);
     draftDirectory =
@@ -145,7 +143,7 @@ public final class FileBlobStore implements BlobStore, AutoCloseable {
 
   @Override
   public @Nullable Info getInfo(BlobKey key) {
-    OpenFileCache.Entry entry = open(getShard(key).getPath(key), key, false);
+    OpenFileCache.Entry entry = open(getShard(key).getPath(key), key, 0, DiskMeter.NONE);
     if (entry == null) {
       return null;
     }
@@ -179,8 +177,8 @@ public final class FileBlobStore implements BlobStore, AutoCloseable {
         };
     try (FileChannel channel = FileChannel.open(path)) {
       // Read-ahead would retry a bad sector for each page before it.
-      Prefetcher.disableReadAhead(channel);
-      return new BlobFile(channel).readAroundErrors(range.offset(), range.length());
+      PageCache.disableReadAhead(channel);
+      return new BlobFile(path, channel).readAroundErrors(range.offset(), range.length());
     } catch (NoSuchFileException _) {
       return null;
     } catch (IOException _) {
@@ -192,48 +190,70 @@ public final class FileBlobStore implements BlobStore, AutoCloseable {
 
   @Override
   public Payload read(List<Range> ranges, IntConsumer onMissing) {
-    List<FilePayload.Range> fileRanges = new ArrayList<>(ranges.size());
-    List<BlobFile> files = new ArrayList<>();
-    Runnable releaseFiles = () -> files.forEach(BlobFile::release);
-    long nowNanos = System.nanoTime();
-    OpenFileCache.Entry entry = null;
-    if (!ranges.isEmpty() && ranges.getFirst().key().isTile()) {
-      lastTileRange = ranges.getFirst();
+    try (FileRanges files = openFiles(ranges, DiskMeter.NONE)) {
+      return files.read(0, ranges.size(), onMissing);
     }
-    try {
-      for (int index = 0; index < ranges.size(); index++) {
-        Range range = ranges.get(index);
-        if (index == 0 || !range.key().equals(ranges.get(index - 1).key())) {
-          entry = acquire(range.key(), nowNanos);
-          if (entry != null) {
-            files.add(entry.file());
-          }
-        }
-        if (entry == null || range.offset() > entry.info().length() - range.length()) {
-          onMissing.accept(index);
-        } else {
-          fileRanges.add(entry.file().getRange(range.offset(), range.length()));
-        }
+  }
+
+  @Override
+  public @Nullable OpenRanges openCached(List<Range> ranges) {
+    recordLastRange(ranges);
+    FileRanges files = new FileRanges(ranges, pool);
+    int index = 0;
+    while (index < ranges.size()) {
+      OpenFileCache.Entry entry = cache.acquire(ranges.get(index).key());
+      if (entry == null) {
+        break;
       }
-    } catch (RuntimeException failure) {
-      releaseFiles.run();
-      throw failure;
+      index = files.addFile(index, entry);
     }
-    if (!fileRanges.isEmpty() && ranges.getFirst().key().isTile()) {
-      prefetcher.prefetchRanges(fileRanges, nowNanos);
+    if (index == ranges.size() && files.isCached()) {
+      return files;
     }
-    return new FilePayload(fileRanges, pool, releaseFiles);
+    files.close();
+    return null;
+  }
+
+  @Override
+  public List<OpenRanges> load(List<List<Range>> requests, DiskMeter meter) {
+    try (RunningReads.Read running = runningReads.startRead()) {
+      DiskMeter progressMeter =
+          (byteCount, isSeek) -> {
+            running.recordProgress();
+            meter.recordRead(byteCount, isSeek);
+          };
+      List<FileRanges> files = new ArrayList<>();
+      try {
+        requests.forEach(ranges -> files.add(openFiles(ranges, progressMeter)));
+      } catch (RuntimeException failure) {
+        files.forEach(FileRanges::close);
+        throw failure;
+      }
+      return loader.loadRequests(files, progressMeter);
+    }
+  }
+
+  @Override
+  public Verification startVerification(BlobKey key) {
+    Verification file =
+        new FileVerification(getShard(key).getPath(key), key, pool, runningReads, true);
+    return new Verification() {
+      @Override
+      public @Nullable Condition verifyNextPiece(DiskMeter meter) {
+        Condition condition = file.verifyNextPiece(meter);
+        return condition == null ? null : applyCondition(key, condition);
+      }
+
+      @Override
+      public void close() {
+        file.close();
+      }
+    };
   }
 
   @Override
   public Condition verify(BlobKey key) {
-    Condition condition = verifyFile(getShard(key).getPath(key), key);
-    if (condition != Condition.INTACT) {
-      cache.remove(key);
-    } else if (key.isTile() && hasPartialFile(key)) {
-      deleteSupersededPartialFile(key);
-    }
-    return condition;
+    return applyCondition(key, verifyFile(getShard(key).getPath(key), key));
   }
 
   @Override
@@ -340,7 +360,7 @@ public final class FileBlobStore implements BlobStore, AutoCloseable {
       throw convert("list tiles, create a draft or write the probe file", failure);
     }
     probeLastTileRange();
-    verifications.awaitProgress();
+    runningReads.awaitProgress();
   }
 
   @Override
@@ -412,23 +432,23 @@ public final class FileBlobStore implements BlobStore, AutoCloseable {
     return Math.min(diskBytes, quotaBytes) - draftBytes.get();
   }
 
+  /** Returns {@code condition}, once reads no longer use a file that it has outdated. */
+  private Condition applyCondition(BlobKey key, Condition condition) {
+    if (condition != Condition.INTACT) {
+      cache.remove(key);
+    } else if (key.isTile() && hasPartialFile(key)) {
+      deleteSupersededPartialFile(key);
+    }
+    return condition;
+  }
+
   private Condition verifyFile(Path path, BlobKey key) {
-    try (RunningReads.Read read = verifications.startRead();
-        FileChannel channel = FileChannel.open(path);
-        Payload buffer = pool.allocate(VERIFY_BUFFER_LENGTH)) {
-      BlobFile file = new BlobFile(channel);
-      Info info = file.readHeader(key);
-      return info != null
-              && file.computeChecksum(info.length(), buffer.getBuffer(), read::recordProgress)
-                  == info.checksum()
-          ? Condition.INTACT
-          : Condition.CORRUPT;
-    } catch (NoSuchFileException _) {
-      return Condition.MISSING;
-    } catch (EOFException _) {
-      return Condition.CORRUPT;
-    } catch (IOException _) {
-      return Condition.UNREADABLE;
+    try (Verification verification = new FileVerification(path, key, pool, runningReads, false)) {
+      Condition condition = null;
+      while (condition == null) {
+        condition = verification.verifyNextPiece(DiskMeter.NONE);
+      }
+      return condition;
     }
   }
 
@@ -464,7 +484,7 @@ public final class FileBlobStore implements BlobStore, AutoCloseable {
     try {
       getShard(key).sync();
       Files.deleteIfExists(quarantine.getPartialPath(key.id()));
-      closeCachedFile(key);
+      cache.remove(key);
     } catch (IOException failure) {
       LOG.warn("cannot delete the partial file of {}: {}", key, failure.toString());
     }
@@ -473,16 +493,9 @@ public final class FileBlobStore implements BlobStore, AutoCloseable {
   private boolean deleteQuarantinedFiles(BlobKey key) throws IOException {
     boolean hasDeleted = quarantine.deleteTile(key.id());
     if (hasDeleted) {
-      closeCachedFile(key);
-    }
-    return hasDeleted;
-  }
-
-  /** The monitor waits for a read that has opened the file, and has yet to cache it. */
-  private void closeCachedFile(BlobKey key) {
-    synchronized (getShard(key)) {
       cache.remove(key);
     }
+    return hasDeleted;
   }
 
   private static long getContentLength(Path path) {
@@ -493,51 +506,91 @@ public final class FileBlobStore implements BlobStore, AutoCloseable {
     }
   }
 
-  private OpenFileCache.@Nullable Entry acquire(BlobKey key, long nowNanos) {
+  private FileRanges openFiles(List<Range> ranges, DiskMeter meter) {
+    recordLastRange(ranges);
+    FileRanges files = new FileRanges(ranges, pool);
+    try {
+      for (int index = 0; index < ranges.size(); ) {
+        index = files.addFile(index, acquire(ranges.get(index), meter));
+      }
+    } catch (RuntimeException failure) {
+      files.close();
+      throw failure;
+    }
+    return files;
+  }
+
+  private void recordLastRange(List<Range> ranges) {
+    if (!ranges.isEmpty() && ranges.getFirst().key().isTile()) {
+      lastTileRange = ranges.getFirst();
+    }
+  }
+
+  private boolean isEvicted(Range range) {
+    OpenFileCache.Entry entry = cache.acquire(range.key());
+    if (entry == null) {
+      return false;
+    }
+    boolean isCached = entry.file().isCached(BlobFile.HEADER_LENGTH + range.offset(), 1);
+    entry.file().releaseWithoutBlocking();
+    return !isCached;
+  }
+
+  /** Returns the open file of {@code firstRange}, which the caller releases. */
+  private OpenFileCache.@Nullable Entry acquire(Range firstRange, DiskMeter meter) {
+    BlobKey key = firstRange.key();
     OpenFileCache.Entry entry = cache.acquire(key);
     if (entry != null) {
-      if (!entry.file().isTruncated(entry.info().length(), nowNanos)) {
+      if (!entry.file().isTruncated(entry.info().length(), System.nanoTime())) {
         return entry;
       }
       entry.file().release();
     }
-    // The monitor keeps a concurrent deletion from leaving its file in the cache.
-    synchronized (getShard(key)) {
-      entry = openServedFile(key);
-      if (entry == null) {
-        cache.remove(key);
-      } else {
-        cache.put(key, entry);
-      }
+    // A tile's index follows the header.
+    int prefixLength =
+        firstRange.offset() > 0
+            ? 0
+            : Math.clamp(
+                BlobFile.HEADER_LENGTH + firstRange.offset() + firstRange.length(),
+                0,
+                Extent.MAX_READ_LENGTH);
+    long version = cache.getVersion(key);
+    entry = openServedFile(key, prefixLength, meter);
+    if (entry == null) {
+      cache.remove(key);
+    } else {
+      cache.put(key, entry, version);
     }
     return entry;
   }
 
   /** A stored file beside a partial one has I/O errors, which the partial one lacks. */
-  private OpenFileCache.@Nullable Entry openServedFile(BlobKey key) {
+  private OpenFileCache.@Nullable Entry openServedFile(
+      BlobKey key, int prefixLength, DiskMeter meter) {
     OpenFileCache.Entry entry =
         key.isTile() && hasPartialFile(key)
             ? null
-            : open(getShard(key).getPath(key), key, key.isTile());
+            : open(getShard(key).getPath(key), key, prefixLength, meter);
     return entry == null && key.isTile()
-        ? open(quarantine.getServedPath(key.id()), key, true)
+        ? open(quarantine.getServedPath(key.id()), key, prefixLength, meter)
         : entry;
   }
 
   /** Returns null if the file is absent, unreadable or invalid; the caller releases the file. */
-  private OpenFileCache.@Nullable Entry open(Path path, BlobKey key, boolean isRandomAccess) {
+  private OpenFileCache.@Nullable Entry open(
+      Path path, BlobKey key, int prefixLength, DiskMeter meter) {
     BlobFile file;
     try {
       FileChannel channel = FileChannel.open(path);
-      if (isRandomAccess) {
-        Prefetcher.disableReadAhead(channel);
+      if (key.isTile()) {
+        PageCache.disableReadAhead(channel);
       }
-      file = new BlobFile(channel);
+      file = new BlobFile(path, channel);
     } catch (IOException _) {
       return null;
     }
     try {
-      Info info = file.readHeader(key);
+      Info info = file.readHeader(key, prefixLength, meter);
       if (info != null) {
         return new OpenFileCache.Entry(file, info);
       }
@@ -591,6 +644,7 @@ public final class FileBlobStore implements BlobStore, AutoCloseable {
       this.length = length;
       file =
           new BlobFile(
+              path,
               FileChannel.open(
                   path,
                   StandardOpenOption.CREATE_NEW,
@@ -654,7 +708,7 @@ public final class FileBlobStore implements BlobStore, AutoCloseable {
         synchronized (getShard(key).getReplacementLock()) {
           if (verify(key) != Condition.INTACT) {
             quarantine.addPartialTile(key.id(), path);
-            closeCachedFile(key);
+            cache.remove(key);
           }
         }
       } catch (IOException failure) {

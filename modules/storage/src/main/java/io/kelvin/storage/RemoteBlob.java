@@ -33,7 +33,13 @@ public record RemoteBlob(Transport transport, String address, BlobKey key) {
                 throw new KelvinException(ErrorCode.NOT_FOUND, address + " lacks " + key);
               }
               return response.payload();
-            });
+            })
+        // The node refuses a request that has waited long in its send queue.
+        .exceptionallyCompose(
+            failure ->
+                KelvinException.from(failure).getCode() == ErrorCode.REFUSED
+                    ? read(offset, length, timeoutMillis)
+                    : CompletableFuture.failedFuture(failure));
   }
 
   /** Asks the node to verify its copy if {@code failure} is a checksum mismatch. */

@@ -141,7 +141,8 @@ final class Salvage {
       if (end < offset) {
         return null;
       }
-      checksum = Checksums.combineChecksums(checksum, blocks.getChecksum(block), end - offset);
+      checksum =
+          ChecksumArithmetic.combineChecksums(checksum, blocks.getChecksum(block), end - offset);
       offset = end;
     }
     return new BlobHeader(key.toMessage(), offset, checksum);

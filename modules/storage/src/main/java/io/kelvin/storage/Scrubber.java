@@ -11,7 +11,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Verifies every tile in turn, without end. The next tile starts at the earlier of two times: after
  * a pause that keeps to a set rate and yields to queries, or at the deadline that completes a pass
- * within the period, whatever the load. See journal/scrub-period.md.
+ * within the period, whatever the load. Its reads take at most the scrub's share of a busy disk's
+ * time. See journal/scrub-period.md.
  */
 final class Scrubber {
   private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
@@ -20,8 +21,8 @@ final class Scrubber {
   /** A small file costs a seek, whatever its length. */
   private static final long MIN_CHARGED_BYTES = 128 * 1024;
 
-  /** While reads outpace the scrub, it verifies at least one byte for this many that they send. */
-  static final int SERVED_BYTES_PER_SCRUBBED_BYTE = 32;
+  /** Queries that outpace the scrub leave it one part in this many, until its deadline. */
+  static final int SERVED_BYTES_PER_SCRUBBED_BYTE = 100;
 
   /** The share of the period that a pass takes. The rest is slack for restarts and growth. */
   private static final double PASS_SHARE = 0.75;
@@ -49,7 +50,11 @@ final class Scrubber {
   private int runningCount;
   private double deadlineMillis = Double.POSITIVE_INFINITY;
 
-  /** With a {@code bytesPerSecond} of 0 it verifies nothing, and only reports the growing age. */
+  /**
+   * With a {@code bytesPerSecond} of 0 it verifies nothing, and only reports the growing age.
+   *
+   * @param servedBytes the disk time that queries have taken, as bytes of a sequential read
+   */
   Scrubber(
       BlobContext context,
       BlobVerifier verifier,
@@ -138,7 +143,7 @@ final class Scrubber {
 
   private void verifyTile(BlobKey key, CompletableFuture<Condition> verification) {
     verifier
-        .verify(key)
+        .verifyInQueue(key, IoClass.SCRUB)
         .whenCompleteAsync(
             (condition, failure) -> {
               if (failure == null) {

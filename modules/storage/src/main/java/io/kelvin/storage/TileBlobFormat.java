@@ -7,7 +7,7 @@ import java.nio.ByteBuffer;
 final class TileBlobFormat implements BlobFormat {
   @Override
   public int getIndexChecksum() {
-    return Checksums.RESIDUE;
+    return ChecksumArithmetic.RESIDUE;
   }
 
   @Override

@@ -11,6 +11,9 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.protobuf.ByteString;
+import io.kelvin.core.BucketDirectory;
+import io.kelvin.core.BucketFilter;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.BlobMethods;
@@ -131,6 +134,41 @@ class BlobServiceTest {
     write(second, TILE, BYTES).join();
     copy(third, 1, first, second).join();
     assertContents(third, TILE);
+  }
+
+  @Test
+  void servesSelectedBucketsBeforeWholeRanges() {
+    ByteBuffer header = BucketDirectory.createHeader(BucketFilter.ALL, 3, new int[] {9, 500, 7}, 3);
+    int columnLength = header.remaining() + 520;
+    ByteBuffer tile = ByteBuffer.allocate(1000).put(header).put(BYTES, 0, 520).clear();
+    write(first, TILE, tile.array()).join();
+    BucketFilter evenBuckets = new BucketFilter(List.of(new BucketFilter.Term(1 << 31, 0, 0)));
+    ByteBuffer encoded = ByteBuffer.allocate(evenBuckets.getEncodedLength());
+    evenBuckets.writeTo(encoded);
+    ByteString filter = ByteString.copyFrom(encoded.array());
+    // The third range is of an absent tile, and the fourth is not a column chunk.
+    ReadBlobsRequest request =
+        ReadBlobsRequest.newBuilder()
+            .setKind(BLOB_KIND_TILE)
+            .addAllIds(List.of(5L, 5L, 9L, 5L, 9L))
+            .addAllOffsets(List.of(100L, 0L, 0L, 900L, 0L))
+            .addAllLengths(List.of(10, columnLength, columnLength, 100, 10))
+            .addAllBucketFilters(
+                List.of(ByteString.EMPTY, filter, filter, filter, ByteString.EMPTY))
+            .build();
+    var response =
+        second
+            .transport
+            .exchange(
+                first.getAddress(), BlobMethods.READ_BLOBS, Envelope.of(request), TIMEOUT_MILLIS)
+            .join();
+    ByteBuffer buckets =
+        new BucketDirectory().selectBuckets(tile.slice(0, columnLength), evenBuckets);
+    assertEquals(List.of(2, 3, 4), response.message().getMissingRangeIndicesList());
+    assertEquals(List.of(39), response.message().getSelectedLengthsList());
+    assertEquals(
+        ByteBuffer.allocate(49).put(buckets).put(tile.slice(100, 10)).flip(),
+        response.payload().getBuffer());
   }
 
   @Test

@@ -22,7 +22,7 @@ import java.util.zip.CRC32C;
 final class ReadBenchmark {
   private static final int FILE_COUNT = 400;
   private static final int FILE_LENGTH = 2 << 20;
-  private static final int WINDOW_SIZE = 8;
+  private static final int MAX_READS_IN_FLIGHT = 8;
   private static final long ROUND_NANOS = 1_500_000_000;
   private static final int ROUND_COUNT = 4;
 
@@ -69,7 +69,7 @@ final class ReadBenchmark {
   private static long runRound(TestNode client, String address, int rangeBytes, int requestBytes)
       throws InterruptedException {
     SplittableRandom random = new SplittableRandom();
-    Semaphore window = new Semaphore(WINDOW_SIZE);
+    Semaphore readPermits = new Semaphore(MAX_READS_IN_FLIGHT);
     long byteCount = 0;
     for (long start = System.nanoTime(); System.nanoTime() - start < ROUND_NANOS; ) {
       ReadBlobsRequest.Builder request =
@@ -80,7 +80,7 @@ final class ReadBenchmark {
         request.addOffsets(random.nextInt(FILE_LENGTH - length)).addLengths(length);
         byteCount += length;
       }
-      window.acquire();
+      readPermits.acquire();
       client
           .transport
           .exchange(address, BlobMethods.READ_BLOBS, Envelope.of(request.build()), 10_000)
@@ -90,11 +90,11 @@ final class ReadBenchmark {
                 try (Payload payload = response.payload()) {
                   new CRC32C().update(payload.getBuffer());
                 }
-                window.release();
+                readPermits.release();
               },
               client.loop);
     }
-    window.acquire(WINDOW_SIZE);
+    readPermits.acquire(MAX_READS_IN_FLIGHT);
     return byteCount;
   }
 

@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletionException;
 import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -49,6 +50,7 @@ class SalvageTest {
   private static final byte[] TILE = encodeTile(1);
   private static final TileIndex INDEX = TileIndex.parse(ByteBuffer.wrap(TILE));
   private static final byte[] FILE = createFile(KEY, TILE);
+  private static final byte[] OTHER_FILE = createOtherFile();
   private static final int COLUMN = TileIndex.FIRST_VARIABLE_COLUMN;
 
   /** The extent of one column chunk, and the first page that starts in it. */
@@ -106,7 +108,7 @@ class SalvageTest {
             overwriteRange(BLOCK_START, 100)),
         new Damage("truncation in the index", truncateFile(300), overwriteRange(0, 300)),
         new Damage("an empty file and a longer one", truncateFile(0), truncateFile(last + 100)),
-        new Damage("another tile of the same lengths", _ -> createOtherFile(), flipBits(3)));
+        new Damage("another tile of the same lengths", _ -> OTHER_FILE, flipBits(3)));
   }
 
   @ParameterizedTest
@@ -179,7 +181,7 @@ class SalvageTest {
     for (UnaryOperator<byte[]> damage :
         List.of(zeroRange(36, getIndexLength()), zeroRange(0, 36 + getIndexLength()))) {
       addDamagedFile(first, damage);
-      addDamagedFile(second, _ -> createOtherFile());
+      addDamagedFile(second, _ -> OTHER_FILE);
       assertEquals(TILE.length, salvageTile(first).getLostBytes());
       assertNull(first.store.getInfo(KEY));
     }
@@ -273,9 +275,14 @@ class SalvageTest {
     return file -> Arrays.copyOf(file, length);
   }
 
+  /** The length of an index depends on the values, so only some seeds give the tile's length. */
   private static byte[] createOtherFile() {
-    byte[] tile = encodeTile(2);
-    assertEquals(TILE.length, tile.length);
+    byte[] tile =
+        LongStream.range(2, 100)
+            .mapToObj(SalvageTest::encodeTile)
+            .filter(other -> other.length == TILE.length)
+            .findFirst()
+            .orElseThrow();
     return createFile(new BlobKey(BLOB_KIND_TILE, 2, 0), tile);
   }
 

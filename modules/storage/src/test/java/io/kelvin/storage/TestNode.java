@@ -38,6 +38,7 @@ final class TestNode implements AutoCloseable {
   final BlockingQueue<Long> lostTileIds = new LinkedBlockingQueue<>();
   private final IoThreads threads = new IoThreads(1, 64 << 20);
   private final ExecutorService diskThreads = Executors.newFixedThreadPool(4);
+  private final ExecutorService readThreads = Executors.newFixedThreadPool(DiskQueue.THREAD_COUNT);
 
   TestNode(Path directory) {
     this(directory, Long.MAX_VALUE, null);
@@ -72,7 +73,8 @@ final class TestNode implements AutoCloseable {
                 loop,
                 BlobCopy.newBuilder().setNodeId("node").setIncarnation(INCARNATION).build(),
                 diskThreads,
-                diskThreads));
+                diskThreads,
+                new DiskQueue(store, loop, readThreads)));
   }
 
   static byte[] createBytes(int length, long seed) {
@@ -105,6 +107,7 @@ final class TestNode implements AutoCloseable {
   @Override
   public void close() {
     transport.close();
+    readThreads.close();
     diskThreads.close();
     loop.close();
     store.close();

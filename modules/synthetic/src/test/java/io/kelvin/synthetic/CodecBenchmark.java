@@ -65,8 +65,13 @@ public final class CodecBenchmark {
   /** Decodes to float32 where that holds the values, as a scan does. */
   private void decodeColumn(ByteBuffer tile, TileIndex index, int column) {
     for (int chunk = 0; chunk < index.getChunkCount(); chunk++) {
-      ByteBuffer bytes = tile.slice(index.getOffset(chunk, column), index.getLength(chunk, column));
-      decoder.open(index, chunk, column, bytes);
+      int openChunk = chunk;
+      decoder.open(
+          index,
+          chunk,
+          column,
+          needed ->
+              tile.slice(index.getOffset(openChunk, needed), index.getLength(openChunk, needed)));
       for (int remaining = index.getReadingCount(chunk); remaining > 0; ) {
         remaining -= decoder.readKeys();
         if (index.isFloat32(column)) {

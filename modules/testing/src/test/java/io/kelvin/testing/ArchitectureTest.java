@@ -1,5 +1,8 @@
 package io.kelvin.testing;
 
+import static com.tngtech.archunit.base.DescribedPredicate.alwaysTrue;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -7,6 +10,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
@@ -81,9 +86,19 @@ class ArchitectureTest {
     }
   }
 
+  /**
+   * The error types are exempt: the packages below {@code core} throw them too. So is {@code
+   * ingest}, whose packages use the options in its top-level package.
+   */
   @Test
-  void coordinatorPackagesHaveNoCycles() {
-    slices().matching("io.kelvin.coordinator.(*)..").should().beFreeOfCycles().check(CLASSES);
+  void packagesHaveNoCycles() {
+    slices()
+        .matching("io.kelvin.(**)")
+        .should()
+        .beFreeOfCycles()
+        .ignoreDependency(alwaysTrue(), belongToAnyOf(KelvinException.class, ErrorCode.class))
+        .ignoreDependency(resideInAPackage("io.kelvin.ingest.."), alwaysTrue())
+        .check(CLASSES);
   }
 
   @Test

@@ -10,6 +10,7 @@ import io.kelvin.core.DatasetStats;
 import io.kelvin.core.Query;
 import io.kelvin.core.QueryParser;
 import io.kelvin.core.VariableStats;
+import io.kelvin.core.ZOrder;
 import io.kelvin.format.TileIndex;
 import io.kelvin.format.TileSummary;
 import io.kelvin.scan.BatchSink;
@@ -188,9 +189,9 @@ public final class KernelBenchmark {
   }
 
   private static long computeLocation(Bounds bounds, double degrees) {
-    long x = (long) (((bounds.west() + bounds.east()) / 2 + 180) / degrees);
-    long y = (long) (((bounds.south() + bounds.north()) / 2 + 90) / degrees);
-    return Long.expand(x, 0x5555_5555L) | Long.expand(y, 0xAAAA_AAAAL);
+    int x = (int) (((bounds.west() + bounds.east()) / 2 + 180) / degrees);
+    int y = (int) (((bounds.south() + bounds.north()) / 2 + 90) / degrees);
+    return ZOrder.interleaveBits(x, y);
   }
 
   private static Group createGroup(List<Chunk> chunks, List<Output> outputs) {

@@ -17,6 +17,7 @@ import io.kelvin.fakes.FakeNetwork;
 import io.kelvin.fakes.FakeRaftGroup;
 import io.kelvin.protocol.BlobMethods;
 import io.kelvin.protocol.ExecutorMethods;
+import io.kelvin.protocol.FeatureLevels;
 import io.kelvin.protocol.LeaderMethods;
 import io.kelvin.protocol.MemoryLender;
 import io.kelvin.protocol.proto.AttemptReport;
@@ -184,6 +185,7 @@ public final class LargeCatalogBenchmark {
   private void startComputeNode(String nodeId) {
     NodeInfo info =
         NodeInfo.newBuilder()
+            .setFeatureRange(FeatureLevels.SUPPORTED)
             .setNodeId(nodeId)
             .setRole(NodeRole.NODE_ROLE_COMPUTE)
             .setAddress(nodeId)

@@ -6,6 +6,7 @@ import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.timeout.IdleStateEvent;
@@ -16,6 +17,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -90,11 +92,28 @@ final class ClientConnection extends SimpleChannelInboundHandler<Frame> {
         callId,
         new Frame(Frame.REQUEST, call.method().id(), callId, call.message(), call.payload()));
     writeRequests();
+    if (call.method().isBulk()) {
+      call.result()
+          .whenComplete(
+              (_, failure) -> {
+                if (failure instanceof CancellationException) {
+                  loop.execute(() -> sendCancel(callId));
+                }
+              });
+    }
   }
 
   void markAuthenticated() {
     isAuthenticated = true;
     writeRequests();
+  }
+
+  /** Like {@link #close}, but the kernel also drops the socket's unsent bytes. */
+  void reset() {
+    if (channel != null && channel.isOpen()) {
+      channel.config().setOption(ChannelOption.SO_LINGER, 0);
+    }
+    close("this node reset the connection");
   }
 
   /** Closes the connection and fails its calls with UNAVAILABLE. */
@@ -188,6 +207,7 @@ final class ClientConnection extends SimpleChannelInboundHandler<Frame> {
   }
 
   private void expire(int callId, long readCountAtSend) {
+    sendCancel(callId);
     Call<?> call = removeCall(callId);
     if (call == null) {
       return;
@@ -201,6 +221,23 @@ final class ClientConnection extends SimpleChannelInboundHandler<Frame> {
         .completeExceptionally(
             NettyTransport.createTimeout(call.method(), address, call.timeoutMillis()));
     closeIfDrained();
+  }
+
+  /** A cancelled call stays pending until the receiver responds, with an error or otherwise. */
+  private void sendCancel(int callId) {
+    PendingCall pending = pendingCalls.get(callId);
+    if (pending == null || !pending.call().method().isBulk()) {
+      return;
+    }
+    if (unsentRequests.containsKey(callId)) {
+      if (pending.call().result().isDone()) {
+        removeCall(callId);
+        closeIfDrained();
+      }
+    } else if (channel != null) {
+      new Frame(Frame.CANCEL, pending.call().method().id(), callId, new byte[0], Payload.EMPTY)
+          .writeTo(channel, pool);
+    }
   }
 
   private @Nullable Call<?> removeCall(int callId) {

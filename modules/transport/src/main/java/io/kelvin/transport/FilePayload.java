@@ -18,11 +18,21 @@ import org.jspecify.annotations.Nullable;
 public final class FilePayload implements Payload {
   /** Bytes of a file that stays open until the payload is closed. */
   public record Range(FileChannel file, long offset, int length) {
+    /** Adds the range to {@code ranges}, or extends the last of them if this one continues it. */
+    public void appendTo(List<Range> ranges) {
+      Range last = ranges.isEmpty() ? null : ranges.getLast();
+      if (last != null && last.file.equals(file) && last.offset + last.length == offset) {
+        ranges.set(ranges.size() - 1, new Range(file, last.offset, last.length + length));
+      } else {
+        ranges.add(this);
+      }
+    }
+
     /** Appends the range to {@code destination}. */
     public void readInto(ByteBuffer destination) throws IOException {
-      ByteBuffer window = destination.slice(destination.position(), length);
-      while (window.hasRemaining()) {
-        if (file.read(window, offset + window.position()) < 0) {
+      ByteBuffer view = destination.slice(destination.position(), length);
+      while (view.hasRemaining()) {
+        if (file.read(view, offset + view.position()) < 0) {
           throw new EOFException("the file ends before offset " + (offset + length));
         }
       }

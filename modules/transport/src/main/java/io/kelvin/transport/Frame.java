@@ -30,6 +30,9 @@ record Frame(int type, int methodId, int callId, byte[] message, Payload payload
   static final int RESPONSE = 2;
   static final int ERROR = 3;
 
+  /** The sender no longer awaits the response to the request with this call id. */
+  static final int CANCEL = 4;
+
   static final int HEADER_LENGTH = 20;
   static final int CHECKSUM_OFFSET = 16;
   static final int PAYLOAD_CHECKSUM_FLAG = 1;
@@ -49,7 +52,8 @@ record Frame(int type, int methodId, int callId, byte[] message, Payload payload
 
   /** Sends the frame and closes its payload. Runs on the channel's thread. */
   ChannelFuture writeTo(Channel channel, PayloadPool pool) {
-    boolean isPayloadChecked = !(payload instanceof FilePayload);
+    boolean isPayloadChecked =
+        !(payload instanceof FilePayload || payload instanceof PrefixedPayload);
     ByteBuffer header = ByteBuffer.allocate(HEADER_LENGTH);
     header.put((byte) type).put((byte) (isPayloadChecked ? PAYLOAD_CHECKSUM_FLAG : 0));
     header.putShort((short) methodId).putInt(callId);

@@ -242,7 +242,7 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
     int type = header.get(0);
     long messageLength = Integer.toUnsignedLong(header.getInt(8));
     long payloadLength = Integer.toUnsignedLong(header.getInt(12));
-    if (type < Frame.REQUEST || type > Frame.ERROR) {
+    if (type < Frame.REQUEST || type > Frame.CANCEL) {
       throw new CorruptedFrameException("unknown frame type " + type);
     }
     if (messageLength > maxMessageLength || payloadLength > maxPayloadLength) {

@@ -14,16 +14,18 @@ final class HandlerTable {
   private record Entry<Q extends MessageLite, R extends MessageLite>(
       Method<Q, R> method, Transport.Handler<Q, R> handler) {
 
-    CompletableFuture<Envelope<R>> dispatch(byte[] message, Payload payload) {
+    CompletableFuture<Envelope<R>> dispatch(byte[] message, Payload payload, InboundCall call) {
+      Envelope<Q> request;
       try {
-        return invoke(new Envelope<>(method.requestParser().parseFrom(message), payload));
+        request = new Envelope<>(method.requestParser().parseFrom(message), payload);
       } catch (InvalidProtocolBufferException _) {
         return reject(payload, ErrorCode.INVALID_INPUT, "malformed request to " + method.name());
       }
+      return invoke(request, call);
     }
 
-    CompletableFuture<Envelope<R>> invoke(Envelope<Q> request) {
-      return Failures.capture(() -> handler.handle(request))
+    CompletableFuture<Envelope<R>> invoke(Envelope<Q> request, InboundCall call) {
+      return Failures.capture(() -> handler.handle(request, call))
           .thenApply(Objects::requireNonNull)
           .exceptionallyCompose(
               failure -> CompletableFuture.failedFuture(Failures.report(method.name(), failure)));
@@ -43,11 +45,11 @@ final class HandlerTable {
   }
 
   CompletableFuture<? extends Envelope<? extends MessageLite>> dispatch(
-      int methodId, byte[] message, Payload payload) {
+      int methodId, byte[] message, Payload payload, InboundCall call) {
     Entry<?, ?> entry = entries.get(methodId);
     return entry == null
         ? HandlerTable.<MessageLite>rejectUnknown(methodId, payload)
-        : entry.dispatch(message, payload);
+        : entry.dispatch(message, payload, call);
   }
 
   /** Invokes the handler without serializing the request. */
@@ -55,7 +57,9 @@ final class HandlerTable {
   <Q extends MessageLite, R extends MessageLite> CompletableFuture<Envelope<R>> invoke(
       Method<Q, R> method, Envelope<Q> request) {
     Entry<Q, R> entry = (Entry<Q, R>) entries.get(method.id());
-    return entry == null ? rejectUnknown(method.id(), request.payload()) : entry.invoke(request);
+    return entry == null
+        ? rejectUnknown(method.id(), request.payload())
+        : entry.invoke(request, InboundCall.UNQUEUED);
   }
 
   /** A node listens before it has registered its handlers, so the caller may retry. */

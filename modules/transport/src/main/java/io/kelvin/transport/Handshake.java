@@ -29,7 +29,7 @@ abstract sealed class Handshake extends ByteToMessageDecoder {
   private static final int MAGIC = 0x4B4C564E;
 
   /** Raised whenever a release cannot run in one cluster with its predecessor. */
-  private static final byte VERSION = 5;
+  private static final byte VERSION = 6;
 
   private static final int NONCE_LENGTH = 16;
   private static final int HELLO_LENGTH = 6 + NONCE_LENGTH;

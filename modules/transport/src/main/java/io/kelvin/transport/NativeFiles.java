@@ -5,13 +5,15 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import io.netty.channel.epoll.Epoll;
+import io.netty.channel.unix.Buffer;
 import io.netty.util.internal.PlatformDependent;
 import java.io.FileDescriptor;
-import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Linux system calls on open files that the JDK lacks, or wraps at several times their cost; see
@@ -20,8 +22,14 @@ import java.nio.channels.FileChannel;
 final class NativeFiles {
   static final int POSIX_FADV_RANDOM = 1;
   static final int POSIX_FADV_WILLNEED = 3;
+  static final long MAP_FAILED = -1;
 
-  private static final int RWF_NOWAIT = 8;
+  private static final int PROT_READ = 1;
+  private static final int PROT_WRITE = 2;
+  private static final int MAP_SHARED = 1;
+  private static final int MAP_PRIVATE = 2;
+  private static final int MAP_ANONYMOUS = 0x20;
+  private static final int MADV_HUGEPAGE = 14;
   private static final long CHANNEL_DESCRIPTOR_OFFSET =
       findFieldOffset("sun.nio.ch.FileChannelImpl");
   private static final long DESCRIPTOR_NUMBER_OFFSET =
@@ -30,8 +38,7 @@ final class NativeFiles {
       Epoll.isAvailable()
           && ADDRESS.byteSize() == Long.BYTES
           && CHANNEL_DESCRIPTOR_OFFSET >= 0
-          && DESCRIPTOR_NUMBER_OFFSET >= 0
-          && Linker.nativeLinker().defaultLookup().find("preadv2").isPresent();
+          && DESCRIPTOR_NUMBER_OFFSET >= 0;
 
   /** Linked on first use. Pointers are passed as integers, which spares their scope checks. */
   private static final class Calls {
@@ -42,14 +49,26 @@ final class NativeFiles {
         link(
             "posix_fadvise",
             FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
-    static final MethodHandle PREADV2 =
+    static final MethodHandle MMAP =
         link(
-            "preadv2",
-            FunctionDescriptor.of(JAVA_LONG, JAVA_INT, JAVA_LONG, JAVA_INT, JAVA_LONG, JAVA_INT));
+            "mmap",
+            FunctionDescriptor.of(
+                JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG));
+    static final MethodHandle MUNMAP =
+        link("munmap", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG));
+    static final MethodHandle MINCORE =
+        link("mincore", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_LONG));
+    static final MethodHandle MADVISE =
+        link("madvise", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
+    static final int PAGE_LENGTH = readPageLength();
 
-    /** An iovec of one byte, which all threads overwrite and none reads. */
-    static final long PROBE_VECTOR_ADDRESS =
-        Arena.global().allocateFrom(JAVA_LONG, Arena.global().allocate(1).address(), 1).address();
+    private static int readPageLength() {
+      try {
+        return (int) link("getpagesize", FunctionDescriptor.of(JAVA_INT)).invokeExact();
+      } catch (Throwable failure) {
+        throw new IllegalStateException("cannot call getpagesize", failure);
+      }
+    }
 
     @SuppressWarnings("restricted")
     private static MethodHandle link(String name, FunctionDescriptor descriptor) {
@@ -76,15 +95,45 @@ final class NativeFiles {
     }
   }
 
-  /** Returns true only if the byte at {@code offset} is in the page cache. */
-  static boolean isCached(FileChannel file, long offset) {
+  static int getPageLength() {
+    return Calls.PAGE_LENGTH;
+  }
+
+  /** Returns the address of a read-only mapping, or {@link #MAP_FAILED}. */
+  static long mapFile(FileChannel file, long length) {
+    return mapMemory(length, PROT_READ, MAP_SHARED, getDescriptor(file));
+  }
+
+  static void unmapRange(long address, long length) {
     try {
-      int descriptor = getDescriptor(file);
-      long vector = Calls.PROBE_VECTOR_ADDRESS;
-      return (long) Calls.PREADV2.invokeExact(descriptor, vector, 1, offset, RWF_NOWAIT) >= 0;
+      int _ = (int) Calls.MUNMAP.invokeExact(address, length);
     } catch (Throwable failure) {
-      throw new IllegalStateException("cannot call preadv2", failure);
+      throw new IllegalStateException("cannot call munmap", failure);
     }
+  }
+
+  /** Calls {@code mincore}, which stores a byte for each page at {@code flagsAddress}. */
+  static boolean tryGetResidency(long address, long length, long flagsAddress) {
+    try {
+      return (int) Calls.MINCORE.invokeExact(address, length, flagsAddress) == 0;
+    } catch (Throwable failure) {
+      throw new IllegalStateException("cannot call mincore", failure);
+    }
+  }
+
+  /** Returns null if the kernel refuses. The JDK's allocators touch memory before any advice. */
+  static @Nullable ByteBuffer allocateHugePage(int length) {
+    long start = mapMemory(2L * length, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1);
+    if (start == MAP_FAILED) {
+      return null;
+    }
+    long address = (start + length - 1) & -length;
+    try {
+      int _ = (int) Calls.MADVISE.invokeExact(address, (long) length, MADV_HUGEPAGE);
+    } catch (Throwable failure) {
+      throw new IllegalStateException("cannot call madvise", failure);
+    }
+    return Buffer.wrapMemoryAddressWithNativeOrder(address, length);
   }
 
   /** Calls {@code posix_fadvise}, for which a {@code length} of 0 means the rest of the file. */
@@ -93,6 +142,14 @@ final class NativeFiles {
       int _ = (int) Calls.POSIX_FADVISE.invokeExact(getDescriptor(file), offset, length, advice);
     } catch (Throwable failure) {
       throw new IllegalStateException("cannot call posix_fadvise", failure);
+    }
+  }
+
+  private static long mapMemory(long length, int protection, int flags, int descriptor) {
+    try {
+      return (long) Calls.MMAP.invokeExact(0L, length, protection, flags, descriptor, 0L);
+    } catch (Throwable failure) {
+      throw new IllegalStateException("cannot call mmap", failure);
     }
   }
 

@@ -14,6 +14,7 @@ import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.Future;
 import java.net.InetSocketAddress;
+import java.util.Collection;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -68,6 +69,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
   private final HandlerTable handlers = new HandlerTable();
   private final Map<Peer, ClientConnection> connections = new ConcurrentHashMap<>();
   private final Map<Integer, LongAdder> bulkReadCountsByMethodId = new ConcurrentHashMap<>();
+  private final Map<EventExecutor, SendQueue> sendQueues = new ConcurrentHashMap<>();
   private final ChannelGroup channels;
   private final String ownAddress;
   private volatile long slowUntilNanos = System.nanoTime();
@@ -114,6 +116,16 @@ public final class NettyTransport implements Transport, AutoCloseable {
   }
 
   @Override
+  public SendQueue.Load getSendLoad() {
+    for (var entry : sendQueues.entrySet()) {
+      if (entry.getKey().inEventLoop()) {
+        return entry.getValue().getLoad();
+      }
+    }
+    return Transport.super.getSendLoad();
+  }
+
+  @Override
   public Payload allocate(int length) {
     return pool.allocate(length);
   }
@@ -146,6 +158,16 @@ public final class NettyTransport implements Transport, AutoCloseable {
           new KelvinException(ErrorCode.TOO_LARGE, frame.describeExcess()));
     }
     return result;
+  }
+
+  @Override
+  public void resetConnections(Collection<String> controlAddresses) {
+    connections.forEach(
+        (peer, connection) -> {
+          if (peer.isBulk() || controlAddresses.contains(peer.address())) {
+            connection.getLoop().execute(connection::reset);
+          }
+        });
   }
 
   /** Stops listening and closes every connection. */
@@ -279,7 +301,11 @@ public final class NettyTransport implements Transport, AutoCloseable {
             threads.getGroup(true),
             () -> unauthenticatedConnections.removeConnection(channel)),
         decoder,
-        new ServerConnection(handlers, pool, decoder));
+        new ServerConnection(handlers, pool, decoder, this::getSendQueue));
+  }
+
+  private SendQueue getSendQueue(EventExecutor thread) {
+    return sendQueues.computeIfAbsent(thread, _ -> new SendQueue(new IoEventLoop(thread)));
   }
 
   private void initialize(

@@ -6,6 +6,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 
 /** Allocates the direct buffers of payloads. Thread-safe. */
 public final class PayloadPool {
@@ -27,13 +28,25 @@ public final class PayloadPool {
     return allocate(length, () -> {});
   }
 
+  /** Like {@link #allocate}, but returns null unless the arena has room for the payload. */
+  public @Nullable Payload tryAllocate(int length) {
+    return length == 0 ? allocate(0) : tryAllocateInArena(length, () -> {});
+  }
+
   PooledPayload allocate(int length, Runnable onClose) {
     if (length <= MAX_SMALL_LENGTH) {
       return new PooledPayload(smallAllocator.directBuffer(length), length, onClose);
     }
+    PooledPayload payload = tryAllocateInArena(length, onClose);
+    return payload != null
+        ? payload
+        : new PooledPayload(OVERFLOW_ALLOCATOR.directBuffer(length), length, onClose);
+  }
+
+  private @Nullable PooledPayload tryAllocateInArena(int length, Runnable onClose) {
     int offset = arena.reserveRange(length);
     if (offset < 0) {
-      return new PooledPayload(OVERFLOW_ALLOCATOR.directBuffer(length), length, onClose);
+      return null;
     }
     return new PooledPayload(
         Unpooled.wrappedBuffer(arena.getSlice(offset, length)),

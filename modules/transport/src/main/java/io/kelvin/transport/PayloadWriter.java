@@ -3,6 +3,7 @@ package io.kelvin.transport;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.DefaultFileRegion;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.stream.ChunkedNioFile;
@@ -17,6 +18,12 @@ public final class PayloadWriter {
 
   /** Writes and flushes {@code payload}, and closes it when the write has ended. */
   public static ChannelFuture writeAndFlush(Channel channel, Payload payload, PayloadPool pool) {
+    if (payload instanceof PrefixedPayload(Payload prefix, Payload body)) {
+      writeBuffer(channel, prefix.getBuffer(), pool)
+          .addListener(_ -> prefix.close())
+          .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+      return writeAndFlush(channel, body, pool);
+    }
     ChannelFuture completion =
         payload instanceof FilePayload files
             ? writeFiles(channel, files)
@@ -45,12 +52,13 @@ public final class PayloadWriter {
     if (channel.pipeline().get(SslHandler.class) != null) {
       return writeEncrypted(channel, payload);
     }
-    if (payload.getRanges().size() == 1) {
-      return channel.write(new BorrowedRegion(payload.getRanges().getFirst()));
-    }
+    // The frame's header shares a packet with the first range.
     Sockets.setCork(channel, true);
     return channel
-        .write(new RangeRegion(payload, channel))
+        .write(
+            payload.getRanges().size() == 1
+                ? new BorrowedRegion(payload.getRanges().getFirst())
+                : new RangeRegion(payload, channel))
         .addListener(_ -> Sockets.setCork(channel, false));
   }
 

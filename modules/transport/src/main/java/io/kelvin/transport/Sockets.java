@@ -11,17 +11,24 @@ import io.netty.channel.unix.UnixChannel;
 import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 
 /** Linux socket options that save packets and wake-ups. They do nothing on an NIO channel. */
 final class Sockets {
   private static final int SOL_SOCKET = 1;
+  private static final int IPPROTO_TCP = 6;
   private static final ChannelOption<Integer> SO_RCVLOWAT =
       new IntegerUnixChannelOption("SO_RCVLOWAT", SOL_SOCKET, 18);
 
-  private static final int IPPROTO_TCP = 6;
   private static final byte[] RENO = {'r', 'e', 'n', 'o'};
   private static final ChannelOption<ByteBuffer> TCP_CONGESTION =
       new RawUnixChannelOption("TCP_CONGESTION", IPPROTO_TCP, 13, RENO.length);
+
+  /** Linux's {@code struct tcp_info} up to {@code tcpi_bytes_acked}, which is at this offset. */
+  private static final int BYTES_ACKED_OFFSET = 120;
+
+  private static final ChannelOption<ByteBuffer> TCP_INFO =
+      new RawUnixChannelOption("TCP_INFO", IPPROTO_TCP, 11, BYTES_ACKED_OFFSET + Long.BYTES);
 
   private Sockets() {}
 
@@ -41,6 +48,17 @@ final class Sockets {
         // The system's default is slower, but correct.
       }
     }
+  }
+
+  /** Returns the bytes that the peer's kernel has acknowledged, or else {@code defaultBytes}. */
+  static long getAcknowledgedBytes(Channel channel, long defaultBytes) {
+    return channel instanceof EpollSocketChannel && channel.isActive()
+        ? channel
+            .config()
+            .getOption(TCP_INFO)
+            .order(ByteOrder.nativeOrder())
+            .getLong(BYTES_ACKED_OFFSET)
+        : defaultBytes;
   }
 
   /** While corked, the kernel sends only full packets. */

@@ -2,6 +2,7 @@ package io.kelvin.transport;
 
 import com.google.protobuf.MessageLite;
 import java.nio.ByteBuffer;
+import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -13,12 +14,18 @@ public interface Transport {
   /** Serves one method. A thrown exception or a failed future reaches the caller with its code. */
   interface Handler<Q, R> {
     CompletableFuture<Envelope<R>> handle(Envelope<Q> request);
+
+    /** Serves a request that arrived over a connection, with access to its send queue. */
+    default CompletableFuture<Envelope<R>> handle(Envelope<Q> request, InboundCall call) {
+      return handle(request);
+    }
   }
 
   /**
    * Calls {@code method} at {@code address} (host:port). The future fails with a KelvinException:
    * the handler's, UNAVAILABLE if the connection fails, or TIMEOUT. If the caller cancels the
-   * future, the transport closes the payload of a late response.
+   * future, the transport closes the payload of a late response; a bulk call then also leaves the
+   * receiver's queues, as it does after a timeout.
    */
   <Q extends MessageLite, R extends MessageLite> CompletableFuture<Envelope<R>> exchange(
       String address, Method<Q, R> method, Envelope<Q> request, long timeoutMillis);
@@ -46,6 +53,17 @@ public interface Transport {
   default long getBulkReadCount(Method<?, ?> method) {
     return 0;
   }
+
+  /** Returns the load of the send queue that runs the calling handler; all 0 if there is none. */
+  default SendQueue.Load getSendLoad() {
+    return new SendQueue.Load(0, 0, 0);
+  }
+
+  /**
+   * Resets the outbound bulk connections, and the outbound control connections to {@code
+   * controlAddresses}. Their unsent bytes are dropped, and their calls fail with UNAVAILABLE.
+   */
+  default void resetConnections(Collection<String> controlAddresses) {}
 
   /** Calls a method that has no payloads. */
   default <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(

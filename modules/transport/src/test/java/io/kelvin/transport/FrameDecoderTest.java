@@ -61,7 +61,7 @@ class FrameDecoderTest {
   @Test
   void passesNothingFromAPeerWithoutTheSecret() {
     Secret secret = new Secret("the secret of the test cluster");
-    byte[] validPrefix = "KLVN\5\0".getBytes(StandardCharsets.UTF_8);
+    byte[] validPrefix = "KLVN\6\0".getBytes(StandardCharsets.UTF_8);
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       SplittableRandom random = new SplittableRandom(seed);
       byte[] bytes = new byte[random.nextInt(54, 70)];

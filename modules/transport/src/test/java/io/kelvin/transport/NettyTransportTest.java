@@ -124,6 +124,33 @@ class NettyTransportTest {
   }
 
   @Test
+  void resetsOnlyBulkAndListedConnections() throws Exception {
+    NettyTransport server = start(SECRET, null, 0);
+    NettyTransport client = start(SECRET, null, 0);
+    BlockingQueue<StringValue> requests = new LinkedBlockingQueue<>();
+    CompletableFuture<Envelope<StringValue>> response = new CompletableFuture<>();
+    server.register(
+        CUSTOM,
+        request -> {
+          requests.add(request.message());
+          return response.copy();
+        });
+    var listedCall = exchange(client, server, CUSTOM, Payload.EMPTY);
+    requests.take();
+    client.resetConnections(List.of(server.getAddress()));
+    assertEquals(ErrorCode.UNAVAILABLE, getError(listedCall).getCode());
+
+    var controlCall = exchange(client, server, CUSTOM, Payload.EMPTY);
+    var bulkCall = exchange(client, server, CUSTOM.asBulk(), Payload.EMPTY);
+    requests.take();
+    requests.take();
+    client.resetConnections(List.of());
+    assertEquals(ErrorCode.UNAVAILABLE, getError(bulkCall).getCode());
+    response.complete(Envelope.of(TEXT));
+    assertEquals(TEXT, controlCall.join().message());
+  }
+
+  @Test
   void passesErrorCodesToTheCaller() {
     NettyTransport server = start(SECRET, null, 0);
     NettyTransport client = start(SECRET, null, 0);
@@ -164,7 +191,7 @@ class NettyTransportTest {
   void closesAConnectionThatReturnsTheServersOwnProof() throws Exception {
     HostPort address = HostPort.parse(start(SECRET, null, 0).getAddress());
     try (Socket socket = new Socket(address.host(), address.port())) {
-      socket.getOutputStream().write("KLVN\5\0sixteen bytes...".getBytes(StandardCharsets.UTF_8));
+      socket.getOutputStream().write("KLVN\6\0sixteen bytes...".getBytes(StandardCharsets.UTF_8));
       byte[] challenge = socket.getInputStream().readNBytes(48);
       assertFalse(new String(challenge, StandardCharsets.ISO_8859_1).contains(SECRET));
       socket.getOutputStream().write(challenge, 16, 32);

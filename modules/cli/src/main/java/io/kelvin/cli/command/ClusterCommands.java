@@ -30,6 +30,8 @@ final class ClusterCommands {
     private static final Flag COORDINATORS = new Flag("coordinators", "N", "Coordinators (3)");
     private static final Flag COMPUTE_MEMORY =
         new Flag("compute-memory", "SIZE", "Each compute node's budget (256MiB)");
+    private static final Flag COMPUTE_CACHE =
+        new Flag("compute-cache", "SIZE", "Each compute node's cache (half of the free disk)");
     private static final Flag SET =
         new Flag("set", "KEY=VALUE", "A key of the nodes' configuration; repeats; KEY= removes it");
 
@@ -41,6 +43,7 @@ final class ClusterCommands {
           COMPUTE,
           COORDINATORS,
           COMPUTE_MEMORY,
+          COMPUTE_CACHE,
           NodeCommand.COORDINATOR_MEMORY,
           SET);
     }
@@ -65,6 +68,9 @@ final class ClusterCommands {
           throw Arguments.createError(SET + " '" + assignment + "' is not of the form KEY=VALUE");
         }
         settings.put(keyAndValue[0], keyAndValue[1]);
+      }
+      if (arguments.has(COMPUTE_CACHE)) {
+        settings.put("node.cache_bytes", String.valueOf(arguments.getBytes(COMPUTE_CACHE, 0, 0)));
       }
       settings.values().removeIf(String::isEmpty);
       ClusterLayout layout =

@@ -13,7 +13,12 @@ final class QueryFlags {
   private static final Flag DATASET = new Flag("dataset", "NAME", "The dataset to read");
   private static final Flag BBOX = new Flag("bbox", "W,S,E,N", "The box in degrees (the globe)");
   private static final Flag TIME = new Flag("time", "START,END", "ISO 8601 instants or dates");
-  private static final Flag RESOLUTION = new Flag("resolution", "DEGREES", "The size of a cell");
+  private static final Flag RESOLUTION =
+      new Flag("resolution", "SIZE", "The size of a cell, in degrees or in the unit of --crs");
+  private static final Flag CRS =
+      new Flag("crs", "SYSTEM", "For a projected grid: EPSG:6931, or a PROJ string");
+  private static final Flag EXTENT =
+      new Flag("extent", "X0,Y0,X1,Y1", "The area of a projected grid, in the unit of --crs");
   private static final Flag SIZE = new Flag("size", "WIDTHxHEIGHT", "The cell counts of the grid");
   private static final Flag TIME_STEP = new Flag("time-step", "DURATION", "For example P1D");
   private static final Flag WHERE = new Flag("where", "EXPRESSION", "The readings to select");
@@ -33,6 +38,8 @@ final class QueryFlags {
           DATASET,
           BBOX,
           TIME,
+          CRS,
+          EXTENT,
           RESOLUTION,
           SIZE,
           TIME_STEP,
@@ -62,7 +69,10 @@ final class QueryFlags {
           "give a query file, or %s, %s (or %s) and %s"
               .formatted(DATASET, RESOLUTION, SIZE, AGGREGATE));
     }
-    var query = Json.createObject("dataset", "", "bbox", List.of(-180, -90, 180, 90));
+    var query = Json.createObject("dataset", "");
+    if (!arguments.has(CRS)) {
+      query.put("bbox", List.of(-180, -90, 180, 90));
+    }
     return Json.write(applyFlags(query, arguments));
   }
 
@@ -73,9 +83,7 @@ final class QueryFlags {
       }
     }
     if (arguments.has(BBOX)) {
-      query.put(
-          "bbox",
-          arguments.getList(BBOX).stream().map(edge -> Arguments.parseDouble(BBOX, edge)).toList());
+      query.put("bbox", readNumbers(arguments, BBOX));
     }
     if (arguments.has(TIME)) {
       query.put(
@@ -84,7 +92,11 @@ final class QueryFlags {
               .map(text -> text.matches("\\d{4}-\\d\\d-\\d\\d") ? text + "T00:00:00Z" : text)
               .toList());
     }
-    if (arguments.has(RESOLUTION) || arguments.has(SIZE) || arguments.has(TIME_STEP)) {
+    if (arguments.has(RESOLUTION)
+        || arguments.has(SIZE)
+        || arguments.has(TIME_STEP)
+        || arguments.has(CRS)
+        || arguments.has(EXTENT)) {
       query.put("grid", createGrid(query, arguments));
     }
     if (arguments.has(MASK)) {
@@ -128,7 +140,17 @@ final class QueryFlags {
     if (arguments.has(TIME_STEP)) {
       grid.put("time_step", arguments.getString(TIME_STEP));
     }
+    if (arguments.has(CRS)) {
+      grid.put("crs", arguments.getString(CRS));
+    }
+    if (arguments.has(EXTENT)) {
+      grid.put("extent", readNumbers(arguments, EXTENT));
+    }
     return grid;
+  }
+
+  private static List<Double> readNumbers(Arguments arguments, Flag flag) {
+    return arguments.getList(flag).stream().map(text -> Arguments.parseDouble(flag, text)).toList();
   }
 
   private static void addAggregate(Map<String, Object> aggregates, String text) {

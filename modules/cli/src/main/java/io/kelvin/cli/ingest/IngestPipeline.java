@@ -6,9 +6,7 @@ import io.kelvin.client.ConflictOptions;
 import io.kelvin.client.TileUploader;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
-import io.kelvin.core.TileMetadata;
-import io.kelvin.format.EncodedTile;
-import io.kelvin.format.TileEncoder;
+import io.kelvin.format.TileFormat;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.Set;
@@ -39,8 +37,8 @@ public final class IngestPipeline {
   private static final long MAX_HEAP_BYTES_IN_FLIGHT = 2048 * ByteSize.MIB;
   private static final int KIB = 1024;
 
-  /** Each further attempt follows another upload's commit of a new name. */
-  private static final int MAX_NAMING_ATTEMPT_COUNT = 16;
+  /** Each further attempt follows the discovery of a new name, or of a tile in format 1. */
+  private static final int MAX_ATTEMPT_COUNT = 16;
 
   /** Failures that the remaining tiles would meet too, each after a full retry timeout. */
   private static final Set<ErrorCode> FATAL_CODES =
@@ -51,8 +49,6 @@ public final class IngestPipeline {
           ErrorCode.INSUFFICIENT_NODES,
           ErrorCode.UNAUTHENTICATED,
           ErrorCode.FORBIDDEN);
-
-  private record Upload(EncodedTile tile, String contentHash, TileMetadata metadata) {}
 
   /** One tile's share of the heap. A tile that needs more than the whole budget runs alone. */
   private final class HeapReservation implements AutoCloseable {
@@ -87,6 +83,9 @@ public final class IngestPipeline {
   private final Semaphore heapKibibytes = new Semaphore(heapBudgetKibibytes, true);
   private volatile @Nullable KelvinException fatalFailure;
   private @Nullable Set<String> inputTileIds;
+
+  /** Once set, each tile is looked up before it is encoded, as it always is for a replace. */
+  private volatile boolean hasFoundVersionOneTile;
 
   public IngestPipeline(
       TileUploader uploader, boolean replace, boolean keepBoth, Terminal terminal) {
@@ -136,7 +135,7 @@ public final class IngestPipeline {
     String tileId = input.getTileId();
     try {
       int attempt = 1;
-      while (!uploadTile(input, options, report, attempt < MAX_NAMING_ATTEMPT_COUNT)) {
+      while (!uploadTile(input, options, report, attempt < MAX_ATTEMPT_COUNT)) {
         attempt++;
       }
     } catch (OutOfMemoryError failure) {
@@ -153,41 +152,65 @@ public final class IngestPipeline {
     }
   }
 
-  /** Returns false if the tile must be read again, since its variables need other names. */
+  /** Returns false if the tile must be read again, for other variable names or another format. */
   private boolean uploadTile(
       TileInput input, ConflictOptions options, IngestReport report, boolean canRetry) {
-    String tileId = input.getTileId();
     try (var reservation = new HeapReservation()) {
       checkNoFatalFailure();
-      Upload upload;
-      cores.acquireUninterruptibly();
-      try {
-        upload =
-            encodeContent(
-                input,
-                input.readData(
-                    reservation::reserve, warning -> report.addWarning(tileId, warning)));
-      } finally {
-        cores.release(INITIAL_CORE_COUNT + encodedCount.incrementAndGet() <= coreCount ? 2 : 1);
-      }
+      TileFormat format = TileFormat.findLatest(uploader.getTileFormatVersion());
+      String storedHash =
+          replace || hasFoundVersionOneTile ? findVersionOneHash(input, format) : null;
+      TileUpload upload = encodeTile(input, format, storedHash, reservation, report);
       reservation.shrink(upload.tile().bytes().length);
       checkNoFatalFailure(); // this tile may have waited for the heap of a tile that has failed
       try {
         report.addAcknowledgement(sendTile(input, upload, options), upload.tile());
         return true;
       } catch (KelvinException failure) {
-        if (canRetry
-            && failure.getCode() == ErrorCode.CONFLICT
-            && input.refreshNames(upload.metadata())) {
-          return false;
+        if (!canRetry || failure.getCode() != ErrorCode.CONFLICT) {
+          throw failure;
         }
-        throw failure;
+        if (storedHash == null && findVersionOneHash(input, format) != null) {
+          hasFoundVersionOneTile = true;
+        } else if (!input.refreshNames(upload.metadata())) {
+          throw failure;
+        }
+        return false;
       }
     }
   }
 
+  /** Returns the hash of the input's live tile if that is in format 1 and {@code format} is not. */
+  private @Nullable String findVersionOneHash(TileInput input, TileFormat format) {
+    return format == TileFormat.VERSION_1
+        ? null
+        : uploader
+            .findContentHash(input.getTileId())
+            .filter(TileUpload::isVersionOneHash)
+            .orElse(null);
+  }
+
+  /** A method of its own, so that no stack frame retains the decoded columns during the upload. */
+  private TileUpload encodeTile(
+      TileInput input,
+      TileFormat format,
+      @Nullable String storedHash,
+      HeapReservation reservation,
+      IngestReport report) {
+    cores.acquireUninterruptibly();
+    try {
+      TileContent content =
+          input.readData(
+              reservation::reserve, warning -> report.addWarning(input.getTileId(), warning));
+      return TileUpload.encodeContent(content, input.listOptionsTexts(), format, storedHash);
+    } finally {
+      cores.release(INITIAL_CORE_COUNT + encodedCount.incrementAndGet() <= coreCount ? 2 : 1);
+    }
+  }
+
   /** After a conflict, looks for the same tile under the input's other options texts. */
-  private Map<String, Object> sendTile(TileInput input, Upload upload, ConflictOptions options) {
+  private Map<String, Object> sendTile(
+      TileInput input, TileUpload upload, ConflictOptions options) {
     byte[] bytes = upload.tile().bytes();
     Iterator<String> otherTexts = input.listOptionsTexts().listIterator(1);
     String contentHash = upload.contentHash();
@@ -199,15 +222,9 @@ public final class IngestPipeline {
         if (failure.getCode() != ErrorCode.CONFLICT || !otherTexts.hasNext()) {
           throw failure;
         }
-        contentHash = Sha256.computeHex(bytes, otherTexts.next());
+        contentHash = upload.computeHash(otherTexts.next());
       }
     }
-  }
-
-  private static Upload encodeContent(TileInput input, TileContent content) {
-    EncodedTile tile = TileEncoder.encode(content.data());
-    String contentHash = Sha256.computeHex(tile.bytes(), input.listOptionsTexts().getFirst());
-    return new Upload(tile, contentHash, content.metadata());
   }
 
   private void checkNoFatalFailure() {

@@ -43,6 +43,7 @@ public final class ClusterStatus {
     Map<String, @Nullable Object> status = new LinkedHashMap<>(leaderView);
     status.put("endpoints", layout.getEndpoints());
     status.putIfAbsent("leader", null);
+    status.putIfAbsent("feature_level", null);
     status.putIfAbsent("under_replicated_tile_count", null);
     status.putIfAbsent("misplaced_tile_count", null);
     status.put("nodes", nodes);

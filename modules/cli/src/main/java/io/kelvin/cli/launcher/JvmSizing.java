@@ -19,6 +19,7 @@ import java.util.List;
 public record JvmSizing(Role role, long memoryBytes, int coreCount) {
   public static final long DEFAULT_COORDINATOR_BYTES = 2048 * MIB;
 
+  private static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
   private static final int MAX_COORDINATOR_CORE_COUNT = 4;
 
   /**
@@ -60,13 +61,18 @@ public record JvmSizing(Role role, long memoryBytes, int coreCount) {
           case STORAGE ->
               List.of(
                   "-XX:+UseSerialGC",
-                  "-XX:TieredStopAtLevel=1",
                   "-Xms12m",
                   "-Xmn4m",
-                  "-Xmx40m",
+                  // The collector lets garbage fill all of it.
+                  "-Xmx30m",
+                  // Smaller compilations keep the node within its memory.
+                  "-XX:MaxInlineLevel=3",
                   "-XX:MaxDirectMemorySize=48m");
           case COMPUTE -> getComputeOptions();
         });
+    if (role != Role.COORDINATOR) {
+      options.addAll(getCompilerOptions());
+    }
     return options;
   }
 
@@ -79,22 +85,10 @@ public record JvmSizing(Role role, long memoryBytes, int coreCount) {
     if (directives == null || !getOptions().contains("-XX:TieredStopAtLevel=1")) {
       return List.of();
     }
-    List<String> options =
-        new ArrayList<>(
-            List.of(
-                "-XX:TieredStopAtLevel=4",
-                "-XX:+UnlockDiagnosticVMOptions",
-                "-XX:CompilerDirectivesFile=" + directives));
-    if (role == Role.STORAGE) {
-      // Less compiled code and smaller compilations keep the node within its memory.
-      options.addAll(
-          List.of(
-              "-XX:-SegmentedCodeCache",
-              "-XX:MaxInlineLevel=3",
-              "-XX:CompileThresholdScaling=4",
-              "-XX:TrimNativeHeapInterval=1000"));
-    }
-    return options;
+    return List.of(
+        "-XX:TieredStopAtLevel=4",
+        "-XX:+UnlockDiagnosticVMOptions",
+        "-XX:CompilerDirectivesFile=" + directives);
   }
 
   /** Returns the resident memory to plan for when many nodes share a machine. */
@@ -125,12 +119,17 @@ public record JvmSizing(Role role, long memoryBytes, int coreCount) {
 
   private List<String> getComputeOptions() {
     MemoryBudget budget = new MemoryBudget(memoryBytes);
-    long budgetHeapBytes = budget.getAccumulatorBytes() + budget.getBufferBytes() * 3 / 4;
+    long budgetHeapBytes =
+        budget.getAccumulatorBytes()
+            + budget.getBufferBytes() * 3 / 4
+            + budget.getExtraCacheMemoryBytes();
     // A collection costs the same at any size, but a small node has no memory to spare.
     long maxYoungBytes = Math.clamp(memoryBytes / 8, 32 * MIB, 128 * MIB);
     long youngBytes = Math.clamp(memoryBytes / 4, 8 * MIB, maxYoungBytes);
+    // One survivor space is always empty.
+    long survivorBytes = Math.min(youngBytes / 4, 16 * MIB);
     String heapSize =
-        formatSize(budgetHeapBytes + youngBytes / 4 + COMPUTE_BASE_HEAP_BYTES + getCoreHeapBytes());
+        formatSize(budgetHeapBytes + survivorBytes + COMPUTE_BASE_HEAP_BYTES + getCoreHeapBytes());
     List<String> options =
         new ArrayList<>(
             List.of(
@@ -140,47 +139,44 @@ public record JvmSizing(Role role, long memoryBytes, int coreCount) {
                 "-Xms" + heapSize,
                 "-Xmx" + heapSize,
                 "-XX:MaxDirectMemorySize=" + formatSize(budget.getBufferBytes() * 3 + 24 * MIB)));
-    options.addAll(getCompilerOptions());
-    if (System.getProperty("os.name").equals("Linux")) {
-      // The compiler frees tens of MiB, which glibc would otherwise keep.
-      options.add("-XX:TrimNativeHeapInterval=5000");
-      if (memoryBytes >= 256 * MIB) {
-        options.add("-XX:+UseTransparentHugePages");
-      }
+    if (IS_LINUX && memoryBytes >= 256 * MIB) {
+      options.add("-XX:+UseTransparentHugePages");
     }
     return options;
   }
 
   /**
    * Ends the profiling of all code early, and compiles each kernel by itself; see
-   * journal/jit-warm-up.md.
+   * journal/jit-warm-up.md. A storage node's kernels are TLS, hashing and bucket selection.
    */
-  private List<String> getCompilerOptions() {
+  private static List<String> getCompilerOptions() {
     List<String> options =
         new ArrayList<>(
             List.of(
+                // Keeps compiled code however long it is unused, such as overnight.
+                "-XX:NmethodSweepActivity=0",
                 "-XX:FreqInlineSize=100",
                 "-XX:-UseProfiledLoopPredicate",
                 // Optimized code then reuses the memory of the profiling code that it replaces.
-                // These two keep a storage node within its memory.
                 "-XX:-SegmentedCodeCache",
-                "-XX:MaxInlineLevel=3",
+                // By default, a queued method that is not called for 50 ms loses its turn.
+                "-XX:TieredCompileTaskTimeout=60000",
                 "-XX:Tier3BackEdgeThreshold=6000",
                 "-XX:Tier3InvokeNotifyFreqLog=7",
                 "-XX:Tier4InvocationThreshold=500",
                 "-XX:Tier4MinInvocationThreshold=60",
                 "-XX:Tier4CompileThreshold=1500",
                 "-XX:Tier4BackEdgeThreshold=200000"));
+    if (IS_LINUX) {
+      // The compiler frees tens of MiB, which glibc would otherwise keep.
+      options.add("-XX:TrimNativeHeapInterval=5000");
+    }
     // The directives reserve the optimizing compiler for code that runs per reading, byte or tile.
     // All else is too rarely run to repay it, and would delay the kernels in its queue.
     Path directives = Installation.getConfFile("compiler-directives.json");
     if (directives != null) {
       options.add("-XX:+UnlockDiagnosticVMOptions");
       options.add("-XX:CompilerDirectivesFile=" + directives);
-      // The further compiled code takes memory that a small node does not have.
-      if (memoryBytes > 256 * MIB) {
-        options.add("-XX:CompileCommandFile=" + Installation.getConfFile("compiler-commands.txt"));
-      }
     }
     return options;
   }

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The free memory of the compute nodes during one scheduling pass. */
@@ -214,12 +215,14 @@ final class MemoryPool {
       return null;
     }
     long bytes = bestBytes;
-    // The driver's node comes first, so that a one-node query makes no calls between compute nodes.
+    Set<String> preferredIds = Set.copyOf(request.getPreferredNodeIdsList());
+    // The driver's node comes next, so that a one-node query makes no calls between compute nodes.
     List<Node> chosen =
         sorted.stream()
             .filter(node -> node.getAvailableBytes(mayBackfill, isSmall) >= bytes)
             .sorted(
-                Comparator.comparing((Node node) -> !node.info.getNodeId().equals(driverNodeId))
+                Comparator.comparing((Node node) -> !preferredIds.contains(node.info.getNodeId()))
+                    .thenComparing(node -> !node.info.getNodeId().equals(driverNodeId))
                     .thenComparingDouble(Node::getLoad)
                     .thenComparingInt(node -> node.indexOnHost))
             .limit(bestCount)

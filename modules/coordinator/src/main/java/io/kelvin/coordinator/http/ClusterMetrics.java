@@ -10,6 +10,7 @@ import io.kelvin.coordinator.query.QueryTable;
 import io.kelvin.coordinator.query.QueryTotals;
 import io.kelvin.coordinator.replication.ReplicaCensus;
 import io.kelvin.coordinator.term.LeaderTerm;
+import io.kelvin.protocol.proto.DiskQueueUsage;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 
@@ -38,6 +40,10 @@ final class ClusterMetrics {
         "catalog_version",
         "The version of this coordinator's catalog",
         (double) environment.catalog().getVersion());
+    addGauge(
+        "feature_level",
+        "The feature level of this coordinator's catalog",
+        environment.catalog().getFeatureLevel());
     if (coordinator.isLeader()) {
       addTileMetrics(coordinator.getServices());
       addBackupMetrics(coordinator.getServices().backups().getStatus());
@@ -123,6 +129,18 @@ final class ClusterMetrics {
               .build());
     }
     snapshots.add(ended.build());
+    CounterSnapshot.Builder input =
+        CounterSnapshot.builder()
+            .name("kelvin_query_input_bytes")
+            .help("Input of the queries that ended under this leader");
+    for (QueryTotals.InputSource source : QueryTotals.InputSource.values()) {
+      input.dataPoint(
+          CounterSnapshot.CounterDataPointSnapshot.builder()
+              .labels(Labels.of("source", source.name().toLowerCase(Locale.ROOT)))
+              .value((double) totals.getInputBytes(source))
+              .build());
+    }
+    snapshots.add(input.build());
     snapshots.add(
         HistogramSnapshot.builder()
             .name("kelvin_query_duration_seconds")
@@ -167,6 +185,7 @@ final class ClusterMetrics {
         "Time since the oldest unverified tile was last written or verified",
         liveNodes.stream().filter(Node::isStorage).toList(),
         node -> node.getHeartbeat().getUnverifiedAgeMillis() / 1e3);
+    addDiskMetrics(liveNodes.stream().filter(Node::isStorage).toList());
     List<Node> computeNodes = leader.membership().getNodes(node -> !node.isStorage());
     addNodeGauges(
         "memory_budget_bytes",
@@ -185,6 +204,47 @@ final class ClusterMetrics {
         node -> leader.admission().getQueryCount(node.getId()));
   }
 
+  private void addDiskMetrics(List<Node> nodes) {
+    addNodeGauges(
+        "disk_queue_requests",
+        "Requests that wait for the disk",
+        nodes,
+        node -> node.getHeartbeat().getDiskQueue().getWaitingCount());
+    addDiskCounters(
+        "requests",
+        "Requests that the disk has started",
+        nodes,
+        usage -> (double) usage.getStartedCount());
+    addDiskCounters(
+        "wait_seconds",
+        "Time that those requests waited for the disk",
+        nodes,
+        usage -> usage.getWaitMillis() / 1e3);
+    addDiskCounters(
+        "busy_seconds",
+        "Time for which the disk was serving requests",
+        nodes,
+        usage -> usage.getBusyMillis() / 1e3);
+  }
+
+  private void addDiskCounters(
+      String name, String help, List<Node> nodes, ToDoubleFunction<DiskQueueUsage> value) {
+    CounterSnapshot.Builder counter =
+        CounterSnapshot.builder().name("kelvin_node_disk_" + name).help(help);
+    for (Node node : nodes) {
+      counter.dataPoint(
+          CounterSnapshot.CounterDataPointSnapshot.builder()
+              .labels(createLabels(node))
+              .value(value.applyAsDouble(node.getHeartbeat().getDiskQueue()))
+              .build());
+    }
+    snapshots.add(counter.build());
+  }
+
+  private static Labels createLabels(Node node) {
+    return Labels.of("node", node.getId(), "role", node.isStorage() ? "storage" : "compute");
+  }
+
   private static Labels createLabels(QueryStatus.State state) {
     return Labels.of("state", state.getWireName());
   }
@@ -195,12 +255,7 @@ final class ClusterMetrics {
 
   private void addNodeGauges(
       String name, String help, Collection<Node> nodes, ToDoubleFunction<Node> value) {
-    addGauges(
-        "node_" + name,
-        help,
-        nodes,
-        node -> Labels.of("node", node.getId(), "role", node.isStorage() ? "storage" : "compute"),
-        value);
+    addGauges("node_" + name, help, nodes, ClusterMetrics::createLabels, value);
   }
 
   private <T> void addGauges(

@@ -14,6 +14,7 @@ import io.kelvin.coordinator.replication.ReplicaCensus;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.FeatureLevels;
 import io.kelvin.transport.HostPort;
 import io.kelvin.transport.http.HttpResponse;
 import java.util.ArrayList;
@@ -93,6 +94,7 @@ final class ClusterRoutes {
         "leader", selfId,
         "endpoints", coordinators.stream().map(ClusterConfig.Coordinator::httpUrl).toList(),
         "version", catalog.getVersion(),
+        "feature_level", catalog.getFeatureLevel(),
         "replica_count", leader.term().getOptions().replicaCount(),
         "under_replicated_tile_count", census.getUnderReplicatedCount(),
         "unavailable_tile_count", census.getUnavailableCount(),
@@ -146,6 +148,7 @@ final class ClusterRoutes {
             "free_disk_bytes",
             node.getHeartbeat().getFreeDiskBytes());
     json.put("rack", node.getRack().isEmpty() ? null : node.getRack());
+    json.put("max_feature_level", FeatureLevels.getRange(node.getInfo()).getMaxLevel());
     json.put("drain_obstacle", leader.replication().findDrainObstacle(node).orElse(null));
     if (node.isStorage()) {
       json.put("tile_count", leader.term().getCatalog().getReplicaCount(node.getNumber()));

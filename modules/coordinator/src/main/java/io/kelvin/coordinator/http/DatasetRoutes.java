@@ -10,6 +10,7 @@ import io.kelvin.core.Bounds;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.FeatureLevels;
 import io.kelvin.protocol.PackedBox;
 import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.DatasetRecord;
@@ -20,6 +21,7 @@ import io.kelvin.protocol.proto.VariableInfo;
 import io.kelvin.protocol.proto.VariableSource;
 import io.kelvin.transport.http.HttpResponse;
 import java.time.Instant;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -39,6 +41,7 @@ final class DatasetRoutes {
     router.addJsonRoute("/v1/datasets", DatasetRoutes::listDatasets);
     router.addJsonRoute("/v1/datasets/{name}", call -> describeDataset(getDataset(call)));
     router.addJsonRoute("/v1/datasets/{name}/tiles", DatasetRoutes::listTiles);
+    router.addJsonRoute("/v1/datasets/{name}/tiles/{tile_id...}", DatasetRoutes::getTile);
     router.addRoute(
         "GET", "/v1/datasets/{name}/duplicates", USER_ROLE_INGEST, DatasetRoutes::listDuplicates);
     router.addRoute(
@@ -71,6 +74,22 @@ final class DatasetRoutes {
         tiles.stream().limit(limit).map(tile -> describeTile(call, tile)).toList(),
         "next_after",
         tiles.size() > limit ? tiles.get(limit - 1).getVersion() : null);
+  }
+
+  private static Object getTile(ApiCall call) {
+    String tileId = Names.checkTileId(call.request().getPathParameter("tile_id"));
+    TileRecord tile =
+        call.leader()
+            .term()
+            .getCatalog()
+            .findLiveTile(getDataset(call).getName(), tileId)
+            .orElseThrow(
+                () ->
+                    new KelvinException(
+                        ErrorCode.NOT_FOUND, "no live tile has the id " + Json.describe(tileId)));
+    Map<String, Object> json = new LinkedHashMap<>(describeTile(call, tile));
+    json.put("content_hash", tile.getContentHash());
+    return json;
   }
 
   private static CompletableFuture<HttpResponse> listDuplicates(ApiCall call) {
@@ -111,7 +130,10 @@ final class DatasetRoutes {
             "urls",
             uploadUrls.urls(),
             "fallback_urls",
-            uploadUrls.fallbackUrls());
+            uploadUrls.fallbackUrls(),
+            "tile_format_version",
+            FeatureLevels.getTileFormatVersion(
+                call.leader().term().getCatalog().getFeatureLevel()));
     return CompletableFuture.completedFuture(HttpResponse.json(200, body));
   }
 

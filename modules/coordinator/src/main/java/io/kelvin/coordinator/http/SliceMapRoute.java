@@ -3,10 +3,12 @@ package io.kelvin.coordinator.http;
 import io.kelvin.coordinator.leader.LeaderServices;
 import io.kelvin.coordinator.membership.Node;
 import io.kelvin.core.BlockLayout;
+import io.kelvin.core.CellMapping;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Grid;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
+import io.kelvin.core.ProjectedMapping;
 import io.kelvin.core.QueryParser;
 import io.kelvin.protocol.BlockLayouts;
 import io.kelvin.protocol.DriverMethods;
@@ -85,17 +87,22 @@ final class SliceMapRoute {
   private static Map<String, Object> describeMap(
       ApiCall call, QueryRecord record, DescribeSlicesResponse response) {
     Grid grid = QueryParser.parseGrid(QuerySpecs.decodeQueryJson(record.getSpec()));
+    CellMapping.Extent extent = grid.mapping().getExtent();
     int step = call.getStep(grid);
     Map<String, Object> json =
         Json.createObject(
             "bbox",
-            List.of(grid.west(), grid.south(), grid.west() + grid.span(), grid.north()),
+            List.of(extent.minX(), extent.minY(), extent.getMaxX(), extent.maxY()),
             "width",
             grid.width(),
             "height",
             grid.height(),
             "step_count",
             grid.getStepCount());
+    if (grid.mapping() instanceof ProjectedMapping mapping) {
+      json.put("crs", mapping.crs().identifier());
+      json.put("units", mapping.crs().formatUnits());
+    }
     json.put(
         "slices", response.getSlicesList().stream().map(SliceMapRoute::describeSlice).toList());
     if (response.getSlicesCount() > 0) {

@@ -295,7 +295,7 @@ final class ConnectivityMonitor {
   private boolean isSilent(Node node) {
     return node.getState() == Node.State.DEAD
         || node.getState() == Node.State.PRESUMED_LIVE
-        || membership.isLate(node);
+        || membership.isOverdue(node);
   }
 
   private boolean isUnreachable(Node node) {

@@ -43,6 +43,7 @@ public final class Coordinator implements ReplicatedLog.Listener {
     runningClock = new RunningClock(environment.loop(), environment.catalog());
     ConnectivityMonitor.registerMethod(environment);
     RetentionMonitor.registerMethod(environment);
+    FeatureLevelMonitor.registerMethod(environment);
     environment
         .transport()
         .register(
@@ -66,8 +67,10 @@ public final class Coordinator implements ReplicatedLog.Listener {
         LeaderMethods.GET_MEMBERS,
         (leader, request) -> completedFuture(leader.getMembers(request)));
     register(
-        LeaderMethods.LIST_TILES,
-        (leader, request) -> completedFuture(environment.catalog().listTiles(request)));
+        LeaderMethods.LIST_TILES, (leader, request) -> completedFuture(leader.listTiles(request)));
+    register(
+        LeaderMethods.AWAIT_IDENTICAL_QUERY,
+        (leader, request) -> leader.queries().getIdenticalQueries().awaitQuery(request));
     register(
         LeaderMethods.LOCATE_TILES,
         (leader, request) ->
@@ -129,6 +132,7 @@ public final class Coordinator implements ReplicatedLog.Listener {
             new LeaderTerm(environment, term, runningClock.getOffsetMillis()), backupOptions);
     ConnectivityMonitor.startMonitor(environment, services);
     RetentionMonitor.startMonitor(environment, services.term());
+    FeatureLevelMonitor.startMonitor(environment, services.term());
   }
 
   @Override

@@ -23,10 +23,12 @@ import io.kelvin.protocol.proto.GetMembersResponse;
 import io.kelvin.protocol.proto.HeartbeatRequest;
 import io.kelvin.protocol.proto.HeartbeatResponse;
 import io.kelvin.protocol.proto.Lineage;
+import io.kelvin.protocol.proto.ListTilesRequest;
 import io.kelvin.protocol.proto.Member;
 import io.kelvin.protocol.proto.PlaceTileRequest;
 import io.kelvin.protocol.proto.PlaceTileResponse;
 import io.kelvin.protocol.proto.TileAcknowledgement;
+import io.kelvin.protocol.proto.TilePage;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -47,6 +49,7 @@ public record LeaderServices(
   private static final long CALIBRATION_INTERVAL_MILLIS = 250;
 
   static LeaderServices start(LeaderTerm term, @Nullable BackupOptions backupOptions) {
+    FeatureLevelMonitor.initializeNewCatalog(term);
     Membership membership = new Membership(term);
     Admission admission = new Admission(term.getLoop(), membership);
     membership.addListener(
@@ -154,11 +157,20 @@ public record LeaderServices(
     return committed;
   }
 
+  TilePage listTiles(ListTilesRequest request) {
+    // Dead nodes count, so that a failure does not change the regions.
+    int computeNodeCount = membership.getNodes(node -> !node.isStorage()).size();
+    return term.getCatalog()
+        .listTiles(request.toBuilder().setComputeNodeCount(computeNodeCount).build());
+  }
+
   GetMembersResponse getMembers(GetMembersRequest request) {
     GetMembersResponse.Builder response =
         GetMembersResponse.newBuilder().setVersion(membership.getVersion());
     response
         .getStateBuilder()
+        .setMaxLatenessMillis((int) membership.getDetector().getMaxLatenessMillis())
+        .setStorageLatenessMillis((int) membership.getStorageLatenessMillis())
         .setQueriesPerNode(admission.getQueriesPerNode())
         .addAllFittedRates(calibrator.getRates());
     if (request.getKnownVersion() != membership.getVersion()) {
@@ -183,6 +195,7 @@ public record LeaderServices(
       HeartbeatRequest request, Node node, List<Long> endedQueryIds) {
     return HeartbeatResponse.newBuilder()
         .addAllEndedQueryIds(endedQueryIds)
+        .setStorageLatenessMillis((int) membership.getStorageLatenessMillis())
         .addAllStorageProbeAddresses(membership.listStorageProbeAddresses(node))
         .setCatalogPosition(backups.getAcknowledgedPosition())
         .setIsLive(node.isLive() && node.getIncarnation() == request.getInfo().getIncarnation())

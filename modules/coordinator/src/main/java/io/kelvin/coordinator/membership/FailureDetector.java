@@ -13,7 +13,8 @@ import java.util.function.ToLongFunction;
  * Decides when a silent node is dead.
  *
  * <p>Silence is measured on a clock that stops while the leader's own event loop is stalled, and
- * the timeout grows with the median lateness of all nodes. See journal/liveness.md.
+ * the timeout grows with the median lateness of all nodes, with the recent peaks of several, and
+ * with the node's own {@link LatenessAllowance}. See journal/liveness.md.
  */
 public final class FailureDetector {
   /** The interval at which {@link #removeSilentNodes} is to be called. */
@@ -43,8 +44,23 @@ public final class FailureDetector {
   /** With fewer nodes, the median says little about the machine. */
   private static final int MIN_SAMPLE_COUNT = 3;
 
+  /**
+   * The latest of many busy nodes is later than the latest of few, before any has been observed.
+   */
+  private static final long LATENESS_MILLIS_PER_NODE = 10;
+
+  private static final int MAX_SMALL_CLUSTER_SIZE = 32;
+  private static final long MAX_ASSUMED_LATENESS_MILLIS = 2_000;
+  private static final long MAX_OBSERVED_LATENESS_MILLIS = 4_000;
+
+  /** A node's peak lateness loses this fraction per tick, which halves it in 23 s. */
+  private static final double PEAK_DECAY = 0.003;
+
   private static final class Arrivals {
     long lastMillis;
+    double peakLatenessMillis;
+    long lastLateMillis;
+    long allowanceMillis;
 
     /** The time between the last two heartbeats, or -1 before the first. */
     long lastGapMillis = -1;
@@ -57,6 +73,7 @@ public final class FailureDetector {
   private long lastTickMillis;
   private long observedMillisAtTick;
   private long extensionMillis;
+  private long maxLatenessMillis;
 
   /**
    * Follows only the heartbeats that have arrived late, which failed nodes do not send. It has no
@@ -75,9 +92,14 @@ public final class FailureDetector {
         + Math.min(MAX_TICK_CREDIT_MILLIS, loop.getMillis() - lastTickMillis);
   }
 
-  /** Returns what to add to any liveness timeout because most nodes are late. */
+  /** Returns what to add to any liveness timeout of the leader. */
   public long getExtensionMillis() {
-    return Math.max(extensionMillis, starvationExtensionMillis);
+    return Math.max(maxLatenessMillis, Math.max(extensionMillis, starvationExtensionMillis));
+  }
+
+  /** Returns how late a busy node's messages can be. Nodes that stay silent do not raise it. */
+  public long getMaxLatenessMillis() {
+    return maxLatenessMillis;
   }
 
   /** Returns the delay that nodes are to keep between heartbeats. */
@@ -86,9 +108,11 @@ public final class FailureDetector {
         MIN_INTERVAL_MILLIS, arrivalsByNode.size() * 1_000L / MAX_HEARTBEATS_PER_SECOND);
   }
 
-  /** Returns the silence after which a node is dead. */
-  long getTimeoutMillis() {
-    return 2 * getIntervalMillis() + TIMEOUT_MARGIN_MILLIS + getExtensionMillis();
+  /** Returns the silence after which a node with {@code allowanceMillis} is dead. */
+  long getTimeoutMillis(long allowanceMillis) {
+    return 2 * getIntervalMillis()
+        + TIMEOUT_MARGIN_MILLIS
+        + Math.max(getExtensionMillis(), allowanceMillis);
   }
 
   /** Starts the timeout of a node that has not sent this leader a heartbeat yet. */
@@ -99,12 +123,20 @@ public final class FailureDetector {
     arrivalsByNode.put(nodeId, arrivals);
   }
 
-  void recordHeartbeat(String nodeId) {
+  void recordHeartbeat(String nodeId, long allowanceMillis) {
     Arrivals arrivals = arrivalsByNode.computeIfAbsent(nodeId, _ -> new Arrivals());
     long nowMillis = getObservedMillis();
     arrivals.previousGapMillis = arrivals.lastGapMillis;
     arrivals.lastGapMillis = arrivals.lastGapMillis < 0 ? 0 : nowMillis - arrivals.lastMillis;
     arrivals.lastMillis = nowMillis;
+    arrivals.allowanceMillis = allowanceMillis;
+    long latenessMillis = arrivals.lastGapMillis - getIntervalMillis();
+    if (latenessMillis >= LatenessAllowance.MIN_LATENESS_MILLIS) {
+      arrivals.peakLatenessMillis = Math.max(arrivals.peakLatenessMillis, (double) latenessMillis);
+      arrivals.lastLateMillis = nowMillis;
+    } else if (nowMillis - arrivals.lastLateMillis > LatenessAllowance.EXPIRY_MILLIS) {
+      arrivals.peakLatenessMillis = 0;
+    }
   }
 
   void forgetNode(String nodeId) {
@@ -129,16 +161,36 @@ public final class FailureDetector {
             Math.min(MAX_EXTENSION_MILLIS, LATENESS_FACTOR * latenessMillis)
                 + EXTENSION_MILLIS_PER_HOST_NODE
                     * Math.max(0, maxHostNodeCount - MAX_UNSTARVED_HOST_NODES));
-    long timeoutMillis = getTimeoutMillis();
+    updateMaxLateness();
     List<String> silentNodeIds = new ArrayList<>();
     arrivalsByNode.forEach(
         (nodeId, arrivals) -> {
-          if (observedMillisAtTick - arrivals.lastMillis > timeoutMillis) {
+          if (observedMillisAtTick - arrivals.lastMillis
+              > getTimeoutMillis(arrivals.allowanceMillis)) {
             silentNodeIds.add(nodeId);
           }
         });
     silentNodeIds.forEach(arrivalsByNode::remove);
     return silentNodeIds;
+  }
+
+  /** Uses twice the third highest peak, so that one or two faulty nodes do not count. */
+  private void updateMaxLateness() {
+    arrivalsByNode.values().forEach(arrivals -> arrivals.peakLatenessMillis *= 1 - PEAK_DECAY);
+    double[] peaks =
+        arrivalsByNode.values().stream()
+            .mapToDouble(arrivals -> arrivals.peakLatenessMillis)
+            .sorted()
+            .toArray();
+    double peakMillis =
+        peaks.length < MIN_SAMPLE_COUNT ? 0 : peaks[peaks.length - MIN_SAMPLE_COUNT];
+    long assumedMillis =
+        Math.clamp(
+            LATENESS_MILLIS_PER_NODE * (peaks.length - MAX_SMALL_CLUSTER_SIZE),
+            0,
+            MAX_ASSUMED_LATENESS_MILLIS);
+    maxLatenessMillis =
+        Math.clamp((long) (2 * peakMillis), assumedMillis, MAX_OBSERVED_LATENESS_MILLIS);
   }
 
   /** Returns false if the node's silence exceeds its last two gaps and the ordinary extension. */

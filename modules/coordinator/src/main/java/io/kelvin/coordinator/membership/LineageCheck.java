@@ -4,6 +4,8 @@ import io.kelvin.catalog.Catalog;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.FeatureLevels;
+import io.kelvin.protocol.proto.FeatureRange;
 import io.kelvin.protocol.proto.HeartbeatRequest;
 import io.kelvin.protocol.proto.Lineage;
 import io.kelvin.protocol.proto.NodeRole;
@@ -15,7 +17,10 @@ import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps the nodes of another catalog from registering, so that no request changes their files. */
+/**
+ * Keeps the nodes of another catalog, or without its feature level, from registering, so that no
+ * request changes their files.
+ */
 public final class LineageCheck {
   private static final Logger LOG = LoggerFactory.getLogger(LineageCheck.class);
 
@@ -35,19 +40,18 @@ public final class LineageCheck {
       throw new KelvinException(ErrorCode.UNAVAILABLE, "the leader has not committed anything yet");
     }
     Lineage recorded = heartbeat.getLineage();
+    FeatureRange range = FeatureLevels.getRange(heartbeat.getInfo());
+    if (!FeatureLevels.containsLevel(range, catalog.getFeatureLevel())) {
+      throw createRefusal(
+          heartbeat, FeatureLevels.describeMismatch("this node", range, catalog.getFeatureLevel()));
+    }
     if (recorded.getGenerationId() == catalog.getGenerationId()) {
       return Optional.empty();
     }
     Lineage lineage = catalog.getLineage();
     Optional<String> reason = findRefusalReason(heartbeat, lineage);
     if (reason.isPresent()) {
-      String nodeId = heartbeat.getInfo().getNodeId();
-      String message = "node " + nodeId + " is refused: " + reason.get();
-      Long incarnation = heartbeat.getInfo().getIncarnation();
-      if (!incarnation.equals(refusedIncarnations.put(nodeId, incarnation))) {
-        LOG.error("{}", message);
-      }
-      throw new KelvinException(ErrorCode.UNAVAILABLE, message);
+      throw createRefusal(heartbeat, reason.get());
     }
     Set<Long> earlierIds = new LinkedHashSet<>(lineage.getEarlierGenerationIdsList());
     earlierIds.addAll(recorded.getEarlierGenerationIdsList());
@@ -58,6 +62,16 @@ public final class LineageCheck {
             .clearEarlierGenerationIds()
             .addAllEarlierGenerationIds(earlierIds)
             .build());
+  }
+
+  private KelvinException createRefusal(HeartbeatRequest heartbeat, String reason) {
+    String nodeId = heartbeat.getInfo().getNodeId();
+    String message = "node " + nodeId + " is refused: " + reason;
+    Long incarnation = heartbeat.getInfo().getIncarnation();
+    if (!incarnation.equals(refusedIncarnations.put(nodeId, incarnation))) {
+      LOG.error("{}", message);
+    }
+    return new KelvinException(ErrorCode.UNAVAILABLE, message);
   }
 
   private Optional<String> findRefusalReason(HeartbeatRequest heartbeat, Lineage lineage) {

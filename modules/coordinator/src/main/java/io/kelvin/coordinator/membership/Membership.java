@@ -67,6 +67,7 @@ public final class Membership implements Admission.ComputeNodes {
   private final List<Consumer<Node>> listeners = new ArrayList<>();
   private final long startMillis;
   private long version;
+  private long storageLatenessMillis;
 
   public Membership(LeaderTerm term) {
     this.term = term;
@@ -90,6 +91,13 @@ public final class Membership implements Admission.ComputeNodes {
 
   public FailureDetector getDetector() {
     return detector;
+  }
+
+  /**
+   * Returns what other nodes add to their timeouts for storage nodes: half the median allowance.
+   */
+  public long getStorageLatenessMillis() {
+    return storageLatenessMillis;
   }
 
   /** Returns a number that changes whenever listeners are called or a node is removed. */
@@ -135,6 +143,12 @@ public final class Membership implements Admission.ComputeNodes {
   /** Returns whether a live node has missed a heartbeat, which makes it a poor choice for work. */
   public boolean isLate(Node node) {
     return term.getMillis() - node.heartbeatMillis > 2 * detector.getIntervalMillis();
+  }
+
+  /** Returns whether the node is later than the congestion of its link can explain. */
+  public boolean isOverdue(Node node) {
+    return term.getMillis() - node.heartbeatMillis
+        > 2 * detector.getIntervalMillis() + node.allowance.getMillis();
   }
 
   /** Returns whether a node that is not live may still return before its replicas are restored. */
@@ -350,7 +364,7 @@ public final class Membership implements Admission.ComputeNodes {
       }
       if (wasAvailable) {
         // A restart has as much time before repair as one after a crash.
-        node.unavailableSinceMillis += detector.getTimeoutMillis();
+        node.unavailableSinceMillis += detector.getTimeoutMillis(node.allowance.getMillis());
       }
     }
     return CompletableFuture.completedFuture(Empty.getDefaultInstance());
@@ -404,6 +418,9 @@ public final class Membership implements Admission.ComputeNodes {
       setState(node, Node.State.DEAD);
     }
     node.record = record;
+    if (!isSameProcess) {
+      node.allowance = new LatenessAllowance();
+    }
     // has_been_live says nothing of a node that this catalog has not registered before.
     recordHeartbeat(
         node, isSameProcess ? heartbeat : heartbeat.toBuilder().clearHasBeenLive().build(), true);
@@ -427,7 +444,10 @@ public final class Membership implements Admission.ComputeNodes {
     }
     node.heartbeat = heartbeat;
     node.heartbeatMillis = term.getMillis();
-    detector.recordHeartbeat(node.getId());
+    if (node.isStorage()) {
+      node.allowance.recordHeartbeat(detector.getObservedMillis(), detector.getIntervalMillis());
+    }
+    detector.recordHeartbeat(node.getId(), node.allowance.getMillis());
     if (isFirst) {
       // A restored catalog has the replicas of its backup, whatever an earlier leader reconciled.
       boolean isRestored = !term.getCatalog().isCollectionEnabled();
@@ -457,6 +477,13 @@ public final class Membership implements Admission.ComputeNodes {
       int count = nodeCountsByHost.merge(node.getHost(), 1, Integer::sum);
       maxHostNodeCount = Math.max(maxHostNodeCount, count);
     }
+    long[] allowances =
+        getNodes(node -> node.isLive() && node.isStorage()).stream()
+            .mapToLong(node -> node.allowance.getMillis())
+            .sorted()
+            .toArray();
+    storageLatenessMillis =
+        allowances.length == 0 ? 0 : allowances[(allowances.length - 1) / 2] / 2;
     for (String nodeId : detector.removeSilentNodes(maxHostNodeCount)) {
       Node node = getNode(nodeId);
       if (node.state != Node.State.DEAD) {

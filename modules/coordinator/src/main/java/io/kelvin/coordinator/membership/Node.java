@@ -26,6 +26,9 @@ public final class Node {
   HeartbeatRequest heartbeat = HeartbeatRequest.getDefaultInstance();
   long heartbeatMillis;
 
+  /** Stays 0 for a compute node, whose loss delays queries until it is detected. */
+  LatenessAllowance allowance = new LatenessAllowance();
+
   /** The time at which the node last stopped being live, or at which the term began. */
   long unavailableSinceMillis;
 

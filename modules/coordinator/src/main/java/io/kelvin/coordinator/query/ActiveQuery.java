@@ -33,6 +33,14 @@ final class ActiveQuery {
 
   final long acceptEpochMillis;
 
+  /** The record's {@code query_fingerprint}, which is 0 if its release had none. */
+  final long fingerprint;
+
+  /** An identical query that was accepted earlier, or 0. */
+  long identicalQueryId;
+
+  boolean awaitsIdenticalQuery;
+
   /** Earlier recomputations have not helped, so clients are not told to wait for it. */
   boolean isRecoveryFailing;
 
@@ -41,7 +49,11 @@ final class ActiveQuery {
 
   int epoch;
   BlobCopy driver;
+
+  /** Whether this leader has had a full report of the epoch, and every report since. */
   boolean hasFullReport;
+
+  long lastReportSequence;
 
   /** On the failure detector's clock: the last report, or the driver's start. */
   long lastReportMillis;
@@ -113,6 +125,7 @@ final class ActiveQuery {
     spec = record.getSpec();
     isRecomputation = record.getPhase() == QueryPhase.QUERY_PHASE_SUCCEEDED;
     acceptEpochMillis = record.getAcceptTimeMillis();
+    fingerprint = record.getQueryFingerprint();
     epoch = record.getEpoch();
     driver = record.getDriver();
     lastReportMillis = reportMillis;
@@ -149,12 +162,18 @@ final class ActiveQuery {
     long previousSequence = slices.getLastSequence();
     if (report.hasShape()) {
       slices.setShape(report.getShape());
+      awaitsIdenticalQuery = false;
     }
     if (hasBeenGranted && report.getPlannedSliceCount() > 0) {
       reservedSliceCount = report.getPlannedSliceCount();
     }
     slices.putSlices(report.getFinishedSlicesList());
-    hasFullReport |= report.getIsFullReport();
+    if (report.getSequence() >= lastReportSequence) {
+      hasFullReport =
+          report.getIsFullReport()
+              || (hasFullReport && report.getSequence() <= lastReportSequence + 1);
+      lastReportSequence = report.getSequence();
+    }
     double previousProgress = progress;
     progress = Double.isFinite(report.getProgress()) ? Math.clamp(report.getProgress(), 0, 1) : 0;
     if (progress > greatestProgress) {

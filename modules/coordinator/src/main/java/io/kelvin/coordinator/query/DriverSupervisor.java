@@ -106,15 +106,13 @@ final class DriverSupervisor {
                 node -> avoidedNodeIds.size() > 1 ? -node.getInfo().getMemoryBudgetBytes() : 0)
             .thenComparingDouble(
                 node ->
-                    (driverCounts.getOrDefault(node.getId(), 0)
-                            + admission.getQueryCount(node.getId()))
+                    driverCounts.getOrDefault(node.getId(), 0)
                         / Math.max(1.0, node.getInfo().getCoreCount()))
             // A node that drove recently has compiled the planner, and has its connections open.
             .thenComparingLong(
                 node ->
-                    avoidedNodeIds.isEmpty()
-                        ? -lastChoiceByNode.getOrDefault(node.getId(), 0L)
-                        : 0);
+                    avoidedNodeIds.isEmpty() ? -lastChoiceByNode.getOrDefault(node.getId(), 0L) : 0)
+            .thenComparingInt(node -> admission.getQueryCount(node.getId()));
     List<Node> nodes = new ArrayList<>(membership.getNodes());
     if (!avoidedNodeIds.isEmpty()) {
       // In the order of ids, a driver would move to each next node of a rolling restart.
@@ -154,6 +152,7 @@ final class DriverSupervisor {
             .setSpec(query.spec)
             .setEpoch(epoch)
             .setIncarnation(node.getIncarnation())
+            .setHasIdenticalQuery(query.identicalQueryId != 0 && !query.slices.hasShape())
             .setSilentNodeId(silentNodeId);
     query.recordPresence(node.getId(), term.getMillis());
     request.setIsRecomputation(query.isRecomputation);
@@ -439,6 +438,8 @@ final class DriverSupervisor {
     query.driver = record.getDriver();
     query.withoutExecutorSinceMillis = -1;
     query.hasFullReport = false;
+    query.lastReportSequence = 0;
+    query.awaitsIdenticalQuery = false;
     query.lastReportMillis = membership.getDetector().getObservedMillis();
     query.driverStartMillis = query.lastReportMillis;
     startDriver(query, silentNodeId);

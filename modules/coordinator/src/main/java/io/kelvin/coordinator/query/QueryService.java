@@ -14,6 +14,7 @@ import io.kelvin.core.Query;
 import io.kelvin.planner.Feasibility;
 import io.kelvin.planner.QueryModel;
 import io.kelvin.protocol.DriverMethods;
+import io.kelvin.protocol.FeatureLevels;
 import io.kelvin.protocol.QueryIds;
 import io.kelvin.protocol.QuerySpecs;
 import io.kelvin.protocol.proto.AcceptQuery;
@@ -66,6 +67,7 @@ public final class QueryService {
   private final SliceRecovery recovery;
   private final MemoryFailures memoryFailures;
   private final SliceBudget sliceBudget;
+  private final IdenticalQueries identicalQueries;
 
   /** The user of each acceptance whose commit is in flight. */
   private final List<String> acceptingUsers = new ArrayList<>();
@@ -77,6 +79,7 @@ public final class QueryService {
     this.admission = admission;
     this.results = results;
     table = new QueryTable(term, admission);
+    identicalQueries = new IdenticalQueries(term, table);
     sliceBudget = new SliceBudget(term, table.getActiveQueries());
     drivers =
         new DriverSupervisor(
@@ -95,6 +98,10 @@ public final class QueryService {
 
   public QueryTable getTable() {
     return table;
+  }
+
+  public IdenticalQueries getIdenticalQueries() {
+    return identicalQueries;
   }
 
   public SliceRecovery getRecovery() {
@@ -254,7 +261,11 @@ public final class QueryService {
             .build());
   }
 
-  public CompletableFuture<Empty> finishQuery(FinishQueryRequest request) {
+  public CompletableFuture<Empty> finishQuery(FinishQueryRequest received) {
+    FinishQueryRequest request =
+        term.getCatalog().getFeatureLevel() >= FeatureLevels.KEPT_STATES
+            ? received
+            : received.toBuilder().clearKeptState().build();
     ActiveQuery query = table.findActiveQuery(request.getQueryId());
     CompletableFuture<Void> commit;
     if (query == null || query.epoch != request.getEpoch()) {
@@ -361,6 +372,7 @@ public final class QueryService {
         && table.findActiveQuery(record.getSpec().getQueryId()) == null) {
       ActiveQuery query = new ActiveQuery(record, getObservedMillis());
       table.addQuery(query);
+      identicalQueries.addQuery(query);
       drivers.startDriver(query, "");
       LOG.info(
           "query {}: accepted for user {} at snapshot {}, driver on node {}",

@@ -69,15 +69,11 @@ public final class QueryTable {
           query != null && query.isRecomputing(),
           ResultCollector.isRetained(record) ? recomputationWaitReasons.apply(queryId) : "");
     }
-    Admission.QueueStatus queueStatus = admission.getQueueStatus(queryId);
-    if (query != null && query.sliceQueueStatus != null) {
-      queueStatus = query.sliceQueueStatus;
-    }
-    if (query != null && query.planQueuePosition > 0) {
+    Admission.QueueStatus queueStatus = query == null ? null : findMemoryWait(query);
+    if (query != null && query.awaitsIdenticalQuery) {
       queueStatus =
           new Admission.QueueStatus(
-              query.planQueuePosition,
-              "waiting for memory for its plan on node " + query.driver.getNodeId());
+              1, "waiting for the identical query " + QueryIds.format(query.identicalQueryId));
     }
     return QueryStatus.fromActiveQuery(
         record, query == null ? new ActiveQuery(record, 0) : query, queueStatus);
@@ -121,6 +117,18 @@ public final class QueryTable {
 
   @Nullable ActiveQuery findActiveQuery(long queryId) {
     return activeQueries.get(queryId);
+  }
+
+  /** Returns why the query waits for memory, for its plan, records or accumulators, or null. */
+  Admission.@Nullable QueueStatus findMemoryWait(ActiveQuery query) {
+    if (query.planQueuePosition > 0) {
+      return new Admission.QueueStatus(
+          query.planQueuePosition,
+          "waiting for memory for its plan on node " + query.driver.getNodeId());
+    }
+    return query.sliceQueueStatus != null
+        ? query.sliceQueueStatus
+        : admission.getQueueStatus(query.getId());
   }
 
   void addQuery(ActiveQuery query) {

@@ -9,6 +9,7 @@ import io.kelvin.coordinator.term.TokenIds;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.core.UploadBacklog;
+import io.kelvin.protocol.FeatureLevels;
 import io.kelvin.protocol.proto.CommitTile;
 import io.kelvin.protocol.proto.CommitUploadRequest;
 import io.kelvin.protocol.proto.CompareTilesRequest;
@@ -110,6 +111,17 @@ public final class TileIngest {
   public CompletableFuture<TileAcknowledgement> commitUpload(CommitUploadRequest request) {
     if (!TokenIds.isKnown(term, request.getUpload().getTokenId())) {
       return term.rejectIfLeader(TokenIds.createRevokedError());
+    }
+    int featureLevel = term.getCatalog().getFeatureLevel();
+    if (request.getTileFormatVersion() > FeatureLevels.getTileFormatVersion(featureLevel)) {
+      return term.rejectIfLeader(
+          new KelvinException(
+              ErrorCode.INVALID_INPUT,
+              "the tile has format version %d, and feature level %d of the cluster permits at most %d; upgrade or remove the nodes of earlier releases"
+                  .formatted(
+                      request.getTileFormatVersion(),
+                      featureLevel,
+                      FeatureLevels.getTileFormatVersion(featureLevel))));
     }
     placement.recordSuccessfulWrites(request.getCopiesList());
     CompletableFuture<TileAcknowledgement> commit =

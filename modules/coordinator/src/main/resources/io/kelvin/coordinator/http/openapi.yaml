@@ -241,6 +241,22 @@ paths:
                   next_after: {type: integer, description: Absent from the last page}
         default: {$ref: "#/components/responses/Error"}
   /v1/datasets/{name}/tiles/{tile_id}:
+    get:
+      summary: Describe a live tile, with the content_hash of its upload
+      x-role: query
+      parameters:
+        - $ref: "#/components/parameters/Name"
+        - {name: tile_id, in: path, required: true, schema: {type: string, maxLength: 1024}}
+      responses:
+        "200":
+          description: The tile
+          content:
+            application/json:
+              schema:
+                allOf: [$ref: "#/components/schemas/Tile"]
+                required: [content_hash]
+                properties: {content_hash: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
     delete:
       summary: Delete a tile from later snapshots
       x-role: ingest
@@ -309,8 +325,11 @@ paths:
           content:
             application/json:
               schema:
-                required: [base_version, urls]
-                properties: {base_version: {type: integer}, urls: {$ref: "#/components/schemas/Strings"}}
+                required: [base_version, urls, tile_format_version]
+                properties:
+                  base_version: {type: integer}
+                  urls: {$ref: "#/components/schemas/Strings"}
+                  tile_format_version: {type: integer, description: The latest that the cluster's feature level permits}
         default: {$ref: "#/components/responses/Error"}
   /v1/cluster:
     get:
@@ -508,17 +527,19 @@ components:
       properties: {code: {type: string}, message: {type: string}}
     Query:
       description: docs/queries.md has the semantics and the limits.
-      required: [dataset, bbox, grid, aggregates]
+      required: [dataset, grid, aggregates]
       properties:
         dataset: {type: string}
         bbox: {$ref: "#/components/schemas/Box"}
         time: {description: "Start, and exclusive end", type: array, items: {type: string}, minItems: 2, maxItems: 2}
         grid:
-          description: Either width and height, or resolution
+          description: Either width and height, or resolution. It covers bbox, or extent if it has a crs.
           properties:
             width: {type: integer}
             height: {type: integer}
             resolution: {type: number}
+            crs: {type: [string, integer], description: An EPSG code or a PROJ string, examples: ["EPSG:6931"]}
+            extent: {description: "x_min, y_min, x_max, y_max, in the unit of crs", $ref: "#/components/schemas/Box"}
             time_step: {type: string, examples: [P7D]}
         where: {type: string, examples: ["quality >= 3"]}
         mask: {type: object, description: GeoJSON polygons}
@@ -555,7 +576,18 @@ components:
         queue_position: {type: [integer, "null"], minimum: 1}
         progress: {type: number, minimum: 0, maximum: 1}
         strategy: {type: [string, "null"]}
-        stats: {type: object, description: "Bytes, readings, times and the load per node"}
+        stats:
+          description: Bytes, readings, times and the load per node. docs/monitoring.md has all keys.
+          type: object
+          properties:
+            bytes_read: {type: integer, description: Input from storage nodes}
+            bytes_cached: {type: integer, description: Input from the compute nodes' disk caches}
+            bytes_shared: {type: integer, description: Input that counts in other queries' bytes_read}
+            bytes_reused: {type: integer, description: Kept state that was read}
+            bytes_kept: {type: integer, description: State that was written for later queries}
+            bytes_spilled: {type: integer, description: Accumulator blocks that exceeded a reservation}
+            reused_reading_count: {type: integer, description: An estimate of the readings that came from a kept state}
+            base_query_id: {type: string, description: The query that kept that state}
         error: {$ref: "#/components/schemas/Error"}
         user: {type: string}
         driver: {type: string}
@@ -574,6 +606,7 @@ components:
         node_count: {type: integer}
         pass_count: {type: integer}
         predicted_seconds: {type: number}
+        score: {type: [number, "null"], description: What strategy auto minimizes}
         predicted_memory_bytes_per_node: {type: integer}
         infeasible_reason: {type: string}
     Plan:
@@ -583,10 +616,13 @@ components:
         tile_count: {type: integer}
         task_count: {type: integer}
         slice_count: {type: integer}
+        choice_reason: {type: string, description: Why this plan won}
         candidates: {type: array, items: {$ref: "#/components/schemas/Candidate"}}
     SliceMap:
       required: [bbox, width, height, step_count, slices]
       properties:
+        crs: {type: string, description: "Present for a projected grid, whose extent is then in bbox"}
+        units: {type: string, description: The unit of that extent}
         bbox: {$ref: "#/components/schemas/Box"}
         width: {type: integer}
         height: {type: integer}
@@ -640,11 +676,12 @@ components:
         snapshot_retention_seconds: {type: integer, minimum: 0}
         result_retention_seconds: {type: integer, minimum: 1}
     Cluster:
-      required: [leader, endpoints, version, replica_count, under_replicated_tile_count, unavailable_tile_count, nodes]
+      required: [leader, endpoints, version, feature_level, replica_count, under_replicated_tile_count, unavailable_tile_count, nodes]
       properties:
         leader: {type: string}
         endpoints: {$ref: "#/components/schemas/Strings"}
         version: {type: integer}
+        feature_level: {type: integer}
         replica_count: {type: integer}
         under_replicated_tile_count: {type: integer}
         unavailable_tile_count: {type: integer}
@@ -674,6 +711,7 @@ components:
         address: {type: string}
         host: {type: string}
         rack: {type: [string, "null"]}
+        max_feature_level: {type: integer, description: Of a storage or compute node}
         is_drained: {type: boolean}
         stored_bytes: {type: integer}
         free_disk_bytes: {type: integer}

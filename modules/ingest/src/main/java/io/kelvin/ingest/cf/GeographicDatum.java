@@ -1,13 +1,13 @@
 package io.kelvin.ingest.cf;
 
 import io.kelvin.core.KelvinException;
+import io.kelvin.core.crs.Datum;
 import io.kelvin.format.PackedColumn;
 import io.kelvin.format.PackedType;
 import io.kelvin.format.Packing;
 import io.kelvin.format.Shape;
 import io.kelvin.format.Strides;
 import io.kelvin.format.TileData;
-import io.kelvin.ingest.crs.Datum;
 import io.kelvin.ingest.projection.GeographicShift;
 import io.kelvin.ingest.projection.MapProjection.PixelFunction;
 import io.kelvin.ingest.source.Container;

@@ -1,15 +1,15 @@
 package io.kelvin.ingest.cf;
 
 import io.kelvin.core.KelvinException;
-import io.kelvin.ingest.crs.CoordinateSystem;
-import io.kelvin.ingest.crs.CrsFailures;
-import io.kelvin.ingest.crs.Datum;
-import io.kelvin.ingest.crs.EpsgTable;
-import io.kelvin.ingest.crs.LinearUnits;
-import io.kelvin.ingest.crs.Parameter;
-import io.kelvin.ingest.crs.ProjString;
-import io.kelvin.ingest.crs.ProjectionMethod;
-import io.kelvin.ingest.crs.StatedParameters;
+import io.kelvin.core.crs.CoordinateSystem;
+import io.kelvin.core.crs.CrsFailures;
+import io.kelvin.core.crs.Datum;
+import io.kelvin.core.crs.EpsgTable;
+import io.kelvin.core.crs.LinearUnits;
+import io.kelvin.core.crs.Parameter;
+import io.kelvin.core.crs.ProjString;
+import io.kelvin.core.crs.ProjectionMethod;
+import io.kelvin.core.crs.StatedParameters;
 import io.kelvin.ingest.projection.Wkt;
 import io.kelvin.ingest.source.Attributes;
 import io.kelvin.ingest.source.Failures;

@@ -1,10 +1,10 @@
 package io.kelvin.ingest.cf;
 
-import io.kelvin.ingest.crs.Datum;
-import io.kelvin.ingest.crs.EpsgTable;
-import io.kelvin.ingest.crs.Parameter;
-import io.kelvin.ingest.crs.ProjectionMethod;
-import io.kelvin.ingest.crs.StatedParameters;
+import io.kelvin.core.crs.Datum;
+import io.kelvin.core.crs.EpsgTable;
+import io.kelvin.core.crs.Parameter;
+import io.kelvin.core.crs.ProjectionMethod;
+import io.kelvin.core.crs.StatedParameters;
 import io.kelvin.ingest.source.Attributes;
 import io.kelvin.ingest.source.Failures;
 import io.kelvin.ingest.source.NumericArray;

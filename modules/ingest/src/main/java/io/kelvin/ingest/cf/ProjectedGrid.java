@@ -1,11 +1,11 @@
 package io.kelvin.ingest.cf;
 
 import io.kelvin.core.KelvinException;
+import io.kelvin.core.crs.CoordinateSystem;
+import io.kelvin.core.crs.ProjectionMethod;
 import io.kelvin.format.PackedType;
 import io.kelvin.format.Packing;
 import io.kelvin.ingest.IngestOptions;
-import io.kelvin.ingest.crs.CoordinateSystem;
-import io.kelvin.ingest.crs.ProjectionMethod;
 import io.kelvin.ingest.projection.MapProjection;
 import io.kelvin.ingest.source.ArrayStorage;
 import io.kelvin.ingest.source.Attributes;

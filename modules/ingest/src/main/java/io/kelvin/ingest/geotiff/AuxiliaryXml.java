@@ -1,9 +1,9 @@
 package io.kelvin.ingest.geotiff;
 
 import io.kelvin.core.KelvinException;
-import io.kelvin.ingest.crs.CoordinateSystem;
-import io.kelvin.ingest.crs.Datum;
-import io.kelvin.ingest.crs.EpsgTable;
+import io.kelvin.core.crs.CoordinateSystem;
+import io.kelvin.core.crs.Datum;
+import io.kelvin.core.crs.EpsgTable;
 import io.kelvin.ingest.geotiff.GdalMetadata.BandItem;
 import io.kelvin.ingest.projection.MapProjection;
 import io.kelvin.ingest.projection.Wkt;

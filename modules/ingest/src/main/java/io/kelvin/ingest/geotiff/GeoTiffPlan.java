@@ -1,6 +1,7 @@
 package io.kelvin.ingest.geotiff;
 
 import io.kelvin.core.TileMetadata;
+import io.kelvin.core.crs.Datum;
 import io.kelvin.format.PackedColumn;
 import io.kelvin.format.PackedType;
 import io.kelvin.format.Packing;
@@ -13,7 +14,6 @@ import io.kelvin.ingest.FileDescription.Skipped;
 import io.kelvin.ingest.IngestOptions;
 import io.kelvin.ingest.cf.FileConventions;
 import io.kelvin.ingest.cf.PackingAttributes;
-import io.kelvin.ingest.crs.Datum;
 import io.kelvin.ingest.layout.Candidate;
 import io.kelvin.ingest.layout.Layout;
 import io.kelvin.ingest.layout.LayoutRequest;

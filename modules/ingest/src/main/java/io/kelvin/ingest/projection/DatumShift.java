@@ -1,7 +1,7 @@
 package io.kelvin.ingest.projection;
 
-import io.kelvin.ingest.crs.Datum;
-import io.kelvin.ingest.crs.RegionalShifts.Region;
+import io.kelvin.core.crs.Datum;
+import io.kelvin.core.crs.RegionalShifts.Region;
 import java.util.List;
 import java.util.function.Consumer;
 import org.locationtech.proj4j.BasicCoordinateTransform;

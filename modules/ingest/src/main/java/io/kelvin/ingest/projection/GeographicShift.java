@@ -1,6 +1,6 @@
 package io.kelvin.ingest.projection;
 
-import io.kelvin.ingest.crs.Datum;
+import io.kelvin.core.crs.Datum;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.locationtech.proj4j.ProjCoordinate;

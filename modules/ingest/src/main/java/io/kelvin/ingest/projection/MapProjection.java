@@ -1,9 +1,9 @@
 package io.kelvin.ingest.projection;
 
-import io.kelvin.ingest.crs.CoordinateSystem;
-import io.kelvin.ingest.crs.CrsFailures;
-import io.kelvin.ingest.crs.Parameter;
-import io.kelvin.ingest.crs.ProjectionMethod;
+import io.kelvin.core.crs.CoordinateSystem;
+import io.kelvin.core.crs.CrsFailures;
+import io.kelvin.core.crs.Parameter;
+import io.kelvin.core.crs.ProjectionMethod;
 import java.util.Optional;
 import java.util.stream.IntStream;
 

@@ -1,11 +1,11 @@
 package io.kelvin.ingest.projection;
 
-import io.kelvin.ingest.crs.CoordinateSystem;
-import io.kelvin.ingest.crs.CrsFailures;
-import io.kelvin.ingest.crs.Datum;
-import io.kelvin.ingest.crs.Parameter;
-import io.kelvin.ingest.crs.ProjString;
-import io.kelvin.ingest.crs.ProjectionMethod;
+import io.kelvin.core.crs.CoordinateSystem;
+import io.kelvin.core.crs.CrsFailures;
+import io.kelvin.core.crs.Datum;
+import io.kelvin.core.crs.Parameter;
+import io.kelvin.core.crs.ProjString;
+import io.kelvin.core.crs.ProjectionMethod;
 import java.math.BigDecimal;
 import java.util.EnumMap;
 import java.util.List;

@@ -3,12 +3,12 @@ package io.kelvin.ingest.projection;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import io.kelvin.core.crs.CoordinateSystem;
+import io.kelvin.core.crs.Datum;
+import io.kelvin.core.crs.EpsgTable;
+import io.kelvin.core.crs.ProjString;
 import io.kelvin.format.TileEncoder;
 import io.kelvin.ingest.Readings;
-import io.kelvin.ingest.crs.CoordinateSystem;
-import io.kelvin.ingest.crs.Datum;
-import io.kelvin.ingest.crs.EpsgTable;
-import io.kelvin.ingest.crs.ProjString;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

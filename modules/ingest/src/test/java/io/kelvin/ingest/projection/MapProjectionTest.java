@@ -3,8 +3,8 @@ package io.kelvin.ingest.projection;
 import static java.lang.Double.NaN;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 
-import io.kelvin.ingest.crs.Datum;
-import io.kelvin.ingest.crs.ProjString;
+import io.kelvin.core.crs.Datum;
+import io.kelvin.core.crs.ProjString;
 import org.junit.jupiter.api.Test;
 
 class MapProjectionTest {

@@ -3,9 +3,9 @@ package io.kelvin.ingest.projection;
 import static io.kelvin.ingest.Readings.assertRefused;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import io.kelvin.ingest.crs.CoordinateSystem;
-import io.kelvin.ingest.crs.Datum;
-import io.kelvin.ingest.crs.ProjString;
+import io.kelvin.core.crs.CoordinateSystem;
+import io.kelvin.core.crs.Datum;
+import io.kelvin.core.crs.ProjString;
 import java.util.Locale;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

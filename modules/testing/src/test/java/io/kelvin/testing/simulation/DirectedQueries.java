@@ -14,10 +14,13 @@ final class DirectedQueries {
   static final TestQuery LARGE = createQuery(512, "auto", "bins", "sst_mean");
 
   /** It reserves so much memory on every node that the state of no query can grow beside it. */
-  static final TestQuery HALF_OF_MEMORY = createQuery(120, "replicated", "sst_median");
+  static final TestQuery HALF_OF_MEMORY = createQuery(144, "replicated", "sst_median");
 
   /** Its cells have many values each, so its state grows with most tasks. */
   static final TestQuery GROWING = createQuery(16, "replicated", "sst_median");
+
+  /** It keeps its state, in several slices, on nodes that have space for it. */
+  static final TestQuery REUSABLE = createQuery(64, "auto", "total", "flux_sum");
 
   private DirectedQueries() {}
 
@@ -28,6 +31,17 @@ final class DirectedQueries {
             .filter(aggregate -> List.of(aggregateNames).contains(aggregate.name()))
             .toList();
     return new TestQuery(
-        150, -30, 60, side, side, TestTile.DAY_COUNT, 0, Double.NaN, aggregates, strategy);
+        150,
+        -30,
+        60,
+        side,
+        side,
+        0,
+        TestTile.DAY_COUNT,
+        0,
+        Double.NaN,
+        aggregates,
+        strategy,
+        /* isProjected= */ false);
   }
 }

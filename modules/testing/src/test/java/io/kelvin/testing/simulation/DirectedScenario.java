@@ -20,9 +20,12 @@ record DirectedScenario(
   static List<DirectedScenario> listScenarios() {
     return Stream.of(
             BlockScenarios.ALL,
+            CacheScenarios.ALL,
             ComputeScenarios.ALL,
             MemoryScenarios.ALL,
+            RecallScenarios.ALL,
             ResultScenarios.ALL,
+            ReuseScenarios.ALL,
             SharedScanScenarios.ALL,
             StorageScenarios.ALL)
         .flatMap(List::stream)

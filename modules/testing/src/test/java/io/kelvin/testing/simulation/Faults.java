@@ -40,7 +40,8 @@ final class Faults {
     TRUNCATED_FILES,
     FAILED_DISK,
     READ_ONLY_DISK,
-    READ_ERRORS
+    READ_ERRORS,
+    DAMAGED_CACHE
   }
 
   private final SimulatedCluster cluster;
@@ -98,6 +99,7 @@ final class Faults {
       case READ_ONLY_DISK ->
           data == null || data instanceof SimulatedComputeNode ? null : makeDiskReadOnly(data);
       case READ_ERRORS -> data == null ? null : addReadErrors(data);
+      case DAMAGED_CACHE -> damageCache(cluster.choose(cluster.computeNodes));
     };
   }
 
@@ -208,6 +210,19 @@ final class Faults {
     }
     process.pause();
     return process::resume;
+  }
+
+  private Runnable damageCache(SimulatedComputeNode node) {
+    List<MemoryCacheFile> files = List.of(node.cacheFile, node.stateFile);
+    switch (random.nextInt(3)) {
+      case 0 -> files.forEach(file -> file.flipBits(random));
+      case 1 -> files.forEach(file -> file.isFailing = true);
+      default -> node.isCacheStalled = true;
+    }
+    return () -> {
+      files.forEach(file -> file.isFailing = false);
+      node.isCacheStalled = false;
+    };
   }
 
   private Runnable slowNode(SimulatedDataNode node) {

@@ -5,6 +5,7 @@ import io.kelvin.protocol.ExecutorMethods;
 import io.kelvin.protocol.LeaderMethods;
 import io.kelvin.protocol.proto.ReserveMemoryResponse;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Directed failures of queries that queue, run in passes or spill. */
 final class MemoryScenarios {
@@ -18,6 +19,9 @@ final class MemoryScenarios {
               MemoryScenarios::fillOneDiskDuringLongQuery, RecoveryPath.EVICTED_FOR_FULL_DISK),
           new DirectedScenario(
               MemoryScenarios::loseSpillFiles, RecoveryPath.EVICTED_FOR_SPILL_READ),
+          new DirectedScenario(
+              MemoryScenarios::crashHolderOfSpilledBlocks, RecoveryPath.BLOCKS_SPILLED),
+          new DirectedScenario(MemoryScenarios::loseSpilledBlocks, RecoveryPath.BLOCKS_SPILLED),
           new DirectedScenario(MemoryScenarios::fillSpillDisks, RecoveryPath.EVICTED_FOR_FULL_DISK),
           new DirectedScenario(
               MemoryScenarios::crashDriverOfQueuedQuery,
@@ -58,6 +62,24 @@ final class MemoryScenarios {
           context.cluster.computeNodes.forEach(SimulatedComputeNode::truncateSpillFiles);
           return context.cluster.paths.contains(RecoveryPath.EVICTED_FOR_SPILL_READ);
         });
+  }
+
+  /** A holder dies during a merge, so its tasks update partials that have been read. */
+  private static void crashHolderOfSpilledBlocks(ScenarioContext context) {
+    runBlockSpillingQuery(context, context::crashNode);
+  }
+
+  private static void loseSpilledBlocks(ScenarioContext context) {
+    runBlockSpillingQuery(context, nodeId -> context.getComputeNode(nodeId).deleteSpillFiles());
+  }
+
+  /** Passes the id of the first holder whose partial is fetched to {@code injectFault}. */
+  private static void runBlockSpillingQuery(ScenarioContext context, Consumer<String> injectFault) {
+    context.cluster.computeNodes.forEach(node -> node.spillsAllBlocks = true);
+    QueryClient query = context.submitQuery(DirectedQueries.REPLICATED);
+    injectFault.accept(context.waitForRequest(ExecutorMethods.FETCH_PARTIAL).to());
+    context.waitUntil("the end of the query", query::hasEnded);
+    context.cluster.computeNodes.forEach(node -> node.spillsAllBlocks = false);
   }
 
   private static void fillSpillDisks(ScenarioContext context) {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -33,6 +34,9 @@ final class NetworkConditions {
   /** Storage nodes that answer everything but reads. */
   final List<String> stalledReaders = new ArrayList<>();
 
+  /** What each response takes beyond the latency, as on a slow or saturated link. */
+  ToLongFunction<FakeNetwork.Call> transferMillis = _ -> 0;
+
   double lossProbability;
   double duplicateProbability;
   double delayProbability;
@@ -49,7 +53,13 @@ final class NetworkConditions {
             call.method().id() == BlobMethods.READ_BLOBS.id() && stalledReaders.contains(call.to())
                 ? -1
                 : drawDelayMillis(call.from(), call.to(), false);
-    network.responseDelayMillis = call -> drawDelayMillis(call.to(), call.from(), true);
+    network.responseDelayMillis =
+        call -> {
+          long delayMillis = drawDelayMillis(call.to(), call.from(), true);
+          return delayMillis < 0 || call.from().equals(call.to())
+              ? delayMillis
+              : delayMillis + transferMillis.applyAsLong(call);
+        };
     network.isRejected =
         call ->
             rejectedMethodIds.contains(call.method().id())

@@ -6,12 +6,14 @@ import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
 import io.kelvin.fakes.FakeNetwork;
 import io.kelvin.protocol.proto.AttemptReport;
+import io.kelvin.protocol.proto.AwaitIdenticalQueryRequest;
 import io.kelvin.protocol.proto.BlobKind;
 import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.CommandResult;
 import io.kelvin.protocol.proto.CommitUploadRequest;
 import io.kelvin.protocol.proto.ContributeRequest;
 import io.kelvin.protocol.proto.CopyBlobRequest;
+import io.kelvin.protocol.proto.ExecutorCommand;
 import io.kelvin.protocol.proto.FetchContributionRequest;
 import io.kelvin.protocol.proto.FetchPartialRequest;
 import io.kelvin.protocol.proto.LocateTilesRequest;
@@ -30,6 +32,7 @@ import io.kelvin.protocol.proto.SalvageBlobResponse;
 import io.kelvin.protocol.proto.StartDriverRequest;
 import io.kelvin.protocol.proto.SyncRequest;
 import io.kelvin.protocol.proto.SyncResponse;
+import io.kelvin.protocol.proto.TaskKind;
 import io.kelvin.protocol.proto.VerifyBlobRequest;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -50,6 +53,8 @@ final class PathObserver implements FakeNetwork.Observer {
 
   private final Set<Long> recomputingQueryIds = new HashSet<>();
 
+  private final Map<Long, Set<TaskKind>> taskKindsByQuery = new HashMap<>();
+
   PathObserver(SimulatedCluster cluster) {
     this.cluster = cluster;
     cluster.network.addObserver(this);
@@ -63,6 +68,20 @@ final class PathObserver implements FakeNetwork.Observer {
     addIf(
         message.contains("leads in term") && !cluster.catalog.getActiveQueries().isEmpty(),
         RecoveryPath.LEADER_CHANGED_DURING_QUERY);
+  }
+
+  @Override
+  public void onRequest(FakeNetwork.Call call) {
+    if (call.request() instanceof SyncRequest sync) {
+      for (ExecutorCommand command : sync.getCommandsList()) {
+        addIf(command.getFinishSlice().getBlockShift() != 0, RecoveryPath.STATE_SHIFTED);
+        if (command.hasRunTask()) {
+          taskKindsByQuery
+              .computeIfAbsent(sync.getQueryId(), _ -> new HashSet<>())
+              .add(command.getRunTask().getKind());
+        }
+      }
+    }
   }
 
   @Override
@@ -85,6 +104,7 @@ final class PathObserver implements FakeNetwork.Observer {
       case FetchContributionRequest _ -> add(RecoveryPath.CONTRIBUTION_FETCHED);
       case VerifyBlobRequest verify ->
           addIf(verify.getBlob().getKind() == BlobKind.BLOB_KIND_TILE, RecoveryPath.READ_CORRUPT);
+      case AwaitIdenticalQueryRequest _ -> add(RecoveryPath.IDENTICAL_QUERY_AWAITED);
       case LocateTilesRequest _ -> add(RecoveryPath.TILES_RELOCATED);
       case ReportLostTilesRequest _ -> add(RecoveryPath.TILE_REPORTED_LOST);
       case SalvageBlobRequest _ ->
@@ -126,6 +146,8 @@ final class PathObserver implements FakeNetwork.Observer {
   }
 
   private void recordReport(long queryId, AttemptReport report) {
+    addIf(report.getIsRecalled(), RecoveryPath.TASK_RECALLED);
+    addIf(report.getStats().getBytesCached() > 0, RecoveryPath.CACHE_HIT);
     if (report.getStats().getReadingsShared() > 0) {
       add(RecoveryPath.SCAN_SHARED);
       sharedSnapshotVersions.put(
@@ -200,6 +222,13 @@ final class PathObserver implements FakeNetwork.Observer {
           hasLostNode ? RecoveryPath.TASK_STOLEN_AFTER_NODE_LOSS : RecoveryPath.TASK_STOLEN);
       addIf(Json.getLong(stats, "duplicate_attempt_count") > 0, RecoveryPath.STRAGGLER_DUPLICATED);
       addIf(Json.getLong(stats, "redone_reading_count") > 0, RecoveryPath.PAIRS_REDONE);
+      if (Json.getLong(stats, "bytes_reused") > 0) {
+        Set<TaskKind> kinds = taskKindsByQuery.getOrDefault(query.getSpec().getQueryId(), Set.of());
+        add(RecoveryPath.STATE_REUSED);
+        addIf(kinds.contains(TaskKind.TASK_KIND_NEW_TILES), RecoveryPath.STATE_EXTENDED_BY_TILES);
+        addIf(kinds.contains(TaskKind.TASK_KIND_NEW_TIMES), RecoveryPath.STATE_EXTENDED_IN_TIME);
+        addIf(kinds.contains(TaskKind.TASK_KIND_KEPT), RecoveryPath.STATE_PARTLY_REUSED);
+      }
     }
   }
 

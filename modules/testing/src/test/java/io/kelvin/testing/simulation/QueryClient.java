@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.kelvin.coordinator.replication.ResultCollector;
 import io.kelvin.core.ErrorCode;
+import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
 import io.kelvin.core.Query;
 import io.kelvin.core.QueryParser;
@@ -72,6 +73,10 @@ final class QueryClient {
   /** Returns whether the query has been accepted and has not ended. */
   boolean isActive() {
     return queryId != 0 && getRecord().getPhase() == QueryPhase.QUERY_PHASE_ACTIVE;
+  }
+
+  boolean hasFailed() {
+    return queryId != 0 && getRecord().getPhase() == QueryPhase.QUERY_PHASE_FAILED;
   }
 
   boolean hasEnded() {
@@ -155,6 +160,11 @@ final class QueryClient {
     if (!downloadChecks.isEmpty()) {
       cluster.paths.add(RecoveryPath.RESULT_CHECKED);
     }
+  }
+
+  /** Returns one of the statistics of a query that has ended. */
+  long getStatistic(String name) {
+    return Json.getLong(Json.parseObject(getRecord().getStatsJson()), name);
   }
 
   private QueryRecord getRecord() {

@@ -16,7 +16,9 @@ enum RecoveryPath {
   FAILED_DISK_FULL,
   SEVERAL_PASSES,
   STATE_SPILLED,
+  BLOCKS_SPILLED,
   TASK_STOLEN,
+  TASK_RECALLED,
   STRAGGLER_DUPLICATED,
   PAIRS_REDONE,
   EVICTED_FOR_SILENCE("evicting", "silent"),
@@ -62,6 +64,20 @@ enum RecoveryPath {
   SCAN_SHARED_WITH_FAILED_ACCUMULATOR,
   READ_FAILED,
   READ_CORRUPT,
+  CACHE_HIT,
+  CACHE_CORRUPT("the disk cache failed", "checksum"),
+  CACHE_FAILED("the disk cache failed", "Input/output error"),
+  CACHE_STALLED("the disk cache failed", "timeout"),
+  STATE_REUSED,
+  STATE_EXTENDED_BY_TILES,
+  STATE_EXTENDED_IN_TIME,
+  STATE_SHIFTED,
+  STATE_PARTLY_REUSED,
+  STATE_LOST("scanning for slice", "kept state is lost"),
+  STATE_CORRUPT("kept states failed", "checksum"),
+  STATE_DISK_FAILED("kept states failed", "Input/output error"),
+  STATE_DISK_STALLED("kept states failed", "timeout"),
+  IDENTICAL_QUERY_AWAITED,
   TILES_RELOCATED,
   TILE_REPORTED_LOST,
   TILE_REPAIRED,
@@ -83,7 +99,8 @@ enum RecoveryPath {
           PAIRS_REDONE,
           PARTIALS_ADOPTED,
           PUBLISHED_SLICE_RECOMPUTED,
-          SCAN_SHARED);
+          SCAN_SHARED,
+          STATE_REUSED);
 
   /** Random seeds reach these rarely or never, so only their directed scenarios must. */
   static final Set<RecoveryPath> DIRECTED_ONLY =

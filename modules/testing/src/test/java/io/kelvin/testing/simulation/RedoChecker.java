@@ -4,6 +4,7 @@ import com.google.protobuf.MessageLite;
 import io.kelvin.fakes.FakeNetwork;
 import io.kelvin.fakes.FakeProcess;
 import io.kelvin.protocol.proto.AttemptReport;
+import io.kelvin.protocol.proto.CloseQueryRequest;
 import io.kelvin.protocol.proto.CopyBlobRequest;
 import io.kelvin.protocol.proto.ExecutorCommand;
 import io.kelvin.protocol.proto.OpenQueryRequest;
@@ -59,6 +60,8 @@ final class RedoChecker implements FakeNetwork.Observer {
           open.getShape().getPlanHash());
     } else if (call.request() instanceof StartDriverRequest start) {
       forgetUnreportedSlices(start);
+    } else if (call.request() instanceof CloseQueryRequest close) {
+      forgetMergedPartials(close, cluster.getNode(call.to()));
     } else if (call.request() instanceof SyncRequest sync && isActive(sync.getQueryId())) {
       for (ExecutorCommand command : sync.getCommandsList()) {
         RunTask task = command.getRunTask();
@@ -115,6 +118,22 @@ final class RedoChecker implements FakeNetwork.Observer {
         }
       }
     }
+  }
+
+  /**
+   * Closing a session replaces the pending releases of its merged partials. Those of unfinished
+   * slices stay recorded, so that a driver that discards them and redoes their pairs still fails.
+   */
+  private void forgetMergedPartials(CloseQueryRequest close, SimulatedNode holder) {
+    long planHash =
+        planHashesBySession.get(new AttemptKey(close.getQueryId(), close.getSessionId()));
+    locations
+        .entrySet()
+        .removeIf(
+            entry ->
+                entry.getKey().planHash() == planHash
+                    && entry.getValue().holder().equals(holder)
+                    && packs.containsKey(new SliceKey(planHash, entry.getKey().slice())));
   }
 
   /** A slice that its driver had yet to report is lost with that driver. */

@@ -70,10 +70,7 @@ final class ResultChecker {
 
   private void decodePack(byte[] pack) {
     try {
-      SlicePackReader reader = new SlicePackReader(new ByteArrayInputStream(pack));
-      while (reader.nextEntry()) {
-        decodeChunk(reader.getKey(), reader.readValue());
-      }
+      SlicePackReader.readObjects(new ByteArrayInputStream(pack)).forEach(this::decodeChunk);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }

@@ -48,6 +48,10 @@ final class SimulatedCluster {
   final List<SimulatedNode> nodes = new ArrayList<>();
   final SplittableRandom random;
   final Configuration configuration;
+
+  /** Whether tasks are whole tile units, whose remote slices take several attempts. */
+  boolean hasWholeUnits;
+
   final Trace trace;
   final NetworkConditions conditions;
   final FakeRaftGroup<Command, CommandResult> raft;

@@ -9,8 +9,9 @@ import io.kelvin.compute.StorageProbe;
 import io.kelvin.compute.TileUploader;
 import io.kelvin.driver.DriverContext;
 import io.kelvin.driver.DriverService;
-import io.kelvin.executor.ExecutorContext;
 import io.kelvin.executor.QueryExecutor;
+import io.kelvin.executor.cache.CacheDisk;
+import io.kelvin.executor.session.ExecutorContext;
 import io.kelvin.protocol.MemoryBudget;
 import io.kelvin.protocol.proto.HeartbeatRequest;
 import io.kelvin.protocol.proto.NodeRole;
@@ -26,6 +27,8 @@ import java.util.random.RandomGenerator;
 /** The production driver service, executor, uploader and downloader of one compute node. */
 final class SimulatedComputeNode extends SimulatedDataNode {
   private static final long RELAY_BYTES = 1 << 20;
+  private static final List<Long> CACHE_BYTES = List.of(0L, 16L << 10, 128L << 10, Long.MAX_VALUE);
+  private static final List<Long> STATE_BYTES = List.of(0L, 64L << 10, 1L << 30, 1L << 30);
 
   DriverService drivers;
   QueryExecutor executor;
@@ -35,6 +38,19 @@ final class SimulatedComputeNode extends SimulatedDataNode {
   /** Whether the executor's threads make no progress, while the planner and the disk do. */
   boolean areWorkersStalled;
 
+  /** Whether new sessions spill each block after each update. */
+  boolean spillsAllBlocks;
+
+  boolean isCacheStalled;
+
+  /** Keeps its contents over restarts, which the cache must not trust. */
+  final MemoryCacheFile cacheFile = new MemoryCacheFile();
+
+  final MemoryCacheFile stateFile = new MemoryCacheFile();
+
+  /** Takes effect at the next start. */
+  long cacheBytes;
+
   private final Path spillDirectory;
   private StorageProbe storageProbe;
   private BandwidthProbe bandwidthProbe;
@@ -43,10 +59,13 @@ final class SimulatedComputeNode extends SimulatedDataNode {
     super(cluster, id, NodeRole.NODE_ROLE_COMPUTE);
     this.spillDirectory = spillDirectory;
     Configuration configuration = cluster.configuration;
+    cacheBytes = configuration.isDirected() ? 0 : Configuration.choose(cluster.random, CACHE_BYTES);
     int budgetFactor = configuration.hasUnequalBudgets() ? cluster.random.nextInt(1, 3) : 1;
     info =
         info.toBuilder()
             .setCoreCount(cluster.random.nextInt(configuration.maxCoreCount()) + 1)
+            .setMaxStateBytes(
+                configuration.isDirected() ? 0 : Configuration.choose(cluster.random, STATE_BYTES))
             .setMemoryBudgetBytes(configuration.memoryBudgetBytes() * budgetFactor)
             .build();
   }
@@ -66,13 +85,21 @@ final class SimulatedComputeNode extends SimulatedDataNode {
     }
   }
 
+  void deleteSpillFiles() {
+    listSpillFiles().forEach(name -> spillDirectory.resolve(name).toFile().delete());
+  }
+
   /** Removing the spill directory, if it is empty, makes new spill files fail too. */
   @Override
   Runnable fillDisk() {
     Runnable freeDisk = super.fillDisk();
     spillDirectory.toFile().delete();
+    cacheFile.isFull = true;
+    stateFile.isFull = true;
     return () -> {
       freeDisk.run();
+      cacheFile.isFull = false;
+      stateFile.isFull = false;
       spillDirectory.toFile().mkdir();
     };
   }
@@ -81,6 +108,8 @@ final class SimulatedComputeNode extends SimulatedDataNode {
   void checkMemory() {
     MemoryBudget budget = new MemoryBudget(info.getMemoryBudgetBytes());
     checkLimit("accumulators", executor.getReservedBytes(), budget.getAccumulatorBytes());
+    checkLimit("cached ranges", cacheFile.getLength(), cacheBytes);
+    checkLimit("kept states", stateFile.getLength(), info.getMaxStateBytes());
     checkLimit("payloads", transport.getPayloads().getOpenBytes(), budget.getBufferBytes());
   }
 
@@ -89,11 +118,15 @@ final class SimulatedComputeNode extends SimulatedDataNode {
     DataDirectory.createTemporaryDirectory(spillDirectory, DataDirectory.SPILL_FILE_NAME);
     RandomGenerator random = cluster.random.split();
     int jobMillis = cluster.configuration.maxJobMillis();
-    Transport shrinking = new ShrinkingTransport(transport, random, cluster.configuration);
+    Transport shrinking =
+        new ShrinkingTransport(
+            transport,
+            random,
+            cluster.configuration,
+            () -> spillsAllBlocks,
+            () -> cluster.hasWholeUnits);
     Executor planningThreads = createThreads(info.getCoreCount(), jobMillis);
     Executor workers = createThreads(info.getCoreCount(), jobMillis, () -> areWorkersStalled);
-    Executor expressWorkers =
-        createThreads(info.getCoreCount(), jobMillis, () -> areWorkersStalled);
     executor =
         new QueryExecutor(
             new ExecutorContext(
@@ -101,9 +134,10 @@ final class SimulatedComputeNode extends SimulatedDataNode {
                 process,
                 shrinking,
                 job -> workers.execute(() -> runJob(job)),
-                job -> expressWorkers.execute(() -> runJob(job)),
                 random,
                 spillDirectory,
+                createDisk(cacheFile, cacheBytes),
+                createDisk(stateFile, info.getMaxStateBytes()),
                 blobs::storePack));
     drivers =
         new DriverService(
@@ -121,15 +155,22 @@ final class SimulatedComputeNode extends SimulatedDataNode {
     bandwidthProbe = new BandwidthProbe(transport, process);
     new HeartbeatSender(
             leader,
-            new NodeLineage(),
+            new NodeLineage().setChangeListener(executor::clearCaches),
             process,
             this::createHeartbeat,
             response -> {
-              response.getEndedQueryIdsList().forEach(executor::endQuery);
+              executor.acceptHeartbeatResponse(response);
               storageProbe.probeIfDue(response.getStorageProbeAddressesList());
               bandwidthProbe.probeIfDue(response.getStorageProbeAddressesList());
             })
         .start();
+  }
+
+  private CacheDisk createDisk(MemoryCacheFile file, long maxBytes) {
+    return new CacheDisk(
+        file,
+        createThreads(2, cluster.configuration.maxLatencyMillis(), () -> isCacheStalled),
+        maxBytes);
   }
 
   private HeartbeatRequest createHeartbeat() {
@@ -147,8 +188,9 @@ final class SimulatedComputeNode extends SimulatedDataNode {
   private void runJob(Runnable job) {
     job.run();
     checkMemory();
-    if (!cluster.paths.contains(RecoveryPath.STATE_SPILLED) && !listSpillFiles().isEmpty()) {
-      cluster.paths.add(RecoveryPath.STATE_SPILLED);
+    for (String name : listSpillFiles()) {
+      cluster.paths.add(
+          name.startsWith("blocks-") ? RecoveryPath.BLOCKS_SPILLED : RecoveryPath.STATE_SPILLED);
     }
   }
 

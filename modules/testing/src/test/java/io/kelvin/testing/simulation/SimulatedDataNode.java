@@ -5,6 +5,7 @@ import io.kelvin.cluster.HeartbeatSender;
 import io.kelvin.cluster.LeaderClient;
 import io.kelvin.cluster.NodeLineage;
 import io.kelvin.cluster.Setting;
+import io.kelvin.protocol.FeatureLevels;
 import io.kelvin.protocol.Leader;
 import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.BlobKind;
@@ -47,6 +48,7 @@ sealed class SimulatedDataNode extends SimulatedNode permits SimulatedComputeNod
             .setAddress(id)
             .setHost(id)
             .setCoreCount(1)
+            .setFeatureRange(FeatureLevels.SUPPORTED)
             .build();
   }
 

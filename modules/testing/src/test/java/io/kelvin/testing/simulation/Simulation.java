@@ -30,6 +30,8 @@ final class Simulation {
   /** Longer than any message is delayed, and than a node takes to register. */
   private static final long SETTLING_MILLIS = 10_000;
 
+  private static final int VARIANT_COUNT = 4;
+
   private final DirectedScenario directedScenario;
   private final SimulatedCluster cluster;
   private final Configuration configuration;
@@ -39,6 +41,12 @@ final class Simulation {
   private final WriteLoad writes;
   private final PathObserver pathObserver;
   private final List<QueryClient> queries = new ArrayList<>();
+  private boolean hasProjectedGrids;
+
+  /** The query whose variants this seed submits one after another, or null. */
+  private TestQuery repeatedQuery;
+
+  private boolean hasLoadEnded;
 
   /** If {@code directedScenario} is null, the seed draws the load and the faults. */
   Simulation(long seed, DirectedScenario directedScenario, Path spillDirectory, boolean isTraced) {
@@ -101,7 +109,7 @@ final class Simulation {
             () -> {
               loadTiles();
               if (directedScenario == null) {
-                runUnderFaults();
+                runRandomLoad();
               } else {
                 directedScenario.forcePaths(
                     new ScenarioContext(cluster, faults, writes, schedule, this::addQuery));
@@ -127,7 +135,7 @@ final class Simulation {
     waitUntil(writes::isIdle, QUERY_TIMEOUT_MILLIS, "the first tiles are not acknowledged");
   }
 
-  private void runUnderFaults() {
+  private void runRandomLoad() {
     long loadMillis = configuration.loadMillis();
     long firstMillis = configuration.sharesScans() ? cluster.random.nextLong(loadMillis / 2) : 0;
     long spreadMillis =
@@ -135,13 +143,17 @@ final class Simulation {
             ? Math.min(loadMillis / 2, 2L * configuration.maxJobMillis())
             : loadMillis;
     for (int index = 0; index < configuration.queryCount(); index++) {
-      QueryClient query = addQuery();
+      QueryClient query = addRandomQuery();
       clock.schedule(
           firstMillis + cluster.random.nextLong(spreadMillis),
           () -> query.submit(configuration.scenario().isTolerated()));
     }
     for (int index = 0; index < configuration.writeCount(); index++) {
       clock.schedule(cluster.random.nextLong(loadMillis), writes::startRandomWrite);
+    }
+    if (cluster.random.nextInt(3) == 0) {
+      repeatedQuery = drawQuery();
+      submitVariants(VARIANT_COUNT);
     }
     schedule.start();
     clock.runFor(loadMillis);
@@ -152,11 +164,49 @@ final class Simulation {
             : this::haveQueriesEnded,
         QUERY_TIMEOUT_MILLIS,
         "P4: a query or its download has neither succeeded nor failed");
+    hasLoadEnded = true;
+  }
+
+  /**
+   * Submits a variant of the repeated query, sometimes twice, and the next one when it has ended.
+   */
+  private void submitVariants(int count) {
+    TestQuery variant = drawVariant();
+    if (cluster.random.nextInt(4) == 0) {
+      addQuery(variant).submit(configuration.scenario().isTolerated());
+    }
+    QueryClient query = addQuery(variant);
+    query.submit(configuration.scenario().isTolerated());
+    if (cluster.random.nextBoolean()) {
+      writes.startRandomWrite();
+    }
+    submitVariantsAfter(query, count - 1);
+  }
+
+  private void submitVariantsAfter(QueryClient earlier, int count) {
+    // QUERY_TIMEOUT_MILLIS bounds the time to one failure, and not to several in sequence.
+    if (count == 0 || hasLoadEnded || earlier.hasFailed()) {
+      return;
+    }
+    if (earlier.hasEnded()) {
+      submitVariants(count);
+    } else {
+      clock.schedule(10, () -> submitVariantsAfter(earlier, count));
+    }
+  }
+
+  private TestQuery drawVariant() {
+    return repeatedQuery.createVariant(
+        Configuration.choose(cluster.random, List.of(0, 0, 0, 2, 3)),
+        cluster.random.nextInt(4, TestTile.DAY_COUNT + 1));
   }
 
   private void runAfterFaults() {
     clock.runFor(SETTLING_MILLIS);
-    addQuery().submit(!schedule.hasDestroyedTiles());
+    addRandomQuery().submit(!schedule.hasDestroyedTiles());
+    if (repeatedQuery != null) {
+      addQuery(drawVariant()).submit(!schedule.hasDestroyedTiles());
+    }
     waitUntil(
         this::haveQueriesEnded, QUERY_TIMEOUT_MILLIS, "P4: a query does not end after the faults");
     waitUntil(writes::isIdle, QUERY_TIMEOUT_MILLIS, "a write does not end after the faults");
@@ -175,10 +225,27 @@ final class Simulation {
     }
   }
 
-  private QueryClient addQuery() {
-    return addQuery(
+  /** Gives the drivers shapes whose tasks are whole tile units that exceed a contribution. */
+  Simulation withWholeUnits() {
+    cluster.hasWholeUnits = true;
+    return this;
+  }
+
+  /** Gives three in four of the random queries a projected grid. */
+  Simulation withProjectedGrids() {
+    hasProjectedGrids = true;
+    return this;
+  }
+
+  private QueryClient addRandomQuery() {
+    return addQuery(drawQuery());
+  }
+
+  private TestQuery drawQuery() {
+    TestQuery query =
         TestQuery.draw(
-            cluster.random, configuration.largeQueryShare(), configuration.sharesScans()));
+            cluster.random, configuration.largeQueryShare(), configuration.sharesScans());
+    return hasProjectedGrids && cluster.random.nextInt(4) > 0 ? query.toProjected() : query;
   }
 
   private QueryClient addQuery(TestQuery query) {

@@ -60,6 +60,24 @@ class SimulationTest {
   }
 
   @Test
+  void promisesHoldOnProjectedGrids() {
+    SeedRange.readProperties(300)
+        .runSimulations(
+            "the load with projected grids",
+            seed -> createSimulation(seed, SEEDS.isTraced()).withProjectedGrids(),
+            (_, _) -> {});
+  }
+
+  @Test
+  void promisesHoldForTasksThatExceedAContribution() {
+    SeedRange.readProperties(300)
+        .runSimulations(
+            "the load with whole tile units",
+            seed -> createSimulation(seed, SEEDS.isTraced()).withWholeUnits(),
+            (_, _) -> {});
+  }
+
+  @Test
   void seedReproducesItsTrace() {
     LongStream.range(0, 24)
         .parallel()

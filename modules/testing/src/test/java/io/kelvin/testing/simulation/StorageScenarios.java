@@ -1,11 +1,14 @@
 package io.kelvin.testing.simulation;
 
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
 import io.kelvin.fakes.FakeNetwork.Call;
 import io.kelvin.protocol.BlobMethods;
 import io.kelvin.protocol.LeaderMethods;
 import io.kelvin.protocol.proto.BlobKind;
 import io.kelvin.storage.BlobKey;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Directed failures of storage nodes, their disks and the links to them. */
 final class StorageScenarios {
@@ -20,10 +23,17 @@ final class StorageScenarios {
           new DirectedScenario(
               StorageScenarios::crashStorageNodes, RecoveryPath.FAILED_DATA_UNAVAILABLE),
           new DirectedScenario(
+              StorageScenarios::hangStorageDisks, RecoveryPath.FAILED_DATA_UNAVAILABLE),
+          new DirectedScenario(
               StorageScenarios::restartReplicasBeforeCommit, RecoveryPath.COMMIT_FENCED));
 
   /** Less than the length of any tile's index, so that the first read of a tile is corrupt. */
   private static final int CORRUPTION_STRIDE_BYTES = 64;
+
+  private static final int HUNG_QUERY_COUNT = 4;
+
+  /** The documented bound; the read of a tile's last replica alone has a timeout of 30 s. */
+  private static final long MAX_ERROR_DELAY_MILLIS = 60_000;
 
   private StorageScenarios() {}
 
@@ -59,6 +69,20 @@ final class StorageScenarios {
     context.submitFailingQuery(DirectedQueries.PARTITIONED);
     context.waitForRequest(BlobMethods.READ_BLOBS);
     context.crashNodes(context.cluster.storageNodes);
+  }
+
+  /** The queries have many tasks per slot, whose timeouts must not add up. */
+  private static void hangStorageDisks(ScenarioContext context) {
+    List<QueryClient> queries =
+        Stream.generate(() -> context.submitFailingQuery(DirectedQueries.PARTITIONED))
+            .limit(HUNG_QUERY_COUNT)
+            .toList();
+    context.waitForRequest(BlobMethods.READ_BLOBS);
+    context.cluster.storageNodes.forEach(node -> context.addFault(context.faults.stallNode(node)));
+    assertTrue(
+        context.cluster.clock.tryRunUntil(
+            () -> queries.stream().allMatch(QueryClient::hasFailed), MAX_ERROR_DELAY_MILLIS),
+        "a query has not failed within %d ms".formatted(MAX_ERROR_DELAY_MILLIS));
   }
 
   private static void restartReplicasBeforeCommit(ScenarioContext context) {

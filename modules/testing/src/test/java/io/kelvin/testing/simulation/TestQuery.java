@@ -8,13 +8,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * A random query, and its expected result, which shares no code with the engine.
  *
- * @param dayCount the length of the time range
+ * @param endDay the day after the time range
  * @param stepDays the length of a time step, or 0 for none
  * @param minSst the lower bound of a filter, or NaN for none
+ * @param isProjected whether the box is on a sinusoidal map around the antimeridian
  */
 record TestQuery(
     int west,
@@ -22,11 +24,19 @@ record TestQuery(
     int span,
     int width,
     int height,
-    int dayCount,
+    int firstDay,
+    int endDay,
     int stepDays,
     double minSst,
     List<TestAggregate> aggregates,
-    String strategy) {
+    String strategy,
+    boolean isProjected) {
+
+  private static final double METERS_PER_DEGREE = 112_000;
+
+  // A position this far below a cell's edge counts as on it; see docs/queries.md.
+  private static final double EDGE_TOLERANCE_DEGREES = 0x1p-38;
+  private static final double EDGE_TOLERANCE_METERS = 0x1p-14;
 
   static final String DATASET = "swath";
 
@@ -48,6 +58,7 @@ record TestQuery(
         isWholeRegion ? 60 : random.nextInt(5, 40),
         random.nextInt(minSide, maxSide),
         random.nextInt(minSide, maxSide),
+        0,
         random.nextInt(3) == 0 ? random.nextInt(4, TestTile.DAY_COUNT) : TestTile.DAY_COUNT,
         random.nextInt(4) == 0 ? random.nextInt(2, 4) : 0,
         random.nextInt(4) == 0 ? random.nextInt(42) : Double.NaN,
@@ -57,7 +68,41 @@ record TestQuery(
             : Configuration.choose(
                 random,
                 List.of("auto", "replicated", "partitioned", "hybrid")
-                    .subList(0, sharesScans ? 2 : 4)));
+                    .subList(0, sharesScans ? 2 : 4)),
+        /* isProjected= */ false);
+  }
+
+  TestQuery toProjected() {
+    return new TestQuery(
+        west,
+        south,
+        span,
+        width,
+        height,
+        firstDay,
+        endDay,
+        stepDays,
+        minSst,
+        aggregates,
+        strategy,
+        /* isProjected= */ true);
+  }
+
+  /** Returns a query that can start from this one's kept state, and keep its own. */
+  TestQuery createVariant(int newFirstDay, int newEndDay) {
+    return new TestQuery(
+        west,
+        south,
+        span,
+        width,
+        height,
+        newFirstDay,
+        newEndDay,
+        stepDays,
+        minSst,
+        aggregates,
+        "auto",
+        isProjected);
   }
 
   String toJson() {
@@ -66,16 +111,16 @@ record TestQuery(
             .map(aggregate -> "\"%s\": {%s}".formatted(aggregate.name(), aggregate.json()))
             .collect(Collectors.joining(", "));
     return """
-        {"dataset": "%s", "bbox": [%d, %d, %d, %d], "time": ["%s", "%s"], \
-        "grid": {"width": %d, "height": %d%s}, %s"aggregates": {%s}, "strategy": "%s"}"""
+        {"dataset": "%s", %s"time": ["%s", "%s"], \
+        "grid": {%s"width": %d, "height": %d%s}, %s"aggregates": {%s}, "strategy": "%s"}"""
         .formatted(
             DATASET,
-            west,
-            south,
-            west + span,
-            south + span,
-            TestTile.FIRST_DAY,
-            TestTile.FIRST_DAY.plusSeconds(86_400L * dayCount),
+            isProjected
+                ? ""
+                : "\"bbox\": %s, ".formatted(List.of(west, south, west + span, south + span)),
+            TestTile.FIRST_DAY.plusSeconds(86_400L * firstDay),
+            TestTile.FIRST_DAY.plusSeconds(86_400L * endDay),
+            isProjected ? formatProjection() : "",
             width,
             height,
             stepDays == 0 ? "" : ", \"time_step\": \"P" + stepDays + "D\"",
@@ -109,21 +154,58 @@ record TestQuery(
     return elements;
   }
 
+  private String formatProjection() {
+    return "\"crs\": \"+proj=sinu +lon_0=180 +R=%s\", \"extent\": %s, "
+        .formatted(
+            Math.toDegrees(METERS_PER_DEGREE),
+            Stream.of(west - 180, south, west - 180 + span, south + span)
+                .map(degrees -> degrees * METERS_PER_DEGREE)
+                .toList());
+  }
+
+  /** Returns null outside the grid. */
+  private Cell findCell(int step, double lat, double lon) {
+    double x = lon - west;
+    x += x < 0 ? 360 : 0;
+    return x >= 0 && x < span && lat >= south && lat < south + span
+        ? new Cell(
+            step,
+            Math.min(
+                (int) ((lat - south + EDGE_TOLERANCE_DEGREES) * ((double) height / span)),
+                height - 1),
+            Math.min((int) ((x + EDGE_TOLERANCE_DEGREES) * ((double) width / span)), width - 1))
+        : null;
+  }
+
+  private Cell findProjectedCell(int step, double lat, double lon) {
+    double x = (lon < 0 ? lon + 180 : lon - 180) * StrictMath.cos(Math.toRadians(lat));
+    double column = toFractionalCell(x, west - 180, width);
+    double row = toFractionalCell(lat, south, height);
+    return column >= 0 && column < width && row >= 0 && row < height
+        ? new Cell(step, (int) row, (int) column)
+        : null;
+  }
+
+  private double toFractionalCell(double degrees, int start, int cellCount) {
+    double meters = degrees * METERS_PER_DEGREE + EDGE_TOLERANCE_METERS;
+    return (meters - start * METERS_PER_DEGREE) / (span * METERS_PER_DEGREE / cellCount);
+  }
+
   private Map<Cell, List<TestAggregate.Reading>> groupByCell(Collection<TestTile> tiles) {
     Map<Cell, List<TestAggregate.Reading>> cells = new HashMap<>();
     for (TestTile tile : tiles) {
       for (int index = 0; index < tile.lat().length; index++) {
-        double x = (double) tile.lon()[index] - west;
-        x += x < 0 ? 360 : 0;
-        double lat = tile.lat()[index];
+        int day = tile.days()[index];
         boolean passesFilter =
-            tile.day() < dayCount && (Double.isNaN(minSst) || tile.sst()[index] >= minSst);
-        if (passesFilter && x >= 0 && x < span && lat >= south && lat < south + span) {
-          Cell cell =
-              new Cell(
-                  stepDays == 0 ? 0 : tile.day() / stepDays,
-                  Math.min((int) ((lat - south) * ((double) height / span)), height - 1),
-                  Math.min((int) (x * ((double) width / span)), width - 1));
+            day >= firstDay
+                && day < endDay
+                && (Double.isNaN(minSst) || tile.sst()[index] >= minSst);
+        int step = stepDays == 0 ? 0 : (day - firstDay) / stepDays;
+        Cell cell =
+            isProjected
+                ? findProjectedCell(step, tile.lat()[index], tile.lon()[index])
+                : findCell(step, tile.lat()[index], tile.lon()[index]);
+        if (passesFilter && cell != null) {
           cells
               .computeIfAbsent(cell, _ -> new ArrayList<>())
               .add(

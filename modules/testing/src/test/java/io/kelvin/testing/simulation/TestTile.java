@@ -7,22 +7,28 @@ import io.kelvin.format.Shape;
 import io.kelvin.format.Strides;
 import io.kelvin.format.TileData;
 import io.kelvin.format.TileEncoder;
+import io.kelvin.format.TileFormat;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The readings of a tile as plain arrays, and its encoded bytes. NaN is a missing value.
  *
+ * @param days the day of each reading
  * @param sst multiples of 1/4, stored as scaled integers
  * @param flux multiples of 1/64, stored as float32
  * @param wide values of very different magnitudes, whose exact sums need wide state
  */
 record TestTile(
     int index,
-    int day,
+    TileFormat format,
+    int[] days,
     float[] lat,
     float[] lon,
     double[] sst,
@@ -35,20 +41,28 @@ record TestTile(
   private static final long DAY_MILLIS = 86_400_000;
   private static final short FILL_VALUE = -1;
   private static final int HOT_COUNT = 40;
+  private static final int POOL_SIZE = 160;
 
   /** Encoding costs more than the rest of a seed, so all seeds draw from these. */
-  private static final List<TestTile> POOL =
-      IntStream.range(0, 160).mapToObj(TestTile::createTile).toList();
+  private static final Map<TileFormat, List<TestTile>> POOLS =
+      Stream.of(TileFormat.values())
+          .collect(Collectors.toMap(format -> format, TestTile::createPool));
 
-  static TestTile draw(RandomGenerator random, double hotShare) {
-    return POOL.get(
-        random.nextDouble() < hotShare
-            ? random.nextInt(HOT_COUNT)
-            : random.nextInt(HOT_COUNT, POOL.size()));
+  static TestTile draw(RandomGenerator random, double hotShare, TileFormat format) {
+    return POOLS
+        .get(format)
+        .get(
+            random.nextDouble() < hotShare
+                ? random.nextInt(HOT_COUNT)
+                : random.nextInt(HOT_COUNT, POOL_SIZE));
+  }
+
+  private static List<TestTile> createPool(TileFormat format) {
+    return IntStream.range(0, POOL_SIZE).mapToObj(index -> createTile(index, format)).toList();
   }
 
   /** Creates a tile within 30 degrees of (180 E, 0 N). */
-  private static TestTile createTile(int index) {
+  private static TestTile createTile(int index, TileFormat format) {
     RandomGenerator random = new SplittableRandom(index);
     Shape shape =
         switch (index % 20) {
@@ -75,11 +89,11 @@ record TestTile(
       lon[reading] = (float) (east >= 180 && index % 2 == 0 ? east - 360 : east);
       lat[reading] = (float) (south + extent * (index % 3 == 0 ? 1 - across : across));
     }
-    return encodeTile(index, random, shape, lat, lon);
+    return encodeTile(index, format, random, shape, lat, lon);
   }
 
   private static TestTile encodeTile(
-      int index, RandomGenerator random, Shape shape, float[] lat, float[] lon) {
+      int index, TileFormat format, RandomGenerator random, Shape shape, float[] lat, float[] lon) {
     int count = lat.length;
     short[] packedSst = new short[count];
     float[] packedFlux = new float[count];
@@ -94,7 +108,22 @@ record TestTile(
       wide[reading] = Math.scalb(random.nextDouble(-1, 1), random.nextInt(-60, 60));
     }
     int day = random.nextInt(DAY_COUNT);
-    long[] time = {FIRST_DAY.toEpochMilli() + day * DAY_MILLIS + DAY_MILLIS / 2};
+    boolean spansDays = index % 7 == 3;
+    int[] days =
+        IntStream.range(0, count)
+            .map(reading -> spansDays ? (day + reading % 3) % DAY_COUNT : day)
+            .toArray();
+    // The readings of a tile that spans days are in their first and last milliseconds.
+    long[] time =
+        spansDays
+            ? IntStream.range(0, count)
+                .mapToLong(
+                    reading ->
+                        FIRST_DAY.toEpochMilli()
+                            + days[reading] * DAY_MILLIS
+                            + reading % 2 * (DAY_MILLIS - 1))
+                .toArray()
+            : new long[] {FIRST_DAY.toEpochMilli() + day * DAY_MILLIS + DAY_MILLIS / 2};
     Strides dense = shape.getDenseStrides();
     Packing sstPacking = Packing.IDENTITY.withScaling(0.25, 0, true).withMissingValues(FILL_VALUE);
     TileData data =
@@ -102,12 +131,13 @@ record TestTile(
             shape,
             new PackedColumn("lat", "", PackedType.FLOAT32, lat, dense, Packing.IDENTITY),
             new PackedColumn("lon", "", PackedType.FLOAT32, lon, dense, Packing.IDENTITY),
-            PackedColumn.ofTime(time, Strides.PER_TILE),
+            PackedColumn.ofTime(time, spansDays ? dense : Strides.PER_TILE),
             List.of(
                 new PackedColumn("sst", "", PackedType.INT16, packedSst, dense, sstPacking),
                 new PackedColumn(
                     "flux", "", PackedType.FLOAT32, packedFlux, dense, Packing.IDENTITY),
                 new PackedColumn("wide", "", PackedType.FLOAT64, wide, dense, Packing.IDENTITY)));
-    return new TestTile(index, day, lat, lon, sst, flux, wide, TileEncoder.encode(data).bytes());
+    return new TestTile(
+        index, format, days, lat, lon, sst, flux, wide, TileEncoder.encode(data, format).bytes());
   }
 }

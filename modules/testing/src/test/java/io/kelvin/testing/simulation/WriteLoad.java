@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.fakes.PayloadTracker;
+import io.kelvin.format.TileFormat;
 import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.CommandResult;
 import io.kelvin.protocol.proto.DeleteTile;
@@ -33,8 +34,13 @@ final class WriteLoad {
   /** What one version did; a deletion has a null tile. */
   private record Change(String tileId, TestTile tile) {}
 
+  private static final List<List<TileFormat>> FORMAT_MIXES =
+      List.of(
+          List.of(TileFormat.VERSION_1), List.of(TileFormat.LATEST), List.of(TileFormat.values()));
+
   private final SimulatedCluster cluster;
   private final Faults faults;
+  private final List<TileFormat> formats;
   private final NavigableMap<Long, Change> changes = new TreeMap<>();
   private final List<String> idleTileIds = new ArrayList<>();
   private final Map<Long, TileRecord> deletionsByBlobId = new HashMap<>();
@@ -48,6 +54,7 @@ final class WriteLoad {
   WriteLoad(SimulatedCluster cluster, Faults faults) {
     this.cluster = cluster;
     this.faults = faults;
+    formats = cluster.choose(FORMAT_MIXES);
     cluster.raft.addCommitListener(this::checkCommit);
     cluster.raft.addCommitListener(this::trackDeletions);
     cluster.raft.addCommitListener((_, _) -> recordHolders());
@@ -84,6 +91,10 @@ final class WriteLoad {
     uploadTile("tile-" + requestCount, false);
   }
 
+  void replaceRandomTile() {
+    uploadTile(idleTileIds.remove(cluster.random.nextInt(idleTileIds.size())), true);
+  }
+
   void startRandomWrite() {
     int draw = cluster.random.nextInt(5);
     if (draw < 2 || idleTileIds.size() < 2) {
@@ -101,7 +112,9 @@ final class WriteLoad {
   }
 
   private void uploadTile(String tileId, boolean replaces) {
-    TestTile tile = TestTile.draw(cluster.random, cluster.configuration.hotTileShare());
+    TestTile tile =
+        TestTile.draw(
+            cluster.random, cluster.configuration.hotTileShare(), cluster.choose(formats));
     recordWrite(
         new Change(tileId, tile),
         sendUpload(createUpload(tileId, tile, replaces), tile.bytes())
@@ -144,7 +157,7 @@ final class WriteLoad {
     return TileUpload.newBuilder()
         .setDataset(TestQuery.DATASET)
         .setTileId(tileId)
-        .setContentHash(Integer.toHexString(tile.index()))
+        .setContentHash("%x%02x".formatted(tile.index(), tile.format().getVersion()))
         .setReplace(replaces)
         .setKeepBoth(true)
         .setBaseVersion(getAcknowledgedVersion())

@@ -55,12 +55,15 @@ export function showSlices(map, nodeColors, isByNode) {
   context.fill(borders);
 
   const legend = [...new Map(map.slices.map((slice) => [getLabel(slice), getColor(slice)]))].sort();
-  const [west, south, east, north] = map.bbox.map((degrees) => formatNumber(degrees, 6));
+  const [west, south, east, north] = map.bbox.map((edge) => formatNumber(edge, map.units ? 8 : 6));
+  const extent = map.units
+    ? `x ${west} to ${east} ${map.units}, y ${south} to ${north} ${map.units}`
+    : `lon ${west} to ${east}, lat ${south} to ${north}`;
   const finishedCount = map.slices.filter((slice) => slice.state === "finished" || slice.state === "empty").length;
   setChildren(
     findElement("#slices figcaption"),
     ...legend.slice(0, MAX_LEGEND_LENGTH).map(([label, color]) => createSwatch(color, label)),
-    `${finishedCount} of ${map.slices.length} finished · lon ${west} to ${east}, lat ${south} to ${north}`,
+    `${finishedCount} of ${map.slices.length} finished · ${extent}`,
   );
 }
 

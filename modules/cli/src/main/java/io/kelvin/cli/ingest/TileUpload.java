@@ -1,0 +1,54 @@
+package io.kelvin.cli.ingest;
+
+import io.kelvin.core.TileMetadata;
+import io.kelvin.format.EncodedTile;
+import io.kelvin.format.TileEncoder;
+import io.kelvin.format.TileFormat;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An encoded tile, ready to send. Its content hash is the SHA-256 of its bytes and of an options
+ * text. From format 2, the format's version precedes that; see journal/content-hashes.md.
+ */
+record TileUpload(EncodedTile tile, TileFormat format, String contentHash, TileMetadata metadata) {
+  private static final int VERSION_1_HASH_LENGTH = 64;
+
+  /**
+   * Encodes {@code content} in format 1 if that reproduces {@code storedHash}, so that the upload
+   * repeats the stored tile, and otherwise in {@code format}.
+   *
+   * @param optionsTexts see {@link TileInput#listOptionsTexts}
+   * @param storedHash of a live tile in format 1 that has the same id, or null
+   */
+  static TileUpload encodeContent(
+      TileContent content,
+      List<String> optionsTexts,
+      TileFormat format,
+      @Nullable String storedHash) {
+    if (storedHash != null) {
+      EncodedTile tile = TileEncoder.encode(content.data(), TileFormat.VERSION_1);
+      if (optionsTexts.stream()
+          .anyMatch(text -> computeHash(tile, TileFormat.VERSION_1, text).equals(storedHash))) {
+        return new TileUpload(tile, TileFormat.VERSION_1, storedHash, content.metadata());
+      }
+    }
+    EncodedTile tile = TileEncoder.encode(content.data(), format);
+    return new TileUpload(
+        tile, format, computeHash(tile, format, optionsTexts.getFirst()), content.metadata());
+  }
+
+  static boolean isVersionOneHash(String contentHash) {
+    return contentHash.length() == VERSION_1_HASH_LENGTH;
+  }
+
+  /** Returns the content hash that this tile has with {@code optionsText}. */
+  String computeHash(String optionsText) {
+    return computeHash(tile, format, optionsText);
+  }
+
+  private static String computeHash(EncodedTile tile, TileFormat format, String optionsText) {
+    String prefix = format == TileFormat.VERSION_1 ? "" : "%02x".formatted(format.getVersion());
+    return prefix + Sha256.computeHex(tile.bytes(), optionsText);
+  }
+}

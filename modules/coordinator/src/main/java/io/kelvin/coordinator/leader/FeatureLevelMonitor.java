@@ -1,0 +1,122 @@
+package io.kelvin.coordinator.leader;
+
+import io.kelvin.catalog.Catalog;
+import io.kelvin.consensus.RaftMember;
+import io.kelvin.coordinator.term.LeaderTerm;
+import io.kelvin.protocol.FeatureLevels;
+import io.kelvin.protocol.proto.Command;
+import io.kelvin.protocol.proto.Empty;
+import io.kelvin.protocol.proto.FeatureRange;
+import io.kelvin.protocol.proto.RaiseFeatureLevel;
+import io.kelvin.transport.Method;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Raises the catalog's feature level to the highest that the coordinators and the registered nodes
+ * support, except the dead ones. See journal/feature-levels.md.
+ */
+final class FeatureLevelMonitor {
+  private static final Logger LOG = LoggerFactory.getLogger(FeatureLevelMonitor.class);
+  private static final long INTERVAL_MILLIS = 500;
+  private static final long CALL_TIMEOUT_MILLIS = 2_000;
+
+  /** A coordinator is dead after this many consecutive intervals without a response. */
+  private static final int MAX_SILENT_INTERVAL_COUNT = 20;
+
+  private static final Method<Empty, FeatureRange> GET_FEATURE_RANGE =
+      new Method<>(146, "get_feature_range", Empty.parser(), FeatureRange.parser());
+
+  private record Response(FeatureRange range, long intervalIndex) {}
+
+  private final LeaderTerm.Environment environment;
+  private final LeaderTerm term;
+  private final Map<String, Response> responsesByMemberId = new HashMap<>();
+  private long intervalIndex;
+  private CompletableFuture<?> commit = CompletableFuture.completedFuture(null);
+
+  private FeatureLevelMonitor(LeaderTerm.Environment environment, LeaderTerm term) {
+    this.environment = environment;
+    this.term = term;
+  }
+
+  static void registerMethod(LeaderTerm.Environment environment) {
+    environment
+        .transport()
+        .register(
+            GET_FEATURE_RANGE,
+            environment.loop(),
+            _ -> CompletableFuture.completedFuture(FeatureLevels.SUPPORTED));
+  }
+
+  /** Precedes the term's other commands, so that no node joins a new cluster at a lower level. */
+  static void initializeNewCatalog(LeaderTerm term) {
+    Catalog catalog = term.getCatalog();
+    if (catalog.getGenerationId() == 0
+        && catalog.getVersion() == 0
+        && catalog.getNodes().isEmpty()) {
+      raiseLevel(term, FeatureLevels.SUPPORTED.getMaxLevel());
+    }
+  }
+
+  static void startMonitor(LeaderTerm.Environment environment, LeaderTerm term) {
+    term.schedulePeriodic(INTERVAL_MILLIS, new FeatureLevelMonitor(environment, term)::checkLevel);
+  }
+
+  private void checkLevel() {
+    int level = term.getCatalog().getFeatureLevel();
+    if (level == FeatureLevels.SUPPORTED.getMaxLevel()) {
+      return;
+    }
+    intervalIndex++;
+    List<RaftMember> members = environment.log().getMembers();
+    int commonLevel = findCommonLevel(members);
+    if (commonLevel > level && commit.isDone()) {
+      commit = raiseLevel(term, commonLevel);
+    }
+    for (RaftMember member : members) {
+      term.call(
+              member.address(), GET_FEATURE_RANGE, Empty.getDefaultInstance(), CALL_TIMEOUT_MILLIS)
+          .thenAccept(
+              range -> responsesByMemberId.put(member.id(), new Response(range, intervalIndex)));
+    }
+  }
+
+  /** Returns 0 while a coordinator has neither responded nor timed out, or most are dead. */
+  private int findCommonLevel(List<RaftMember> members) {
+    List<FeatureRange> memberRanges =
+        members.stream()
+            .flatMap(member -> Stream.ofNullable(responsesByMemberId.get(member.id())))
+            .filter(
+                response -> intervalIndex - response.intervalIndex() <= MAX_SILENT_INTERVAL_COUNT)
+            .map(Response::range)
+            .toList();
+    int requiredCount =
+        intervalIndex > MAX_SILENT_INTERVAL_COUNT ? members.size() / 2 + 1 : members.size();
+    if (memberRanges.size() < requiredCount) {
+      return 0;
+    }
+    Stream<FeatureRange> nodeRanges =
+        term.getCatalog().getNodes().stream()
+            .filter(node -> !node.getIsDropped())
+            .map(node -> FeatureLevels.getRange(node.getInfo()));
+    return Stream.concat(memberRanges.stream(), nodeRanges)
+        .mapToInt(FeatureRange::getMaxLevel)
+        .reduce(FeatureLevels.SUPPORTED.getMaxLevel(), Math::min);
+  }
+
+  private static CompletableFuture<?> raiseLevel(LeaderTerm term, int level) {
+    CompletableFuture<Void> commit =
+        term.submit(
+                Command.newBuilder()
+                    .setRaiseFeatureLevel(RaiseFeatureLevel.newBuilder().setLevel(level)))
+            .thenRun(() -> LOG.info("the cluster has feature level {}", level));
+    term.logFailure(commit, "raising the feature level to " + level);
+    return commit;
+  }
+}

@@ -1,0 +1,2 @@
+/** Merges, encodes and stores slices. */
+package io.kelvin.executor.finish;

@@ -1,0 +1,2 @@
+/** A node's accumulators, their coverage and their memory. */
+package io.kelvin.executor.partial;

@@ -1,0 +1,2 @@
+/** Bulk calls to other nodes, with failure detection. */
+package io.kelvin.executor.peer;

@@ -1,0 +1,46 @@
+package io.kelvin.executor.read;
+
+import io.kelvin.transport.EventLoop;
+
+/** What this node's reads have shown of the storage nodes' disks. Confined to the event loop. */
+public final class DiskLoad {
+  /** A shorter queue does not explain an overdue task. */
+  static final long MIN_BACKLOG_MILLIS = 100;
+
+  /** Covers the scan between two reads of a node that is limited by the disks. */
+  static final long WAIT_LIFETIME_MILLIS = 300;
+
+  /** The mean is mostly that of this many responses. */
+  private static final int SAMPLE_COUNT = 32;
+
+  private final EventLoop loop;
+  private double meanReadMicros;
+  private long waitEndMillis = Long.MIN_VALUE;
+
+  DiskLoad(EventLoop loop) {
+    this.loop = loop;
+  }
+
+  /** Returns the recent mean time of a disk for one read, or 0 if none has been reported. */
+  public double getSecondsPerRead() {
+    return meanReadMicros / 1e6;
+  }
+
+  /** Returns whether a request has lately been pending at a disk with a long queue. */
+  public boolean isWaiting() {
+    return loop.getMillis() < waitEndMillis;
+  }
+
+  void recordResponse(Replica replica) {
+    double readMicros = (double) replica.getDiskReadMicros();
+    if (readMicros > 0) {
+      meanReadMicros += (readMicros - meanReadMicros) / (meanReadMicros == 0 ? 1 : SAMPLE_COUNT);
+    }
+  }
+
+  void recordPendingRequest(Replica replica) {
+    if (replica.getDiskBacklogMillis() >= MIN_BACKLOG_MILLIS) {
+      waitEndMillis = loop.getMillis() + WAIT_LIFETIME_MILLIS;
+    }
+  }
+}

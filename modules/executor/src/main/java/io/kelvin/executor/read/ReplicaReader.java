@@ -1,0 +1,504 @@
+package io.kelvin.executor.read;
+
+import com.google.protobuf.ByteString;
+import io.kelvin.core.BucketFilter;
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
+import io.kelvin.executor.peer.Peers;
+import io.kelvin.protocol.BlobMessages;
+import io.kelvin.protocol.BlobMethods;
+import io.kelvin.protocol.proto.BlobId;
+import io.kelvin.protocol.proto.BlobKind;
+import io.kelvin.protocol.proto.ReadBlobsRequest;
+import io.kelvin.protocol.proto.ReadBlobsResponse;
+import io.kelvin.protocol.proto.VerifyBlobRequest;
+import io.kelvin.transport.Envelope;
+import io.kelvin.transport.EventLoop;
+import io.kelvin.transport.Payload;
+import io.kelvin.transport.Transport;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads and verifies ranges of tiles, in one request per storage node and megabyte. The storage
+ * nodes order the requests by deadline. A range goes to the {@link Replica} with the least backlog,
+ * and fails over to the others. An overdue range is hedged at another replica, and the first intact
+ * bytes count. Confined to the event loop.
+ */
+final class ReplicaReader {
+  /** A response that has started delays all more urgent ones. */
+  static final int MAX_REQUEST_BYTES = 1 << 20;
+
+  /** A job's further ranges stay free to go to whichever replica turns out to be faster. */
+  private static final int MAX_JOB_BYTES_PER_REPLICA = 4 << 20;
+
+  /** A replica whose request has room is preferred, unless its wait is this many times as long. */
+  private static final double BATCHING_WAIT_RATIO = 2;
+
+  private static final int MAX_REQUEST_RANGES = 1024;
+  private static final long VERIFY_TIMEOUT_MILLIS = 10_000;
+
+  /** A request that is overdue for this many probe timeouts may have been lost. */
+  private static final int PROBE_TIMEOUTS_PER_RESEND = 3;
+
+  private static final long RESEND_RETRY_MILLIS = 100;
+
+  private final EventLoop loop;
+  private final Transport transport;
+  private final RandomGenerator random;
+  private final Peers peers;
+  private final ReadMonitor monitor;
+  private final ReplicaWatcher watcher;
+  private double meanLatencyMillis;
+
+  /** The one batch that reads from unresponsive replicas, which may just have recovered. */
+  private @Nullable Reads trialReads;
+
+  ReplicaReader(EventLoop loop, Transport transport, RandomGenerator random, Peers peers) {
+    this.loop = loop;
+    this.transport = transport;
+    this.random = random;
+    this.peers = peers;
+    monitor = new ReadMonitor(loop);
+    watcher = new ReplicaWatcher(loop, peers, monitor);
+  }
+
+  DiskLoad getDiskLoad() {
+    return watcher.getDiskLoad();
+  }
+
+  ReadMonitor getMonitor() {
+    return monitor;
+  }
+
+  double getMeanLatencyMillis() {
+    return meanLatencyMillis;
+  }
+
+  Replica getReplica(String address) {
+    return watcher.getReplica(address);
+  }
+
+  /** One batch of a job's ranges. The bytes are valid until it is closed. */
+  final class Reads implements AutoCloseable {
+    private final long probeTimeoutMillis;
+
+    private final List<Payload> payloads = new ArrayList<>();
+    private List<TileRange> unsentRanges = new ArrayList<>();
+
+    /**
+     * The hedged requests to withdraw once all is read, which relieves a slow node. One to a silent
+     * node stays, so that its timeout makes {@link Peers} suspect the node.
+     */
+    private final List<Request> slowRequests = new ArrayList<>();
+
+    private final Map<Replica, Integer> pendingBytesByReplica = new HashMap<>();
+    private final CompletableFuture<Void> completion = new CompletableFuture<>();
+    private final long deadlineMillis;
+    private int pendingRequestCount;
+    private int unreadRangeCount;
+    private boolean hasUnreadableTile;
+    private long byteCount;
+
+    Reads(long deadlineMillis, long probeTimeoutMillis) {
+      this.probeTimeoutMillis = probeTimeoutMillis;
+      this.deadlineMillis = deadlineMillis;
+    }
+
+    /** Includes the bytes of pending requests, so a hedged range counts twice. */
+    long getByteCount() {
+      return byteCount;
+    }
+
+    /** Reads the ranges, or fails with {@link UnreadableTilesException}. Called once. */
+    CompletableFuture<Void> readRanges(List<? extends TileRange> ranges) {
+      unsentRanges.addAll(ranges);
+      unreadRangeCount = ranges.size();
+      sendRanges();
+      return completion;
+    }
+
+    @Override
+    public void close() {
+      payloads.forEach(Payload::close);
+      payloads.clear();
+    }
+
+    private void sendRanges() {
+      Map<Replica, Request> requests = new LinkedHashMap<>();
+      List<TileRange> ranges = unsentRanges;
+      unsentRanges = new ArrayList<>();
+      hasUnreadableTile = false;
+      Request request = null;
+      for (TileRange range : ranges) {
+        if (range.isRead()) {
+          continue;
+        }
+        if (request != null
+            && request.replica != range.overdueReplica
+            && !range.isCorruptAt(request.replica)
+            && request.ranges.getLast().tile == range.tile
+            && request.hasCapacity(range)) {
+          request.addRange(range);
+          continue;
+        }
+        List<Replica> candidates = range.getUsableReplicas();
+        if (!candidates.isEmpty()
+            && watcher.tryRejectRead(candidates, probeTimeoutMillis)
+            && !tryStartTrial()) {
+          range.tile.usableReplicas.removeAll(List.copyOf(candidates));
+        }
+        hasUnreadableTile |= range.isUnreadable();
+        Replica replica = hasUnreadableTile ? null : chooseReplica(range, requests);
+        if (replica == null) {
+          unsentRanges.add(range);
+          continue;
+        }
+        request = requests.get(replica);
+        if (request == null || !request.hasCapacity(range)) {
+          if (request != null) {
+            request.send();
+          }
+          request = new Request(this, replica);
+          requests.put(replica, request);
+        }
+        request.addRange(range);
+      }
+      requests.values().forEach(Request::send);
+      completeIfDone();
+    }
+
+    private boolean tryStartTrial() {
+      if (trialReads == null) {
+        trialReads = this;
+        completion.whenComplete((_, _) -> trialReads = null);
+      }
+      return trialReads == this;
+    }
+
+    /**
+     * Returns the replica with the least wait, or null if {@code range} must wait for a response.
+     */
+    private @Nullable Replica chooseReplica(TileRange range, Map<Replica, Request> openRequests) {
+      List<Replica> candidates = range.getUsableReplicas();
+      long nowMillis = loop.getMillis();
+      Replica best = null;
+      int bestRank = Integer.MAX_VALUE;
+      double bestMillis = 0;
+      int start = random.nextInt(candidates.size());
+      for (int index = 0; index < candidates.size(); index++) {
+        Replica replica = candidates.get((start + index) % candidates.size());
+        int rank = peers.isSuspected(replica.address) ? 2 : replica.isOverdue(nowMillis) ? 1 : 0;
+        Request request = openRequests.get(replica);
+        double millis =
+            replica.estimateWaitMillis(nowMillis)
+                / (request != null && request.hasCapacity(range) ? BATCHING_WAIT_RATIO : 1);
+        if (replica != range.overdueReplica
+            && (rank < bestRank || (rank == bestRank && millis < bestMillis))) {
+          best = replica;
+          bestRank = rank;
+          bestMillis = millis;
+        }
+      }
+      return best != null && pendingBytesByReplica.getOrDefault(best, 0) < MAX_JOB_BYTES_PER_REPLICA
+          ? best
+          : null;
+    }
+
+    private void completeIfDone() {
+      if (unreadRangeCount == 0) {
+        completion.complete(null);
+        while (!slowRequests.isEmpty()) {
+          slowRequests.removeLast().cancel();
+        }
+      } else if (hasUnreadableTile && pendingRequestCount == 0) {
+        completion.completeExceptionally(
+            new UnreadableTilesException(
+                unsentRanges.stream()
+                    .filter(TileRange::isUnreadable)
+                    .map(range -> range.tile)
+                    .distinct()
+                    .toList()));
+      }
+    }
+  }
+
+  /** One READ_BLOBS call. */
+  private final class Request implements ReplicaWatcher.Request {
+    private final Reads reads;
+    private final Replica replica;
+    private final long sendMillis = loop.getMillis();
+    private final List<TileRange> ranges = new ArrayList<>();
+    private int byteCount;
+
+    /** The part of {@link #byteCount} that counts as pending at the replica. */
+    private int pendingBytes;
+
+    private boolean isResend;
+    private @Nullable CompletableFuture<Envelope<ReadBlobsResponse>> call;
+
+    /** Whether a stall of the replica fails this request. A resend has the original's value. */
+    private boolean hasAlternative = true;
+
+    /** Per range, what to do with the response. Filled on the transport's thread. */
+    private final List<Runnable> outcomes = new ArrayList<>();
+
+    Request(Reads reads, Replica replica) {
+      this.reads = reads;
+      this.replica = replica;
+    }
+
+    @Override
+    public Replica getReplica() {
+      return replica;
+    }
+
+    @Override
+    public long getSendMillis() {
+      return sendMillis;
+    }
+
+    @Override
+    public long getPeerTimeoutMillis() {
+      return reads.probeTimeoutMillis;
+    }
+
+    boolean hasCapacity(TileRange range) {
+      return ranges.size() < MAX_REQUEST_RANGES
+          && byteCount + range.estimateLength() <= MAX_REQUEST_BYTES;
+    }
+
+    void addRange(TileRange range) {
+      ranges.add(range);
+      int length = range.estimateLength();
+      byteCount += length;
+      addPendingBytes(length);
+    }
+
+    private void addPendingBytes(int addedBytes) {
+      pendingBytes += addedBytes;
+      replica.pendingBytes += addedBytes;
+      reads.pendingBytesByReplica.merge(replica, addedBytes, Integer::sum);
+    }
+
+    void send() {
+      // An index is small, and the job's other reads depend on it.
+      int remainingMillis =
+          ranges.getFirst() instanceof TileRange.Index
+              ? Integer.MIN_VALUE
+              : Math.clamp(reads.deadlineMillis - sendMillis, Integer.MIN_VALUE, Integer.MAX_VALUE);
+      ReadBlobsRequest.Builder message =
+          ReadBlobsRequest.newBuilder()
+              .setKind(BlobKind.BLOB_KIND_TILE)
+              .setRemainingMillis(remainingMillis);
+      for (TileRange range : ranges) {
+        hasAlternative &= isResend || range.getUsableReplicas().size() > 1;
+        message.addIds(range.tile.blobId).addOffsets(range.offset).addLengths(range.length);
+      }
+      if (ranges.stream().anyMatch(range -> !range.getFilter().isAll())) {
+        ranges.forEach(range -> message.addBucketFilters(encodeFilter(range.getFilter())));
+      }
+      reads.pendingRequestCount++;
+      reads.byteCount += byteCount;
+      watcher.addRequest(this);
+      call =
+          peers.readTiles(
+              replica.address,
+              message.build(),
+              reads.probeTimeoutMillis,
+              hasAlternative,
+              this::readsLastReplica,
+              this::verifyResponse);
+      call.whenComplete(this::acceptResponse);
+    }
+
+    void cancel() {
+      if (call != null) {
+        call.cancel(false);
+      }
+    }
+
+    private boolean readsLastReplica() {
+      return ranges.stream().anyMatch(this::isLastReplica);
+    }
+
+    private boolean isLastReplica(TileRange range) {
+      return range.getUsableReplicas().equals(List.of(replica));
+    }
+
+    /** Runs on the thread that received the bytes, whose cache still holds them. */
+    private void verifyResponse(Envelope<ReadBlobsResponse> response) {
+      ByteBuffer buffer = response.payload().getBuffer();
+      List<Integer> missingIndices = response.message().getMissingRangeIndicesList();
+      List<Integer> selectedLengths = response.message().getSelectedLengthsList();
+      Iterator<Integer> nextLengths = selectedLengths.iterator();
+      int bucketBytes =
+          Math.clamp(
+              selectedLengths.stream().mapToLong(Integer::longValue).sum(), 0, buffer.limit());
+      ByteBuffer buckets = buffer.slice(0, bucketBytes);
+      buffer.position(bucketBytes);
+      for (int index = 0; index < ranges.size(); index++) {
+        TileRange range = ranges.get(index);
+        if (!missingIndices.isEmpty() && missingIndices.contains(index)) {
+          outcomes.add(() -> retryMissingRange(range));
+        } else if (range.getFilter().isAll()) {
+          outcomes.add(verifyRange(range, buffer, range.length));
+        } else {
+          outcomes.add(verifyRange(range, buckets, nextLengths.hasNext() ? nextLengths.next() : 0));
+        }
+      }
+    }
+
+    /** Consumes {@code length} bytes of {@code source}, and returns the range's outcome. */
+    private Runnable verifyRange(TileRange range, ByteBuffer source, int length) {
+      if (length <= 0 || length > source.remaining()) {
+        return () -> retryMissingRange(range);
+      }
+      Runnable store = range.verifyBytes(source.slice(source.position(), length));
+      source.position(source.position() + length);
+      return store != null ? () -> storeRange(range, store) : () -> rejectRange(range);
+    }
+
+    private void acceptResponse(@Nullable Envelope<ReadBlobsResponse> response, Throwable failure) {
+      call = null;
+      replica.hasPendingResend &= !isResend;
+      reads.pendingRequestCount--;
+      reads.byteCount -= byteCount;
+      watcher.removeRequest(this);
+      if (response == null) {
+        handleFailure(failure);
+      } else {
+        monitor.recordSuccess();
+        meanLatencyMillis += ((double) (loop.getMillis() - sendMillis) - meanLatencyMillis) / 32;
+        watcher.recordResponse(replica, sendMillis, response.message());
+        reads.byteCount += response.payload().getLength();
+        int earlierUnreadCount = reads.unreadRangeCount;
+        outcomes.forEach(Runnable::run);
+        if (reads.unreadRangeCount < earlierUnreadCount) {
+          reads.payloads.add(response.payload());
+        } else {
+          response.payload().close();
+        }
+      }
+      addPendingBytes(-pendingBytes);
+      reads.sendRanges();
+    }
+
+    private void handleFailure(Throwable failure) {
+      if (failure instanceof CancellationException) {
+        return;
+      }
+      ErrorCode code = KelvinException.from(failure).getCode();
+      if (code == ErrorCode.REFUSED && replica.isDiskStalled()) {
+        code = ErrorCode.TIMEOUT;
+      }
+      watcher.recordFailure(replica, code, reads.probeTimeoutMillis);
+      if (code == ErrorCode.REFUSED) {
+        // The node is healthy, and the deadline keeps the ranges' position in its queue.
+        ranges.forEach(this::requeueRange);
+        return;
+      }
+      // On a saturated link, a failover does not show that the replica is unreachable.
+      boolean keepsLastReplica = transport.isReceivingSlowly() && !readsLastReplica();
+      ranges.forEach(this::retryRange);
+      if (peers.isSuspected(replica.address)) {
+        // Otherwise the unsent ranges would take further timeouts.
+        reads.unsentRanges.stream()
+            .filter(range -> !(keepsLastReplica && isLastReplica(range)))
+            .forEach(range -> range.tile.usableReplicas.remove(replica));
+      }
+    }
+
+    private void storeRange(TileRange range, Runnable store) {
+      if (!range.isRead()) {
+        reads.unreadRangeCount--;
+        store.run();
+      }
+    }
+
+    @Override
+    public void hedgeRanges(boolean isResponsive) {
+      if (isResponsive) {
+        reads.slowRequests.add(this);
+      }
+      for (TileRange range : ranges) {
+        if (range.overdueReplica == null) {
+          range.overdueReplica = replica;
+          reads.unsentRanges.add(range);
+        }
+      }
+      reads.sendRanges();
+      if (!isResend) {
+        loop.schedule(PROBE_TIMEOUTS_PER_RESEND * reads.probeTimeoutMillis, this::resendRanges);
+      }
+    }
+
+    /** Hedges the ranges that no other replica can serve at this one. Both requests stay valid. */
+    private void resendRanges() {
+      List<TileRange> unreadRanges =
+          ranges.stream().filter(range -> !range.isRead() && isLastReplica(range)).toList();
+      if (call == null || unreadRanges.isEmpty()) {
+        return;
+      }
+      if (replica.hasPendingResend || replica.isDiskStalled() || transport.isReceivingSlowly()) {
+        loop.schedule(RESEND_RETRY_MILLIS, this::resendRanges);
+        return;
+      }
+      replica.hasPendingResend = true;
+      addPendingBytes(-pendingBytes);
+      Request copy = new Request(reads, replica);
+      copy.isResend = true;
+      copy.hasAlternative = hasAlternative;
+      unreadRanges.forEach(copy::addRange);
+      copy.send();
+    }
+
+    private void retryMissingRange(TileRange range) {
+      range.tile.hasDamagedReplica = true;
+      retryRange(range);
+    }
+
+    private void retryRange(TileRange range) {
+      range.tile.usableReplicas.remove(replica);
+      requeueRange(range);
+    }
+
+    private void requeueRange(TileRange range) {
+      if (range.overdueReplica == replica) {
+        range.overdueReplica = null; // The hedge is the retry.
+      } else {
+        reads.unsentRanges.add(range);
+      }
+    }
+
+    /** Discards bytes that failed their checksum, and has the replica check its copy. */
+    private void rejectRange(TileRange range) {
+      if (range.tile.reportedReplicas.add(replica)) {
+        BlobId blob = BlobMessages.createTileId(range.tile.blobId);
+        VerifyBlobRequest request = VerifyBlobRequest.newBuilder().setBlob(blob).build();
+        transport.call(replica.address, BlobMethods.VERIFY_BLOB, request, VERIFY_TIMEOUT_MILLIS);
+      }
+      range.tile.hasDamagedReplica = true;
+      range.addCorruptReplica(replica);
+      requeueRange(range);
+    }
+  }
+
+  private static ByteString encodeFilter(BucketFilter filter) {
+    if (filter.isAll()) {
+      return ByteString.EMPTY;
+    }
+    ByteBuffer bytes = ByteBuffer.allocate(filter.getEncodedLength());
+    filter.writeTo(bytes);
+    return ByteString.copyFrom(bytes.array());
+  }
+}

@@ -1,0 +1,2 @@
+/** Verified indexes and column chunks of tiles. */
+package io.kelvin.executor.read;

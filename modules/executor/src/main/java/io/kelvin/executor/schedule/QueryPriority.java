@@ -1,0 +1,43 @@
+package io.kelvin.executor.schedule;
+
+/**
+ * How far a query's work yields to that of smaller queries. Each queue of a node is ordered by
+ * deadline: the time of arrival plus a deferral that grows with the query's size. Small queries
+ * overtake all others, those of seconds run in order of arrival, those of hours yield to them, and
+ * nothing starves. See journal/deadlines.md.
+ *
+ * @param readingsPerCore the work on all nodes over all cores, so that every node ranks alike
+ */
+public record QueryPriority(double readingsPerCore) {
+  /** A query is small well below this size, which is less than a task per core. */
+  private static final double SMALL_READINGS_PER_CORE = 1 << 18;
+
+  /** The time for which a query that is not small yields to small ones. */
+  private static final double SMALL_QUERY_LEAD_MILLIS = 16_000;
+
+  private static final double DEFERRAL_MILLIS_PER_READING = 1e-4;
+  private static final double MAX_DEFERRAL_MILLIS = 60_000;
+
+  /**
+   * Work that arrives this soon after its query, such as a stolen task, keeps the position of the
+   * query.
+   */
+  private static final long MAX_BACKDATING_MILLIS = 12_000;
+
+  public long getDeferralMillis() {
+    double ratio = readingsPerCore / SMALL_READINGS_PER_CORE;
+    return (long)
+        Math.min(
+            MAX_DEFERRAL_MILLIS,
+            SMALL_QUERY_LEAD_MILLIS * (1 - 1 / (1 + Math.pow(ratio, 4)))
+                + DEFERRAL_MILLIS_PER_READING * readingsPerCore);
+  }
+
+  /**
+   * Returns the deadline of work that arrives at {@code arrivalMillis}, for a query that arrived at
+   * {@code startMillis}.
+   */
+  public long getDeadlineMillis(long startMillis, long arrivalMillis) {
+    return Math.max(startMillis, arrivalMillis - MAX_BACKDATING_MILLIS) + getDeferralMillis();
+  }
+}

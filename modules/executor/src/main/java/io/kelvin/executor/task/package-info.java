@@ -1,0 +1,2 @@
+/** Runs tasks: reads, scans, and sends contributions. */
+package io.kelvin.executor.task;

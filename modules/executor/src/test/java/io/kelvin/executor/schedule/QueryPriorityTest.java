@@ -1,0 +1,34 @@
+package io.kelvin.executor.schedule;
+
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import org.junit.jupiter.api.Test;
+
+class QueryPriorityTest {
+  @Test
+  void smallQueryOvertakesOneThatArrivedSecondsEarlier() {
+    assertTrue(getDeadlineMillis(1e4, 8_000) < getDeadlineMillis(5e6, 0));
+  }
+
+  @Test
+  void queriesOfSecondsRunInOrderOfArrival() {
+    assertTrue(getDeadlineMillis(8e6, 0) < getDeadlineMillis(2e6, 1_500));
+  }
+
+  @Test
+  void longQueryYieldsForAtMostOneMinute() {
+    assertTrue(getDeadlineMillis(8e6, 40_000) < getDeadlineMillis(1e12, 0));
+    assertTrue(getDeadlineMillis(1e12, 0) < getDeadlineMillis(0, 60_001));
+  }
+
+  @Test
+  void lateTaskKeepsThePositionOfItsQueryOnlyForSeconds() {
+    QueryPriority priority = new QueryPriority(5e6);
+    assertTrue(priority.getDeadlineMillis(0, 10_000) < getDeadlineMillis(5e6, 1));
+    assertTrue(priority.getDeadlineMillis(0, 100_000) > getDeadlineMillis(1e4, 100_000));
+  }
+
+  private static long getDeadlineMillis(double readingsPerCore, long arrivalMillis) {
+    return new QueryPriority(readingsPerCore).getDeadlineMillis(arrivalMillis, arrivalMillis);
+  }
+}

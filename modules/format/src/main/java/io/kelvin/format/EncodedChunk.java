@@ -1,0 +1,37 @@
+package io.kelvin.format;
+
+import io.kelvin.core.ChecksumTrailer;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The encoded columns of one chunk, by column index. */
+record EncodedChunk(ChunkShape shape, LongitudeRange longitudes, List<Column> columns) {
+
+  /** A column chunk without its trailer. */
+  record Column(
+      ByteBuffer contents,
+      ValueStatistics statistics,
+      @Nullable Refinement refinement,
+      BitSummary bits) {
+    Column(ByteBuffer contents, ValueStatistics statistics, @Nullable Refinement refinement) {
+      this(contents, statistics, refinement, BitSummary.UNKNOWN);
+    }
+
+    static Column copyOf(
+        ByteWriter contents, ValueStatistics statistics, @Nullable Refinement refinement) {
+      return new Column(
+          ByteBuffer.allocate(contents.getLength()).put(contents.getBytes()).flip(),
+          statistics,
+          refinement);
+    }
+
+    Column withBits(BitSummary newBits) {
+      return new Column(contents, statistics, refinement, newBits);
+    }
+
+    int getStoredLength() {
+      return contents.remaining() + ChecksumTrailer.LENGTH;
+    }
+  }
+}

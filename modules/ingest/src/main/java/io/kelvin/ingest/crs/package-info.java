@@ -1,2 +1,0 @@
-/** Definitions of coordinate systems, independent of the file format that states them. */
-package io.kelvin.ingest.crs;

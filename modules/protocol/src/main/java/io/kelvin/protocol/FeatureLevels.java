@@ -1,0 +1,61 @@
+package io.kelvin.protocol;
+
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.proto.FeatureRange;
+import io.kelvin.protocol.proto.NodeInfo;
+
+/**
+ * The feature levels. A cluster writes a stored format only once its catalog has the level that
+ * enables it. See journal/feature-levels.md.
+ */
+public final class FeatureLevels {
+  /** The stored formats of release 0.4.0. */
+  public static final int INITIAL = 1;
+
+  public static final int TILE_FORMAT_2 = 2;
+
+  /** Query records describe kept states, and catalog snapshots have format version 5. */
+  public static final int KEPT_STATES = 2;
+
+  /** The levels of this build. */
+  public static final FeatureRange SUPPORTED = createRange(INITIAL, 2);
+
+  private FeatureLevels() {}
+
+  public static FeatureRange createRange(int minLevel, int maxLevel) {
+    return FeatureRange.newBuilder().setMinLevel(minLevel).setMaxLevel(maxLevel).build();
+  }
+
+  public static FeatureRange getRange(NodeInfo node) {
+    return node.hasFeatureRange() ? node.getFeatureRange() : createRange(INITIAL, INITIAL);
+  }
+
+  public static boolean containsLevel(FeatureRange range, int level) {
+    return range.getMinLevel() <= level && level <= range.getMaxLevel();
+  }
+
+  /** Fails with CONFLICT unless {@code node} supports {@code level}. */
+  public static void checkSupport(NodeInfo node, int level) {
+    if (!containsLevel(getRange(node), level)) {
+      throw new KelvinException(
+          ErrorCode.CONFLICT, describeMismatch("node " + node.getNodeId(), getRange(node), level));
+    }
+  }
+
+  /** Returns the latest tile format version that may be written at {@code level}. */
+  public static int getTileFormatVersion(int level) {
+    return level >= TILE_FORMAT_2 ? 2 : 1;
+  }
+
+  /** Returns the message that refuses {@code subject}, whose {@code range} lacks {@code level}. */
+  public static String describeMismatch(String subject, FeatureRange range, int level) {
+    return "the cluster has feature level %d, and %s supports levels %d to %d; run %s release of Kelvin there"
+        .formatted(
+            level,
+            subject,
+            range.getMinLevel(),
+            range.getMaxLevel(),
+            level > range.getMaxLevel() ? "a later" : "an earlier");
+  }
+}

@@ -1,0 +1,157 @@
+package io.kelvin.scan;
+
+import io.kelvin.core.BlockLayout;
+import io.kelvin.core.Grid;
+import java.util.Arrays;
+
+/**
+ * Measures the area that a {@link MapPolygon} shares with each cell. Within a row, each side adds
+ * the signed area to its right to an array of differences, whose running sum is then the overlap.
+ *
+ * <p>The differences are integers, whose sums do not round. An overlap therefore has the same bits
+ * wherever its block begins.
+ */
+final class OverlapRasterizer {
+  /** The area of one column, over the lesser of the polygon's and the row's height. */
+  private static final double UNITS_PER_COLUMN = 0x1p52;
+
+  /** A smaller overlap can be a rounding error. */
+  private static final long MIN_OVERLAP_UNITS = 1 << 20;
+
+  private static final int LEVEL_CACHE_SIZE = 256;
+
+  private final BlockLayout layout;
+  private final Grid grid;
+  private final MapPolygon polygon;
+  private final OverlapBatches batches;
+  private final int[] cachedRows = new int[LEVEL_CACHE_SIZE];
+  private final double[] cachedLevels = new double[LEVEL_CACHE_SIZE];
+
+  /** By column from {@link #firstColumn} on; all 0 between rows. */
+  private long[] differences = {};
+
+  // The columns of the current block that the polygon can overlap.
+  private int firstColumn;
+  private int endColumn;
+
+  // The elements of differences that the current row has changed.
+  private int minIndex;
+  private int maxIndex;
+
+  OverlapRasterizer(BlockLayout layout, MapPolygon polygon, OverlapBatches batches) {
+    this.layout = layout;
+    this.polygon = polygon;
+    this.batches = batches;
+    grid = layout.grid();
+    Arrays.fill(cachedRows, -1);
+  }
+
+  /** Adds the cells of the polygon, whose area must be finite and not 0, to the batches. */
+  void addOverlaps(int step) {
+    int minColumn = clampEdge(Math.floor(polygon.minColumn), grid.width());
+    int columnLimit = clampEdge(Math.ceil(polygon.maxColumn), grid.width());
+    int rowLimit = clampEdge(Math.ceil(polygon.maxRow), grid.height());
+    for (int firstRow = clampEdge(Math.floor(polygon.minRow), grid.height()), endRow;
+        firstRow < rowLimit;
+        firstRow = endRow) {
+      endRow = Math.min(rowLimit, getBlockEnd(firstRow, layout.heightLog2()));
+      for (firstColumn = minColumn; firstColumn < columnLimit; firstColumn = endColumn) {
+        endColumn = Math.min(columnLimit, getBlockEnd(firstColumn, layout.widthLog2()));
+        if (batches.selectBlock(step, firstRow, firstColumn)) {
+          if (differences.length < endColumn - firstColumn + 1) {
+            differences = new long[2 * (endColumn - firstColumn)];
+          }
+          for (int row = firstRow; row < endRow; row++) {
+            addRow(step, row);
+          }
+          batches.completeReading();
+        }
+      }
+    }
+  }
+
+  private static int clampEdge(double edge, int cellCount) {
+    return Math.clamp((long) edge, 0, cellCount);
+  }
+
+  private static int getBlockEnd(int index, int sizeLog2) {
+    return ((index >> sizeLog2) + 1) << sizeLog2;
+  }
+
+  private double getLevel(int row) {
+    int slot = row & (LEVEL_CACHE_SIZE - 1);
+    if (cachedRows[slot] != row) {
+      cachedRows[slot] = row;
+      cachedLevels[slot] = polygon.getLevel(row);
+    }
+    return cachedLevels[slot];
+  }
+
+  private void addRow(int step, int row) {
+    double low = getLevel(row);
+    double high = getLevel(row + 1);
+    if (high <= low) {
+      return;
+    }
+    double unitArea = Math.min(high - low, polygon.maxLevel - polygon.minLevel) / UNITS_PER_COLUMN;
+    double unitsPerLevel = Math.copySign(1 / unitArea, polygon.signedArea);
+    minIndex = Integer.MAX_VALUE;
+    maxIndex = -1;
+    for (int side = 0; side < polygon.starts.count; side++) {
+      double startLevel = polygon.starts.y[side];
+      double endLevel = polygon.ends.y[side];
+      double entryLevel = Math.min(high, Math.max(low, startLevel));
+      double exitLevel = Math.min(high, Math.max(low, endLevel));
+      if (entryLevel != exitLevel) {
+        double startColumn = polygon.starts.x[side];
+        double slope = (polygon.ends.x[side] - startColumn) / (endLevel - startLevel);
+        double entryColumn = startColumn + (entryLevel - startLevel) * slope;
+        double exitColumn = startColumn + (exitLevel - startLevel) * slope;
+        addSegment(
+            Math.min(entryColumn, exitColumn),
+            Math.max(entryColumn, exitColumn),
+            (entryLevel - exitLevel) * unitsPerLevel);
+      }
+    }
+    emitRow(
+        layout.getCellInBlock(step, row, firstColumn),
+        unitArea / (high - low),
+        unitArea / Math.abs(polygon.signedArea));
+  }
+
+  /** Adds a part of a side that spans the fractional columns from {@code left} to {@code right}. */
+  private void addSegment(double left, double right, double height) {
+    int first = Math.clamp((long) Math.floor(left), firstColumn, endColumn);
+    int end = Math.clamp((long) Math.ceil(right), firstColumn, endColumn);
+    long previousArea = 0;
+    for (int column = first; column < end; column++) {
+      // Of the segment, one part lies left of the cell, and one crosses it.
+      double entry = Math.max(left, column);
+      double exit = Math.min(right, column + 1);
+      double meanWidth = column + 1 - (entry + exit) / 2;
+      if (entry > left || exit < right) {
+        meanWidth = (entry - left + (exit - entry) * meanWidth) / (right - left);
+      }
+      long area = (long) (height * meanWidth);
+      differences[column - firstColumn] += area - previousArea;
+      previousArea = area;
+    }
+    differences[end - firstColumn] += (long) height - previousArea;
+    minIndex = Math.min(minIndex, first - firstColumn);
+    maxIndex = Math.max(maxIndex, end - firstColumn);
+  }
+
+  private void emitRow(int firstCell, double cellFractionPerUnit, double footprintFractionPerUnit) {
+    long overlap = 0;
+    for (int index = minIndex; index <= maxIndex; index++) {
+      overlap += differences[index];
+      differences[index] = 0;
+      if (overlap >= MIN_OVERLAP_UNITS && index < maxIndex) {
+        batches.addCell(
+            firstCell + index,
+            (double) overlap * cellFractionPerUnit,
+            (double) overlap * footprintFractionPerUnit);
+      }
+    }
+  }
+}

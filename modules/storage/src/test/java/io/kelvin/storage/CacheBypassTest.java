@@ -1,0 +1,37 @@
+package io.kelvin.storage;
+
+import static io.kelvin.protocol.proto.BlobKind.BLOB_KIND_TILE;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import org.junit.jupiter.api.Test;
+
+/** Reads of 1 MiB scan a store of 4 GiB again and again, through a first-in, first-out cache. */
+class CacheBypassTest {
+  private static final int MIB = 1 << 20;
+  private static final int READ_COUNT = 100_000;
+
+  private long cachedReadCount;
+
+  @Test
+  void smallCacheIsBypassedAndMeasuredAgain() {
+    assertTrue(measureBypassShare(128) > 0.95);
+    assertTrue(cachedReadCount > 10 * 128);
+  }
+
+  @Test
+  void cacheOfAThirdOfTheStoreIsUsed() {
+    assertEquals(0, measureBypassShare(4096 / 3));
+  }
+
+  private double measureBypassShare(int cacheMib) {
+    CacheBypass bypass =
+        new CacheBypass(() -> 4096L * MIB, range -> cachedReadCount - range.offset() > cacheMib);
+    for (int index = 0; index < READ_COUNT; index++) {
+      cachedReadCount += bypass.isActive() ? 0 : 1;
+      bypass.recordRead(
+          new BlobStore.Range(new BlobKey(BLOB_KIND_TILE, 1, 0), cachedReadCount, MIB), MIB);
+    }
+    return 1 - (double) cachedReadCount / READ_COUNT;
+  }
+}
