@@ -3,12 +3,12 @@
 import contextlib
 import os
 import re
-import struct
 from collections import Counter
 from pathlib import Path
 from random import Random
 
 from clusters.isolated import RECOVERY_TIMEOUT_SECONDS
+from clusters.tile_files import HEADER_LENGTH, list_blocks
 from clusters.waiting import wait_until
 
 from faults import load
@@ -20,20 +20,10 @@ from faults.scenarios import (
 )
 from faults.testbed import Testbed
 
-_HEADER_LENGTH = 36
 _SECTOR_LENGTH = 512
 
 _LOST_BLOCK_TIMEOUT_SECONDS = 20
 """Less than the 30 s for which a query waits for an unavailable tile."""
-
-
-def _list_blocks(content: bytes) -> list[range]:
-    """Return the file offsets of the index and of each column chunk."""
-    column_count, index_length, chunk_count = struct.unpack_from("<HII", content, _HEADER_LENGTH + 6)
-    entries_offset = _HEADER_LENGTH + 20 + 20 * chunk_count
-    entries = content[entries_offset : entries_offset + 26 * chunk_count * column_count]
-    ends = [index_length, *(end for (end,) in struct.iter_unpack("<I22x", entries))]
-    return [range(_HEADER_LENGTH + start, _HEADER_LENGTH + end) for start, end in zip([0, *ends], ends, strict=False)]
 
 
 def _list_files(testbed: Testbed, directory_name: str) -> list[Path]:
@@ -58,7 +48,7 @@ def _has_two_original_copies(testbed: Testbed, originals: dict[str, bytes]) -> b
 
 def _damage_replicas(paths: list[Path], content: bytes, variant: int, random: Random) -> None:
     """Damage the two files of a tile so that each byte stays intact in one of them."""
-    blocks = _list_blocks(content)
+    blocks = list_blocks(content)
     longest_block = max(blocks[1:], key=len)
 
     def flip_bit(offset: int) -> tuple[int, bytes]:
@@ -72,7 +62,7 @@ def _damage_replicas(paths: list[Path], content: bytes, variant: int, random: Ra
         [flip_bit(offset) for offset in random.sample(blocks[0], 2)],
         [(sector, bytes(_SECTOR_LENGTH)), (sector + _SECTOR_LENGTH, random.randbytes(_SECTOR_LENGTH))],
         [(0, bytes(4096)), (random.randrange(4096, len(content)), b"")],
-        [flip_bit(offset) for offset in random.sample(range(_HEADER_LENGTH), 2)],
+        [flip_bit(offset) for offset in random.sample(range(HEADER_LENGTH), 2)],
     ]
     for path, (offset, data) in zip(paths, variants[variant % len(variants)], strict=True):
         with path.open("r+b") as file:
@@ -130,7 +120,7 @@ def corrupt_both_replicas(testbed: Testbed) -> None:
         outcome = session.run_query()
         assert_error(outcome, ["data_unavailable"], "damaged on every replica")
         assert outcome["end"] - outcome["start"] < _LOST_BLOCK_TIMEOUT_SECONDS, outcome
-        lost_blocks = [block for block in _list_blocks(original) if any(original[i] != damaged[i] for i in block)]
+        lost_blocks = [block for block in list_blocks(original) if any(original[i] != damaged[i] for i in block)]
         status = cluster.get_status()
         assert status["damaged_tile_count"] == status["unavailable_tile_count"] == 1
         assert [(tile["tile_id"], tile["lost_bytes"]) for tile in status["damaged_tiles"]] == [

@@ -39,7 +39,7 @@ def create_tiles(directory: Path) -> list[Tile]:
             self.send_json({"layouts": []})
 
         def do_POST(self) -> None:
-            self.send_json({"base_version": 0, "urls": [f"{endpoint}/upload?ticket=none"]})
+            self.send_json({"base_version": 0, "tile_format_version": 2, "urls": [f"{endpoint}/upload?ticket=none"]})
 
         def do_PUT(self) -> None:
             parameters = dict(parse_qsl(urlsplit(self.path).query))

@@ -1,3 +1,4 @@
+import dataclasses
 import functools
 import shutil
 import subprocess
@@ -20,7 +21,7 @@ def extract_sources(commit: str, directory: Path) -> Path:
     return directory
 
 
-@pytest.fixture(scope="session", params=RELEASE_COMMITS[:2])
+@pytest.fixture(scope="session", params=RELEASE_COMMITS[:3])
 def release_sources(request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory) -> Path:
     """The files of a recent release."""
     return extract_sources(request.param, tmp_path_factory.mktemp("sources"))
@@ -59,3 +60,9 @@ def cluster(release_data: ReleaseData) -> LocalCluster:
     shutil.rmtree(directory)
     shutil.copytree(directory.with_name("original"), directory)
     return LocalCluster(Path(find_command()), directory)
+
+
+@pytest.fixture
+def release_cluster(cluster: LocalCluster, release_data: ReleaseData) -> LocalCluster:
+    """The same cluster, with the release's command."""
+    return dataclasses.replace(cluster, command=release_data.cluster.command)

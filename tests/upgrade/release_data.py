@@ -9,7 +9,7 @@ from clusters.local import LocalCluster
 
 from kelvin.transport import JsonObject
 
-RELEASE_COMMITS = ("4cb9b28", "d6359ce", "20aa34f")
+RELEASE_COMMITS = ("d27fe60c", "4cb9b28", "d6359ce", "20aa34f")
 """The latest first."""
 
 DATASETS = ("swath", "points", "grid")
