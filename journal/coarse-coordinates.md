@@ -42,3 +42,19 @@ upload is refused if its quanta do not follow from its coordinates.
 - A grid with other edges, a chunk that a mask cuts, and an expression that names `lat` or `lon` read the exact column, as before.
 - Coordinates stored as scaled decimal integers often lie on boundaries, so their chunks get no quanta.
 - Ranges became shorter, so the cost per range now outweighs the cost per byte: storage nodes' CPU fell by about a quarter, not by half.
+
+Format version 2 removes most of the first two costs; see [read-volume.md](read-volume.md).
+
+## Refining float64 rasters
+
+Version 2 first refined any coordinate whose coarse column saves 2 bytes a value, however much the exact column grew. That rule was made for
+float64 tracks, and the archive day has no projected raster. Comparing the versions on the published sample files found its cost:
+
+| Data | Exact coordinates, version 1 and then 2 | Tile |
+|---|---|---|
+| A Landsat band in UTM, whose smooth float64 coordinates predict well | 400 and 634 KB | 1.44 times version 1 |
+| 16 tracks of the archive day, half of them float64 | 224 and 297 MB | 1.09 times version 1 |
+
+The rule now applies only to chunks of points. A raster keeps its coarse column, so aligned grids read as little as before; other grids read its
+plain coordinates, as in version 1. A grid at a raster's own resolution cuts every bucket, and would have read the longer column whole.
+Tracks keep their growth, since the day reads 3.9 instead of 14.7 GB of their coordinates.

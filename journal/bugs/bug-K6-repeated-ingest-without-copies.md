@@ -4,7 +4,7 @@
 - **How it showed.** Ingesting a file again succeeded although both replicas' nodes were dead, or both copies corrupt.
 - **Cause.** The leader acknowledged known content if the catalog recorded any replica.
 - **Fix.** The replicas read their copies in full first. With one intact copy the leader copies it, and with none the upload restores the blob under
-  its id. The same holds for a retry and for the later of two concurrent uploads (unreleased/repeated-uploads.md).
+  its id. The same holds for a retry and for the later of two concurrent uploads ([repeated-uploads.md](../repeated-uploads.md)).
 - **Cost.** One whole read per replica for each repeated upload; it was not timed. A first upload makes no further call.
 - **Tests.** The upload tests of `UnverifiedReplicaTest`, the simulation's repeated uploads, and the scenario `repeat_ingest_without_copies`, which
   fails on d6359ce.

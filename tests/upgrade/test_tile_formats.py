@@ -23,7 +23,7 @@ _AGGREGATES = {
     "count": {"op": "count"},
     "sum": {"op": "sum", "value": "sst"},
     "variance": {"op": "variance", "value": "sst * lat"},
-    "widened_count": {"op": "count", "value": "where(widened > 0.1, 1, nan)"},
+    "widened_count": {"op": "sum", "value": "widened > 0.1"},
     "bins": {"op": "histogram", "value": "sst", "range": [270, 310], "bins": 4},
 }
 

@@ -649,7 +649,10 @@ class HttpApiTest {
     assertEquals(
         "tile-2", Json.asObject(Json.getList(rest, "tiles").getFirst(), "tile").get("tile_id"));
     assertNull(rest.get("next_after"));
+    assertEquals(
+        "00", getJson(200, "GET", "/v1/datasets/swath/tiles/tile-1", "").get("content_hash"));
     assertEquals(4L, getJson(200, "DELETE", "/v1/datasets/swath/tiles/tile-1", "").get("version"));
+    getJson(404, "GET", "/v1/datasets/swath/tiles/tile-1", "");
     getJson(404, "DELETE", "/v1/datasets/swath/tiles/tile-1", "");
     assertEquals(2L, getJson(200, "GET", "/v1/datasets/swath", "").get("tile_count"));
     getJson(404, "GET", "/v1/datasets/other", "");

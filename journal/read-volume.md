@@ -95,3 +95,12 @@ parts are packed in groups too, at the width of the longest of 32.
 
 The largest remaining waste is values that cannot matter: those of readings that fail `where`, and of the losers of a `best`.
 Skipping them needs a second round trip.
+
+## Changes before the release
+
+- **Tracks are sorted on trial again, without their repeated cells.** Skipping the trial let the two versions order a track that revisits its
+  path differently, and `SampleMatcher` compares tiles chunk by chunk ([content-hashes.md](content-hashes.md)). Successive points in one cell
+  add nothing to either path, so the short trial gives version 1's decision exactly.
+- **An index has at least 2 bytes per column chunk.** Arrays of width 0 let a few kilobytes describe a million column chunks, whose parsed offsets
+  take 4 MB, while memory is reserved from the index's length.
+- **Float64 rasters are no longer refined at any cost** ([coarse-coordinates.md](coarse-coordinates.md#refining-float64-rasters)).

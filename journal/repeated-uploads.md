@@ -30,4 +30,7 @@ a request that takes more than 1.2 s, so concurrent confirmations of one blob ar
 |---|---|---|
 | The six upload tests of `UnverifiedReplicaTest` | All fail | All pass |
 | `repeat_ingest_without_copies`, on a running cluster | Acknowledged with corrupt copies | Restored, after corruption and after both nodes were killed |
-| Simulation, whose writers now repeat uploads | 18 of 2,000 seeds acknowledge without two copies, with this fix and those of [disk-errors.md](disk-errors.md) disabled | 0 of 5,800 |
+| Simulation, whose writers now repeat uploads | 18 of 2,000 seeds acknowledge without two copies, with this fix and those of [disk-errors.md](unreleased/disk-errors.md) disabled | 0 of 5,800 |
+
+Later testers found that the confirmations overload slow disks; [the bug's entry](bugs/bug-K6-repeated-ingest-without-copies.md) has those fixes.
+Restoring a blob needs the same bytes, also from a later release: see [content-hashes.md](content-hashes.md).
