@@ -14,7 +14,6 @@ and the [open problems](open-problems.md).
 | [blob-identity](blob-identity.md) | Proving whose bytes a reader got |
 | [blob-store](blob-store.md) | Storing blobs, and relaying them |
 | [bulk-deletion](bulk-deletion.md) | Deleting tiles in bulk, and datasets |
-| [caches-in-fault-tests](caches-in-fault-tests.md) | Fault tests with a tile cache |
 | [catalog-layout](catalog-layout.md) | The catalog's layout in memory |
 | [cell-mapping](cell-mapping.md) | Cell mapping and splitting by block |
 | [coarse-coordinates](coarse-coordinates.md) | Coarse coordinates: half the bytes for grids in decimal degrees |
@@ -25,7 +24,6 @@ and the [open problems](open-problems.md).
 | [deadlines](deadlines.md) | Deadlines instead of fair shares |
 | [degraded-nodes](degraded-nodes.md) | Nodes that run but are unfit |
 | [detached-queries](detached-queries.md) | Detached queries, resumed downloads, and retention |
-| [disk-cache](disk-cache.md) | The disk cache |
 | [disk-errors](disk-errors.md) | Read errors and failed disks |
 | [disks-and-hosts](disks-and-hosts.md) | Several disks per host, and full disks |
 | [exact-sums](exact-sums.md) | Exact sums and variances |
@@ -38,13 +36,11 @@ and the [open problems](open-problems.md).
 | [footprints](footprints.md) | Footprints and weights |
 | [heap-bounds](heap-bounds.md) | Bounding a compute node's heap and resident memory |
 | [heap-per-core](heap-per-core.md) | A compute node's heap grows with its cores |
-| [hung-storage](hung-storage.md) | Failing in time when all replicas hang |
 | [ingest-speed](ingest-speed.md) | The speed of ingest |
 | [intermittent-links](intermittent-links.md) | Degrading a node that lacks links to changing peers |
 | [intermittent-scenarios](intermittent-scenarios.md) | Three fault scenarios that failed intermittently |
 | [jit-warm-up](jit-warm-up.md) | Warming up a compute node |
 | [jvm-sizing](jvm-sizing.md) | Sizing the nodes' JVMs |
-| [kept-states](kept-states.md) | Answering a query from an earlier one |
 | [late-sharing](late-sharing.md) | Sharing reads with tasks that arrive late |
 | [liveness](liveness.md) | Liveness |
 | [load-limit](load-limit.md) | A limit on a node's share of the readings |
@@ -90,7 +86,6 @@ and the [open problems](open-problems.md).
 | [small-query-latency](small-query-latency.md) | The latency of a small query |
 | [sparse-blocks](sparse-blocks.md) | Sparse blocks, and the accumulators on a mixed archive |
 | [storage-bandwidth](storage-bandwidth.md) | Keeping storage nodes busy |
-| [storage-priority](storage-priority.md) | Priority at the storage nodes |
 | [strategy-predictions](strategy-predictions.md) | Which strategy should win where: predictions made before the executor |
 | [strategy-study](strategy-study.md) | The strategy study, against the predictions |
 | [task-batches](task-batches.md) | Dispatching tasks in batches |

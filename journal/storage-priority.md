@@ -55,8 +55,29 @@ A request's age no longer says anything. A reader that has heard nothing from a 
 queue but needs the same connection and the thread that blocks on the disk. Only a late probe causes a hedge, or a link that reports a quarter of
 the median rate. In the saturated model there were no probes, pings or hedges, and a read outwaited the call timeout of 30 s without any hedge.
 
+## Busy, slow or hung disks
+
+With a queue per disk, the empty read no longer needs the thread that blocks, so a hung disk would have looked healthy. And a request that
+waited for the disk was in no send queue, so it would have looked lost and been read twice.
+
+| Option | Verdict, by reasoning |
+|---|---|
+| No hedges, as in the prototype | A hung or slow disk then holds up every query |
+| Hedge by a request's age | A healthy queue is seconds deep at peak, when a duplicate costs most |
+| The node delays the empty read while its disk is stalled | Needs no change in the reader, but piles up calls on a hung node, and cannot show a slow disk |
+| **Every response reports the disk's backlog, time per read and current stall** | Chosen |
+
+A stall of 0.5 s counts as an unanswered probe, so the existing hedges, failovers and reports apply. A disk is slow if a read takes four times the
+median node's time and four times 12 ms; without the second bound, a hard disk beside flash or warm page caches would always be hedged. The loser of a
+hedge is withdrawn from a slow node, but not from a silent one, where its timeout is the evidence for avoiding that node. The probe's timeout grows by
+the disk's backlog, up to 1 s, since one late probe hedges all of a node's requests. `DiskLoadTest` has each case.
+
+Bytes that fail their checksum exclude a replica only for that range. Ranges are now up to 1 MiB, so one that fails everywhere is read again by column
+chunk, and a query need not wait for the repair of a tile whose replicas are damaged in neighbouring chunks.
+
 ## Not solved
 
+- The reads of a cancelled query stay in the storage nodes' queues.
 - CPU per request did not fall. The frame's header now shares a packet with a single range, and adjacent ranges share a `sendfile`, but
   `ReadBenchmark` over loopback gives 0.80 to 1.14 ns per byte for requests of 100 KB, against 0.90 to 1.13 before.
 - The window does not react to packet loss, so a link with a buffer under 30 ms drops packets.

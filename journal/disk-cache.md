@@ -36,8 +36,8 @@ Caffeine was not tried. Its counters stop at 15, and its admission has randomnes
 | One file, allocated by best fit in up to 4 spans per entry; a job's adjacent spans take one system call | A file per entry costs an open per 20 KB. Pages of 4 KiB would waste a tenth. A log needs compaction to keep frequent entries |
 | `pread` on separate threads | A mapping counts as resident memory, and a failing disk would crash or block a worker |
 | An entry is a run of chunks of one column, of up to 1 MiB | An entry per chunk needs gigabytes of metadata per terabyte |
-| Empty at each start | Keeping it needs a stored format, and proof that an old disk belongs to this catalog. Blob ids grow with the clock, so they do not repeat after a restore under a running node |
-| Parsed indexes outlive their queries only if the limit is 32 times their memory | They count toward the limit, and would take a sixth of 49 MB |
+| Empty at each start | Keeping it needs a stored format, and proof that an old disk belongs to this catalog. A running node empties it when its lineage changes |
+| Parsed indexes outlive their queries, in an eighth of the limit | At first they did only if the limit was 32 times their memory, which spared the links. On a hard disk an index costs a seek |
 | `"cache": false` also writes nothing | Such a query would pay for writes that it cannot use |
 
 ## Cost
@@ -52,8 +52,26 @@ One run each; all 240 results were equal.
 
 Over loopback the cache saves bytes and no time: the day took 14.9 s without it, and 15.2 s with it.
 
+## Restores and memory
+
+The first design assumed that blob ids never repeat, because they grow with the clock. A restore after one election with a fast clock disproved
+that, and the catalog now avoids it, but a stale index would be a silently wrong grid: it has the checksums of the stale column chunks. So a
+node empties the cache and its kept states before it registers with another lineage.
+
+| Option | Verdict, by reasoning |
+|---|---|
+| Only empty the tables | A read that is in flight puts its bytes back |
+| Also end the running queries | It changes what a restore does to sessions and their fences |
+| **A generation in each query's access to the cache** | Chosen. Earlier queries go on, and neither read nor fill it |
+
+The cache's memory was at first beside the buffer pools, and the table of kept states beside the budget. Both now count as part of the index
+pool that tasks leave free, and the indexes yield first.
+
 ## Not solved
 
+- A read of buckets reserves its expected length, and at least a quarter of the column chunk. Readings on cell edges can need all of it. The limit
+  on direct memory has room for that, but the task pool does not count it.
+- Admission counts bytes, although a small range saves as many seeks as a large one.
 - Metadata takes 144 bytes per entry from a fixed share of the heap. A node of 16 GiB addressed at most 600 GiB, so nodes above 2 GiB now give it
   a fortieth of their further memory.
 - A job reads a range again that a job with a later deadline is reading; [late-sharing.md](late-sharing.md) has the other order.

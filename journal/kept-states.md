@@ -26,7 +26,10 @@ as soon as it has it.
 
 ## What exactness needed
 
-- **Identity comes from the JSON text**, less four named keys, so a key that is added later makes queries differ without any code here.
+- **Identity comes from the parsed query.** It was at first the JSON text less four keys, so that a new key would make queries differ without any code
+  here, but then a renamed aggregate or `1.0` for `1` rescanned everything. A hand-written canonical form would turn a forgotten field into a wrong
+  grid. `ValueHasher` instead visits every record component that is not named as irrelevant, and throws at an unknown type. The edge tolerances are
+  such components, and the language version is added.
 - **The state's encoding follows the dataset's statistics.** A new tile can change the unit of a fixed-point sum, so the encoding is part of the key.
 - **A tile can straddle the base's end.** Its sections are then in two tasks, with opposite conditions on `time` added to `where`. The scan's range analysis drops
   the condition for every chunk on one side, so the kernels did not change.
@@ -55,9 +58,10 @@ The day's waits were not compared with and without states; 1% is far below this 
 
 ## What it gains
 
-[The benchmark](../docs/benchmarks.md#reruns) scans 1.0% of the readings after 1% more tiles, and at most 2.9% after either change. The waits only halve, because
-those queries take under a second, of which starting the client, encoding and downloading remain. One deleted tile of 4,032 cost a global 1° grid 53% of its scan, and a
-0.05° grid 9%: the unit of reuse is the slice, and a coarse grid has few. Before slices were made larger for the archive day, those figures were 15% and 7%.
+[The benchmark](../docs/benchmarks.md#reruns) scans 1.0% of the readings after 1% more tiles, and at most 2.9% after either change. The waits fall only by 40%, because
+those queries take under a second, of which starting the client, encoding and downloading remain. One deleted tile of 4,032 costs a global 1° grid 15% of its scan, and a
+0.05° grid 10%: the unit of reuse is the slice, and a coarse grid has few. With the larger slices of 846ce79, the former was 53%. A test that expected
+partial reuse from 12 readings was wrong for the same reason: they made one slice.
 
 ## What went wrong
 
@@ -74,4 +78,5 @@ those queries take under a second, of which starting the client, encoding and do
 
 - The cost model ignores the fetches of state, and an owner is not chosen for having it.
 - A rerun writes its whole state again, even if nothing changed, and the base's stays until the ring buffer overwrites it.
+- Aggregates in another order are another query, since their order is the state's layout.
 - A base that has lost its state is not replaced by the next best one.

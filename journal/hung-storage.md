@@ -30,3 +30,9 @@ node of its query has reported failing reads, and none succeeding ones. The two 
 
 The directed scenario first required 50 s, which 1 of 40 seeds missed: a read of a last replica that starts just before the verdict keeps its slot for
 30 s. It requires the documented 60 s.
+
+## One trial read
+
+Failing every read broke an earlier test, in which a read succeeds within a second of its node's recovery: the pending empty read had been lost
+with the connection, and took 3 s to time out. Waiting 200 ms for a new one before each failure would again make the time grow with the queue.
+So one job per node at a time reads from unresponsive replicas, as in a half-open circuit breaker, and the others fail at once.
