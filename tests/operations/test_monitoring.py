@@ -76,17 +76,19 @@ def test_responses_match_the_api_description(deployment: Deployment) -> None:
     openapi_spec_validator.validate(description)
     query = deployment.create_client().submit(create_query())
     query.wait(progress=False)
+    tiles = deployment.send_request("GET", "/v1/datasets/swath/tiles", deployment.token).json()["tiles"]
+    tile_id = tiles[0]["tile_id"]
     checked_count = 0
     for pattern, operations in description["paths"].items():
         response = operations.get("get", {}).get("responses", {}).get("200", {})
         if "$ref" in response:
             response = description["components"]["responses"][response["$ref"].split("/")[-1]]
         if content := response.get("content", {}).get("application/json"):
-            path = pattern.format(id=query.id, name="swath")
+            path = pattern.format(id=query.id, name="swath", tile_id=tile_id)
             body = deployment.send_request("GET", path, deployment.token).json()
             jsonschema.validate(body, content["schema"] | {"components": description["components"]})
             checked_count += 1
-    assert checked_count >= 11
+    assert checked_count >= 12
 
 
 def test_preview_has_the_values_of_the_result(deployment: Deployment) -> None:
