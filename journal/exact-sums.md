@@ -11,7 +11,7 @@ sum of doubles has about 2,100 bits, which is far too many for a grid of 26 mill
 |---|---|---|---|
 | 64-bit fixed point | 8 | 0.9 at 0.1 degrees | Used where interval analysis bounds the values to 51 bits |
 | Two doubles with a check for rounding | 16 | 3.5 at 0.25 degrees, with its count | Used otherwise |
-| Two fixed-point limbs around the first batch's exponent | 16 | not built | One outlier spoils a block, and partials would disagree on the exponent |
+| Two fixed-point limbs around the first batch's exponent | 16 | not built then | One outlier spoils a block, and partials would disagree on the exponent. [Added later](accumulator-costs.md#changes), with two doubles as the fallback |
 | A full-width accumulator for each cell that needs one | about 550 | not built | Data of wide range would need it in every cell |
 
 The benchmark's radiances span 43 bits and the dataset has 2^30 readings, so requiring the total to
@@ -35,7 +35,7 @@ are written before it is mapped, so that a full disk is an exception and not a f
 With values from 1e-30 to 1e30, nearly every addition left a remainder for the hash table: 90 ns per reading on the cluster, in dependent
 cache misses and mispredicted branches. Choosing dense limbs from the dataset's statistics would charge every cell for one outlier, and would
 miss expressions of unknown range. So the choice is made at run time: once a block has an entry per 8 cells, whole batches go to a
-`LimbWindow`, which has the same limbs for every cell. An addition is then three integer additions, without a lookup or a branch. That takes
+`DenseLimbs`, which has the same limbs for every cell. An addition is then three integer additions, without a lookup or a branch. That takes
 21 ns, of which the additions are 9; the rest is the hash table before the switch and in merges, and `BigInteger` in the finish. The window
 has at most 32 limbs, and is refused without harm if the budget lacks room. Those times are from a busy host. On an idle one, all
 CPU time of the compute nodes fell from 41 to 45 ns per reading to 16 to 20 (three alternating runs of 42 million readings).

@@ -1,5 +1,7 @@
 # Warming up a compute node
 
+[archive-scan.md](archive-scan.md) has the later changes: more warm-up queries, a fixed number of rounds, and no `compiler-commands.txt`.
+
 ## Problem
 
 A fresh cluster took 15 to 18 s for its first round of the 12 public queries, and about 5 s later on. Vector API code allocates an object

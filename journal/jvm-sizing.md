@@ -50,7 +50,7 @@ The pool had kept a whole buffer budget of unused buffers, so direct memory peak
 C2, but its largest compilation during queries takes 13 MiB. They were freed buffers: glibc raises its mapping threshold after the first free, and its heap
 then fragments between trims. The fixed threshold costs about 0.3 core-seconds of page faults a round. Nodes of 1 GiB peak at 1,171 to 1,177 MiB.
 
-The accumulators keep their 192 MiB, since less would refuse queries that run today.
+The accumulators kept their 192 MiB, since less would refuse some queries. They have since [shrunk to 168](heap-bounds.md).
 
 ## AOT caches
 
@@ -85,3 +85,17 @@ core-seconds of the collector per round of the 12 queries: 1.06 with 32 MiB, 0.4
 `MaxTenuringThreshold=1`. The size is now an eighth of the budget, between 32 and 128 MiB. Nodes of 1 GiB then peak at 1,193 to 1,198 MiB, of the 1,224 allowed.
 
 With the [payload arena](transport.md#one-arena-and-what-else-was-tried), 8 nodes of 256 MiB and one core peaked at 430 MiB in four rounds.
+
+## Storage nodes after an ingest
+
+On 243 machines, storage nodes reached 133 MiB over an ingest and the archive day. Two nodes without AOT caches, with 16 compute nodes and scale 0.15, show where it goes.
+The first guess was a leak in the ingest. But it adds only 14 MiB: 8 of the payload arena, which queries keep from being freed, and compiled code and classes. The day
+adds 26 of heap, in which a full collection leaves 7.
+
+The garbage is probably the selected buckets, which were copied twice on the heap and stayed there until they were sent. They now go straight into a pooled buffer,
+which removes up to 4 MiB per thread from the heap, and the heap has 30 MiB instead of 40.
+
+| Peak of the two nodes in one run, MiB | Start | After the ingest | After the day |
+|---|---|---|---|
+| Before, with native memory tracking, which takes 1 MiB | | 91, 91 | 125, 126 |
+| After | 77, 77 | 90, 91 | 117, 118 |

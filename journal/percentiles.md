@@ -64,3 +64,32 @@ had caused full collections. Then the first pass lost its test of candidates, an
 
 These are comparable with the table above only within the machine's noise, and the batches are now twice as long. In three
 alternating runs, all CPU time of the compute nodes for that median fell from 21 to 27 ns per reading to 10 to 18, with the scanner's gains.
+
+## All ranks in the same passes
+
+Unless all rows fitted the work array, each percentile repeated every pass, and 64 percentiles of 42 million readings took 67 s. Now a cell has
+a list of intervals: after a counting pass, each bucket that contains a required rank becomes one. A row finds its interval by binary search.
+Interpolation is just a second rank. If the intervals of all cells exceed an eighth of the work array, ranges of cells take the passes in turn.
+
+CPU ns per reading to finish log-normal float32 values; both builds ran at the same time on a busy host, twice.
+
+| Cells | Values per cell | Percentiles | Before | After |
+|---|---|---|---|---|
+| 1 | 10 million | 1 | 6.7, 6.2 | 7.8, 8.0 |
+| 1 | 10 million | 3 | 26, 17 | 17, 21 |
+| 1 | 10 million | 64 | 480, 490 | 34, 30 |
+| 2,048 | 3,900 | 64 | 1,505, 1,622 | 121, 117 |
+| 256 | 15,600 | 1 | 12, 14 | 9.4, 9.4 |
+| 8,192 | 244 | 1 | 11, 17 | 17, 17 |
+| 8,192 | 24 | 1 | 12, 12 | 21, 20 |
+| 8,192 | 2 | 1 | 14, 18 | 22, 22 |
+
+A single median of few values per cell got slower, probably by the bookkeeping per cell. A linear scan for the lower of the two ranks, which
+only the second run has, did not recover it. Searching for every row took the first case to 15, so a row is first tested against the span of its
+cell's intervals.
+
+## A long finish is not a stall
+
+A driver evicts a node whose workers complete nothing for about 4 s. A finish now reports a step for each piece of 256 KiB that it reads, and
+stops there if its session has closed. The scenario `finish_percentiles_slowly` has a finish of 11 s. Its query takes 18 s; without the
+reports it took 70 s, and nodes were evicted four times.

@@ -53,3 +53,29 @@ copied once. The bytes are the same. Both changes together, in ns per cell of re
 | 03: float64 | 2.87 | 1.52 |
 | 04: 64 counts | 139 | 59 |
 | 06: float64 and a count | 4.85 | 2.41 |
+
+## Scattered values
+
+The first samples were dense. In the results of T16 and of the archive's tracks and events, 1 to 30% of the cells have a value, and the shuffle
+makes each gap a match in every byte plane: a mean of 75 million readings took 23 bytes per reading. `GapCompressor` leaves such a chunk unshuffled.
+It finds the values with vector comparisons, and writes each gap as one match that copies an earlier gap. Blosc's header records the shuffle, so the
+Zarr metadata stays as it is; zarr-python and GDAL read both kinds in one array. The choice depends only on the values, so a block has the same bytes on every node.
+
+Bytes and nanoseconds per cell, alternately in one process on a busy machine:
+
+| Chunks | Bytes: shuffled, chosen | Time: shuffled, chosen |
+|---|---|---|
+| A sample of the archive day | 1.59, 1.07 | 1.67, 1.07 |
+| `count:12` | 0.17, 0.13 | 1.72, 0.80 |
+| `max:12` | 0.41, 0.14 | 1.91, 0.58 |
+| `mean:12` | 1.08, 0.46 | 3.09, 0.85 |
+| `std:12`, whose values are mostly 0 | 0.45, 0.44 | 2.34, 0.88 |
+| `mean:80` | 0.16, 0.09 | 1.25, 0.43 |
+
+Half of the archive day at scale 0.5 went from 1.36 to 1.01 GB. The thresholds come from those chunks, grouped by the mean length of their runs of values.
+For float32 the shuffle is smaller from runs of 8, and for float64 from 16. Counts vary in one plane only, so it is smaller for them above a
+tenth of the cells.
+
+Copying short literals as two words, with a branch-free length byte, gained nothing measurable, and was dropped.
+
+`GapCompressor` is not in the product: the clients of 0.4.0 and earlier cannot decode an unshuffled frame. 0.5.0 has the decoder, so a later release can write them. The code is in 846ce79.

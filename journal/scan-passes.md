@@ -33,6 +33,7 @@ Wrong guess: that counting passes predicts the gain. The first row removes about
 
 Without bounds checks, a wrong index would corrupt memory instead of throwing. Vector accesses go only to padded arrays, at lengths that the
 decoder has validated, and all tests, including those of corrupt tiles, run with the checks on. Scalar accesses are always checked.
+The checks were later [turned on again](archive-scan.md#the-scan).
 
 ## The scatter is bound by cache misses
 
