@@ -13,7 +13,7 @@ main had gained several hundred fixes in the same files. On capped links its p95
 | Take its tree, and apply main's fixes again | Not tried. Main had rewritten ingest, placement, repair and backups |
 | **One three-way merge, by layer** | Chosen. 396 files conflicted. 846ce79 won in the format, scan, accumulators, planner, driver and executor; main in ingest, storage, the catalog, the coordinator and the clients |
 
-The six bottom modules were merged twice: against 4cb9b28 in a trial, and that result against 0.4.0, which left 21 hunks instead of 142.
+The six bottom modules were merged twice: against 4cb9b28 in a trial, and that result against 0.4.0, which left 21 hunks instead of 148.
 
 ## What merged silently
 
