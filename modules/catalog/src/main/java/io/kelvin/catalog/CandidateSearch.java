@@ -1,6 +1,6 @@
 package io.kelvin.catalog;
 
-import io.kelvin.catalog.Dataset.NumberedSegment;
+import io.kelvin.catalog.Dataset.NumberedBlock;
 import io.kelvin.core.Bounds;
 import io.kelvin.protocol.proto.CommitTile;
 import java.util.ArrayList;
@@ -63,13 +63,13 @@ record CandidateSearch(TileTable tiles, Dataset dataset, DuplicateJudge judge) {
   /** Returns the tiles below {@code endVersion}, the most similar first. */
   private List<Tile> findOverlapping(Bounds bounds, long endVersion) {
     Queue<RankedTile> mostSimilar = new PriorityQueue<>(SIMILARITY_ORDER);
-    for (NumberedSegment owner : dataset.segments().headMap(endVersion).values()) {
+    for (NumberedBlock owner : dataset.blocks().headMap(endVersion).values()) {
       owner
-          .segment()
+          .block()
           .visitLiveRows(
               bounds,
               (other, row) -> {
-                if (owner.segment().getVersion(row) < endVersion
+                if (owner.block().getVersion(row) < endVersion
                     && Overlap.intersects(bounds, other)) {
                   mostSimilar.add(
                       new RankedTile(

@@ -2,7 +2,7 @@ package io.kelvin.catalog;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Parser;
-import io.kelvin.catalog.Dataset.NumberedSegment;
+import io.kelvin.catalog.Dataset.NumberedBlock;
 import io.kelvin.consensus.ReplicatedState;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
@@ -327,13 +327,13 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
     if (dataset == null || afterVersion >= getVersion()) {
       return records;
     }
-    for (NumberedSegment owner : dataset.getSegmentsFrom(afterVersion)) {
-      Segment segment = owner.segment();
-      for (int row = segment.findRow(afterVersion + 1); row < segment.getRowCount(); row++) {
+    for (NumberedBlock owner : dataset.getBlocksFrom(afterVersion)) {
+      RowBlock block = owner.block();
+      for (int row = block.findRow(afterVersion + 1); row < block.getRowCount(); row++) {
         if (records.size() >= limit) {
           return records;
         }
-        if (segment.getEndVersion(row) == 0) {
+        if (block.getEndVersion(row) == 0) {
           records.add(tables.tiles.toRecord(new Tile(owner, row)));
         }
       }

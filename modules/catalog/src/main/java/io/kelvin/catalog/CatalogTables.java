@@ -13,7 +13,7 @@ import java.util.function.Supplier;
 /**
  * Everything that the catalog stores, and its snapshot format. The {@link SnapshotFrames frames} of
  * a snapshot are one StoredCatalog, each QueryRecord, and each StoredDataset followed by its {@link
- * Segment#capture segments}. Indexes are rebuilt on reading.
+ * RowBlock#capture blocks}. Indexes are rebuilt on reading.
  */
 final class CatalogTables {
   final TileTable tiles = new TileTable();
@@ -50,9 +50,9 @@ final class CatalogTables {
     frames.add(stored.build()::toByteArray);
     queryRecords.forEach(query -> frames.add(query::toByteArray));
     for (Dataset dataset : tiles.getDatasets().values()) {
-      int segmentCount = dataset.segments().size();
-      frames.add(dataset.summary().save().setSegmentCount(segmentCount).build()::toByteArray);
-      dataset.segments().values().forEach(owner -> frames.add(owner.segment().capture()));
+      int blockCount = dataset.blocks().size();
+      frames.add(dataset.summary().save().setSegmentCount(blockCount).build()::toByteArray);
+      dataset.blocks().values().forEach(owner -> frames.add(owner.block().capture()));
     }
     return new CatalogSnapshot(nodes.getFeatureLevel(), frames);
   }
@@ -76,8 +76,8 @@ final class CatalogTables {
     for (int index = 0; index < stored.getDatasetCount(); index++) {
       StoredDataset storedDataset = StoredDataset.parseFrom(SnapshotFrames.readFrame(input));
       Dataset dataset = new Dataset(new DatasetSummary(storedDataset));
-      for (int segment = 0; segment < storedDataset.getSegmentCount(); segment++) {
-        tables.tiles.loadSegment(dataset, Segment.decode(SnapshotFrames.readFrame(input)));
+      for (int block = 0; block < storedDataset.getSegmentCount(); block++) {
+        tables.tiles.loadBlock(dataset, RowBlock.decode(SnapshotFrames.readFrame(input)));
       }
     }
     SnapshotFrames.readEnd(input);

@@ -7,13 +7,13 @@ import java.util.TreeMap;
 /**
  * A dataset's summary and its tiles.
  *
- * @param segments by the version of their first row; none is empty
+ * @param blocks by the version of their first row; none is empty
  */
-record Dataset(DatasetSummary summary, NavigableMap<Long, NumberedSegment> segments) {
-  /** A segment, with the number under which {@link TileTable} indexes its rows. */
-  record NumberedSegment(int number, Dataset dataset, Segment segment) {
+record Dataset(DatasetSummary summary, NavigableMap<Long, NumberedBlock> blocks) {
+  /** A block, with the number under which {@link TileTable} indexes its rows. */
+  record NumberedBlock(int number, Dataset dataset, RowBlock block) {
     int getHandle(int row) {
-      return number << Segment.CAPACITY_LOG2 | row;
+      return number << RowBlock.CAPACITY_LOG2 | row;
     }
   }
 
@@ -21,9 +21,9 @@ record Dataset(DatasetSummary summary, NavigableMap<Long, NumberedSegment> segme
     this(summary, new TreeMap<>());
   }
 
-  /** Returns, in order, the segments that can have a row with at least {@code version}. */
-  Collection<NumberedSegment> getSegmentsFrom(long version) {
-    Long firstKey = segments.floorKey(version);
-    return firstKey == null ? segments.values() : segments.tailMap(firstKey).values();
+  /** Returns, in order, the blocks that can have a row with at least {@code version}. */
+  Collection<NumberedBlock> getBlocksFrom(long version) {
+    Long firstKey = blocks.floorKey(version);
+    return firstKey == null ? blocks.values() : blocks.tailMap(firstKey).values();
   }
 }

@@ -54,12 +54,12 @@ final class DatasetRegions {
     long hashMask = Long.highestOneBit(Math.max(1, tileCount / MIN_SAMPLED_TILE_COUNT)) - 1;
     RegionTree.Builder builder = new RegionTree.Builder();
     TileUnits units = new TileUnits();
-    for (Dataset.NumberedSegment owner : dataset.segments().values()) {
-      Segment segment = owner.segment();
-      for (int row = 0; row < segment.getRowCount(); row++) {
-        long blobId = segment.getBlobId(row);
-        if ((RegionTree.computeHash(blobId) & hashMask) == 0 && segment.getEndVersion(row) == 0) {
-          units.visitUnits(segment, row, builder::addUnit, (_, _, _, _, _, _) -> {});
+    for (Dataset.NumberedBlock owner : dataset.blocks().values()) {
+      RowBlock block = owner.block();
+      for (int row = 0; row < block.getRowCount(); row++) {
+        long blobId = block.getBlobId(row);
+        if ((RegionTree.computeHash(blobId) & hashMask) == 0 && block.getEndVersion(row) == 0) {
+          units.visitUnits(block, row, builder::addUnit, (_, _, _, _, _, _) -> {});
         }
       }
     }

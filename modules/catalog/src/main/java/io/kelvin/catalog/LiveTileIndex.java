@@ -28,7 +28,7 @@ abstract class LiveTileIndex {
     hashTile(tile).ifPresent(hash -> index.remove(hash, tile.getHandle()));
   }
 
-  /** Records that a compaction has moved {@code tile} from {@code oldHandle}. */
+  /** Records that repacking a block has moved {@code tile} from {@code oldHandle}. */
   void moveTile(int oldHandle, Tile tile) {
     OptionalInt hash = hashTile(tile);
     if (hash.isPresent() && index.remove(hash.getAsInt(), oldHandle)) {

@@ -53,7 +53,7 @@ final class PositionIndex extends LiveTileIndex {
   }
 
   private static @Nullable Extent getExtent(Tile tile, TileDetails details) {
-    Bounds bounds = tile.getSegment().getBounds(tile.row());
+    Bounds bounds = tile.getBlock().getBounds(tile.row());
     return bounds == null ? null : Extent.of(details.readingCount(), bounds);
   }
 

@@ -1,6 +1,6 @@
 package io.kelvin.catalog;
 
-import io.kelvin.catalog.Dataset.NumberedSegment;
+import io.kelvin.catalog.Dataset.NumberedBlock;
 import io.kelvin.protocol.proto.TileRecord;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,14 +39,14 @@ final class ReplicaCursor implements Catalog.TileCursor {
         datasetName = dataset.summary().getName();
         nextVersion = 0;
       }
-      for (NumberedSegment owner : dataset.getSegmentsFrom(nextVersion)) {
-        Segment segment = owner.segment();
-        for (int row = segment.findRow(nextVersion); row < segment.getRowCount(); row++) {
+      for (NumberedBlock owner : dataset.getBlocksFrom(nextVersion)) {
+        RowBlock block = owner.block();
+        for (int row = block.findRow(nextVersion); row < block.getRowCount(); row++) {
           if (records.size() >= limit || ++scannedCount > MAX_SCANNED_ROW_COUNT) {
-            nextVersion = segment.getVersion(row);
+            nextVersion = block.getVersion(row);
             return records;
           }
-          if (!segment.isPurged(row) && isSelectedSet.test(segment.getReplicaSetId(row))) {
+          if (!block.isPurged(row) && isSelectedSet.test(block.getReplicaSetId(row))) {
             records.add(table.toRecord(new Tile(owner, row)));
           }
         }

@@ -126,12 +126,12 @@ final class SampleIndex extends LiveTileIndex {
   }
 
   private static Bounds getBounds(Tile tile) {
-    return Objects.requireNonNull(tile.getSegment().getBounds(tile.row()));
+    return Objects.requireNonNull(tile.getBlock().getBounds(tile.row()));
   }
 
   @Override
   OptionalLong computeKey(Tile tile) {
-    Bounds bounds = tile.getSegment().getBounds(tile.row());
+    Bounds bounds = tile.getBlock().getBounds(tile.row());
     if (bounds == null) {
       return OptionalLong.empty();
     }

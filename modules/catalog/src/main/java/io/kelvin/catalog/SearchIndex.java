@@ -13,8 +13,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Two bounding-volume trees over the rows of a segment, one ordered by time and one by location.
- * They make the cost of a search independent of the order in which tiles were ingested; see
+ * Two bounding-volume trees over the rows of a block, one ordered by time and one by location. They
+ * make the cost of a search independent of the order in which tiles were ingested; see
  * journal/catalog-layout.md.
  */
 final class SearchIndex {
@@ -31,11 +31,11 @@ final class SearchIndex {
   private final Tree timeTree;
   private final Tree locationTree;
 
-  SearchIndex(Segment segment) {
-    rowCount = segment.getRowCount();
+  SearchIndex(RowBlock block) {
+    rowCount = block.getRowCount();
     // Dividing by 2^10 makes any time of the next million years fit beside a row number.
-    timeTree = new Tree(segment, bounds -> bounds.minTimeMillis() >> 10);
-    locationTree = new Tree(segment, SearchIndex::getMortonCode);
+    timeTree = new Tree(block, bounds -> bounds.minTimeMillis() >> 10);
+    locationTree = new Tree(block, SearchIndex::getMortonCode);
   }
 
   int getRowCount() {
@@ -112,20 +112,20 @@ final class SearchIndex {
 
     private final long[] maxTimes;
 
-    Tree(Segment segment, ToLongFunction<Bounds> sortKey) {
-      rows = sortRows(segment, sortKey);
+    Tree(RowBlock block, ToLongFunction<Bounds> sortKey) {
+      rows = sortRows(block, sortKey);
       firstLeaf = Integer.highestOneBit(Math.max(1, 2 * Math.ceilDiv(rows.length, LEAF_SIZE) - 1));
       boxes = new long[2 * firstLeaf];
       minTimes = new long[2 * firstLeaf];
       maxTimes = new long[2 * firstLeaf];
-      buildNode(1, segment);
+      buildNode(1, block);
     }
 
-    private static char[] sortRows(Segment segment, ToLongFunction<Bounds> sortKey) {
-      long[] keys = new long[segment.getRowCount()];
+    private static char[] sortRows(RowBlock block, ToLongFunction<Bounds> sortKey) {
+      long[] keys = new long[block.getRowCount()];
       int count = 0;
       for (int row = 0; row < keys.length; row++) {
-        Bounds bounds = segment.getBounds(row);
+        Bounds bounds = block.getBounds(row);
         if (bounds != null) {
           keys[count++] = sortKey.applyAsLong(bounds) << Character.SIZE | row;
         }
@@ -138,13 +138,13 @@ final class SearchIndex {
       return rows;
     }
 
-    private @Nullable Bounds buildNode(int node, Segment segment) {
+    private @Nullable Bounds buildNode(int node, RowBlock block) {
       Bounds bounds = null;
       if (node < firstLeaf) {
-        bounds = unite(buildNode(2 * node, segment), buildNode(2 * node + 1, segment));
+        bounds = unite(buildNode(2 * node, block), buildNode(2 * node + 1, block));
       } else {
         for (int index = getLeafStart(node); index < getLeafStart(node + 1); index++) {
-          bounds = unite(bounds, segment.getBounds(rows[index]));
+          bounds = unite(bounds, block.getBounds(rows[index]));
         }
       }
       boxes[node] = bounds == null ? 0 : PackedBox.pack(bounds);

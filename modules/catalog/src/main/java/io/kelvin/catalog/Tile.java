@@ -3,10 +3,10 @@ package io.kelvin.catalog;
 import io.kelvin.core.Bounds;
 import org.jspecify.annotations.Nullable;
 
-/** A reference to one row of a segment, which is valid until the next purge. */
-record Tile(Dataset.NumberedSegment owner, int row) {
-  Segment getSegment() {
-    return owner.segment();
+/** A reference to one row of a block, which is valid until the next purge. */
+record Tile(Dataset.NumberedBlock owner, int row) {
+  RowBlock getBlock() {
+    return owner.block();
   }
 
   DatasetSummary getSummary() {
@@ -18,11 +18,11 @@ record Tile(Dataset.NumberedSegment owner, int row) {
   }
 
   long getVersion() {
-    return getSegment().getVersion(row);
+    return getBlock().getVersion(row);
   }
 
   long getEndVersion() {
-    return getSegment().getEndVersion(row);
+    return getBlock().getEndVersion(row);
   }
 
   boolean isLive() {
@@ -30,23 +30,23 @@ record Tile(Dataset.NumberedSegment owner, int row) {
   }
 
   long getBlobId() {
-    return getSegment().getBlobId(row);
+    return getBlock().getBlobId(row);
   }
 
   int getTileIdHash() {
-    return getSegment().getTileIdHash(row);
+    return getBlock().getTileIdHash(row);
   }
 
   int getReplicaSetId() {
-    return getSegment().getReplicaSetId(row);
+    return getBlock().getReplicaSetId(row);
   }
 
   /** Returns null if no reading has valid coordinates. */
   @Nullable Bounds getBounds() {
-    return getSegment().getBounds(row);
+    return getBlock().getBounds(row);
   }
 
   TileDetails getDetails() {
-    return getSegment().getDetails(row);
+    return getBlock().getDetails(row);
   }
 }

@@ -139,7 +139,7 @@ final class TileCommands {
     Tile latest = tiles.findLatest(delete.getDataset(), delete.getTileId());
     Tile retried =
         checks.findByRequest(
-            latest, delete.getRequestId(), tile -> tile.getSegment().getEndRequestHash(tile.row()));
+            latest, delete.getRequestId(), tile -> tile.getBlock().getEndRequestHash(tile.row()));
     if (retried != null) {
       return tiles.toRecord(retried);
     }
@@ -232,11 +232,11 @@ final class TileCommands {
 
   /** Purges a bounded number of the tiles that no version from {@code oldestVersion} on sees. */
   void purgeTiles(long oldestVersion, int exactPurgeCount, CommandResult.Builder result) {
-    long compactionCount = tiles.getCompactionCount();
+    long repackCount = tiles.getRepackCount();
     for (Tile tile; (tile = tiles.findPurgeable(oldestVersion)) != null; ) {
-      // A compaction takes milliseconds, so one command does only a few.
+      // Repacking a block takes milliseconds, so one command does only a few.
       if (result.getPurgedTilesCount() == MAX_PURGED_TILE_COUNT
-          || tiles.getCompactionCount() > compactionCount + 8) {
+          || tiles.getRepackCount() > repackCount + 8) {
         result.setHasMore(true);
         return;
       }

@@ -34,8 +34,7 @@ final class TilePageBuilder {
   void addTile(Tile tile, int[] replicaNodeNumbers) {
     int previousSectionCount = page.getBoxesCount();
     int indexLength =
-        units.visitUnits(
-            tile.getSegment(), tile.row(), (key, _) -> startUnit(key), this::addSection);
+        units.visitUnits(tile.getBlock(), tile.row(), (key, _) -> startUnit(key), this::addSection);
     flushSections();
     if (page.getBoxesCount() > previousSectionCount) {
       page.addBlobIds(tile.getBlobId())

@@ -31,7 +31,7 @@ final class TileSelector {
   private static final long MAX_CACHED_BYTES =
       Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 16);
 
-  private record SelectionKey(ByteString queryDigest, long snapshotVersion, long compactionCount) {}
+  private record SelectionKey(ByteString queryDigest, long snapshotVersion, long repackCount) {}
 
   private record Selection(String dataset, Grid grid, int[] handles, int pageCount) {
     long estimateBytes() {
@@ -111,7 +111,7 @@ final class TileSelector {
     MessageDigest digest = Hashes.createSha256();
     spec.getQueryJsonBytes().asReadOnlyByteBufferList().forEach(digest::update);
     SelectionKey key =
-        new SelectionKey(ByteString.copyFrom(digest.digest()), version, tiles.getCompactionCount());
+        new SelectionKey(ByteString.copyFrom(digest.digest()), version, tiles.getRepackCount());
     Selection selection = cache.get(key);
     if (selection == null) {
       // This runs on the event loop, so it parses neither the expressions nor the mask.

@@ -1,6 +1,6 @@
 package io.kelvin.catalog;
 
-import io.kelvin.catalog.Dataset.NumberedSegment;
+import io.kelvin.catalog.Dataset.NumberedBlock;
 import io.kelvin.core.Bounds;
 import io.kelvin.core.Grid;
 import io.kelvin.protocol.SampleMessages;
@@ -25,14 +25,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The retained tiles of all datasets, indexed by blob id, by tile id and by positions. */
 final class TileTable {
-  /** The handles of this many segments fit in 31 bits. */
-  private static final int MAX_SEGMENT_COUNT = (1 << (31 - Segment.CAPACITY_LOG2)) - 1;
+  /** The handles of this many blocks fit in 31 bits. */
+  private static final int MAX_BLOCK_COUNT = (1 << (31 - RowBlock.CAPACITY_LOG2)) - 1;
 
   private record EndedTile(long endVersion, long blobId) {}
 
   private final NavigableMap<String, Dataset> datasets = new TreeMap<>();
-  private final List<@Nullable NumberedSegment> segmentsByNumber = new ArrayList<>();
-  private final Deque<Integer> freeSegmentNumbers = new ArrayDeque<>();
+  private final List<@Nullable NumberedBlock> blocksByNumber = new ArrayList<>();
+  private final Deque<Integer> freeBlockNumbers = new ArrayDeque<>();
   private final HandleIndex blobIndex = new HandleIndex();
 
   /** Holds the latest version of each tile id. */
@@ -43,7 +43,7 @@ final class TileTable {
   private final ReplicaSets replicaSets = new ReplicaSets();
   private final Queue<EndedTile> endedTiles =
       new PriorityQueue<>(Comparator.comparingLong(EndedTile::endVersion));
-  private long compactionCount;
+  private long repackCount;
   private long lostEndedTileCount;
 
   NavigableMap<String, Dataset> getDatasets() {
@@ -63,17 +63,17 @@ final class TileTable {
   }
 
   /** Returns a number that changes whenever handles change their meaning. */
-  long getCompactionCount() {
-    return compactionCount;
+  long getRepackCount() {
+    return repackCount;
   }
 
   boolean isFull() {
-    return segmentsByNumber.size() == MAX_SEGMENT_COUNT && freeSegmentNumbers.isEmpty();
+    return blocksByNumber.size() == MAX_BLOCK_COUNT && freeBlockNumbers.isEmpty();
   }
 
   Tile getTile(int handle) {
-    NumberedSegment owner = segmentsByNumber.get(handle >>> Segment.CAPACITY_LOG2);
-    return new Tile(Objects.requireNonNull(owner), handle & (Segment.CAPACITY - 1));
+    NumberedBlock owner = blocksByNumber.get(handle >>> RowBlock.CAPACITY_LOG2);
+    return new Tile(Objects.requireNonNull(owner), handle & (RowBlock.CAPACITY - 1));
   }
 
   /** Returns the tiles of a snapshot that can intersect {@code grid}, in order of version. */
@@ -81,10 +81,10 @@ final class TileTable {
     IntStream.Builder handles = IntStream.builder();
     Dataset dataset = datasets.get(datasetName);
     if (dataset != null) {
-      BitSet rows = new BitSet(Segment.CAPACITY);
-      for (NumberedSegment owner : dataset.segments().headMap(version, true).values()) {
+      BitSet rows = new BitSet(RowBlock.CAPACITY);
+      for (NumberedBlock owner : dataset.blocks().headMap(version, true).values()) {
         rows.clear();
-        owner.segment().selectRows(grid, version, rows);
+        owner.block().selectRows(grid, version, rows);
         for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
           handles.add(owner.getHandle(row));
         }
@@ -130,14 +130,14 @@ final class TileTable {
   /** Returns the preceding version of the same tile id, if it is retained. */
   @Nullable Tile findPrevious(Tile tile) {
     long version = tile.getDetails().previousVersion();
-    Map.Entry<Long, NumberedSegment> entry = tile.owner().dataset().segments().floorEntry(version);
+    Map.Entry<Long, NumberedBlock> entry = tile.owner().dataset().blocks().floorEntry(version);
     if (entry == null) {
       return null;
     }
-    Segment segment = entry.getValue().segment();
-    int row = segment.findRow(version);
+    RowBlock block = entry.getValue().block();
+    int row = block.findRow(version);
     boolean isRetained =
-        row < segment.getRowCount() && segment.getVersion(row) == version && !segment.isPurged(row);
+        row < block.getRowCount() && block.getVersion(row) == version && !block.isPurged(row);
     return isRetained ? new Tile(entry.getValue(), row) : null;
   }
 
@@ -173,15 +173,14 @@ final class TileTable {
             commit.getIndexLength(),
             commit.getSectionsList(),
             bounds == null ? 0 : bounds.minTimeMillis());
-    Map.Entry<Long, NumberedSegment> last = dataset.segments().lastEntry();
-    NumberedSegment owner =
-        last != null && last.getValue().segment().getRowCount() < Segment.CAPACITY
+    Map.Entry<Long, NumberedBlock> last = dataset.blocks().lastEntry();
+    NumberedBlock owner =
+        last != null && last.getValue().block().getRowCount() < RowBlock.CAPACITY
             ? last.getValue()
-            : addSegment(dataset, version, new Segment());
+            : addBlock(dataset, version, new RowBlock());
     int tileIdHash = Hashes.hashTileId(commit.getDataset(), commit.getTileId());
     int setId = replicaSets.intern(nodeNumbers);
-    int row =
-        owner.segment().append(version, commit.getBlobId(), bounds, tileIdHash, record, setId);
+    int row = owner.block().append(version, commit.getBlobId(), bounds, tileIdHash, record, setId);
     Tile tile = new Tile(owner, row);
     updateCounts(tile, 1);
     blobIndex.add(Hashes.hashBlobId(commit.getBlobId()), tile.getHandle());
@@ -194,14 +193,14 @@ final class TileTable {
     return tile;
   }
 
-  private NumberedSegment addSegment(Dataset dataset, long firstVersion, Segment segment) {
-    if (freeSegmentNumbers.isEmpty()) {
-      freeSegmentNumbers.push(segmentsByNumber.size());
-      segmentsByNumber.add(null);
+  private NumberedBlock addBlock(Dataset dataset, long firstVersion, RowBlock block) {
+    if (freeBlockNumbers.isEmpty()) {
+      freeBlockNumbers.push(blocksByNumber.size());
+      blocksByNumber.add(null);
     }
-    NumberedSegment numbered = new NumberedSegment(freeSegmentNumbers.pop(), dataset, segment);
-    segmentsByNumber.set(numbered.number(), numbered);
-    dataset.segments().put(firstVersion, numbered);
+    NumberedBlock numbered = new NumberedBlock(freeBlockNumbers.pop(), dataset, block);
+    blocksByNumber.set(numbered.number(), numbered);
+    dataset.blocks().put(firstVersion, numbered);
     return numbered;
   }
 
@@ -210,7 +209,7 @@ final class TileTable {
     positionIndex.removeTile(tile);
     sampleIndex.removeTile(tile);
     updateCounts(tile, -1);
-    tile.getSegment().setEndVersion(tile.row(), endVersion, requestHash);
+    tile.getBlock().setEndVersion(tile.row(), endVersion, requestHash);
     updateCounts(tile, 1);
     tile.owner()
         .dataset()
@@ -225,7 +224,7 @@ final class TileTable {
 
   void setReplicas(Tile tile, int[] nodeNumbers) {
     updateCounts(tile, -1);
-    tile.getSegment().setReplicaSetId(tile.row(), replicaSets.intern(nodeNumbers));
+    tile.getBlock().setReplicaSetId(tile.row(), replicaSets.intern(nodeNumbers));
     updateCounts(tile, 1);
   }
 
@@ -235,7 +234,7 @@ final class TileTable {
 
   /** Adds {@code delta} to each count that includes {@code tile} in its current state. */
   private void updateCounts(Tile tile, int delta) {
-    replicaSets.addTiles(tile.getReplicaSetId(), delta, tile.getSegment().getLength(tile.row()));
+    replicaSets.addTiles(tile.getReplicaSetId(), delta, tile.getBlock().getLength(tile.row()));
     if (!tile.isLive() && getReplicas(tile).length == 0) {
       lostEndedTileCount += delta;
     }
@@ -255,33 +254,33 @@ final class TileTable {
     updateCounts(tile, -1);
     blobIndex.remove(Hashes.hashBlobId(tile.getBlobId()), tile.getHandle());
     tileIdIndex.remove(tile.getTileIdHash(), tile.getHandle());
-    Segment segment = tile.getSegment();
-    segment.markPurged(tile.row());
-    if (segment.getPurgedCount() * 2 > segment.getRowCount()) {
-      compactSegment(tile.owner());
+    RowBlock block = tile.getBlock();
+    block.markPurged(tile.row());
+    if (block.getPurgedCount() * 2 > block.getRowCount()) {
+      repackBlock(tile.owner());
     }
   }
 
-  private void compactSegment(NumberedSegment old) {
-    compactionCount++;
+  private void repackBlock(NumberedBlock old) {
+    repackCount++;
     Dataset dataset = old.dataset();
-    Segment compacted = old.segment().compact();
-    dataset.segments().remove(old.segment().getVersion(0));
-    segmentsByNumber.set(old.number(), null);
-    freeSegmentNumbers.push(old.number());
-    if (compacted.getRowCount() == 0) {
-      if (dataset.segments().isEmpty()) {
+    RowBlock repacked = old.block().repack();
+    dataset.blocks().remove(old.block().getVersion(0));
+    blocksByNumber.set(old.number(), null);
+    freeBlockNumbers.push(old.number());
+    if (repacked.getRowCount() == 0) {
+      if (dataset.blocks().isEmpty()) {
         datasets.remove(dataset.summary().getName());
       }
       return;
     }
-    NumberedSegment replacement = addSegment(dataset, compacted.getVersion(0), compacted);
+    NumberedBlock replacement = addBlock(dataset, repacked.getVersion(0), repacked);
     // Rows only move down, so a new handle never equals an old one that is still indexed.
-    for (int row = 0; row < compacted.getRowCount(); row++) {
-      int oldHandle = old.getHandle(old.segment().findRow(compacted.getVersion(row)));
+    for (int row = 0; row < repacked.getRowCount(); row++) {
+      int oldHandle = old.getHandle(old.block().findRow(repacked.getVersion(row)));
       int newHandle = replacement.getHandle(row);
-      moveHandle(blobIndex, Hashes.hashBlobId(compacted.getBlobId(row)), oldHandle, newHandle);
-      moveHandle(tileIdIndex, compacted.getTileIdHash(row), oldHandle, newHandle);
+      moveHandle(blobIndex, Hashes.hashBlobId(repacked.getBlobId(row)), oldHandle, newHandle);
+      moveHandle(tileIdIndex, repacked.getTileIdHash(row), oldHandle, newHandle);
       positionIndex.moveTile(oldHandle, new Tile(replacement, row));
       sampleIndex.moveTile(oldHandle, new Tile(replacement, row));
     }
@@ -293,12 +292,12 @@ final class TileTable {
     }
   }
 
-  /** Adds the next segment of {@code dataset} from a snapshot, and indexes its rows. */
-  void loadSegment(Dataset dataset, Segment segment) {
+  /** Adds the next block of {@code dataset} from a snapshot, and indexes its rows. */
+  void loadBlock(Dataset dataset, RowBlock block) {
     datasets.put(dataset.summary().getName(), dataset);
-    NumberedSegment owner = addSegment(dataset, segment.getVersion(0), segment);
-    for (int row = 0; row < segment.getRowCount(); row++) {
-      if (segment.isPurged(row)) {
+    NumberedBlock owner = addBlock(dataset, block.getVersion(0), block);
+    for (int row = 0; row < block.getRowCount(); row++) {
+      if (block.isPurged(row)) {
         continue;
       }
       Tile tile = new Tile(owner, row);
@@ -333,7 +332,7 @@ final class TileTable {
             .setContentHash(details.contentHash())
             .setBlobId(tile.getBlobId())
             .setLength(details.length())
-            .setIndexLength(tile.getSegment().visitSections(tile.row(), (_, _, _, _, _, _) -> {}))
+            .setIndexLength(tile.getBlock().visitSections(tile.row(), (_, _, _, _, _, _) -> {}))
             .setReadingCount(details.readingCount());
     for (int nodeNumber : getReplicas(tile)) {
       record.addReplicaNodeNumbers(nodeNumber);

@@ -32,12 +32,9 @@ final class TileUnits {
 
   /** Visits the units of the tile in {@code row} in order, and returns the length of its index. */
   int visitUnits(
-      Segment segment,
-      int row,
-      UnitVisitor unitVisitor,
-      TileDetails.SectionVisitor sectionVisitor) {
+      RowBlock block, int row, UnitVisitor unitVisitor, TileDetails.SectionVisitor sectionVisitor) {
     sectionCount = 0;
-    int indexLength = segment.visitSections(row, this::addSection);
+    int indexLength = block.visitSections(row, this::addSection);
     int unitCount =
         (int)
             Math.min(
@@ -48,7 +45,7 @@ final class TileUnits {
       int end = (unit + 1) * sectionCount / unitCount;
       Bounds middle = PackedBox.unpack(boxes[(start + end) / 2], 0, 0);
       unitVisitor.startUnit(
-          RegionTree.computeKey(middle, segment.getBlobId(row)), countReadings(start, end));
+          RegionTree.computeKey(middle, block.getBlobId(row)), countReadings(start, end));
       for (int index = start; index < end; index++) {
         sectionVisitor.visitSection(
             firstChunks[index],

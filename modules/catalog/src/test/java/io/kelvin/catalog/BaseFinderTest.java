@@ -103,8 +103,8 @@ class BaseFinderTest {
   void baseWithAForgottenTileIsNotUsed() {
     catalog.replaceTile("a", "first");
     recordQuery();
-    // A full segment of purged tiles is dropped.
-    for (int index = 0; index < Segment.CAPACITY; index++) {
+    // A full block of purged tiles is dropped.
+    for (int index = 0; index < RowBlock.CAPACITY; index++) {
       catalog.replaceTile("a", "content-" + index);
     }
     catalog.timeMillis += 1000;

@@ -25,7 +25,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Compares the catalog with a list of tiles, through segment growth, purges and reloads. */
+/** Compares the catalog with a list of tiles, through block growth, purges and reloads. */
 class CatalogModelTest {
   private static final long PERIOD_MILLIS = 1_000_000_000;
 

@@ -42,7 +42,7 @@ class CommitPolicyTest {
   }
 
   @Test
-  void overlappingTilesAreFoundInIndexedSegments() throws IOException {
+  void overlappingTilesAreFoundInIndexedBlocks() throws IOException {
     catalog.commitTile(createCommit("east", 1, new Bounds(-180, 0, -179.5, 0, 500, 500)));
     catalog.commitTile(createCommit("edge", 2, new Bounds(178, 0, 179.4, 1, 0, 1000)));
     for (int day = 1; day < 100; day++) {

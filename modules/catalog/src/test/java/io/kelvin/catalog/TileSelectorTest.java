@@ -35,7 +35,7 @@ class TileSelectorTest {
   @Test
   void projectedGridSelectsTheTilesInItsExtent() {
     List<Long> polarIds = new ArrayList<>();
-    for (int index = 0; index < 2 * Segment.CAPACITY; index++) {
+    for (int index = 0; index < 2 * RowBlock.CAPACITY; index++) {
       boolean isPolar = index % 100 == 0;
       long blobId = commitTile(index, isPolar ? 85 : index % 120 - 60);
       if (isPolar) {

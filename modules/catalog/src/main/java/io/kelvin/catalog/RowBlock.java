@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * appended, and the three mutable columns are copied on write after a {@link #capture}, so a
  * snapshot shares the arrays.
  */
-final class Segment {
+final class RowBlock {
   static final int CAPACITY_LOG2 = 14;
   static final int CAPACITY = 1 << CAPACITY_LOG2;
 
@@ -44,7 +44,7 @@ final class Segment {
 
   private int[] replicaSetIds = {};
 
-  /** These two are as long as the last ended row needs: empty in most segments. */
+  /** These two are as long as the last ended row needs: empty in most blocks. */
   private long[] endVersions = NO_VALUES;
 
   private long[] endRequestHashes = NO_VALUES;
@@ -237,14 +237,14 @@ final class Segment {
     }
   }
 
-  /** Returns a segment of the rows that are not purged. */
-  Segment compact() {
-    Segment compacted = new Segment();
+  /** Returns a block of the rows that are not purged. */
+  RowBlock repack() {
+    RowBlock repacked = new RowBlock();
     for (int row = 0; row < rowCount; row++) {
       if (!isPurged(row)) {
         byte[] record = records.copyRecord(row);
         int newRow =
-            compacted.append(
+            repacked.append(
                 versions[row],
                 blobIds[row],
                 getBounds(row),
@@ -252,12 +252,12 @@ final class Segment {
                 record,
                 replicaSetIds[row]);
         if (getEndVersion(row) != 0) {
-          compacted.setEndVersion(newRow, endVersions[row], endRequestHashes[row]);
+          repacked.setEndVersion(newRow, endVersions[row], endRequestHashes[row]);
         }
       }
     }
-    compacted.seal();
-    return compacted;
+    repacked.seal();
+    return repacked;
   }
 
   /**
@@ -290,29 +290,28 @@ final class Segment {
   }
 
   /** Decodes what {@link #capture} encoded. */
-  static Segment decode(byte[] bytes) {
+  static RowBlock decode(byte[] bytes) {
     ByteBuffer input = ByteBuffer.wrap(bytes);
-    Segment segment = new Segment();
+    RowBlock block = new RowBlock();
     int count = input.order(ByteOrder.LITTLE_ENDIAN).getInt();
-    segment.rowCount = count;
-    segment.resizeColumns(count);
-    segment.endVersions = new long[input.getInt()];
-    segment.endRequestHashes = new long[segment.endVersions.length];
+    block.rowCount = count;
+    block.resizeColumns(count);
+    block.endVersions = new long[input.getInt()];
+    block.endRequestHashes = new long[block.endVersions.length];
     for (long[] column :
-        List.of(
-            segment.versions, segment.blobIds, segment.boxes, segment.minTimes, segment.maxTimes)) {
+        List.of(block.versions, block.blobIds, block.boxes, block.minTimes, block.maxTimes)) {
       advance(input, count * 8).asLongBuffer().get(column);
     }
-    for (int[] column : List.of(segment.tileIdHashes, segment.replicaSetIds)) {
+    for (int[] column : List.of(block.tileIdHashes, block.replicaSetIds)) {
       advance(input, count * 4).asIntBuffer().get(column);
     }
-    for (long[] column : List.of(segment.endVersions, segment.endRequestHashes)) {
+    for (long[] column : List.of(block.endVersions, block.endRequestHashes)) {
       advance(input, column.length * 8).asLongBuffer().get(column);
     }
-    segment.records = RecordColumn.decode(input, count);
-    segment.purgedCount = (int) IntStream.range(0, count).filter(segment::isPurged).count();
-    segment.seal();
-    return segment;
+    block.records = RecordColumn.decode(input, count);
+    block.purgedCount = (int) IntStream.range(0, count).filter(block::isPurged).count();
+    block.seal();
+    return block;
   }
 
   /** Returns a view of the next {@code length} bytes of {@code buffer}, and skips them. */
