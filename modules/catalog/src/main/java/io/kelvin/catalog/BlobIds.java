@@ -5,6 +5,8 @@ import io.kelvin.protocol.proto.ReserveBlobRange;
 import io.kelvin.protocol.proto.StoredCatalog;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.stream.LongStream;
 
 /**
@@ -39,6 +41,7 @@ final class BlobIds {
   private boolean isGenerationEnded;
   private long nextId;
   private long watermark;
+  private final NavigableSet<Long> releasedIds = new TreeSet<>();
   private boolean isCollectionDisabled;
   private int lastConfirmedNodeNumber;
 
@@ -118,6 +121,19 @@ final class BlobIds {
   void advanceWatermark(long blobId) {
     watermark = Math.max(watermark, blobId);
     allocations.removeIf(allocation -> allocation.blobId() <= watermark);
+    releasedIds.headSet(watermark).clear();
+  }
+
+  /** Fences the id at once, so that its file can be deleted before the watermark passes it. */
+  void markReleased(long blobId) {
+    if (blobId >= watermark) {
+      releasedIds.add(blobId);
+    }
+  }
+
+  /** Is defined only for the ids that are not below the watermark. */
+  boolean isReleased(long blobId) {
+    return releasedIds.contains(blobId);
   }
 
   boolean isCollectionEnabled() {
@@ -146,7 +162,7 @@ final class BlobIds {
   /** Returns whether the node can delete a blob with this id if no retained tile has it. */
   boolean isInCollectionRange(long blobId, int nodeNumber) {
     return !isCollectionDisabled
-        && blobId < watermark
+        && (blobId < watermark || isReleased(blobId))
         && !needsConfirmation(blobId, nodeNumber)
         && (ownIds.contains(blobId) || hasConfirmationDelayElapsed());
   }
@@ -160,6 +176,7 @@ final class BlobIds {
   }
 
   void save(StoredCatalog.Builder stored) {
+    stored.addAllReleasedBlobIds(releasedIds);
     stored
         .addAllGenerationIds(generationIds)
         .setIsGenerationEnded(isGenerationEnded)
@@ -177,6 +194,7 @@ final class BlobIds {
   }
 
   void load(StoredCatalog stored) {
+    releasedIds.addAll(stored.getReleasedBlobIdsList());
     generationIds.addAll(stored.getGenerationIdsList());
     isGenerationEnded = stored.getIsGenerationEnded();
     ownIds.addBounds(stored.getOwnBlobIdBoundsList());

@@ -5,6 +5,7 @@ import io.kelvin.protocol.proto.AcceptQuery;
 import io.kelvin.protocol.proto.CatalogPosition;
 import io.kelvin.protocol.proto.CommitTile;
 import io.kelvin.protocol.proto.DatasetRecord;
+import io.kelvin.protocol.proto.FileLayout;
 import io.kelvin.protocol.proto.LayoutRecord;
 import io.kelvin.protocol.proto.Lineage;
 import io.kelvin.protocol.proto.ListTilesRequest;
@@ -13,6 +14,7 @@ import io.kelvin.protocol.proto.QueryRecord;
 import io.kelvin.protocol.proto.QuerySpec;
 import io.kelvin.protocol.proto.RequestReply;
 import io.kelvin.protocol.proto.Retention;
+import io.kelvin.protocol.proto.SegmentRecord;
 import io.kelvin.protocol.proto.TilePage;
 import io.kelvin.protocol.proto.TileRecord;
 import io.kelvin.protocol.proto.UserRecord;
@@ -29,10 +31,16 @@ import java.util.function.Predicate;
  * <p>A <em>retained</em> tile is live, or was replaced or deleted and is not yet purged. A
  * <em>replica filter</em> receives the ascending node numbers of a tile's replicas, and must not
  * change them.
+ *
+ * <p>A <em>file</em> is a segment, or a retained tile unless a compaction has released its file;
+ * see segments.proto. The methods on replicas, and those that take a blob id, concern files.
  */
 public interface Catalog {
   /** The number of ids that one ReserveBlobRange command reserves. */
   long BLOB_ID_RANGE_LENGTH = 1L << 24;
+
+  int MAX_SEGMENT_SECTION_COUNT = 1024;
+  int MAX_SEGMENT_MEMBER_COUNT = 1 << 16;
 
   /** A pass over retained tiles, between whose steps commands can be applied. */
   interface TileCursor {
@@ -103,15 +111,46 @@ public interface Catalog {
   /** Returns whether the blob is a live tile of an earlier release that awaits ClassifyTiles. */
   boolean isUnclassified(long blobId);
 
-  /** Returns the retained tile with the given blob id. */
+  /** Returns the file with the given blob id, which can be retired. */
   Optional<TileRecord> findTile(long blobId);
+
+  /** Returns the retained tile that was committed at {@code version}, with or without a file. */
+  Optional<TileRecord> findTileByVersion(String dataset, long version);
+
+  /** Returns the segment with the given blob id, which can be retired. */
+  Optional<SegmentRecord> findSegment(long blobId);
+
+  /** Returns the segments in which the present layout has the readings of a retained tile. */
+  List<SegmentRecord> listSegmentsOf(TileRecord tile);
+
+  /**
+   * Returns at most {@code limit} segments of the present layout above {@code afterBlobId}, in
+   * order of id.
+   */
+  List<SegmentRecord> listSegments(String dataset, long afterBlobId, int limit);
+
+  /**
+   * Returns at most {@code limit} tiles above {@code afterVersion} that count in {@code
+   * FileLayout.uncompacted_tile_count}, with their sections, in order of version.
+   */
+  List<TileRecord> listUncompactedTiles(String dataset, long afterVersion, int limit);
+
+  /** Returns the default instance for an unknown dataset. */
+  FileLayout getFileLayout(String dataset);
+
+  /** Returns the names of the datasets with retired files. */
+  List<String> findDatasetsWithRetiredFiles();
+
+  /** Returns whether ReleaseFiles with these arguments would release a file. */
+  boolean hasFilesRetiredBy(String dataset, long layoutVersion);
 
   /** Returns at most {@code limit} live tiles above {@code afterVersion}, in order of version. */
   List<TileRecord> listLiveTiles(String dataset, long afterVersion, int limit);
 
   /**
    * Returns one page of a query's tiles. Fails with UNAVAILABLE if this member has not reached the
-   * snapshot, and with INVALID_QUERY if tiles of the snapshot have been purged.
+   * snapshot, and with INVALID_QUERY if tiles of the snapshot have been purged, and with CONFLICT
+   * if files of the layout have been released.
    */
   TilePage listTiles(ListTilesRequest request);
 

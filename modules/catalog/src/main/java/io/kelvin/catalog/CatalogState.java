@@ -6,6 +6,7 @@ import io.kelvin.catalog.Dataset.NumberedBlock;
 import io.kelvin.consensus.ReplicatedState;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
+import io.kelvin.protocol.FeatureLevels;
 import io.kelvin.protocol.proto.AcceptQuery;
 import io.kelvin.protocol.proto.CatalogPosition;
 import io.kelvin.protocol.proto.Command;
@@ -13,6 +14,7 @@ import io.kelvin.protocol.proto.CommandResult;
 import io.kelvin.protocol.proto.CommitTile;
 import io.kelvin.protocol.proto.DatasetRecord;
 import io.kelvin.protocol.proto.Expire;
+import io.kelvin.protocol.proto.FileLayout;
 import io.kelvin.protocol.proto.LayoutRecord;
 import io.kelvin.protocol.proto.Lineage;
 import io.kelvin.protocol.proto.ListTilesRequest;
@@ -22,16 +24,19 @@ import io.kelvin.protocol.proto.QuerySpec;
 import io.kelvin.protocol.proto.RequestReply;
 import io.kelvin.protocol.proto.ReserveBlobRange;
 import io.kelvin.protocol.proto.Retention;
+import io.kelvin.protocol.proto.SegmentRecord;
 import io.kelvin.protocol.proto.TilePage;
 import io.kelvin.protocol.proto.TileRecord;
 import io.kelvin.protocol.proto.UserRecord;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
@@ -131,6 +136,10 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
       case RECORD_REPLY -> tables.replies.recordReply(command.getRecordReply());
       case RAISE_FEATURE_LEVEL ->
           nodes.raiseFeatureLevel(command.getRaiseFeatureLevel().getLevel());
+      case SWAP_FILES ->
+          result.setLayoutVersion(
+              tables.swapCommands.swapFiles(command.getSwapFiles(), retentionTime));
+      case RELEASE_FILES -> tables.swapCommands.releaseFiles(command.getReleaseFiles(), result);
       case KIND_NOT_SET -> {
         if (!command.getUnknownFields().isEmpty()) {
           // Skipping a command that newer members apply would make this replica diverge.
@@ -317,28 +326,104 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
 
   @Override
   public Optional<TileRecord> findTile(long blobId) {
-    return Optional.ofNullable(tables.tiles.findByBlobId(blobId)).map(tables.tiles::toRecord);
+    return tables.tiles.findFile(blobId);
   }
 
   @Override
-  public List<TileRecord> listLiveTiles(String datasetName, long afterVersion, int limit) {
-    List<TileRecord> records = new ArrayList<>();
+  public Optional<TileRecord> findTileByVersion(String dataset, long version) {
+    return lookUpDataset(dataset).map(found -> found.findTile(version)).map(tables.tiles::toRecord);
+  }
+
+  @Override
+  public Optional<SegmentRecord> findSegment(long blobId) {
+    SegmentTable segments = tables.tiles.getSegments();
+    return Optional.ofNullable(segments.findSegment(blobId)).map(segments::toRecord);
+  }
+
+  @Override
+  public List<SegmentRecord> listSegmentsOf(TileRecord tile) {
+    return listCurrentSegments(
+        tile.getDataset(), files -> files.findSegmentsOf(tile.getVersion()), Integer.MAX_VALUE);
+  }
+
+  @Override
+  public List<SegmentRecord> listSegments(String dataset, long afterBlobId, int limit) {
+    return listCurrentSegments(dataset, files -> files.getSegmentsFrom(afterBlobId + 1), limit);
+  }
+
+  private List<SegmentRecord> listCurrentSegments(
+      String dataset, Function<DatasetFiles, Collection<Segment>> getSegments, int limit) {
+    return lookUpDataset(dataset).map(Dataset::files).map(getSegments).orElse(List.of()).stream()
+        .filter(segment -> segment.getRetiredVersion() == 0)
+        .limit(limit)
+        .map(tables.tiles.getSegments()::toRecord)
+        .toList();
+  }
+
+  @Override
+  public FileLayout getFileLayout(String dataset) {
+    return lookUpDataset(dataset)
+        .map(found -> found.files().toRecord())
+        .orElse(FileLayout.getDefaultInstance());
+  }
+
+  @Override
+  public List<String> findDatasetsWithRetiredFiles() {
+    return tables.tiles.getDatasets().keySet().stream()
+        .filter(name -> hasFilesRetiredBy(name, Long.MAX_VALUE))
+        .toList();
+  }
+
+  @Override
+  public boolean hasFilesRetiredBy(String dataset, long layoutVersion) {
+    return lookUpDataset(dataset)
+        .filter(found -> found.files().hasFilesRetiredBy(layoutVersion))
+        .isPresent();
+  }
+
+  @Override
+  public List<TileRecord> listLiveTiles(String dataset, long afterVersion, int limit) {
+    return findTiles(dataset, afterVersion, limit, Tile::isLive).stream()
+        .map(tables.tiles::toRecord)
+        .toList();
+  }
+
+  @Override
+  public List<TileRecord> listUncompactedTiles(String dataset, long afterVersion, int limit) {
+    return findTiles(
+            dataset, afterVersion, limit, tile -> tile.hasFile() && tile.awaitsCompaction())
+        .stream()
+        .map(
+            tile ->
+                tables.tiles.toRecord(tile).toBuilder().addAllSections(tile.listSections()).build())
+        .toList();
+  }
+
+  private List<Tile> findTiles(
+      String datasetName, long afterVersion, int limit, Predicate<Tile> filter) {
+    List<Tile> found = new ArrayList<>();
     Dataset dataset = tables.tiles.getDatasets().get(datasetName);
     if (dataset == null || afterVersion >= getVersion()) {
-      return records;
+      return found;
     }
     for (NumberedBlock owner : dataset.getBlocksFrom(afterVersion)) {
-      RowBlock block = owner.block();
-      for (int row = block.findRow(afterVersion + 1); row < block.getRowCount(); row++) {
-        if (records.size() >= limit) {
-          return records;
+      for (int row = owner.block().findRow(afterVersion + 1);
+          row < owner.block().getRowCount();
+          row++) {
+        if (found.size() >= limit) {
+          return found;
         }
-        if (block.getEndVersion(row) == 0) {
-          records.add(tables.tiles.toRecord(new Tile(owner, row)));
+        Tile tile = new Tile(owner, row);
+        if (filter.test(tile)) {
+          found.add(tile);
         }
       }
     }
-    return records;
+    return found;
+  }
+
+  private Optional<Dataset> lookUpDataset(String dataset) {
+    return Optional.ofNullable(tables.tiles.getDatasets().get(dataset));
   }
 
   @Override
@@ -398,14 +483,12 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
 
   @Override
   public boolean isCollectable(long blobId, int nodeNumber) {
-    return tables.blobIds.isInCollectionRange(blobId, nodeNumber)
-        && tables.tiles.findByBlobId(blobId) == null;
+    return tables.blobIds.isInCollectionRange(blobId, nodeNumber) && !tables.tiles.hasFile(blobId);
   }
 
   @Override
   public boolean needsConfirmation(long blobId, int nodeNumber) {
-    return tables.blobIds.needsConfirmation(blobId, nodeNumber)
-        && tables.tiles.findByBlobId(blobId) == null;
+    return tables.blobIds.needsConfirmation(blobId, nodeNumber) && !tables.tiles.hasFile(blobId);
   }
 
   @Override
@@ -501,6 +584,9 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
             .setLanguageVersion(command.getLanguageVersion())
             .setSnapshotVersion(version)
             .setUser(command.getUser());
+    if (getFeatureLevel() >= FeatureLevels.SEGMENTS) {
+      spec.setDataset(command.getDataset()).setLayoutVersion(dataset.files().getVersion());
+    }
     dataset.summary().addStats(command.getVariableNamesList(), spec);
     return spec.build();
   }

@@ -4,6 +4,7 @@ import io.kelvin.protocol.proto.QueryRecord;
 import io.kelvin.protocol.proto.Retention;
 import io.kelvin.protocol.proto.StoredCatalog;
 import io.kelvin.protocol.proto.StoredDataset;
+import io.kelvin.protocol.proto.StoredSegment;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -13,7 +14,7 @@ import java.util.function.Supplier;
 /**
  * Everything that the catalog stores, and its snapshot format. The {@link SnapshotFrames frames} of
  * a snapshot are one StoredCatalog, each QueryRecord, and each StoredDataset followed by its {@link
- * RowBlock#capture blocks}. Indexes are rebuilt on reading.
+ * RowBlock#capture blocks} and each StoredSegment. Indexes are rebuilt on reading.
  */
 final class CatalogTables {
   final TileTable tiles = new TileTable();
@@ -25,6 +26,7 @@ final class CatalogTables {
   final LayoutTable layouts = new LayoutTable();
   final ReplyTable replies = new ReplyTable();
   final TileCommands tileCommands = new TileCommands(tiles, history, nodes, blobIds);
+  final SwapCommands swapCommands = new SwapCommands(tiles, history, nodes, blobIds);
   final UploadChecks uploadChecks = new UploadChecks(tiles, history);
   final ReleasedCommands releasedCommands = new ReleasedCommands(tiles, tileCommands, uploadChecks);
   final CommitPolicy commitPolicy = new CommitPolicy(tiles, uploadChecks);
@@ -50,9 +52,16 @@ final class CatalogTables {
     frames.add(stored.build()::toByteArray);
     queryRecords.forEach(query -> frames.add(query::toByteArray));
     for (Dataset dataset : tiles.getDatasets().values()) {
-      int blockCount = dataset.blocks().size();
-      frames.add(dataset.summary().save().setSegmentCount(blockCount).build()::toByteArray);
+      StoredDataset.Builder header =
+          dataset.summary().save().setSegmentCount(dataset.blocks().size());
+      if (dataset.files().getVersion() != 0) {
+        header.setFileLayout(dataset.files().save());
+      }
+      frames.add(header.build()::toByteArray);
       dataset.blocks().values().forEach(owner -> frames.add(owner.block().capture()));
+      for (Segment segment : dataset.files().getSegmentsFrom(Long.MIN_VALUE)) {
+        frames.add(() -> segment.save().toByteArray());
+      }
     }
     return new CatalogSnapshot(nodes.getFeatureLevel(), frames);
   }
@@ -76,8 +85,13 @@ final class CatalogTables {
     for (int index = 0; index < stored.getDatasetCount(); index++) {
       StoredDataset storedDataset = StoredDataset.parseFrom(SnapshotFrames.readFrame(input));
       Dataset dataset = new Dataset(new DatasetSummary(storedDataset));
+      dataset.files().load(storedDataset.getFileLayout());
       for (int block = 0; block < storedDataset.getSegmentCount(); block++) {
         tables.tiles.loadBlock(dataset, RowBlock.decode(SnapshotFrames.readFrame(input)));
+      }
+      for (int segment = 0; segment < storedDataset.getFileLayout().getSegmentCount(); segment++) {
+        StoredSegment storedSegment = StoredSegment.parseFrom(SnapshotFrames.readFrame(input));
+        tables.tiles.getSegments().addSegment(dataset, new Segment(storedSegment));
       }
     }
     SnapshotFrames.readEnd(input);

@@ -1,15 +1,18 @@
 package io.kelvin.catalog;
 
 import java.util.Collection;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A dataset's summary and its tiles.
+ * A dataset's summary, its tiles and its segments.
  *
  * @param blocks by the version of their first row; none is empty
  */
-record Dataset(DatasetSummary summary, NavigableMap<Long, NumberedBlock> blocks) {
+record Dataset(
+    DatasetSummary summary, NavigableMap<Long, NumberedBlock> blocks, DatasetFiles files) {
   /** A block, with the number under which {@link TileTable} indexes its rows. */
   record NumberedBlock(int number, Dataset dataset, RowBlock block) {
     int getHandle(int row) {
@@ -18,7 +21,20 @@ record Dataset(DatasetSummary summary, NavigableMap<Long, NumberedBlock> blocks)
   }
 
   Dataset(DatasetSummary summary) {
-    this(summary, new TreeMap<>());
+    this(summary, new TreeMap<>(), new DatasetFiles());
+  }
+
+  /** Returns the tile that was committed at {@code version}, if it is retained. */
+  @Nullable Tile findTile(long version) {
+    Map.Entry<Long, NumberedBlock> entry = blocks.floorEntry(version);
+    if (entry == null) {
+      return null;
+    }
+    RowBlock block = entry.getValue().block();
+    int row = block.findRow(version);
+    boolean isRetained =
+        row < block.getRowCount() && block.getVersion(row) == version && !block.isPurged(row);
+    return isRetained ? new Tile(entry.getValue(), row) : null;
   }
 
   /** Returns, in order, the blocks that can have a row with at least {@code version}. */

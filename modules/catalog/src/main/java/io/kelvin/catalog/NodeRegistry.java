@@ -88,6 +88,16 @@ final class NodeRegistry {
                     && !node.getIsDropped());
   }
 
+  /** Returns the ascending numbers of the nodes that {@link #findCurrentStorageNode} finds. */
+  int[] findCurrentNodeNumbers(List<BlobCopy> copies) {
+    return copies.stream()
+        .flatMap(copy -> findCurrentStorageNode(copy).stream())
+        .mapToInt(NodeRecord::getNodeNumber)
+        .sorted()
+        .distinct()
+        .toArray();
+  }
+
   NodeRecord registerNode(NodeInfo info) {
     Rejections.checkName("node_id", info.getNodeId(), 255);
     FeatureLevels.checkSupport(info, featureLevel);

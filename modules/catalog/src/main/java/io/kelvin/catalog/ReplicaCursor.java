@@ -8,9 +8,15 @@ import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
-/** A pass over the tiles whose replicas pass a filter, in order of dataset and version. */
+/**
+ * A pass over the files whose replicas pass a filter: by dataset, its tiles by version and then its
+ * segments.
+ */
 final class ReplicaCursor implements Catalog.TileCursor {
   private static final int MAX_SCANNED_ROW_COUNT = 1 << 19;
+
+  /** The time to visit a segment, in rows. */
+  private static final int ROWS_PER_SEGMENT = 8;
 
   /** Supplies the current table, which an installed snapshot can replace between two steps. */
   private final Supplier<TileTable> tableSupplier;
@@ -18,6 +24,7 @@ final class ReplicaCursor implements Catalog.TileCursor {
   private final Predicate<int[]> filter;
   private String datasetName = "";
   private long nextVersion;
+  private long nextSegmentId;
   private boolean isDone;
 
   ReplicaCursor(Supplier<TileTable> tableSupplier, Predicate<int[]> filter) {
@@ -38,6 +45,7 @@ final class ReplicaCursor implements Catalog.TileCursor {
       if (!dataset.summary().getName().equals(datasetName)) {
         datasetName = dataset.summary().getName();
         nextVersion = 0;
+        nextSegmentId = Long.MIN_VALUE;
       }
       for (NumberedBlock owner : dataset.getBlocksFrom(nextVersion)) {
         RowBlock block = owner.block();
@@ -46,9 +54,20 @@ final class ReplicaCursor implements Catalog.TileCursor {
             nextVersion = block.getVersion(row);
             return records;
           }
-          if (!block.isPurged(row) && isSelectedSet.test(block.getReplicaSetId(row))) {
+          if (block.hasFile(row) && isSelectedSet.test(block.getReplicaSetId(row))) {
             records.add(table.toRecord(new Tile(owner, row)));
           }
+        }
+      }
+      nextVersion = Long.MAX_VALUE;
+      for (Segment segment : dataset.files().getSegmentsFrom(nextSegmentId)) {
+        scannedCount += ROWS_PER_SEGMENT;
+        if (records.size() >= limit || scannedCount > MAX_SCANNED_ROW_COUNT) {
+          nextSegmentId = segment.getBlobId();
+          return records;
+        }
+        if (isSelectedSet.test(segment.getReplicaSetId())) {
+          records.add(table.getSegments().toFileRecord(segment));
         }
       }
     }

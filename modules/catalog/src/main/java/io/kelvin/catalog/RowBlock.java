@@ -26,6 +26,9 @@ final class RowBlock {
   /** The replica set id of a purged row. */
   private static final int PURGED = -1;
 
+  /** The replica set id of a compacted tile whose file has been released. */
+  private static final int RELEASED = -2;
+
   private static final long[] NO_VALUES = {};
   private static final int BYTES_PER_ROW = 5 * Long.BYTES + 2 * Integer.BYTES;
 
@@ -175,6 +178,15 @@ final class RowBlock {
 
   boolean isPurged(int row) {
     return replicaSetIds[row] == PURGED;
+  }
+
+  /** Returns false if the row is purged, or its file has been released. */
+  boolean hasFile(int row) {
+    return replicaSetIds[row] >= 0;
+  }
+
+  void markReleased(int row) {
+    setReplicaSetId(row, RELEASED);
   }
 
   void markPurged(int row) {

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.zip.CRC32C;
 
 /**
@@ -16,10 +17,10 @@ import java.util.zip.CRC32C;
  * its bytes, and the bytes.
  */
 final class SnapshotFrames {
-  static final int FORMAT_VERSION = 5;
+  /** The format version at each feature level, from the first. */
+  private static final List<Integer> VERSIONS_BY_LEVEL = List.of(4, 5, 6);
 
-  /** The format version of a catalog at {@link FeatureLevels#INITIAL}. */
-  private static final int INITIAL_LEVEL_FORMAT_VERSION = 4;
+  private static final int FORMAT_VERSION = VERSIONS_BY_LEVEL.getLast();
 
   /** The bytes of a frame before its content. */
   static final int PREFIX_BYTES = 12;
@@ -29,8 +30,7 @@ final class SnapshotFrames {
   private SnapshotFrames() {}
 
   static byte[] encodeHeader(int featureLevel) {
-    int version =
-        featureLevel >= FeatureLevels.KEPT_STATES ? FORMAT_VERSION : INITIAL_LEVEL_FORMAT_VERSION;
+    int version = VERSIONS_BY_LEVEL.get(featureLevel - FeatureLevels.INITIAL);
     return ByteBuffer.allocate(8).putInt(MAGIC).putInt(version).array();
   }
 

@@ -1,16 +1,64 @@
 package io.kelvin.catalog;
 
 import io.kelvin.core.Bounds;
+import io.kelvin.protocol.proto.TileSection;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A reference to one row of a block, which is valid until the next purge. */
-record Tile(Dataset.NumberedBlock owner, int row) {
+record Tile(Dataset.NumberedBlock owner, int row) implements SectionedFile {
   RowBlock getBlock() {
     return owner.block();
   }
 
   DatasetSummary getSummary() {
     return owner.dataset().summary();
+  }
+
+  DatasetFiles getFiles() {
+    return owner.dataset().files();
+  }
+
+  boolean hasFile() {
+    return getBlock().hasFile(row);
+  }
+
+  /** Returns whether the present layout has the tile's readings in segments. */
+  boolean isCompacted() {
+    return !isFileInLayout(Long.MAX_VALUE);
+  }
+
+  /** Returns whether a layout that is still retained has the tile's own file. */
+  boolean isFileInLayout(long layoutVersion) {
+    long retiredVersion = getFiles().getRetiredVersion(getBlobId());
+    return hasFile() && (retiredVersion == 0 || retiredVersion > layoutVersion);
+  }
+
+  /** Returns whether the tile counts in {@code FileLayout.uncompacted_tile_count}. */
+  boolean awaitsCompaction() {
+    return isLive() && !isCompacted() && getBounds() != null;
+  }
+
+  @Override
+  public int visitSections(TileDetails.SectionVisitor visitor) {
+    return getBlock().visitSections(row, visitor);
+  }
+
+  List<TileSection> listSections() {
+    List<TileSection> sections = new ArrayList<>();
+    visitSections(
+        (firstChunk, chunkCount, readingCount, box, minTimeMillis, maxTimeMillis) ->
+            sections.add(
+                TileSection.newBuilder()
+                    .setFirstChunk(firstChunk)
+                    .setChunkCount(chunkCount)
+                    .setReadingCount(readingCount)
+                    .setBox(box)
+                    .setMinTimeMillis(minTimeMillis)
+                    .setMaxTimeMillis(maxTimeMillis)
+                    .build()));
+    return sections;
   }
 
   int getHandle() {
@@ -29,7 +77,8 @@ record Tile(Dataset.NumberedBlock owner, int row) {
     return getEndVersion() == 0;
   }
 
-  long getBlobId() {
+  @Override
+  public long getBlobId() {
     return getBlock().getBlobId(row);
   }
 

@@ -107,20 +107,16 @@ final class TileCommands {
   /** Checks the blob id and the copies, and returns the node numbers of the current copies. */
   int[] validateCopies(CommitTile commit) {
     long blobId = commit.getBlobId();
-    if (blobId < blobIds.getWatermark() || tiles.findByBlobId(blobId) != null) {
+    if (blobId < blobIds.getWatermark()
+        || tiles.isBlobIdUsed(blobId)
+        || blobIds.isReleased(blobId)) {
       throw Rejections.create(
           ErrorCode.FENCED,
           "blob id %d is in use or below the collection watermark %d; upload the tile again",
           blobId,
           blobIds.getWatermark());
     }
-    int[] nodeNumbers =
-        commit.getCopiesList().stream()
-            .flatMap(copy -> nodes.findCurrentStorageNode(copy).stream())
-            .mapToInt(NodeRecord::getNodeNumber)
-            .sorted()
-            .distinct()
-            .toArray();
+    int[] nodeNumbers = nodes.findCurrentNodeNumbers(commit.getCopiesList());
     int requiredCount = Math.max(2, commit.getMinCopyCount());
     if (nodeNumbers.length < requiredCount) {
       throw Rejections.create(
@@ -219,7 +215,14 @@ final class TileCommands {
     List<Long> changedIds = new ArrayList<>();
     for (long blobId : ids) {
       Tile tile = tiles.findByBlobId(blobId);
-      if (tile != null) {
+      Segment segment = tiles.getSegments().findSegment(blobId);
+      if (segment != null) {
+        int[] replicas = update.apply(tiles.getSegments().getReplicas(segment));
+        if (replicas.length != tiles.getSegments().getReplicas(segment).length) {
+          tiles.getSegments().setReplicas(segment, replicas);
+          changedIds.add(blobId);
+        }
+      } else if (tile != null && tile.hasFile()) {
         int[] replicas = update.apply(tiles.getReplicas(tile));
         if (replicas.length != tiles.getReplicas(tile).length) {
           tiles.setReplicas(tile, replicas);
@@ -235,18 +238,25 @@ final class TileCommands {
     long repackCount = tiles.getRepackCount();
     for (Tile tile; (tile = tiles.findPurgeable(oldestVersion)) != null; ) {
       // Repacking a block takes milliseconds, so one command does only a few.
-      if (result.getPurgedTilesCount() == MAX_PURGED_TILE_COUNT
+      if (result.getPurgedTilesCount() >= MAX_PURGED_TILE_COUNT
           || tiles.getRepackCount() > repackCount + 8) {
         result.setHasMore(true);
         return;
       }
-      result.addPurgedTiles(
-          TileRecord.newBuilder()
-              .setBlobId(tile.getBlobId())
-              .addAllReplicaNodeNumbers(Arrays.stream(tiles.getReplicas(tile)).boxed().toList()));
+      result.addPurgedTiles(describePurge(tile.getBlobId(), tiles.getReplicas(tile)));
       history.recordPurge(tile.getTileIdHash(), tile.getEndVersion(), exactPurgeCount);
-      tiles.purge(tile);
+      for (Segment segment : tiles.purge(tile)) {
+        result.addPurgedTiles(
+            describePurge(segment.getBlobId(), tiles.getSegments().getReplicas(segment)));
+      }
     }
+  }
+
+  static TileRecord describePurge(long blobId, int[] replicaNodeNumbers) {
+    return TileRecord.newBuilder()
+        .setBlobId(blobId)
+        .addAllReplicaNodeNumbers(Arrays.stream(replicaNodeNumbers).boxed().toList())
+        .build();
   }
 
   private static KelvinException createFencedError(String nodeId, long incarnation) {

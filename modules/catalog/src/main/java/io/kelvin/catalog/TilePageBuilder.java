@@ -5,9 +5,10 @@ import io.kelvin.core.Grid;
 import io.kelvin.protocol.PackedBox;
 import io.kelvin.protocol.proto.BaseRef;
 import io.kelvin.protocol.proto.TilePage;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Builds one page from the sections of tiles that intersect a grid. */
+/** Builds one page from the sections of files that intersect a grid. */
 final class TilePageBuilder {
   static final long MAX_MERGED_READING_COUNT = 1 << 19;
 
@@ -32,22 +33,51 @@ final class TilePageBuilder {
 
   /** Adds {@code tile}, unless none of its sections intersects the grid. */
   void addTile(Tile tile, int[] replicaNodeNumbers) {
-    int previousSectionCount = page.getBoxesCount();
-    int indexLength =
-        units.visitUnits(tile.getBlock(), tile.row(), (key, _) -> startUnit(key), this::addSection);
-    flushSections();
-    if (page.getBoxesCount() > previousSectionCount) {
-      page.addBlobIds(tile.getBlobId())
-          .addIndexLengths(indexLength)
-          .addSectionCounts(page.getBoxesCount() - previousSectionCount)
-          .addReplicaCounts(replicaNodeNumbers.length);
-      if (base != null) {
-        page.addIsInBase(tile.getVersion() <= base.getSnapshotVersion());
-      }
-      for (int nodeNumber : replicaNodeNumbers) {
-        page.addReplicaNodeNumbers(nodeNumber);
-      }
+    if (tryAddFile(tile, replicaNodeNumbers) && base != null) {
+      boolean isInBase = tile.getVersion() <= base.getSnapshotVersion();
+      page.addIsInBase(isInBase).addIsBeyondBase(!isInBase);
     }
+  }
+
+  /** Adds {@code segment}, unless none of its sections intersects the grid. */
+  void addSegment(Segment segment, int[] replicaNodeNumbers, long snapshotVersion) {
+    if (!tryAddFile(segment, replicaNodeNumbers)) {
+      return;
+    }
+    if (base != null) {
+      long baseVersion = base.getSnapshotVersion();
+      page.addIsInBase(segment.hasMemberBetween(0, baseVersion, snapshotVersion))
+          .addIsBeyondBase(segment.hasMemberBetween(baseVersion, snapshotVersion, snapshotVersion));
+    }
+    long[] excludedVersions = segment.listExcludedVersions(snapshotVersion);
+    if (excludedVersions.length > 0) {
+      padExcludedCounts(page.getBlobIdsCount() - 1);
+      page.addExcludedCounts(excludedVersions.length);
+      Arrays.stream(excludedVersions).forEach(page::addExcludedVersions);
+    }
+  }
+
+  private void padExcludedCounts(int fileCount) {
+    while (page.getExcludedCountsCount() < fileCount) {
+      page.addExcludedCounts(0);
+    }
+  }
+
+  private boolean tryAddFile(SectionedFile file, int[] replicaNodeNumbers) {
+    int previousSectionCount = page.getBoxesCount();
+    int indexLength = units.visitUnits(file, (key, _) -> startUnit(key), this::addSection);
+    flushSections();
+    if (page.getBoxesCount() == previousSectionCount) {
+      return false;
+    }
+    page.addBlobIds(file.getBlobId())
+        .addIndexLengths(indexLength)
+        .addSectionCounts(page.getBoxesCount() - previousSectionCount)
+        .addReplicaCounts(replicaNodeNumbers.length);
+    for (int nodeNumber : replicaNodeNumbers) {
+      page.addReplicaNodeNumbers(nodeNumber);
+    }
+    return true;
   }
 
   private void startUnit(long key) {
@@ -92,6 +122,9 @@ final class TilePageBuilder {
   }
 
   TilePage.Builder finishPage(int pageCount) {
+    if (page.getExcludedCountsCount() > 0) {
+      padExcludedCounts(page.getBlobIdsCount());
+    }
     return page.setPageCount(pageCount);
   }
 }

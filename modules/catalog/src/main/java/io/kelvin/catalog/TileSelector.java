@@ -3,7 +3,6 @@ package io.kelvin.catalog;
 import com.google.protobuf.ByteString;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Grid;
-import io.kelvin.core.Json;
 import io.kelvin.core.QueryParser;
 import io.kelvin.protocol.QuerySpecs;
 import io.kelvin.protocol.proto.BaseListing;
@@ -12,9 +11,11 @@ import io.kelvin.protocol.proto.ListTilesRequest;
 import io.kelvin.protocol.proto.QuerySpec;
 import io.kelvin.protocol.proto.TilePage;
 import java.security.MessageDigest;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Objects;
 import java.util.SequencedMap;
-import java.util.Set;
 
 /**
  * Selects the tiles of a query, and deals them into pages. Each run of as many tiles as there are
@@ -27,15 +28,27 @@ final class TileSelector {
   /** A selection of more pages than this has its small sections merged. */
   static final int MAX_DETAILED_PAGE_COUNT = 8;
 
+  /** In the size of a page, this many sections or members of a segment count as one tile. */
+  private static final int SECTIONS_PER_TILE = 16;
+
+  private static final int MEMBERS_PER_TILE = 256;
+
   private static final int MAX_CACHED_SELECTION_COUNT = 64;
   private static final long MAX_CACHED_BYTES =
       Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 16);
 
-  private record SelectionKey(ByteString queryDigest, long snapshotVersion, long repackCount) {}
+  private record SelectionKey(
+      ByteString queryDigest, long snapshotVersion, long layoutVersion, long repackCount) {}
 
-  private record Selection(String dataset, Grid grid, int[] handles, int pageCount) {
+  /**
+   * @param handles of the tiles that are in their own files
+   * @param tileHash of all selected tiles, whatever their files
+   */
+  private record Selection(
+      String dataset, Grid grid, int[] handles, long[] segmentIds, long tileHash, int pageCount) {
     long estimateBytes() {
-      return (long) handles.length * Integer.BYTES + (long) grid.getStepCount() * Long.BYTES;
+      return (long) handles.length * Integer.BYTES
+          + ((long) segmentIds.length + grid.getStepCount()) * Long.BYTES;
     }
   }
 
@@ -73,12 +86,20 @@ final class TileSelector {
             pageCount > MAX_DETAILED_PAGE_COUNT,
             listing == null ? requestedBase : listing.getRef());
     int[] handles = selection.handles();
-    for (long start = 0; start < handles.length; start += pageCount) {
+    long fileCount = (long) handles.length + selection.segmentIds().length;
+    for (long start = 0; start < fileCount; start += pageCount) {
       // A pseudorandom rotation keeps a page from resonating with the period of an orbit.
       long index = start + (page + ((start * 0x9e3779b97f4a7c15L) >>> 33)) % pageCount;
       if (index < handles.length) {
         Tile tile = tiles.getTile(handles[(int) index]);
         builder.addTile(tile, tiles.getReplicas(tile));
+      } else if (index < fileCount) {
+        long blobId = selection.segmentIds()[(int) (index - handles.length)];
+        Segment segment = Objects.requireNonNull(tiles.getSegments().findSegment(blobId));
+        builder.addSegment(
+            segment,
+            tiles.getSegments().getReplicas(segment),
+            request.getSpec().getSnapshotVersion());
       }
     }
     TilePage.Builder response = builder.finishPage(pageCount).setIsRepeated(outcome.isRepeated());
@@ -86,7 +107,7 @@ final class TileSelector {
       response.setBase(listing);
     }
     if (!request.getStateKey().isEmpty()) {
-      response.setSelectionHash(tiles.hashBlobIds(handles));
+      response.setSelectionHash(selection.tileHash());
     }
     Dataset dataset = tiles.getDatasets().get(selection.dataset());
     if (page == 0 && dataset != null) {
@@ -97,12 +118,13 @@ final class TileSelector {
 
   private Selection getSelection(QuerySpec spec, int pageTileCount) {
     long version = spec.getSnapshotVersion();
-    if (version > history.getVersion()) {
+    if (Math.max(version, spec.getLayoutVersion()) > history.getVersion()) {
       throw Rejections.create(
           ErrorCode.UNAVAILABLE,
-          "this coordinator is at version %d, below snapshot_version %d",
+          "this coordinator is at version %d, below snapshot_version %d or layout_version %d",
           history.getVersion(),
-          version);
+          version,
+          spec.getLayoutVersion());
     }
     if (version < history.getOldestCompleteVersion()) {
       throw Rejections.create(
@@ -111,20 +133,25 @@ final class TileSelector {
     MessageDigest digest = Hashes.createSha256();
     spec.getQueryJsonBytes().asReadOnlyByteBufferList().forEach(digest::update);
     SelectionKey key =
-        new SelectionKey(ByteString.copyFrom(digest.digest()), version, tiles.getRepackCount());
+        new SelectionKey(
+            ByteString.copyFrom(digest.digest()),
+            version,
+            spec.getLayoutVersion(),
+            tiles.getRepackCount());
     Selection selection = cache.get(key);
     if (selection == null) {
       // This runs on the event loop, so it parses neither the expressions nor the mask.
-      String json = QuerySpecs.decodeQueryJson(spec);
       selection =
           selectTiles(
-              Json.getString(Json.parseMembers(json, Set.of("dataset")), "dataset"),
-              QueryParser.parseGrid(json),
-              version,
+              QuerySpecs.getDataset(spec),
+              QueryParser.parseGrid(QuerySpecs.decodeQueryJson(spec)),
+              spec,
               pageTileCount);
       if (selection.pageCount() > 1) {
         cacheSelection(key, selection);
       }
+    } else {
+      checkLayout(selection.dataset(), spec.getLayoutVersion());
     }
     return selection;
   }
@@ -138,9 +165,41 @@ final class TileSelector {
     cache.put(key, selection);
   }
 
-  private Selection selectTiles(String datasetName, Grid grid, long version, int pageTileCount) {
-    int[] handles = tiles.selectHandles(datasetName, grid, version);
-    return new Selection(
-        datasetName, grid, handles, Math.max(1, Math.ceilDiv(handles.length, pageTileCount)));
+  private void checkLayout(String datasetName, long layoutVersion) {
+    Dataset dataset = tiles.getDatasets().get(datasetName);
+    if (dataset != null && layoutVersion < dataset.files().getOldestVersion()) {
+      throw Rejections.create(
+          ErrorCode.CONFLICT,
+          "a compaction has released the files of layout_version %d",
+          layoutVersion);
+    }
+  }
+
+  private Selection selectTiles(String datasetName, Grid grid, QuerySpec spec, int pageTileCount) {
+    long layoutVersion = spec.getLayoutVersion();
+    checkLayout(datasetName, layoutVersion);
+    int[] handles = tiles.selectHandles(datasetName, grid, spec.getSnapshotVersion());
+    long tileHash = tiles.hashBlobIds(handles);
+    List<Segment> segments = List.of();
+    Dataset dataset = tiles.getDatasets().get(datasetName);
+    if (dataset != null && layoutVersion != 0) {
+      handles =
+          Arrays.stream(handles)
+              .filter(handle -> tiles.getTile(handle).isFileInLayout(layoutVersion))
+              .toArray();
+      segments =
+          dataset.files().selectSegments(grid, spec.getSnapshotVersion(), layoutVersion).toList();
+    }
+    long weight = handles.length + segments.stream().mapToLong(TileSelector::getWeight).sum();
+    int pageCount =
+        Math.clamp(
+            Math.ceilDiv(weight, pageTileCount), 1, Math.max(1, handles.length + segments.size()));
+    long[] segmentIds = segments.stream().mapToLong(Segment::getBlobId).toArray();
+    return new Selection(datasetName, grid, handles, segmentIds, tileHash, pageCount);
+  }
+
+  private static long getWeight(Segment segment) {
+    return Math.ceilDiv(segment.getContent().getSectionsCount(), SECTIONS_PER_TILE)
+        + segment.getMemberCount() / MEMBERS_PER_TILE;
   }
 }

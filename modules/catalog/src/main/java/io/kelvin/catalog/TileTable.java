@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -41,6 +42,7 @@ final class TileTable {
   private final PositionIndex positionIndex = new PositionIndex(this::getTile);
   private final SampleIndex sampleIndex = new SampleIndex(this::getTile);
   private final ReplicaSets replicaSets = new ReplicaSets();
+  private final SegmentTable segments = new SegmentTable(replicaSets);
   private final Queue<EndedTile> endedTiles =
       new PriorityQueue<>(Comparator.comparingLong(EndedTile::endVersion));
   private long repackCount;
@@ -56,6 +58,10 @@ final class TileTable {
 
   SampleIndex getSampleIndex() {
     return sampleIndex;
+  }
+
+  SegmentTable getSegments() {
+    return segments;
   }
 
   ReplicaSets getReplicaSets() {
@@ -103,6 +109,24 @@ final class TileTable {
     return hash;
   }
 
+  boolean isBlobIdUsed(long blobId) {
+    return findByBlobId(blobId) != null || segments.findSegment(blobId) != null;
+  }
+
+  /** Returns the segment, or the tile if its file has not been released. */
+  Optional<TileRecord> findFile(long blobId) {
+    return Optional.ofNullable(findByBlobId(blobId))
+        .filter(Tile::hasFile)
+        .map(this::toRecord)
+        .or(() -> Optional.ofNullable(segments.findSegment(blobId)).map(segments::toFileRecord));
+  }
+
+  boolean hasFile(long blobId) {
+    Tile tile = findByBlobId(blobId);
+    return tile == null ? segments.findSegment(blobId) != null : tile.hasFile();
+  }
+
+  /** Also returns a tile whose file has been released, since the blob id still identifies it. */
   @Nullable Tile findByBlobId(long blobId) {
     return find(blobIndex, Hashes.hashBlobId(blobId), tile -> tile.getBlobId() == blobId);
   }
@@ -129,16 +153,7 @@ final class TileTable {
 
   /** Returns the preceding version of the same tile id, if it is retained. */
   @Nullable Tile findPrevious(Tile tile) {
-    long version = tile.getDetails().previousVersion();
-    Map.Entry<Long, NumberedBlock> entry = tile.owner().dataset().blocks().floorEntry(version);
-    if (entry == null) {
-      return null;
-    }
-    RowBlock block = entry.getValue().block();
-    int row = block.findRow(version);
-    boolean isRetained =
-        row < block.getRowCount() && block.getVersion(row) == version && !block.isPurged(row);
-    return isRetained ? new Tile(entry.getValue(), row) : null;
+    return tile.owner().dataset().findTile(tile.getDetails().previousVersion());
   }
 
   /** Adds a live tile after {@code previous}, the latest version of its tile id. */
@@ -216,10 +231,35 @@ final class TileTable {
         .summary()
         .removeTile(tile.getDetails(), tile.getVersion(), endVersion, oldestVersion);
     endedTiles.add(new EndedTile(endVersion, tile.getBlobId()));
+    if (tile.isCompacted()) {
+      segments.setEndVersion(tile, endVersion);
+    }
+  }
+
+  void retireFile(Tile tile, long layoutVersion) {
+    updateCounts(tile, -1);
+    tile.getFiles().addRetiredTile(tile.getBlobId(), layoutVersion);
+    updateCounts(tile, 1);
+  }
+
+  void releaseFile(Tile tile) {
+    updateCounts(tile, -1);
+    tile.getFiles().removeRetiredTile(tile.getBlobId());
+    tile.getBlock().markReleased(tile.row());
+  }
+
+  /** Returns whether a file that the present layout has for {@code tile} has no replica. */
+  boolean isLost(Tile tile) {
+    return tile.isCompacted()
+        ? tile.getFiles().findSegmentsOf(tile.getVersion()).stream()
+            .anyMatch(
+                segment ->
+                    segment.getRetiredVersion() == 0 && segments.getReplicas(segment).length == 0)
+        : getReplicas(tile).length == 0;
   }
 
   int[] getReplicas(Tile tile) {
-    return replicaSets.getNodeNumbers(tile.getReplicaSetId());
+    return tile.hasFile() ? replicaSets.getNodeNumbers(tile.getReplicaSetId()) : new int[0];
   }
 
   void setReplicas(Tile tile, int[] nodeNumbers) {
@@ -229,12 +269,19 @@ final class TileTable {
   }
 
   long getLostEndedTileCount() {
-    return lostEndedTileCount;
+    return lostEndedTileCount + segments.getLostEndedCount();
   }
 
   /** Adds {@code delta} to each count that includes {@code tile} in its current state. */
   private void updateCounts(Tile tile, int delta) {
-    replicaSets.addTiles(tile.getReplicaSetId(), delta, tile.getBlock().getLength(tile.row()));
+    if (!tile.hasFile()) {
+      return;
+    }
+    long length = tile.getBlock().getLength(tile.row());
+    replicaSets.addTiles(tile.getReplicaSetId(), delta, length);
+    if (tile.awaitsCompaction()) {
+      tile.getFiles().addUncompactedTiles(delta, length);
+    }
     if (!tile.isLive() && getReplicas(tile).length == 0) {
       lostEndedTileCount += delta;
     }
@@ -248,10 +295,16 @@ final class TileTable {
         : findByBlobId(first.blobId());
   }
 
-  /** Removes the tile that {@link #findPurgeable} returned. */
-  void purge(Tile tile) {
+  /**
+   * Removes the tile that {@link #findPurgeable} returned, and returns the segments that go with
+   * it.
+   */
+  List<Segment> purge(Tile tile) {
     endedTiles.remove();
     updateCounts(tile, -1);
+    List<Segment> removedSegments =
+        tile.isCompacted() ? segments.setEndVersion(tile, Segment.PURGED) : List.of();
+    tile.getFiles().removeRetiredTile(tile.getBlobId());
     blobIndex.remove(Hashes.hashBlobId(tile.getBlobId()), tile.getHandle());
     tileIdIndex.remove(tile.getTileIdHash(), tile.getHandle());
     RowBlock block = tile.getBlock();
@@ -259,6 +312,7 @@ final class TileTable {
     if (block.getPurgedCount() * 2 > block.getRowCount()) {
       repackBlock(tile.owner());
     }
+    return removedSegments;
   }
 
   private void repackBlock(NumberedBlock old) {
@@ -330,6 +384,7 @@ final class TileTable {
             .setVersion(tile.getVersion())
             .setEndVersion(tile.getEndVersion())
             .setContentHash(details.contentHash())
+            .setIsCompacted(tile.isCompacted())
             .setBlobId(tile.getBlobId())
             .setLength(details.length())
             .setIndexLength(tile.getBlock().visitSections(tile.row(), (_, _, _, _, _, _) -> {}))

@@ -30,11 +30,11 @@ final class TileUnits {
   private long[] minTimes = new long[INITIAL_CAPACITY];
   private long[] maxTimes = new long[INITIAL_CAPACITY];
 
-  /** Visits the units of the tile in {@code row} in order, and returns the length of its index. */
+  /** Visits the units of {@code file} in order, and returns the length of its index. */
   int visitUnits(
-      RowBlock block, int row, UnitVisitor unitVisitor, TileDetails.SectionVisitor sectionVisitor) {
+      SectionedFile file, UnitVisitor unitVisitor, TileDetails.SectionVisitor sectionVisitor) {
     sectionCount = 0;
-    int indexLength = block.visitSections(row, this::addSection);
+    int indexLength = file.visitSections(this::addSection);
     int unitCount =
         (int)
             Math.min(
@@ -45,7 +45,7 @@ final class TileUnits {
       int end = (unit + 1) * sectionCount / unitCount;
       Bounds middle = PackedBox.unpack(boxes[(start + end) / 2], 0, 0);
       unitVisitor.startUnit(
-          RegionTree.computeKey(middle, block.getBlobId(row)), countReadings(start, end));
+          RegionTree.computeKey(middle, file.getBlobId()), countReadings(start, end));
       for (int index = start; index < end; index++) {
         sectionVisitor.visitSection(
             firstChunks[index],

@@ -86,7 +86,7 @@ record UploadChecks(TileTable tiles, VersionHistory history) {
     }
     if (latest != null && latest.isLive()) {
       boolean isSameContent = latest.getDetails().contentHash().equals(commit.getContentHash());
-      if (isSameContent && !replacesMetadata(commit) && tiles.getReplicas(latest).length > 0) {
+      if (isSameContent && !replacesMetadata(commit) && !tiles.isLost(latest)) {
         return latest;
       }
       if (!isSameContent && !commit.getReplace()) {
@@ -146,10 +146,6 @@ record UploadChecks(TileTable tiles, VersionHistory history) {
   /** Checks the sections and variables, and returns the union of the sections, if there are any. */
   static @Nullable Bounds validateSummary(CommitTile commit) {
     try {
-      if (commit.getSectionsCount() > MAX_SECTION_COUNT) {
-        throw new IllegalArgumentException(
-            "%d sections exceed %d".formatted(commit.getSectionsCount(), MAX_SECTION_COUNT));
-      }
       Set<String> names = new HashSet<>();
       for (VariableInfo variable : commit.getVariablesList()) {
         if (!names.add(variable.getName())) {
@@ -157,19 +153,7 @@ record UploadChecks(TileTable tiles, VersionHistory history) {
         }
       }
       validateMetadata(commit.getMetadata(), names);
-      Bounds union = null;
-      long nextChunk = 0;
-      for (TileSection section : commit.getSectionsList()) {
-        if (section.getFirstChunk() < nextChunk || section.getChunkCount() <= 0) {
-          throw new IllegalArgumentException(
-              "the section at chunk %d is empty or out of order"
-                  .formatted(section.getFirstChunk()));
-        }
-        nextChunk = (long) section.getFirstChunk() + section.getChunkCount();
-        Bounds bounds = DatasetSummary.getBounds(section);
-        union = union == null ? bounds : union.union(bounds);
-      }
-      return union;
+      return validateSections(commit.getSectionsList(), MAX_SECTION_COUNT);
     } catch (IllegalArgumentException e) {
       throw Rejections.create(
           ErrorCode.INVALID_INPUT,
@@ -177,6 +161,26 @@ record UploadChecks(TileTable tiles, VersionHistory history) {
           describeTile(commit.getDataset(), commit.getTileId()),
           String.valueOf(e.getMessage()));
     }
+  }
+
+  /** Returns the union of the sections, if there are any, or throws IllegalArgumentException. */
+  static @Nullable Bounds validateSections(List<TileSection> sections, int maxCount) {
+    if (sections.size() > maxCount) {
+      throw new IllegalArgumentException(
+          "%d sections exceed %d".formatted(sections.size(), maxCount));
+    }
+    Bounds union = null;
+    long nextChunk = 0;
+    for (TileSection section : sections) {
+      if (section.getFirstChunk() < nextChunk || section.getChunkCount() <= 0) {
+        throw new IllegalArgumentException(
+            "the section at chunk %d is empty or out of order".formatted(section.getFirstChunk()));
+      }
+      nextChunk = (long) section.getFirstChunk() + section.getChunkCount();
+      Bounds bounds = DatasetSummary.getBounds(section);
+      union = union == null ? bounds : union.union(bounds);
+    }
+    return union;
   }
 
   private static void validateMetadata(UploadMetadata metadata, Set<String> variableNames) {

@@ -55,7 +55,7 @@ class FeatureLevelTest {
   @Test
   void snapshotOfAnUnknownLevelIsRefused() throws IOException {
     ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
-    snapshot.write(SnapshotFrames.encodeHeader(UNKNOWN_LEVEL));
+    snapshot.write(SnapshotFrames.encodeHeader(UNKNOWN_LEVEL - 1));
     SnapshotFrames.writeFrame(
         snapshot, StoredCatalog.newBuilder().setFeatureLevel(UNKNOWN_LEVEL).build().toByteArray());
     assertNamesLevels(
@@ -66,7 +66,7 @@ class FeatureLevelTest {
 
   private static void assertNamesLevels(RuntimeException failure) {
     assertTrue(
-        failure.getMessage().contains("feature level 3, and this build supports levels 1 to 2"),
+        failure.getMessage().contains("feature level 4, and this build supports levels 1 to 3"),
         failure.getMessage());
   }
 

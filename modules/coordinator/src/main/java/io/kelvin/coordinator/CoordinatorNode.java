@@ -106,6 +106,7 @@ public final class CoordinatorNode implements AutoCloseable {
         1_000 * cluster.get(Setting.RESULT_RETENTION_SECONDS),
         1_000 * cluster.get(Setting.UPLOAD_TIMEOUT_SECONDS),
         1_000 * cluster.get(Setting.REPAIR_GRACE_SECONDS),
+        (int) cluster.get(Setting.MAX_FEATURE_LEVEL),
         Runtime.getRuntime().maxMemory());
   }
 }

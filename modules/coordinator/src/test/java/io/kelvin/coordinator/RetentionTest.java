@@ -103,6 +103,7 @@ class RetentionTest {
             retentionMillis,
             TestCluster.UPLOAD_TIMEOUT_MILLIS,
             TestCluster.REPAIR_GRACE_MILLIS,
+            TestCluster.DEFAULT_FEATURE_LEVEL,
             TestCluster.HEAP_BYTES);
     cluster.startCoordinator(index, new CatalogState(), options, null);
   }

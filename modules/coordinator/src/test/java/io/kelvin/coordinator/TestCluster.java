@@ -19,6 +19,7 @@ import io.kelvin.core.KelvinException;
 import io.kelvin.fakes.FakeLoop;
 import io.kelvin.fakes.FakeNetwork;
 import io.kelvin.fakes.FakeRaftGroup;
+import io.kelvin.protocol.FeatureLevels;
 import io.kelvin.protocol.LeaderMethods;
 import io.kelvin.protocol.PackedBox;
 import io.kelvin.protocol.proto.Command;
@@ -52,6 +53,7 @@ final class TestCluster {
   static final long UPLOAD_TIMEOUT_MILLIS = 30_000;
   static final long REPAIR_GRACE_MILLIS = 5_000;
   static final long HEAP_BYTES = 16 << 20;
+  static final int DEFAULT_FEATURE_LEVEL = 2;
   static final int MAX_QUEUE_LENGTH = 20;
   static final String QUERY_JSON =
       """
@@ -86,6 +88,16 @@ final class TestCluster {
 
   TestCluster(
       int storageCount, int computeCount, int replicaCount, long seed, long repairGraceMillis) {
+    this(storageCount, computeCount, replicaCount, seed, repairGraceMillis, DEFAULT_FEATURE_LEVEL);
+  }
+
+  TestCluster(
+      int storageCount,
+      int computeCount,
+      int replicaCount,
+      long seed,
+      long repairGraceMillis,
+      int maxFeatureLevel) {
     random = new SplittableRandom(seed);
     List<RaftMember> members =
         IntStream.range(0, 3).mapToObj(i -> new RaftMember("c" + i, "c" + i + ":1")).toList();
@@ -110,6 +122,7 @@ final class TestCluster {
             RETENTION_MILLIS,
             UPLOAD_TIMEOUT_MILLIS,
             repairGraceMillis,
+            maxFeatureLevel,
             HEAP_BYTES);
     for (int index = 0; index < members.size(); index++) {
       startCoordinator(index, new CatalogState(), options, null);
@@ -118,6 +131,11 @@ final class TestCluster {
     IntStream.range(0, storageCount).forEach(index -> addStorageNode("host-" + index));
     IntStream.range(0, computeCount).forEach(index -> addComputeNode());
     loop.runFor(1_000);
+  }
+
+  static TestCluster createWithSegments(int storageCount, int computeCount) {
+    return new TestCluster(
+        storageCount, computeCount, 2, 1, REPAIR_GRACE_MILLIS, FeatureLevels.SEGMENTS);
   }
 
   /** Starts or restarts a coordinator that does not lead; {@code backupOptions} can be null. */

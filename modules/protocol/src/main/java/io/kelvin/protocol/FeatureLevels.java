@@ -18,8 +18,11 @@ public final class FeatureLevels {
   /** Query records describe kept states, and catalog snapshots have format version 5. */
   public static final int KEPT_STATES = 2;
 
+  /** Tiles are compacted into segments, and catalog snapshots have format version 6. */
+  public static final int SEGMENTS = 3;
+
   /** The levels of this build. */
-  public static final FeatureRange SUPPORTED = createRange(INITIAL, 2);
+  public static final FeatureRange SUPPORTED = createRange(INITIAL, SEGMENTS);
 
   private FeatureLevels() {}
 

@@ -1,11 +1,13 @@
 package io.kelvin.protocol;
 
 import io.kelvin.core.FootprintColumns;
+import io.kelvin.core.Json;
 import io.kelvin.core.LanguageVersion;
 import io.kelvin.core.Query;
 import io.kelvin.core.QueryParser;
 import io.kelvin.protocol.proto.QuerySpec;
 import io.kelvin.protocol.proto.VariableInfo;
+import java.util.Set;
 
 /** Reads accepted queries. */
 public final class QuerySpecs {
@@ -18,6 +20,13 @@ public final class QuerySpecs {
    */
   public static String decodeQueryJson(QuerySpec spec) {
     return spec.getQueryJsonBytes().toStringUtf8();
+  }
+
+  /** Returns the name of the query's dataset, and parses nothing else. */
+  public static String getDataset(QuerySpec spec) {
+    return spec.getDataset().isEmpty()
+        ? Json.getString(Json.parseMembers(decodeQueryJson(spec), Set.of("dataset")), "dataset")
+        : spec.getDataset();
   }
 
   /** Parses the query with the meaning that it had when it was accepted. */

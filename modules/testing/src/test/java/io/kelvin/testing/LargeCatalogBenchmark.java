@@ -85,7 +85,16 @@ public final class LargeCatalogBenchmark {
         new FakeRaftGroup<>(loop, List.of(self), new CatalogState());
     ReplicatedLog<Command, CommandResult> log = raft.createLog(self, catalog, loop);
     LeaderOptions options =
-        new LeaderOptions(2, 1L << 30, 10, DAY_MILLIS, DAY_MILLIS, DAY_MILLIS, 5_000, 1L << 30);
+        new LeaderOptions(
+            2,
+            1L << 30,
+            10,
+            DAY_MILLIS,
+            DAY_MILLIS,
+            DAY_MILLIS,
+            5_000,
+            FeatureLevels.SEGMENTS,
+            1L << 30);
     coordinator =
         new Coordinator(
             new LeaderTerm.Environment(

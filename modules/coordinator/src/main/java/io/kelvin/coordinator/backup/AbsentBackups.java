@@ -14,6 +14,11 @@ public record AbsentBackups(Catalog catalog) implements CatalogBackups {
   }
 
   @Override
+  public boolean isRestorable(long commandCount) {
+    return true;
+  }
+
+  @Override
   public CatalogPosition getAcknowledgedPosition() {
     return catalog.getPosition();
   }

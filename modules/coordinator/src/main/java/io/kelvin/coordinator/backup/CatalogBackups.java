@@ -22,6 +22,9 @@ public interface CatalogBackups {
    */
   CompletableFuture<CatalogPosition> awaitBackup();
 
+  /** Returns whether a restore would have the commands up to {@code commandCount}. */
+  boolean isRestorable(long commandCount);
+
   /** Returns a position for the storage nodes to record, as evidence of what a restore needs. */
   CatalogPosition getAcknowledgedPosition();
 

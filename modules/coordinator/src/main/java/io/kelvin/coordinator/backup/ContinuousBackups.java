@@ -101,6 +101,11 @@ public final class ContinuousBackups implements CatalogBackups {
   }
 
   @Override
+  public boolean isRestorable(long commandCount) {
+    return commandCount <= restorableCount;
+  }
+
+  @Override
   public CatalogPosition getAcknowledgedPosition() {
     if (acknowledgedPosition.getGenerationId() != term.getCatalog().getGenerationId()) {
       acknowledgedPosition = term.getCatalog().getPosition();

@@ -51,7 +51,11 @@ final class FeatureLevelMonitor {
         .register(
             GET_FEATURE_RANGE,
             environment.loop(),
-            _ -> CompletableFuture.completedFuture(FeatureLevels.SUPPORTED));
+            _ ->
+                CompletableFuture.completedFuture(
+                    FeatureLevels.SUPPORTED.toBuilder()
+                        .setMaxLevel(environment.options().maxFeatureLevel())
+                        .build()));
   }
 
   /** Precedes the term's other commands, so that no node joins a new cluster at a lower level. */
@@ -60,7 +64,7 @@ final class FeatureLevelMonitor {
     if (catalog.getGenerationId() == 0
         && catalog.getVersion() == 0
         && catalog.getNodes().isEmpty()) {
-      raiseLevel(term, FeatureLevels.SUPPORTED.getMaxLevel());
+      raiseLevel(term, term.getOptions().maxFeatureLevel());
     }
   }
 
@@ -70,7 +74,7 @@ final class FeatureLevelMonitor {
 
   private void checkLevel() {
     int level = term.getCatalog().getFeatureLevel();
-    if (level == FeatureLevels.SUPPORTED.getMaxLevel()) {
+    if (level >= term.getOptions().maxFeatureLevel()) {
       return;
     }
     intervalIndex++;
@@ -107,7 +111,7 @@ final class FeatureLevelMonitor {
             .map(node -> FeatureLevels.getRange(node.getInfo()));
     return Stream.concat(memberRanges.stream(), nodeRanges)
         .mapToInt(FeatureRange::getMaxLevel)
-        .reduce(FeatureLevels.SUPPORTED.getMaxLevel(), Math::min);
+        .reduce(term.getOptions().maxFeatureLevel(), Math::min);
   }
 
   private static CompletableFuture<?> raiseLevel(LeaderTerm term, int level) {

@@ -1,6 +1,7 @@
 package io.kelvin.coordinator.query;
 
 import io.kelvin.coordinator.admission.Admission;
+import io.kelvin.coordinator.term.LayoutPins;
 import io.kelvin.protocol.QueryIds;
 import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.QueryPhase;
@@ -30,6 +31,9 @@ final class ActiveQuery {
 
   /** The query has succeeded, and runs again for the slices that it has lost since. */
   final boolean isRecomputation;
+
+  /** The layout of a recomputation. That of any other query is pinned by its record. */
+  final LayoutPins.@Nullable Pin layoutPin;
 
   final long acceptEpochMillis;
 
@@ -122,7 +126,15 @@ final class ActiveQuery {
   private final List<CompletableFuture<@Nullable Void>> endWatchers = new ArrayList<>();
 
   ActiveQuery(QueryRecord record, long reportMillis) {
-    spec = record.getSpec();
+    this(record, reportMillis, null);
+  }
+
+  ActiveQuery(QueryRecord record, long reportMillis, LayoutPins.@Nullable Pin layoutPin) {
+    this.layoutPin = layoutPin;
+    spec =
+        layoutPin == null
+            ? record.getSpec()
+            : record.getSpec().toBuilder().setLayoutVersion(layoutPin.getLayoutVersion()).build();
     isRecomputation = record.getPhase() == QueryPhase.QUERY_PHASE_SUCCEEDED;
     acceptEpochMillis = record.getAcceptTimeMillis();
     fingerprint = record.getQueryFingerprint();

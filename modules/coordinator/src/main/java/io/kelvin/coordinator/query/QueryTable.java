@@ -137,6 +137,9 @@ public final class QueryTable {
 
   void endQuery(ActiveQuery query, QueryRecord record) {
     query.hasEnded = true;
+    if (query.layoutPin != null) {
+      query.layoutPin.close();
+    }
     activeQueries.remove(query.getId());
     if (query.isRecomputation) {
       endedSliceLogs.remove(query.getId());

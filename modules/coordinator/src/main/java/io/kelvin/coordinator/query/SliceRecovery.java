@@ -10,6 +10,7 @@ import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.BlobMessages;
 import io.kelvin.protocol.QueryIds;
+import io.kelvin.protocol.QuerySpecs;
 import io.kelvin.protocol.proto.BlobId;
 import io.kelvin.protocol.proto.CheckpointQuery;
 import io.kelvin.protocol.proto.Command;
@@ -280,7 +281,11 @@ public final class SliceRecovery {
     if (driver == null) {
       return null;
     }
-    query = new ActiveQuery(record, membership.getDetector().getObservedMillis());
+    query =
+        new ActiveQuery(
+            record,
+            membership.getDetector().getObservedMillis(),
+            term.getLayoutPins().pinLayout(QuerySpecs.getDataset(record.getSpec())));
     markLostSlices(query, history, isLost);
     table.addQuery(query);
     drivers.assignDriver(query, driver.toCopy());

@@ -102,12 +102,13 @@ final class Collector {
             });
   }
 
-  private void deleteExpiredBlobs(CommandResult result) {
+  void deleteExpiredBlobs(CommandResult result) {
     Map<Node, List<Long>> blobIdsByNode = new LinkedHashMap<>();
     for (TileRecord tile : result.getPurgedTilesList()) {
       // Above the watermark a delayed commit could still name the blob; the inventory deletes it
-      // once the watermark has passed.
-      if (tile.getBlobId() < term.getCatalog().getCollectionWatermark()) {
+      // once the watermark has passed. No commit can name a released file.
+      if (tile.getBlobId() < term.getCatalog().getCollectionWatermark()
+          || term.getCatalog().isCollectable(tile.getBlobId())) {
         for (Node node : replicaSets.getReplicas(tile, Node::isLive)) {
           blobIdsByNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(tile.getBlobId());
         }

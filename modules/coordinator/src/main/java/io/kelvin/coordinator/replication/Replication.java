@@ -11,6 +11,7 @@ import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.proto.BlobCopy;
+import io.kelvin.protocol.proto.CommandResult;
 import io.kelvin.protocol.proto.Empty;
 import io.kelvin.protocol.proto.LocateTilesRequest;
 import io.kelvin.protocol.proto.LocateTilesResponse;
@@ -36,6 +37,7 @@ public final class Replication {
   private static final long CHECKED_SETS_PER_MILLI = 200;
 
   private final LeaderTerm term;
+  private final Collector collector;
   private final Membership membership;
   private final Placement placement;
   private final ReplicaSets replicaSets;
@@ -82,7 +84,7 @@ public final class Replication {
     resultRepair = new ResultRepair(term, membership, placement, blobs, resultEviction);
     resultCollector = new ResultCollector(term, membership, blobs);
     collectionSwitch = new CollectionSwitch(term, membership, blobIds, blobs);
-    Collector collector = new Collector(term, replicaSets, blobIds, blobs, resultCollector);
+    collector = new Collector(term, replicaSets, blobIds, blobs, resultCollector);
     term.schedulePeriodic(Collector.INTERVAL_MILLIS, collector::collectGarbage);
     term.schedulePeriodic(CHECK_INTERVAL_MILLIS, this::checkReplicas);
     new LegacyTileClassifier(term, replicaSets).schedulePass();
@@ -97,6 +99,11 @@ public final class Replication {
 
   public void requestResultRepair() {
     resultRepair.requestPass();
+  }
+
+  /** Deletes the replicas of {@code result.purged_tiles} on the live nodes. */
+  public void deletePurgedFiles(CommandResult result) {
+    collector.deleteExpiredBlobs(result);
   }
 
   public TileIngest getIngest() {

@@ -9,6 +9,7 @@ package io.kelvin.coordinator.term;
  * @param resultRetentionMillis how long a result stays readable after its query succeeded
  * @param uploadTimeoutMillis how long an upload can take from placement to commit
  * @param repairGraceMillis how long a dead node's replicas wait before they are restored elsewhere
+ * @param maxFeatureLevel the highest feature level that this coordinator lets the cluster rise to
  * @param heapBytes the largest heap of this coordinator, of which query records get a share
  */
 public record LeaderOptions(
@@ -19,6 +20,7 @@ public record LeaderOptions(
     long resultRetentionMillis,
     long uploadTimeoutMillis,
     long repairGraceMillis,
+    int maxFeatureLevel,
     long heapBytes) {
   public static final int MIN_REPLICA_COUNT = 2;
 

@@ -41,6 +41,7 @@ public final class LeaderTerm {
       LeaderOptions options) {}
 
   private final Environment environment;
+  private final LayoutPins layoutPins;
   private final long number;
   private final long runningTimeOffsetMillis;
   private long fenceSequence;
@@ -53,6 +54,7 @@ public final class LeaderTerm {
 
   public LeaderTerm(Environment environment, long number, long runningTimeOffsetMillis) {
     this.environment = environment;
+    layoutPins = new LayoutPins(environment.catalog());
     this.number = number;
     nextBlobId = environment.catalog().getNextBlobId();
     this.runningTimeOffsetMillis = runningTimeOffsetMillis;
@@ -77,6 +79,10 @@ public final class LeaderTerm {
   /** Returns for how long coordinators have run. Unlike a wall clock, this cannot run ahead. */
   public long getRunningTimeMillis() {
     return getMillis() + runningTimeOffsetMillis;
+  }
+
+  public LayoutPins getLayoutPins() {
+    return layoutPins;
   }
 
   public Catalog getCatalog() {

@@ -6,6 +6,7 @@ import io.kelvin.consensus.ReplicatedLog;
 import io.kelvin.coordinator.leader.Coordinator;
 import io.kelvin.coordinator.term.LeaderOptions;
 import io.kelvin.coordinator.term.LeaderTerm;
+import io.kelvin.protocol.FeatureLevels;
 import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.CommandResult;
 
@@ -36,6 +37,7 @@ final class SimulatedCoordinator extends SimulatedNode {
             RESULT_RETENTION_MILLIS,
             UPLOAD_TIMEOUT_MILLIS,
             REPAIR_GRACE_MILLIS,
+            FeatureLevels.SEGMENTS,
             1L << 30);
     coordinator =
         new Coordinator(
