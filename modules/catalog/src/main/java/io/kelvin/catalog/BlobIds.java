@@ -161,8 +161,11 @@ final class BlobIds {
 
   /** Returns whether the node can delete a blob with this id if no retained tile has it. */
   boolean isInCollectionRange(long blobId, int nodeNumber) {
+    if (isReleased(blobId)) {
+      return !isCollectionDisabled;
+    }
     return !isCollectionDisabled
-        && (blobId < watermark || isReleased(blobId))
+        && blobId < watermark
         && !needsConfirmation(blobId, nodeNumber)
         && (ownIds.contains(blobId) || hasConfirmationDelayElapsed());
   }

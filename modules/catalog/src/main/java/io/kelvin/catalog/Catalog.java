@@ -187,8 +187,9 @@ public interface Catalog {
 
   /**
    * Returns whether every copy of a tile blob can be deleted: collection is enabled, and the id is
-   * below the watermark and belongs to no retained tile. Once true, this stays true. It is false
-   * for an id that another catalog, or this one after its restored backup, can have committed.
+   * below the watermark or released, and is not that of a file. Once true, this stays true. It is
+   * false for an id that another catalog, or this one after its restored backup, can have
+   * committed.
    */
   boolean isCollectable(long blobId);
 

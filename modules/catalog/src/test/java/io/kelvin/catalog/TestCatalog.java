@@ -8,6 +8,7 @@ import io.kelvin.consensus.ReplicatedState;
 import io.kelvin.core.Bounds;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.FeatureLevels;
 import io.kelvin.protocol.PackedBox;
 import io.kelvin.protocol.proto.AcceptQuery;
 import io.kelvin.protocol.proto.BlobCopy;
@@ -22,7 +23,11 @@ import io.kelvin.protocol.proto.NodeRecord;
 import io.kelvin.protocol.proto.NodeRole;
 import io.kelvin.protocol.proto.QueryRecord;
 import io.kelvin.protocol.proto.QuerySpec;
+import io.kelvin.protocol.proto.RaiseFeatureLevel;
 import io.kelvin.protocol.proto.RegisterNode;
+import io.kelvin.protocol.proto.ReleaseFiles;
+import io.kelvin.protocol.proto.SegmentContent;
+import io.kelvin.protocol.proto.SwapFiles;
 import io.kelvin.protocol.proto.TileComparison;
 import io.kelvin.protocol.proto.TilePage;
 import io.kelvin.protocol.proto.TileRecord;
@@ -35,6 +40,8 @@ import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** A catalog with registered storage nodes, and shorthands for its commands. */
@@ -54,18 +61,36 @@ final class TestCatalog {
     }
   }
 
+  /** Returns a catalog at the feature level of segments, with three storage nodes. */
+  static TestCatalog createWithSegments() {
+    TestCatalog catalog = new TestCatalog(0);
+    catalog.apply(
+        Command.newBuilder()
+            .setRaiseFeatureLevel(RaiseFeatureLevel.newBuilder().setLevel(FeatureLevels.SEGMENTS)));
+    for (int number = 1; number <= 3; number++) {
+      catalog.registerNode(
+          "s" + number,
+          INCARNATION,
+          NodeInfo.newBuilder().setFeatureRange(FeatureLevels.SUPPORTED));
+    }
+    return catalog;
+  }
+
   CommandResult apply(Command.Builder command) {
     return state.apply(command.setTimeMillis(timeMillis).build());
   }
 
+  /** Registers a node without a range of feature levels, as release 0.4.0 did. */
   NodeRecord registerNode(String nodeId, long incarnation) {
-    NodeInfo.Builder info =
-        NodeInfo.newBuilder()
-            .setNodeId(nodeId)
-            .setAddress(nodeId)
-            .setHost(nodeId)
-            .setRole(NodeRole.NODE_ROLE_STORAGE)
-            .setIncarnation(incarnation);
+    return registerNode(nodeId, incarnation, NodeInfo.newBuilder());
+  }
+
+  private NodeRecord registerNode(String nodeId, long incarnation, NodeInfo.Builder info) {
+    info.setNodeId(nodeId)
+        .setAddress(nodeId)
+        .setHost(nodeId)
+        .setRole(NodeRole.NODE_ROLE_STORAGE)
+        .setIncarnation(incarnation);
     return apply(Command.newBuilder().setRegisterNode(RegisterNode.newBuilder().setInfo(info)))
         .getNode();
   }
@@ -131,6 +156,40 @@ final class TestCatalog {
     DeleteTile.Builder delete =
         DeleteTile.newBuilder().setDataset(DATASET).setTileId(tileId).setRequestId(requestId);
     return apply(Command.newBuilder().setDeleteTile(delete)).getTile();
+  }
+
+  /** Returns a new segment on s2 and s3, with the given readings of each member version. */
+  SwapFiles.Output.Builder createOutput(Map<Long, Long> readingCountsByMember) {
+    Map<Long, Long> sorted = new TreeMap<>(readingCountsByMember);
+    return SwapFiles.Output.newBuilder()
+        .setContent(
+            SegmentContent.newBuilder()
+                .setBlobId(++lastBlobId)
+                .setLength(5000)
+                .setIndexLength(200)
+                .addSections(createSection(0, new Bounds(0, 0, 1, 1, 0, 1)))
+                .addAllMemberVersions(sorted.keySet())
+                .addAllMemberReadingCounts(sorted.values()))
+        .addCopies(createCopy(2))
+        .addCopies(createCopy(3));
+  }
+
+  SwapFiles.Builder createSwap(List<Long> inputBlobIds) {
+    return SwapFiles.newBuilder()
+        .setDataset(DATASET)
+        .setCompactionId(++lastBlobId)
+        .addAllInputBlobIds(inputBlobIds);
+  }
+
+  long swapFiles(SwapFiles.Builder swap) {
+    return apply(Command.newBuilder().setSwapFiles(swap)).getLayoutVersion();
+  }
+
+  CommandResult releaseFiles(long layoutVersion) {
+    return apply(
+        Command.newBuilder()
+            .setReleaseFiles(
+                ReleaseFiles.newBuilder().setDataset(DATASET).setLayoutVersion(layoutVersion)));
   }
 
   AcceptQuery.Builder createAccept() {

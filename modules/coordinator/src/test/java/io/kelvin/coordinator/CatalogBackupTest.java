@@ -96,6 +96,20 @@ class CatalogBackupTest {
   }
 
   @Test
+  void inputsOfASwapAreKeptUntilTheBackupsHaveIt() throws IOException {
+    startCluster(TestCluster.createWithSegments(3, 1), BUFFER_BYTES);
+    cluster.ingestTiles(2);
+    cluster.network.requestDelayMillis = call -> isWrite(call) ? -1 : 1;
+    long segmentId = cluster.swapTiles();
+    cluster.loop.runFor(30_000);
+    assertEquals(3, cluster.getStoredBlobIds().size());
+
+    cluster.network.requestDelayMillis = _ -> 1;
+    cluster.loop.runUntil(() -> cluster.getStoredBlobIds().size() == 1, 120_000);
+    assertTrue(rebuildWithout(List.of()).catalog().findSegment(segmentId).isPresent());
+  }
+
+  @Test
   void twoSnapshotsAreKeptAndAFailedOneDeletesNothing() throws IOException {
     startCluster(3, 1, BUFFER_BYTES);
     for (int round = 0; round < 5; round++) {

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.kelvin.catalog.CatalogState;
 import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.term.LeaderOptions;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.protocol.FeatureLevels;
 import io.kelvin.protocol.LeaderMethods;
@@ -27,7 +28,7 @@ class FeatureLevelTest {
   private final TestCluster cluster = new TestCluster(0, 0);
 
   @Test
-  void newClusterStartsAtTheHighestLevelAndRefusesANodeBelowIt() {
+  void newClusterStartsAtTheHighestAllowedLevelAndRefusesANodeBelowIt() {
     assertEquals(2, cluster.catalog.getFeatureLevel());
     FakeNode node = cluster.addComputeNode();
     node.startWithMaxLevel(1);
@@ -79,6 +80,18 @@ class FeatureLevelTest {
     cluster.loop.runFor(9_000);
     assertEquals(1, cluster.catalog.getFeatureLevel());
     cluster.loop.runUntil(() -> cluster.catalog.getFeatureLevel() == 2, 3_000);
+  }
+
+  @Test
+  void levelRisesOnceEveryCoordinatorsSettingAllowsIt() {
+    LeaderOptions raised = TestCluster.createWithSegments(0, 0).getLeader().term().getOptions();
+    cluster.startCoordinator(1, new CatalogState(), raised, null);
+    cluster.startCoordinator(2, new CatalogState(), raised, null);
+    cluster.electLeader(1);
+    cluster.loop.runFor(30_000);
+    assertEquals(2, cluster.catalog.getFeatureLevel());
+    cluster.startCoordinator(0, new CatalogState(), raised, null);
+    cluster.loop.runUntil(() -> cluster.catalog.getFeatureLevel() == 3, 2_000);
   }
 
   @Test

@@ -29,6 +29,8 @@ import io.kelvin.protocol.proto.NodeInfo;
 import io.kelvin.protocol.proto.NodeRole;
 import io.kelvin.protocol.proto.PlaceTileRequest;
 import io.kelvin.protocol.proto.PlaceTileResponse;
+import io.kelvin.protocol.proto.SegmentContent;
+import io.kelvin.protocol.proto.SwapFiles;
 import io.kelvin.protocol.proto.TileAcknowledgement;
 import io.kelvin.protocol.proto.TileRecord;
 import io.kelvin.protocol.proto.TileSection;
@@ -41,9 +43,11 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Three production coordinators, with fake nodes, network, log and clock. */
@@ -284,6 +288,33 @@ final class TestCluster {
 
   List<TileAcknowledgement> ingestTiles(int count) {
     return IntStream.range(0, count).mapToObj(index -> await(uploadNewTile())).toList();
+  }
+
+  /** Swaps the uncompacted tiles for one segment, as a compaction does, and returns its blob id. */
+  long swapTiles() {
+    TileUpload unused = createUpload("segment", "00");
+    CommitUploadRequest file = writeCopies(unused, await(placeTile(unused)));
+    SwapFiles.Builder swap =
+        SwapFiles.newBuilder().setDataset(DATASET).setCompactionId(file.getBlobId());
+    SegmentContent.Builder content =
+        swap.addOutputsBuilder()
+            .addAllCopies(file.getCopiesList())
+            .getContentBuilder()
+            .setBlobId(file.getBlobId())
+            .setLength(file.getLength())
+            .setIndexLength(file.getIndexLength())
+            .addAllSections(file.getSectionsList());
+    for (TileRecord tile : catalog.listUncompactedTiles(DATASET, 0, Integer.MAX_VALUE)) {
+      swap.addInputBlobIds(tile.getBlobId());
+      content.addMemberVersions(tile.getVersion()).addMemberReadingCounts(tile.getReadingCount());
+    }
+    await(getLeader().term().submit(Command.newBuilder().setSwapFiles(swap)));
+    return file.getBlobId();
+  }
+
+  /** Returns the ids of the tile and segment files on all storage nodes. */
+  Set<Long> getStoredBlobIds() {
+    return storageNodes.stream().flatMap(node -> node.tiles.stream()).collect(Collectors.toSet());
   }
 
   List<TileRecord> getLiveTiles() {
