@@ -85,6 +85,8 @@ public interface Catalog {
 
   List<DatasetRecord> getDatasets();
 
+  List<String> getDatasetNames();
+
   Optional<DatasetRecord> findDataset(String name);
 
   /** Returns the layouts that are saved with {@code dataset}, the oldest first. */

@@ -276,6 +276,11 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
   }
 
   @Override
+  public List<String> getDatasetNames() {
+    return List.copyOf(tables.tiles.getDatasets().keySet());
+  }
+
+  @Override
   public Optional<DatasetRecord> findDataset(String name) {
     return Optional.ofNullable(tables.tiles.getDatasets().get(name))
         .map(dataset -> dataset.summary().toRecord());

@@ -2,18 +2,22 @@ package io.kelvin.client;
 
 import static io.kelvin.client.Coordinators.encode;
 
+import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The requests that change users and nodes; see {@link KelvinClient}. Thread-safe. */
+/** The requests that need the role admin; see {@link KelvinClient}. Thread-safe. */
 public final class AdminClient {
   /** How long a coordinator may work on a backup or a new member before it replies. */
   private static final int SLOW_REQUEST_MILLIS = 120_000;
+
+  private static final int COMPACTION_POLL_MILLIS = 500;
 
   private final Coordinators coordinators;
 
@@ -62,6 +66,36 @@ public final class AdminClient {
         "/v1/cluster/collection?delete_tile_count=" + deleteTileCount,
         null,
         HttpReply::readJson);
+  }
+
+  /**
+   * Compacts the tiles that the dataset has now, and returns the last status. Each earlier one goes
+   * to {@code progressListener}.
+   */
+  public Map<String, Object> compactDataset(
+      String dataset, Consumer<Map<String, Object>> progressListener) {
+    String path = "/v1/datasets/" + encode(dataset) + "/compaction";
+    Map<String, Object> status = coordinators.sendJson("POST", path, null);
+    String pollPath =
+        "%s?max_version=%d&wait_millis=%d"
+            .formatted(path, Json.getLong(status, "max_version"), COMPACTION_POLL_MILLIS);
+    while (!Boolean.TRUE.equals(status.get("is_finished"))) {
+      progressListener.accept(status);
+      status =
+          coordinators.send(
+              "POST",
+              pollPath,
+              null,
+              COMPACTION_POLL_MILLIS,
+              coordinators.createRetry(),
+              HttpReply::readJson);
+    }
+    if (status.get("error") != null) {
+      Map<String, Object> error = Json.getObject(status, "error");
+      throw new KelvinException(
+          ErrorCode.fromWireName(Json.getString(error, "code")), Json.getString(error, "message"));
+    }
+    return status;
   }
 
   /** Writes a backup of the catalog to a new file of mode 600, and returns its length. */

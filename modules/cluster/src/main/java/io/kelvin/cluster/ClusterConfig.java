@@ -21,6 +21,10 @@ import org.jspecify.annotations.Nullable;
  *     an explicit {@code tls.between_nodes=false} turns it on, for a trusted network.
  * @param isInsecureHttpAllowed lets HTTP without TLS listen on a non-loopback address. Off by
  *     default because it exposes tokens; turn it on only on a trusted network.
+ * @param isBackgroundCompactionEnabled compacts datasets without a request, so that queries read
+ *     long runs from few files. Off by default because compaction deletes live files, and has yet
+ *     to pass an independent fault test; turn it on where the original files can be ingested again.
+ *     See journal/compaction-job.md.
  */
 public record ClusterConfig(
     List<Coordinator> coordinators,
@@ -30,6 +34,7 @@ public record ClusterConfig(
     boolean isTlsBetweenNodes,
     boolean isClearTextAllowed,
     boolean isInsecureHttpAllowed,
+    boolean isBackgroundCompactionEnabled,
     Map<Setting, Long> settings) {
 
   /**
@@ -84,6 +89,7 @@ public record ClusterConfig(
         isTlsBetweenNodes,
         isTlsExplicit && !isTlsBetweenNodes,
         values.getBoolean("http.allow_insecure"),
+        values.getBoolean("background_compaction"),
         settings);
   }
 

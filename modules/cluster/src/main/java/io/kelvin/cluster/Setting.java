@@ -24,6 +24,12 @@ public enum Setting {
   SCRUB_BYTES_PER_SECOND(8 << 20, 0, Long.MAX_VALUE),
   /** The time within which a storage node rereads all its tiles, whatever its load. */
   SCRUB_PERIOD_SECONDS(14 * 24 * 60 * 60, 1, Integer.MAX_VALUE),
+  /** The size that the segments of a compaction approach. */
+  SEGMENT_BYTES(64 << 20, 1 << 16, 1 << 28),
+  /** The width and height of the query that compaction keeps on few segments. */
+  TYPICAL_QUERY_DEGREES(20, 1, 360),
+  /** The time range of that query. */
+  TYPICAL_QUERY_SECONDS(8 * 24 * 3600, 1, Integer.MAX_VALUE),
   /** Disk space that blobs never take. */
   MIN_FREE_DISK_BYTES(256 << 20, 0, Long.MAX_VALUE),
   /** The most that one node stores in blobs; by default only the disk limits it. */

@@ -14,6 +14,7 @@ import io.kelvin.coordinator.backup.BackupOptions;
 import io.kelvin.coordinator.backup.CommandBuffer;
 import io.kelvin.coordinator.http.HttpApi;
 import io.kelvin.coordinator.leader.Coordinator;
+import io.kelvin.coordinator.term.CompactionOptions;
 import io.kelvin.coordinator.term.LeaderOptions;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.protocol.proto.Command;
@@ -107,6 +108,7 @@ public final class CoordinatorNode implements AutoCloseable {
         1_000 * cluster.get(Setting.UPLOAD_TIMEOUT_SECONDS),
         1_000 * cluster.get(Setting.REPAIR_GRACE_SECONDS),
         (int) cluster.get(Setting.MAX_FEATURE_LEVEL),
-        Runtime.getRuntime().maxMemory());
+        Runtime.getRuntime().maxMemory(),
+        CompactionOptions.fromSettings(cluster.isBackgroundCompactionEnabled(), cluster::get));
   }
 }

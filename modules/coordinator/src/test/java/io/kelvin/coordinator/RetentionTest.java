@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.kelvin.catalog.CatalogState;
+import io.kelvin.coordinator.term.CompactionOptions;
 import io.kelvin.coordinator.term.LeaderOptions;
 import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.Retention;
@@ -104,7 +105,8 @@ class RetentionTest {
             TestCluster.UPLOAD_TIMEOUT_MILLIS,
             TestCluster.REPAIR_GRACE_MILLIS,
             TestCluster.DEFAULT_FEATURE_LEVEL,
-            TestCluster.HEAP_BYTES);
+            TestCluster.HEAP_BYTES,
+            CompactionOptions.DEFAULT);
     cluster.startCoordinator(index, new CatalogState(), options, null);
   }
 

@@ -11,6 +11,7 @@ import io.kelvin.coordinator.backup.BackupOptions;
 import io.kelvin.coordinator.leader.Coordinator;
 import io.kelvin.coordinator.leader.LeaderServices;
 import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.term.CompactionOptions;
 import io.kelvin.coordinator.term.LeaderOptions;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.Bounds;
@@ -127,7 +128,8 @@ final class TestCluster {
             UPLOAD_TIMEOUT_MILLIS,
             repairGraceMillis,
             maxFeatureLevel,
-            HEAP_BYTES);
+            HEAP_BYTES,
+            CompactionOptions.DEFAULT);
     for (int index = 0; index < members.size(); index++) {
       startCoordinator(index, new CatalogState(), options, null);
     }

@@ -16,16 +16,32 @@ public record RemoteBlob(Transport transport, String address, BlobKey key) {
 
   /** Returns unverified bytes, or fails with NOT_FOUND if the node cannot serve them. */
   public CompletableFuture<Payload> read(long offset, int length, long timeoutMillis) {
-    ReadBlobsRequest request =
-        ReadBlobsRequest.newBuilder()
-            .setKind(key.kind())
-            .addIds(key.id())
-            .addParts(key.part())
-            .addOffsets(offset)
-            .addLengths(length)
-            .build();
+    return readRanges(
+            ReadBlobsRequest.newBuilder().addOffsets(offset).addLengths(length), timeoutMillis)
+        // The node refuses a request that has waited long in its send queue.
+        .exceptionallyCompose(
+            failure ->
+                KelvinException.from(failure).getCode() == ErrorCode.REFUSED
+                    ? read(offset, length, timeoutMillis)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  /**
+   * Like {@link #read}, for the offsets and lengths in {@code request}, to which it adds this
+   * blob's id. Fails with REFUSED if the node is too busy.
+   */
+  public CompletableFuture<Payload> readRanges(
+      ReadBlobsRequest.Builder request, long timeoutMillis) {
+    long length = request.getLengthsList().stream().mapToLong(Integer::longValue).sum();
+    for (int index = 0; index < request.getLengthsCount(); index++) {
+      request.addIds(key.id()).addParts(key.part());
+    }
     return transport
-        .exchange(address, BlobMethods.READ_BLOBS, Envelope.of(request), timeoutMillis)
+        .exchange(
+            address,
+            BlobMethods.READ_BLOBS,
+            Envelope.of(request.setKind(key.kind()).build()),
+            timeoutMillis)
         .thenApply(
             response -> {
               if (response.payload().getLength() != length) {
@@ -33,13 +49,7 @@ public record RemoteBlob(Transport transport, String address, BlobKey key) {
                 throw new KelvinException(ErrorCode.NOT_FOUND, address + " lacks " + key);
               }
               return response.payload();
-            })
-        // The node refuses a request that has waited long in its send queue.
-        .exceptionallyCompose(
-            failure ->
-                KelvinException.from(failure).getCode() == ErrorCode.REFUSED
-                    ? read(offset, length, timeoutMillis)
-                    : CompletableFuture.failedFuture(failure));
+            });
   }
 
   /** Asks the node to verify its copy if {@code failure} is a checksum mismatch. */

@@ -7,6 +7,7 @@ import io.kelvin.cluster.LeaderClient;
 import io.kelvin.consensus.RaftMember;
 import io.kelvin.consensus.ReplicatedLog;
 import io.kelvin.coordinator.leader.Coordinator;
+import io.kelvin.coordinator.term.CompactionOptions;
 import io.kelvin.coordinator.term.LeaderOptions;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.QueryParser;
@@ -94,7 +95,8 @@ public final class LargeCatalogBenchmark {
             DAY_MILLIS,
             5_000,
             FeatureLevels.SEGMENTS,
-            1L << 30);
+            1L << 30,
+            CompactionOptions.DEFAULT);
     coordinator =
         new Coordinator(
             new LeaderTerm.Environment(

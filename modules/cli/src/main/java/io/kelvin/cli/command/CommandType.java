@@ -17,6 +17,7 @@ public enum CommandType {
   DATASET_DESCRIBE("dataset describe", "DATASET", "Show variables, extent and size"),
   DATASET_TILES("dataset tiles", "DATASET", "List the tiles and their replicas"),
   DATASET_CHECK("dataset check", "DATASET", "List the tiles that are duplicates of earlier ones"),
+  DATASET_COMPACT("dataset compact", "DATASET", "Copy the tiles into segments, for faster queries"),
   DATASET_DELETE_TILE("dataset delete-tile", "DATASET TILE_ID", "Delete a tile"),
   DATASET_LAYOUTS("dataset layouts", "DATASET", "Show the layouts that are saved with a dataset"),
   DATASET_REMOVE_LAYOUT("dataset remove-layout", "DATASET NAME", "Remove a saved layout"),
@@ -83,6 +84,7 @@ public enum CommandType {
           RequestCommand.of((client, arguments) -> client.describeDataset(arguments.getOperand(0)));
       case DATASET_TILES -> new DatasetTilesCommand();
       case DATASET_CHECK -> new DatasetCheckCommand();
+      case DATASET_COMPACT -> new DatasetCompactCommand();
       case DATASET_DELETE_TILE ->
           RequestCommand.of(
               (client, arguments) ->

@@ -177,6 +177,10 @@ public final class Admission {
         .orElse(0);
   }
 
+  public boolean hasWaitingQueries() {
+    return !waiters.isEmpty();
+  }
+
   /** Returns null unless the query waits for memory. */
   public @Nullable QueueStatus getQueueStatus(long queryId) {
     Waiter waiter = waiters.get(queryId);

@@ -11,6 +11,7 @@ import io.kelvin.coordinator.query.QueryTotals;
 import io.kelvin.coordinator.replication.ReplicaCensus;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.protocol.proto.DiskQueueUsage;
+import io.kelvin.protocol.proto.FileLayout;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
@@ -46,6 +47,7 @@ final class ClusterMetrics {
         environment.catalog().getFeatureLevel());
     if (coordinator.isLeader()) {
       addTileMetrics(coordinator.getServices());
+      addCompactionMetrics(coordinator.getServices().compaction().sumFileLayouts());
       addBackupMetrics(coordinator.getServices().backups().getStatus());
       addQueryMetrics(coordinator.getServices());
       addNodeMetrics(coordinator.getServices());
@@ -84,6 +86,26 @@ final class ClusterMetrics {
         "collection_enabled",
         "0 from a restore until enable-collection",
         leader.term().getCatalog().isCollectionEnabled() ? 1 : 0);
+  }
+
+  private void addCompactionMetrics(FileLayout files) {
+    addGauge(
+        "uncompacted_tiles",
+        "Live tiles that are not in segments",
+        (double) files.getUncompactedTileCount());
+    addGauge(
+        "uncompacted_bytes",
+        "The length of one replica of those tiles",
+        (double) files.getUncompactedBytes());
+    addGauge("segments", "Segments of the present layout", (double) files.getSegmentCount());
+    addGauge(
+        "stale_segments",
+        "Segments with readings of purged tiles",
+        (double) files.getStaleSegmentCount());
+    addGauge(
+        "retired_files",
+        "Inputs of compactions that have yet to be deleted",
+        (double) files.getRetiredFileCount());
   }
 
   private void addBackupMetrics(CatalogBackups.Status backups) {

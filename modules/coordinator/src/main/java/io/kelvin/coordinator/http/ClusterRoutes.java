@@ -15,6 +15,7 @@ import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.FeatureLevels;
+import io.kelvin.protocol.proto.FileLayout;
 import io.kelvin.transport.HostPort;
 import io.kelvin.transport.http.HttpResponse;
 import java.util.ArrayList;
@@ -90,6 +91,7 @@ final class ClusterRoutes {
     List<BlockRepair.DamagedTile> damagedTiles =
         leader.replication().getBlockRepair().listDamagedTiles();
     ReplicaCensus census = leader.replication().getReplicaSets().takeCensus();
+    FileLayout files = leader.compaction().sumFileLayouts();
     return Json.createObject(
         "leader", selfId,
         "endpoints", coordinators.stream().map(ClusterConfig.Coordinator::httpUrl).toList(),
@@ -99,6 +101,9 @@ final class ClusterRoutes {
         "under_replicated_tile_count", census.getUnderReplicatedCount(),
         "unavailable_tile_count", census.getUnavailableCount(),
         "misplaced_tile_count", census.getMisplacedCount(),
+        "uncompacted_tile_count", files.getUncompactedTileCount(),
+        "uncompacted_bytes", files.getUncompactedBytes(),
+        "segment_count", files.getSegmentCount(),
         "damaged_tile_count", damagedTiles.size(),
         "damaged_tiles",
             damagedTiles.stream()

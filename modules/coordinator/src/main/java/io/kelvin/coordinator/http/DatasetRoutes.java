@@ -160,7 +160,7 @@ final class DatasetRoutes {
                         "version", result.getTile().getEndVersion())));
   }
 
-  private static DatasetRecord getDataset(ApiCall call) {
+  static DatasetRecord getDataset(ApiCall call) {
     String name = call.request().getPathParameter("name");
     return call.leader()
         .term()

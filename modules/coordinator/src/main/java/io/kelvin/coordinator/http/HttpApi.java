@@ -60,6 +60,7 @@ public final class HttpApi implements HttpHandler {
     new ResultRoutes(urls, worker).addTo(leaderRouter, authenticator);
     new GeoTiffRoute(forwarder, responses, heapBytes).addTo(localRouter);
     DatasetRoutes.addTo(leaderRouter, urls);
+    CompactionRoute.addTo(leaderRouter);
     LayoutRoutes.addTo(leaderRouter);
     new ClusterRoutes(
             config.nodeId(),

@@ -5,6 +5,7 @@ import io.kelvin.coordinator.backup.AbsentBackups;
 import io.kelvin.coordinator.backup.BackupOptions;
 import io.kelvin.coordinator.backup.CatalogBackups;
 import io.kelvin.coordinator.backup.ContinuousBackups;
+import io.kelvin.coordinator.compaction.Compaction;
 import io.kelvin.coordinator.membership.FailureDetector;
 import io.kelvin.coordinator.membership.LineageCheck;
 import io.kelvin.coordinator.membership.Membership;
@@ -44,6 +45,7 @@ public record LeaderServices(
     Admission admission,
     Replication replication,
     QueryService queries,
+    Compaction compaction,
     Calibrator calibrator) {
 
   private static final long CALIBRATION_INTERVAL_MILLIS = 250;
@@ -79,6 +81,7 @@ public record LeaderServices(
         admission,
         replication,
         queries,
+        new Compaction(term, membership, admission, replication, rollbackCheck),
         calibrator);
   }
 

@@ -4,11 +4,14 @@ import io.kelvin.catalog.Catalog;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.ReserveBlobRange;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 
 /** Hands out ascending tile blob ids from a range that the catalog reserved for this term. */
 final class BlobIdAllocator {
   private final LeaderTerm term;
+  private final NavigableSet<Long> heldBlobIds = new TreeSet<>();
   private CompletableFuture<Void> reservation;
   private long nextBlobId;
   private long endBlobId;
@@ -21,6 +24,21 @@ final class BlobIdAllocator {
   /** Returns a bound above every id allocated so far, or 0 before the first reservation. */
   long getNextBlobId() {
     return nextBlobId;
+  }
+
+  /** Keeps {@link #limitWatermark} at or below {@code blobId}, and returns that. */
+  long holdWatermark(long blobId) {
+    heldBlobIds.add(blobId);
+    return blobId;
+  }
+
+  void releaseWatermark(long blobId) {
+    heldBlobIds.remove(blobId);
+  }
+
+  /** A compaction commits its blobs together, which can take longer than an upload may. */
+  long limitWatermark(long watermark) {
+    return heldBlobIds.isEmpty() ? watermark : Math.min(watermark, heldBlobIds.getFirst());
   }
 
   CompletableFuture<Long> allocateBlobId() {

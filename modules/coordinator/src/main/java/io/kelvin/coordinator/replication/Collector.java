@@ -74,7 +74,7 @@ final class Collector {
     long cutoffMillis = nowMillis - term.getOptions().uploadTimeoutMillis();
     long watermark = 0;
     while (!allocations.isEmpty() && allocations.getFirst().runningTimeMillis() <= cutoffMillis) {
-      watermark = allocations.removeFirst().blobId();
+      watermark = blobIds.limitWatermark(allocations.removeFirst().blobId());
     }
     if (watermark > term.getCatalog().getCollectionWatermark()) {
       AdvanceWatermark.Builder command = AdvanceWatermark.newBuilder().setBlobId(watermark);

@@ -42,6 +42,7 @@ public final class Replication {
   private final Placement placement;
   private final ReplicaSets replicaSets;
   private final TileIngest ingest;
+  private final SegmentPlacement segmentPlacement;
   private final DuplicateScan duplicateScan;
   private final TileCopier copier;
   private final Repair repair;
@@ -79,6 +80,7 @@ public final class Replication {
     ingest =
         new TileIngest(
             term, membership, placement, replicaSets, blobIds, copier, confirmer, resultEviction);
+    segmentPlacement = new SegmentPlacement(term, membership, placement, blobIds, blobs);
     relocator = new Relocator(term, membership, placement, replicaSets, copier);
     rebalancer = new Rebalancer(term, membership, placement, replicaSets, copier);
     resultRepair = new ResultRepair(term, membership, placement, blobs, resultEviction);
@@ -108,6 +110,10 @@ public final class Replication {
 
   public TileIngest getIngest() {
     return ingest;
+  }
+
+  public SegmentPlacement getSegmentPlacement() {
+    return segmentPlacement;
   }
 
   public BlockRepair getBlockRepair() {

@@ -21,7 +21,8 @@ public record LeaderOptions(
     long uploadTimeoutMillis,
     long repairGraceMillis,
     int maxFeatureLevel,
-    long heapBytes) {
+    long heapBytes,
+    CompactionOptions compaction) {
   public static final int MIN_REPLICA_COUNT = 2;
 
   public LeaderOptions {

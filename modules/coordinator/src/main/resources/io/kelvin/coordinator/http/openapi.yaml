@@ -211,6 +211,37 @@ paths:
                   tiles: {type: array, items: {$ref: "#/components/schemas/Tile"}}
                   next_after: {type: integer, description: Absent from the last page}
         default: {$ref: "#/components/responses/Error"}
+  /v1/datasets/{name}/compaction:
+    post:
+      summary: Compact the tiles of a dataset into segments
+      description: Repeat the request, with the max_version of the first response, until is_finished is true. That also resumes the compaction under a new leader.
+      x-role: admin
+      parameters:
+        - $ref: "#/components/parameters/Name"
+        - {name: max_version, in: query, description: Later tiles are left out. By default the current version, schema: {type: integer}}
+        - {name: wait_millis, in: query, description: How long to wait for the end, schema: {type: integer}}
+      responses:
+        "200":
+          description: The state of the compaction
+          content:
+            application/json:
+              schema:
+                required: [dataset, max_version, is_finished, remaining_bytes, uncompacted_tile_count, segment_count]
+                properties:
+                  dataset: {type: string}
+                  max_version: {type: integer}
+                  is_finished: {type: boolean}
+                  remaining_bytes: {type: integer}
+                  uncompacted_tile_count: {type: integer}
+                  segment_count: {type: integer}
+                  waiting_reason: {type: string, description: Why nothing runs now}
+                  error:
+                    description: Why a finished compaction has left files out
+                    required: [code, message]
+                    properties:
+                      code: {type: string}
+                      message: {type: string}
+        default: {$ref: "#/components/responses/Error"}
   /v1/datasets/{name}/duplicates:
     get:
       summary: List the live tiles that are duplicates of earlier ones
@@ -696,6 +727,9 @@ components:
               lost_bytes: {type: integer}
               nodes: {$ref: "#/components/schemas/Strings"}
         misplaced_tile_count: {type: integer}
+        uncompacted_tile_count: {type: integer}
+        uncompacted_bytes: {type: integer}
+        segment_count: {type: integer}
         under_replicated_result_count: {type: integer}
         is_collection_enabled: {type: boolean}
         catalog_backup_age_seconds: {type: number, description: "Absent if the leader knows of no backup"}

@@ -4,6 +4,7 @@ import io.kelvin.catalog.CatalogState;
 import io.kelvin.consensus.RaftMember;
 import io.kelvin.consensus.ReplicatedLog;
 import io.kelvin.coordinator.leader.Coordinator;
+import io.kelvin.coordinator.term.CompactionOptions;
 import io.kelvin.coordinator.term.LeaderOptions;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.protocol.FeatureLevels;
@@ -38,7 +39,8 @@ final class SimulatedCoordinator extends SimulatedNode {
             UPLOAD_TIMEOUT_MILLIS,
             REPAIR_GRACE_MILLIS,
             FeatureLevels.SEGMENTS,
-            1L << 30);
+            1L << 30,
+            CompactionOptions.DEFAULT);
     coordinator =
         new Coordinator(
             new LeaderTerm.Environment(

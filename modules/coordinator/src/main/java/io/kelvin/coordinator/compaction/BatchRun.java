@@ -1,0 +1,289 @@
+package io.kelvin.coordinator.compaction;
+
+import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.term.LeaderTerm;
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.proto.BuildSegmentsTask;
+import io.kelvin.protocol.proto.Command;
+import io.kelvin.protocol.proto.CompactionInput;
+import io.kelvin.protocol.proto.CompactionPlan;
+import io.kelvin.protocol.proto.NodeInfo;
+import io.kelvin.protocol.proto.PlanSegmentsTask;
+import io.kelvin.protocol.proto.SegmentGroup;
+import io.kelvin.protocol.proto.SegmentPlan;
+import io.kelvin.protocol.proto.SegmentRecord;
+import io.kelvin.protocol.proto.StartCompactionTaskRequest;
+import io.kelvin.protocol.proto.SwapFiles;
+import io.kelvin.protocol.proto.TileRecord;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/**
+ * One compaction: it plans a batch, builds its segments and submits the swap. Only that command
+ * changes the catalog, so a failure before it leaves nothing but files that no record names.
+ */
+final class BatchRun {
+  /** The groups with a copy on a node that has failed since are built again, this often. */
+  private static final int MAX_ROUND_COUNT = 4;
+
+  /** The errors of a swap that show that it has not taken effect, and never will. */
+  private static final Set<ErrorCode> REJECTION_CODES =
+      Set.of(ErrorCode.CONFLICT, ErrorCode.FENCED, ErrorCode.REFUSED, ErrorCode.TOO_LARGE);
+
+  /** The segments of one task. */
+  private static final class Group {
+    final SegmentGroup plan;
+
+    /** The targets of the latest attempt, and the blob ids that each has been given. */
+    final Map<NodeInfo, List<Long>> blobIdsByTarget = new LinkedHashMap<>();
+
+    List<SwapFiles.Output> outputs = List.of();
+
+    Group(SegmentGroup plan) {
+      this.plan = plan;
+    }
+  }
+
+  private final CompactionContext context;
+  private final LeaderTerm term;
+  private final String dataset;
+  private final List<InputFile> files;
+  private final TaskRunner tasks;
+  private final List<CompactionInput> inputs = new ArrayList<>();
+  private final List<Group> groups = new ArrayList<>();
+  private long compactionId;
+  private boolean isSwapSubmitted;
+
+  BatchRun(CompactionContext context, String dataset, List<InputFile> files) {
+    this.context = context;
+    term = context.term();
+    this.dataset = dataset;
+    this.files = files;
+    tasks = new TaskRunner(term, context.slots());
+  }
+
+  /** Completes once the swap has been applied, or at once if every file has been purged. */
+  CompletableFuture<Void> run() {
+    files.forEach(file -> describeInput(file).ifPresent(inputs::add));
+    if (inputs.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    context.space().addRunningBytes(getInputBytes());
+    return context
+        .placement()
+        .acquireCompactionId()
+        .thenAccept(id -> compactionId = id)
+        .thenCompose(_ -> tasks.runTask(this::createPlanRequest))
+        .thenAccept(result -> acceptPlan(result.getPlan()))
+        .thenCompose(_ -> buildAndSwap(1))
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                abandonBatch(KelvinException.from(failure));
+              }
+              context.placement().releaseCompactionId(compactionId);
+              context.space().addRunningBytes(-getInputBytes());
+            });
+  }
+
+  List<InputFile> getFiles() {
+    return files;
+  }
+
+  long getInputBytes() {
+    return InputFile.sumLengths(files);
+  }
+
+  long getFinishedBytes() {
+    return tasks.getFinishedBytes()
+        + groups.stream()
+            .filter(group -> !group.outputs.isEmpty())
+            .flatMap(group -> group.plan.getSegmentsList().stream())
+            .mapToLong(SegmentPlan::getInputBytes)
+            .sum();
+  }
+
+  Set<Long> getUnreadableBlobIds() {
+    return tasks.getUnreadableBlobIds();
+  }
+
+  /** The excluded members are fixed here, since the plan depends on them. A purge is final. */
+  private Optional<CompactionInput> describeInput(InputFile file) {
+    return term.getCatalog()
+        .findTile(file.blobId())
+        .map(
+            record -> {
+              CompactionInput.Builder input =
+                  CompactionInput.newBuilder()
+                      .setBlobId(file.blobId())
+                      .setIndexLength(record.getIndexLength())
+                      .setChunkCount(file.chunkCount());
+              if (file.isSegment()) {
+                addPurgedMembers(input, term.getCatalog().findSegment(file.blobId()).orElseThrow());
+              } else {
+                input
+                    .setTileId(record.getTileId())
+                    .setVersion(record.getVersion())
+                    .setContentHash(record.getContentHash());
+              }
+              return input.build();
+            });
+  }
+
+  private static void addPurgedMembers(CompactionInput.Builder input, SegmentRecord segment) {
+    for (int member = 0; member < segment.getMemberEndVersionsCount(); member++) {
+      if (segment.getMemberEndVersions(member) == InputFile.PURGED_END_VERSION) {
+        input.addExcludedVersions(segment.getContent().getMemberVersions(member));
+      }
+    }
+  }
+
+  /** Adds the replicas that the input has now. */
+  private CompactionInput locateInput(CompactionInput input) {
+    CompactionInput.Builder located = input.toBuilder();
+    Optional<TileRecord> file = term.getCatalog().findTile(input.getBlobId());
+    file.stream()
+        .flatMap(found -> context.replicaSets().getReplicas(found, Node::isLiveOrPresumed).stream())
+        .forEach(node -> located.addReplicaAddresses(node.getAddress()));
+    return located.build();
+  }
+
+  private CompletableFuture<StartCompactionTaskRequest.Builder> createPlanRequest() {
+    return CompletableFuture.completedFuture(
+        StartCompactionTaskRequest.newBuilder()
+            .addAllInputs(inputs.stream().map(this::locateInput).toList())
+            .setPlan(PlanSegmentsTask.newBuilder().setShape(context.getOptions().shape())));
+  }
+
+  private void acceptPlan(CompactionPlan plan) {
+    PlanChecker.checkPlan(plan, inputs);
+    plan.getGroupsList().forEach(group -> groups.add(new Group(group)));
+  }
+
+  /** The check of the copies and the submission of the swap are one step of the event loop. */
+  private CompletableFuture<Void> buildAndSwap(int round) {
+    List<Group> unbuilt = groups.stream().filter(group -> !isBuilt(group)).toList();
+    if (unbuilt.isEmpty()) {
+      return submitSwap();
+    }
+    if (round > MAX_ROUND_COUNT) {
+      throw new KelvinException(
+          ErrorCode.UNAVAILABLE,
+          "storage nodes with new segments have failed in each of %d rounds"
+              .formatted(MAX_ROUND_COUNT));
+    }
+    CompletableFuture<Void> completion = new CompletableFuture<>();
+    CompletableFuture.allOf(
+            unbuilt.stream()
+                .map(group -> buildGroup(group).exceptionally(completion::completeExceptionally))
+                .toArray(CompletableFuture<?>[]::new))
+        .thenRun(() -> completion.complete(null));
+    return completion.thenCompose(_ -> buildAndSwap(round + 1));
+  }
+
+  private boolean isBuilt(Group group) {
+    return !group.outputs.isEmpty()
+        && group.outputs.stream()
+            .allMatch(output -> context.placement().areCopiesHealthy(output.getCopiesList()));
+  }
+
+  private CompletableFuture<Boolean> buildGroup(Group group) {
+    return tasks
+        .runTask(() -> createBuildRequest(group))
+        .thenApply(
+            result -> {
+              group.outputs = result.getSegmentsList();
+              return true;
+            });
+  }
+
+  /** Each attempt has new blob ids, so that no message of an earlier one can affect its files. */
+  private CompletableFuture<StartCompactionTaskRequest.Builder> createBuildRequest(Group group) {
+    deleteOutputs(group);
+    BuildSegmentsTask.Builder task =
+        BuildSegmentsTask.newBuilder()
+            .setDataset(dataset)
+            .setCompactionId(compactionId)
+            .addAllConsumedBlobIds(listInputBlobIds())
+            .setSegmentCount(groups.stream().mapToInt(each -> each.plan.getSegmentsCount()).sum());
+    CompletableFuture<Void> placement = CompletableFuture.completedFuture(null);
+    for (SegmentPlan plan : group.plan.getSegmentsList()) {
+      placement =
+          placement
+              .thenCompose(_ -> context.placement().allocateBlobId())
+              .thenAccept(blobId -> task.addOutputs(placeOutput(group, plan, blobId)));
+    }
+    return placement.thenApply(
+        _ ->
+            StartCompactionTaskRequest.newBuilder().setBuild(task).addAllInputs(listInputs(group)));
+  }
+
+  private BuildSegmentsTask.Output placeOutput(Group group, SegmentPlan plan, long blobId) {
+    BuildSegmentsTask.Output.Builder output =
+        BuildSegmentsTask.Output.newBuilder().setPlan(plan).setBlobId(blobId);
+    for (NodeInfo target :
+        context.placement().chooseTargets(plan.getInputBytes(), tasks.getFailedTargetAddresses())) {
+      group.blobIdsByTarget.computeIfAbsent(target, _ -> new ArrayList<>()).add(blobId);
+      output.addTargetAddresses(target.getAddress());
+    }
+    return output.build();
+  }
+
+  /** The inputs that the group does not read are empty, and keep the indices of the others. */
+  private List<CompactionInput> listInputs(Group group) {
+    Set<Integer> usedIndices =
+        group.plan.getSegmentsList().stream()
+            .flatMap(plan -> plan.getInputIndicesList().stream())
+            .collect(Collectors.toSet());
+    List<CompactionInput> located = new ArrayList<>();
+    for (int index = 0; index < inputs.size(); index++) {
+      located.add(
+          usedIndices.contains(index)
+              ? locateInput(inputs.get(index))
+              : CompactionInput.getDefaultInstance());
+    }
+    return located;
+  }
+
+  private List<Long> listInputBlobIds() {
+    return inputs.stream().map(CompactionInput::getBlobId).toList();
+  }
+
+  private CompletableFuture<Void> submitSwap() {
+    SwapFiles.Builder swap =
+        SwapFiles.newBuilder()
+            .setDataset(dataset)
+            .setCompactionId(compactionId)
+            .addAllInputBlobIds(listInputBlobIds())
+            .setMinCopyCount(term.getOptions().replicaCount());
+    groups.forEach(group -> swap.addAllOutputs(group.outputs));
+    isSwapSubmitted = true;
+    return term.submit(Command.newBuilder().setSwapFiles(swap))
+        .thenAccept(
+            result ->
+                context.space().recordSwap(dataset, result.getLayoutVersion(), getInputBytes()));
+  }
+
+  /**
+   * A swap with an unknown outcome can still take effect, so the inventory decides on its files.
+   */
+  private void abandonBatch(KelvinException error) {
+    tasks.cancelTasks();
+    if (!isSwapSubmitted || REJECTION_CODES.contains(error.getCode())) {
+      groups.forEach(this::deleteOutputs);
+    }
+  }
+
+  private void deleteOutputs(Group group) {
+    group.outputs = List.of();
+    group.blobIdsByTarget.forEach(context.placement()::deleteAbandonedSegments);
+    group.blobIdsByTarget.clear();
+  }
+}

@@ -1,0 +1,132 @@
+package io.kelvin.coordinator.compaction;
+
+import io.kelvin.catalog.Catalog;
+import io.kelvin.coordinator.admission.Admission;
+import io.kelvin.coordinator.membership.Membership;
+import io.kelvin.coordinator.membership.RollbackCheck;
+import io.kelvin.coordinator.replication.Replication;
+import io.kelvin.coordinator.term.LeaderTerm;
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.FeatureLevels;
+import io.kelvin.protocol.proto.FileLayout;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/** The compactions of one term. A new leader starts afresh, from the catalog's files. */
+public final class Compaction {
+  private static final long TICK_MILLIS = 100;
+
+  /** A finished request waits this long for the release of its inputs, which queries can delay. */
+  private static final long MAX_RELEASE_WAIT_MILLIS = 3_000;
+
+  private final LeaderTerm term;
+  private final CompactionContext context;
+  private final Map<String, DatasetCompactor> compactorsByDataset = new TreeMap<>();
+
+  public Compaction(
+      LeaderTerm term,
+      Membership membership,
+      Admission admission,
+      Replication replication,
+      RollbackCheck rollbackCheck) {
+    this.term = term;
+    context =
+        new CompactionContext(
+            term,
+            rollbackCheck,
+            replication.getReplicaSets(),
+            replication.getSegmentPlacement(),
+            new TaskSlots(term, membership, admission),
+            new SpaceBudget(term, replication.getSegmentPlacement()),
+            new VersionClock(term));
+    term.schedulePeriodic(TICK_MILLIS, this::advanceCompactors);
+  }
+
+  /**
+   * Starts or joins the compaction of the dataset's tiles up to {@code maxVersion}, and returns its
+   * status once it has ended, or after {@code waitMillis}.
+   */
+  public CompletableFuture<CompactionStatus> awaitCompaction(
+      String dataset, long maxVersion, long waitMillis) {
+    Optional<String> obstacle = findObstacle();
+    if (obstacle.isPresent()) {
+      return term.rejectIfLeader(new KelvinException(ErrorCode.REFUSED, obstacle.get()));
+    }
+    DatasetCompactor compactor = getCompactor(dataset);
+    CompletableFuture<CompactionStatus> status = new CompletableFuture<>();
+    compactor
+        .requestCompaction(maxVersion)
+        .whenComplete(
+            (_, failure) -> {
+              KelvinException error = failure == null ? null : KelvinException.from(failure);
+              status.complete(compactor.getStatus(true, error));
+            });
+    term.getLoop().schedule(waitMillis, () -> status.complete(compactor.getStatus(false, null)));
+    advanceCompactors();
+    long deadlineMillis = term.getMillis() + MAX_RELEASE_WAIT_MILLIS;
+    return status.thenCompose(
+        result ->
+            result.isFinished()
+                ? awaitRelease(dataset, deadlineMillis).thenApply(_ -> result)
+                : term.awaitReadBarrier().thenApply(_ -> result));
+  }
+
+  /** Returns the sums of all datasets' counts, without a version. */
+  public FileLayout sumFileLayouts() {
+    FileLayout.Builder sum = FileLayout.newBuilder();
+    for (String dataset : term.getCatalog().getDatasetNames()) {
+      FileLayout layout = term.getCatalog().getFileLayout(dataset);
+      sum.setUncompactedTileCount(sum.getUncompactedTileCount() + layout.getUncompactedTileCount())
+          .setUncompactedBytes(sum.getUncompactedBytes() + layout.getUncompactedBytes())
+          .setSegmentCount(sum.getSegmentCount() + layout.getSegmentCount())
+          .setStaleSegmentCount(sum.getStaleSegmentCount() + layout.getStaleSegmentCount())
+          .setRetiredFileCount(sum.getRetiredFileCount() + layout.getRetiredFileCount());
+    }
+    return sum.build();
+  }
+
+  private CompletableFuture<Void> awaitRelease(String dataset, long deadlineMillis) {
+    if (term.getMillis() >= deadlineMillis
+        || !term.getCatalog().hasFilesRetiredBy(dataset, Long.MAX_VALUE)) {
+      return term.awaitReadBarrier();
+    }
+    CompletableFuture<Void> delay = new CompletableFuture<>();
+    term.getLoop().schedule(TICK_MILLIS, () -> delay.complete(null));
+    return delay.thenCompose(_ -> awaitRelease(dataset, deadlineMillis));
+  }
+
+  private Optional<String> findObstacle() {
+    Catalog catalog = term.getCatalog();
+    if (catalog.getFeatureLevel() < FeatureLevels.SEGMENTS) {
+      return Optional.of(
+          "compaction needs feature level %d, and the cluster has %d; see max_feature_level"
+              .formatted(FeatureLevels.SEGMENTS, catalog.getFeatureLevel()));
+    }
+    return catalog.isCollectionEnabled()
+        ? Optional.empty()
+        : Optional.of("compaction deletes files, so after a restore it needs enable-collection");
+  }
+
+  private DatasetCompactor getCompactor(String dataset) {
+    return compactorsByDataset.computeIfAbsent(
+        dataset, _ -> new DatasetCompactor(context, dataset));
+  }
+
+  private void advanceCompactors() {
+    context.versions().sampleVersion();
+    if (findObstacle().isPresent()) {
+      return;
+    }
+    if (context.getOptions().isBackground()) {
+      term.getCatalog().getDatasetNames().forEach(this::getCompactor);
+    } else {
+      compactorsByDataset.values().removeIf(DatasetCompactor::isIdle);
+    }
+    context.slots().assignSlots();
+    List.copyOf(compactorsByDataset.values()).forEach(DatasetCompactor::advance);
+  }
+}

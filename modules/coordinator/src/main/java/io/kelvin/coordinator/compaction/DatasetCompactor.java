@@ -1,0 +1,236 @@
+package io.kelvin.coordinator.compaction;
+
+import io.kelvin.coordinator.term.CompactionOptions;
+import io.kelvin.coordinator.term.LeaderTerm;
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.proto.FileLayout;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Compacts one dataset in passes. A pass scans the catalog and runs the batches that are due; the
+ * next one starts after all of them have ended, so no file is in two batches.
+ */
+final class DatasetCompactor {
+  private static final Logger LOG = LoggerFactory.getLogger(DatasetCompactor.class);
+  private static final int MAX_RUNNING_BATCH_COUNT = 8;
+
+  /** A request fails after this many passes in a row have failed. */
+  private static final int MAX_FAILURE_COUNT = 7;
+
+  private static final Backoff BACKOFF = new Backoff(500, 600_000);
+  private static final long FULL_DISK_DELAY_MILLIS = 2_000;
+  private static final int SCANS_PER_QUIET_TIME = 4;
+
+  /** A request to compact the tiles up to {@code maxVersion}. */
+  private record Request(long maxVersion, CompletableFuture<Void> completion) {}
+
+  private final CompactionContext context;
+  private final LeaderTerm term;
+  private final String dataset;
+  private final Deque<List<InputFile>> pendingBatches = new ArrayDeque<>();
+  private final List<BatchRun> runningBatches = new ArrayList<>();
+  private final Set<Long> unreadableBlobIds = new HashSet<>();
+  private @Nullable Request request;
+  private @Nullable String waitingReason;
+  private boolean isScanning;
+  private boolean hasPassFailed;
+  private int failureCount;
+  private long nextScanMillis = Long.MIN_VALUE;
+
+  /** Halves after a batch that was too large for a node or a command, and recovers slowly. */
+  private double maxBatchBytes = Double.POSITIVE_INFINITY;
+
+  DatasetCompactor(CompactionContext context, String dataset) {
+    this.context = context;
+    term = context.term();
+    this.dataset = dataset;
+  }
+
+  /** Completes once no file up to {@code maxVersion} needs compaction. Requests are merged. */
+  CompletableFuture<Void> requestCompaction(long maxVersion) {
+    if (request == null) {
+      request = new Request(maxVersion, new CompletableFuture<>());
+      failureCount = 0;
+      nextScanMillis = Long.MIN_VALUE;
+      waitingReason = null;
+    } else if (maxVersion > request.maxVersion()) {
+      request = new Request(maxVersion, request.completion());
+    }
+    return request.completion();
+  }
+
+  boolean isIdle() {
+    return request == null && !isPassRunning();
+  }
+
+  /** Starts what can start now. */
+  void advance() {
+    while (!pendingBatches.isEmpty() && runningBatches.size() < MAX_RUNNING_BATCH_COUNT) {
+      long batchBytes = InputFile.sumLengths(pendingBatches.getFirst());
+      waitingReason = context.space().findObstacle(batchBytes).orElse(null);
+      if (waitingReason == null) {
+        startBatch(pendingBatches.removeFirst());
+      } else if (context.space().exceedsFreeSpace(batchBytes)) {
+        pendingBatches.clear();
+        nextScanMillis = term.getMillis() + FULL_DISK_DELAY_MILLIS;
+      } else {
+        return;
+      }
+    }
+    if (!isPassRunning()
+        && term.getMillis() >= nextScanMillis
+        && (request != null || context.getOptions().isBackground())) {
+      startPass();
+    }
+  }
+
+  CompactionStatus getStatus(boolean isFinished, @Nullable KelvinException error) {
+    FileLayout layout = term.getCatalog().getFileLayout(dataset);
+    long rewrittenBytes =
+        Stream.concat(pendingBatches.stream(), runningBatches.stream().map(BatchRun::getFiles))
+            .flatMap(List::stream)
+            .filter(InputFile::isSegment)
+            .mapToLong(InputFile::length)
+            .sum();
+    long finishedBytes = runningBatches.stream().mapToLong(BatchRun::getFinishedBytes).sum();
+    String reason =
+        runningBatches.isEmpty() ? waitingReason : context.slots().findObstacle().orElse(null);
+    return new CompactionStatus(
+        isFinished,
+        Math.max(0, layout.getUncompactedBytes() + rewrittenBytes - finishedBytes),
+        layout.getUncompactedTileCount(),
+        layout.getSegmentCount(),
+        isFinished ? null : reason,
+        error);
+  }
+
+  private boolean isPassRunning() {
+    return isScanning || !pendingBatches.isEmpty() || !runningBatches.isEmpty();
+  }
+
+  private void startPass() {
+    isScanning = true;
+    hasPassFailed = false;
+    Request served = request;
+    long maxVersion = served == null ? Long.MAX_VALUE : served.maxVersion();
+    FileScan scan = new FileScan(context, dataset, maxVersion, unreadableBlobIds);
+    context
+        .rollbackCheck()
+        .awaitClearance(ErrorCode.UNAVAILABLE)
+        .thenCompose(_ -> scan.listFiles())
+        .thenAccept(files -> pendingBatches.addAll(createChooser(served).chooseBatches(files)))
+        .whenComplete(
+            (_, failure) -> {
+              isScanning = false;
+              if (failure != null) {
+                failPass(KelvinException.from(failure));
+              } else if (pendingBatches.isEmpty()) {
+                finishPasses(served, scan.describeSkippedFiles());
+              } else {
+                advance();
+              }
+            });
+  }
+
+  private BatchChooser createChooser(@Nullable Request served) {
+    CompactionOptions options = context.getOptions();
+    VersionClock versions = context.versions();
+    return new BatchChooser(
+        options.periodMillis(),
+        Math.clamp((long) maxBatchBytes, 1, context.space().getMaxBatchBytes()),
+        served == null ? versions.getVersionOfAge(options.quietMillis()) : served.maxVersion(),
+        served == null ? versions.getVersionOfAge(options.maxDelayMillis()) : served.maxVersion());
+  }
+
+  /** Follows a scan that has found no batch. */
+  private void finishPasses(@Nullable Request served, Optional<String> skippedFiles) {
+    unreadableBlobIds.clear();
+    if (skippedFiles.isPresent()) {
+      failPass(new KelvinException(ErrorCode.DATA_UNAVAILABLE, skippedFiles.get()));
+      return;
+    }
+    failureCount = 0;
+    waitingReason = null;
+    Request current = request;
+    if (current == null || current.equals(served)) {
+      nextScanMillis = term.getMillis() + context.getOptions().quietMillis() / SCANS_PER_QUIET_TIME;
+      request = null;
+      if (current != null) {
+        current.completion().complete(null);
+      }
+    }
+  }
+
+  private void startBatch(List<InputFile> files) {
+    BatchRun batch = new BatchRun(context, dataset, files);
+    runningBatches.add(batch);
+    long startMillis = term.getMillis();
+    batch
+        .run()
+        .whenCompleteAsync(
+            (_, failure) -> {
+              runningBatches.remove(batch);
+              if (term.hasEnded()) {
+                return;
+              }
+              if (failure == null) {
+                LOG.info(
+                    "compacted {} files of dataset {} with {} bytes in {} ms",
+                    files.size(),
+                    dataset,
+                    batch.getInputBytes(),
+                    term.getMillis() - startMillis);
+                failureCount = 0;
+                maxBatchBytes *= 1.125;
+              } else {
+                handleBatchFailure(batch, KelvinException.from(failure));
+              }
+              advance();
+            },
+            term.getLoop());
+  }
+
+  private void handleBatchFailure(BatchRun batch, KelvinException error) {
+    // The next scan leaves these out, and fails once nothing else is left.
+    if (unreadableBlobIds.addAll(batch.getUnreadableBlobIds())) {
+      LOG.warn("compaction of dataset {} skips files: {}", dataset, error.getMessage());
+      return;
+    }
+    if (error.getCode() == ErrorCode.TOO_LARGE || error.getCode() == ErrorCode.DISK_FULL) {
+      maxBatchBytes = batch.getInputBytes() / 2.0;
+    }
+    failPass(error);
+  }
+
+  private void failPass(KelvinException error) {
+    if (hasPassFailed || term.hasEnded()) {
+      return;
+    }
+    LOG.warn(
+        "compaction of dataset {} failed: {}",
+        dataset,
+        error.getMessage(),
+        error.getCode() == ErrorCode.INTERNAL ? error : null);
+    hasPassFailed = true;
+    pendingBatches.clear();
+    waitingReason = "a retry follows this failure: " + error.getMessage();
+    nextScanMillis = term.getMillis() + BACKOFF.getDelayMillis(++failureCount, term.getRandom());
+    Request failed = request;
+    if (failed != null && failureCount >= MAX_FAILURE_COUNT) {
+      request = null;
+      failed.completion().completeExceptionally(error);
+    }
+  }
+}

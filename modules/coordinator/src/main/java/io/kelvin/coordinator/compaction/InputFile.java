@@ -1,0 +1,69 @@
+package io.kelvin.coordinator.compaction;
+
+import io.kelvin.protocol.proto.SegmentRecord;
+import io.kelvin.protocol.proto.TileRecord;
+import io.kelvin.protocol.proto.TileSection;
+import java.util.List;
+
+/**
+ * What the choice of batches needs of a tile or a segment.
+ *
+ * @param version the catalog version that added the file
+ * @param timeMillis the time of its earliest reading
+ * @param compactionId that of a segment, and 0 for a tile
+ * @param hasPurgedMembers whether a segment has readings of tiles that are no longer retained
+ */
+record InputFile(
+    long blobId,
+    long version,
+    long length,
+    int chunkCount,
+    long timeMillis,
+    long compactionId,
+    boolean hasPurgedMembers) {
+
+  /** The value of SegmentRecord.member_end_versions for a member that is no longer retained. */
+  static final long PURGED_END_VERSION = 0;
+
+  static InputFile of(TileRecord tile) {
+    return new InputFile(
+        tile.getBlobId(),
+        tile.getVersion(),
+        tile.getLength(),
+        countChunks(tile.getSectionsList()),
+        getMinTimeMillis(tile.getSectionsList()),
+        0,
+        false);
+  }
+
+  static InputFile of(SegmentRecord segment) {
+    return new InputFile(
+        segment.getContent().getBlobId(),
+        segment.getVersion(),
+        segment.getContent().getLength(),
+        countChunks(segment.getContent().getSectionsList()),
+        getMinTimeMillis(segment.getContent().getSectionsList()),
+        segment.getCompactionId(),
+        segment.getMemberEndVersionsList().contains(PURGED_END_VERSION));
+  }
+
+  static long sumLengths(List<InputFile> files) {
+    return files.stream().mapToLong(InputFile::length).sum();
+  }
+
+  boolean isSegment() {
+    return compactionId != 0;
+  }
+
+  long getPeriod(long periodMillis) {
+    return Math.floorDiv(timeMillis, periodMillis);
+  }
+
+  private static int countChunks(List<TileSection> sections) {
+    return sections.stream().mapToInt(TileSection::getChunkCount).sum();
+  }
+
+  private static long getMinTimeMillis(List<TileSection> sections) {
+    return sections.stream().mapToLong(TileSection::getMinTimeMillis).min().orElseThrow();
+  }
+}

@@ -1,0 +1,92 @@
+package io.kelvin.coordinator.compaction;
+
+import io.kelvin.coordinator.replication.SegmentPlacement;
+import io.kelvin.coordinator.term.LeaderTerm;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Bounds the data that is stored twice: a batch's, from its start until its inputs are released.
+ * Bytes are those of one replica.
+ */
+final class SpaceBudget {
+  private static final int STORED_BYTES_DIVISOR = 10;
+
+  /** Ingest and repair keep the rest of the free space. */
+  private static final int FREE_BYTES_DIVISOR = 2;
+
+  /** With less space than this share of the stored bytes, batches would make poor segments. */
+  private static final int MIN_BATCH_DIVISOR = 50;
+
+  private record Swap(String dataset, long layoutVersion, long inputBytes) {}
+
+  private final LeaderTerm term;
+  private final SegmentPlacement placement;
+  private final List<Swap> unreleasedSwaps = new ArrayList<>();
+  private long runningBytes;
+
+  SpaceBudget(LeaderTerm term, SegmentPlacement placement) {
+    this.term = term;
+    this.placement = placement;
+    // The size of an earlier leader's swaps is unknown.
+    for (String dataset : term.getCatalog().findDatasetsWithRetiredFiles()) {
+      recordSwap(dataset, term.getCatalog().getFileLayout(dataset).getVersion(), getLimitBytes());
+    }
+  }
+
+  long getMaxBatchBytes() {
+    long spaceBytes = Math.max(getFreeBytes(), placement.getStoredBytes() / MIN_BATCH_DIVISOR);
+    return Math.clamp(spaceBytes, 1, getLimitBytes());
+  }
+
+  /** Returns whether only more free space, or a smaller batch, lets a batch start. */
+  boolean exceedsFreeSpace(long batchBytes) {
+    return getHeldBytes() == 0 && batchBytes > getFreeBytes();
+  }
+
+  /** Returns why a batch cannot start now. */
+  Optional<String> findObstacle(long batchBytes) {
+    if (exceedsFreeSpace(batchBytes)) {
+      return Optional.of("too few live storage nodes have free space");
+    }
+    long heldBytes = getHeldBytes();
+    if (heldBytes == 0
+        || (heldBytes + batchBytes <= getLimitBytes()
+            && runningBytes + batchBytes <= getFreeBytes())) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        runningBytes > 0
+            ? "another compaction is running"
+            : "the previous batch's inputs are kept for running queries and the catalog's backup");
+  }
+
+  void addRunningBytes(long byteCount) {
+    runningBytes += byteCount;
+  }
+
+  void recordSwap(String dataset, long layoutVersion, long inputBytes) {
+    unreleasedSwaps.add(new Swap(dataset, layoutVersion, inputBytes));
+  }
+
+  private long getHeldBytes() {
+    return runningBytes + getUnreleasedBytes();
+  }
+
+  private long getUnreleasedBytes() {
+    unreleasedSwaps.removeIf(
+        swap -> !term.getCatalog().hasFilesRetiredBy(swap.dataset(), swap.layoutVersion()));
+    return unreleasedSwaps.stream().mapToLong(Swap::inputBytes).sum();
+  }
+
+  private long getLimitBytes() {
+    return Math.max(
+        term.getOptions().compaction().minSpaceBytes(),
+        (placement.getStoredBytes() - getUnreleasedBytes()) / STORED_BYTES_DIVISOR);
+  }
+
+  private long getFreeBytes() {
+    return placement.getFreeBytes() / FREE_BYTES_DIVISOR;
+  }
+}

@@ -1,0 +1,150 @@
+package io.kelvin.coordinator.compaction;
+
+import io.kelvin.coordinator.term.LeaderTerm;
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.proto.CompactionTaskResult;
+import io.kelvin.protocol.proto.NodeInfo;
+import io.kelvin.protocol.proto.StartCompactionTaskRequest;
+import io.kelvin.transport.Failures;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs the tasks of one batch on compute nodes, each with a bounded number of attempts. */
+final class TaskRunner {
+  private static final Logger LOG = LoggerFactory.getLogger(TaskRunner.class);
+  private static final int MAX_ATTEMPT_COUNT = 5;
+  private static final Backoff BACKOFF = new Backoff(200, 5_000);
+
+  /** A second attempt has the replicas that repair has made meanwhile. */
+  private static final int MAX_UNREADABLE_ATTEMPT_COUNT = 2;
+
+  /** Creates the request of one attempt, once that has a node. */
+  interface RequestFactory
+      extends Supplier<CompletableFuture<StartCompactionTaskRequest.Builder>> {}
+
+  private final LeaderTerm term;
+  private final TaskSlots slots;
+  private final Set<CompletableFuture<NodeInfo>> awaitedSlots = new LinkedHashSet<>();
+  private final Set<RemoteTask> runningTasks = new LinkedHashSet<>();
+  private final Set<String> failedTargetAddresses = new HashSet<>();
+  private final Set<Long> unreadableBlobIds = new HashSet<>();
+  private boolean isCancelled;
+
+  TaskRunner(LeaderTerm term, TaskSlots slots) {
+    this.term = term;
+    this.slots = slots;
+  }
+
+  /** Returns the result of the first attempt that succeeds, or the error of the last one. */
+  CompletableFuture<CompactionTaskResult> runTask(RequestFactory createRequest) {
+    return runAttempts(createRequest, 1);
+  }
+
+  /** Fails every task. No request is created afterwards. */
+  void cancelTasks() {
+    isCancelled = true;
+    new ArrayList<>(awaitedSlots).forEach(slot -> slot.completeExceptionally(createCancellation()));
+    new ArrayList<>(runningTasks).forEach(task -> task.fail(createCancellation()));
+  }
+
+  /** Returns the input bytes that the running attempts have stored in segments. */
+  long getFinishedBytes() {
+    return runningTasks.stream().mapToLong(RemoteTask::getFinishedBytes).sum();
+  }
+
+  Set<String> getFailedTargetAddresses() {
+    return failedTargetAddresses;
+  }
+
+  /** Returns the inputs that have made a task's last attempt fail. */
+  Set<Long> getUnreadableBlobIds() {
+    return unreadableBlobIds;
+  }
+
+  private CompletableFuture<CompactionTaskResult> runAttempts(
+      RequestFactory createRequest, int attempt) {
+    return acquireSlot()
+        .thenComposeAsync(node -> runOnNode(node, createRequest), term.getLoop())
+        .handle(
+            (result, failure) -> {
+              if (failure != null) {
+                return retryTask(createRequest, attempt, KelvinException.from(failure), List.of());
+              }
+              if (result.getErrorCode().isEmpty()) {
+                return CompletableFuture.completedFuture(result);
+              }
+              failedTargetAddresses.addAll(result.getFailedTargetAddressesList());
+              KelvinException error =
+                  new KelvinException(
+                      ErrorCode.fromWireName(result.getErrorCode()), result.getErrorMessage());
+              return retryTask(createRequest, attempt, error, result.getUnreadableBlobIdsList());
+            })
+        .thenCompose(result -> result);
+  }
+
+  private CompletableFuture<CompactionTaskResult> retryTask(
+      RequestFactory createRequest, int attempt, KelvinException error, List<Long> unreadableIds) {
+    if (isCancelled || term.hasEnded()) {
+      throw error;
+    }
+    if (attempt >= (unreadableIds.isEmpty() ? MAX_ATTEMPT_COUNT : MAX_UNREADABLE_ATTEMPT_COUNT)) {
+      unreadableBlobIds.addAll(unreadableIds);
+      throw error;
+    }
+    LOG.info("attempt {} of a compaction task failed: {}", attempt, error.getMessage());
+    CompletableFuture<Void> delay = new CompletableFuture<>();
+    term.getLoop()
+        .schedule(BACKOFF.getDelayMillis(attempt, term.getRandom()), () -> delay.complete(null));
+    return delay.thenCompose(_ -> runAttempts(createRequest, attempt + 1));
+  }
+
+  private CompletableFuture<NodeInfo> acquireSlot() {
+    if (isCancelled) {
+      return CompletableFuture.failedFuture(createCancellation());
+    }
+    CompletableFuture<NodeInfo> slot = slots.acquireSlot();
+    awaitedSlots.add(slot);
+    return slot.whenComplete((_, _) -> awaitedSlots.remove(slot));
+  }
+
+  private CompletableFuture<CompactionTaskResult> runOnNode(
+      NodeInfo node, RequestFactory createRequest) {
+    if (isCancelled) {
+      slots.releaseSlot(node);
+      throw createCancellation();
+    }
+    RemoteTask task = new RemoteTask(term, node);
+    runningTasks.add(task);
+    return Failures.capture(createRequest)
+        .thenCompose(
+            request ->
+                task.run(request)
+                    .whenComplete(
+                        (result, failure) -> {
+                          if (!isCancelled && (failure != null || isNodeAtFault(result))) {
+                            slots.avoidNode(node);
+                          }
+                        }))
+        .whenComplete(
+            (_, _) -> {
+              runningTasks.remove(task);
+              slots.releaseSlot(node);
+            });
+  }
+
+  private static boolean isNodeAtFault(CompactionTaskResult result) {
+    return !result.getErrorCode().isEmpty() && result.getFailedTargetAddressesCount() == 0;
+  }
+
+  private static KelvinException createCancellation() {
+    return new KelvinException(ErrorCode.CANCELLED, "another task of the batch has failed");
+  }
+}

@@ -1,0 +1,130 @@
+package io.kelvin.coordinator.compaction;
+
+import io.kelvin.coordinator.admission.Admission;
+import io.kelvin.coordinator.membership.Membership;
+import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.term.LeaderTerm;
+import io.kelvin.protocol.proto.NodeInfo;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Gives compaction tasks their compute nodes, in order of arrival and behind queries. */
+final class TaskSlots {
+  private static final int MAX_SLOTS_PER_NODE = 4;
+  private static final int CORES_PER_SLOT = 2;
+  private static final long BUDGET_BYTES_PER_SLOT = 128 << 20;
+
+  /** While queries wait for memory, one task runs at a time, after a pause of this length. */
+  private static final long OVERLOAD_PAUSE_MILLIS = 10_000;
+
+  /** For this long after a task has failed on a node, it gets one only if no other node exists. */
+  private static final long FAILURE_PENALTY_MILLIS = 30_000;
+
+  private final LeaderTerm term;
+  private final Membership membership;
+  private final Admission admission;
+  private final Deque<CompletableFuture<NodeInfo>> waiters = new ArrayDeque<>();
+  private final Map<String, Integer> taskCountsByNodeId = new HashMap<>();
+  private final Map<String, Long> penaltyEndsByNodeId = new HashMap<>();
+  private long lastReleaseMillis;
+
+  TaskSlots(LeaderTerm term, Membership membership, Admission admission) {
+    this.term = term;
+    this.membership = membership;
+    this.admission = admission;
+    lastReleaseMillis = term.getMillis();
+  }
+
+  /** Completes with a node that the caller must release. Failing the future ends the wait. */
+  CompletableFuture<NodeInfo> acquireSlot() {
+    CompletableFuture<NodeInfo> waiter = new CompletableFuture<>();
+    waiters.add(waiter);
+    assignSlots();
+    return waiter;
+  }
+
+  void releaseSlot(NodeInfo node) {
+    taskCountsByNodeId.computeIfPresent(
+        node.getNodeId(), (_, count) -> count == 1 ? null : count - 1);
+    lastReleaseMillis = term.getMillis();
+    assignSlots();
+  }
+
+  void avoidNode(NodeInfo node) {
+    penaltyEndsByNodeId.put(node.getNodeId(), term.getMillis() + FAILURE_PENALTY_MILLIS);
+  }
+
+  /** Returns why no task runs although some wait. */
+  Optional<String> findObstacle() {
+    if (waiters.isEmpty() || !taskCountsByNodeId.isEmpty()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        admission.hasWaitingQueries() ? "queries wait for memory" : "no compute node is live");
+  }
+
+  /** Call this periodically too, since nodes and queries come and go. */
+  void assignSlots() {
+    penaltyEndsByNodeId.values().removeIf(endMillis -> endMillis <= term.getMillis());
+    waiters.removeIf(CompletableFuture::isDone);
+    while (!waiters.isEmpty() && !isPausedForQueries()) {
+      Optional<Node> node = chooseNode();
+      if (node.isEmpty()) {
+        return;
+      }
+      CompletableFuture<NodeInfo> waiter = waiters.removeFirst();
+      if (!waiter.isDone()) {
+        taskCountsByNodeId.merge(node.get().getId(), 1, Integer::sum);
+        waiter.complete(node.get().getInfo());
+      }
+    }
+  }
+
+  private boolean isPausedForQueries() {
+    return admission.hasWaitingQueries()
+        && (!taskCountsByNodeId.isEmpty()
+            || term.getMillis() - lastReleaseMillis < OVERLOAD_PAUSE_MILLIS);
+  }
+
+  private Optional<Node> chooseNode() {
+    List<Node> nodes = membership.getNodes(node -> !node.isStorage() && node.isSchedulable());
+    List<String> degradedIds = membership.getDegradedNodeIds();
+    List<Node> healthyNodes =
+        nodes.stream()
+            .filter(node -> !degradedIds.contains(node.getId()) && getPenaltyEnd(node).isEmpty())
+            .toList();
+    return (healthyNodes.isEmpty() ? nodes : healthyNodes)
+        .stream()
+            .filter(node -> getTaskCount(node) < getSlotCount(node))
+            .min(
+                Comparator.comparing((Node node) -> getPenaltyEnd(node).orElse(Long.MIN_VALUE))
+                    .thenComparingInt(
+                        node -> getTaskCount(node) + admission.getQueryCount(node.getId()))
+                    .thenComparingLong(node -> -node.getHeartbeat().getFreeDiskBytes()));
+  }
+
+  private Optional<Long> getPenaltyEnd(Node node) {
+    return Optional.ofNullable(penaltyEndsByNodeId.get(node.getId()));
+  }
+
+  private int getTaskCount(Node node) {
+    return taskCountsByNodeId.getOrDefault(node.getId(), 0);
+  }
+
+  private int getSlotCount(Node node) {
+    if (admission.getQueryCount(node.getId()) > 0) {
+      return 1;
+    }
+    long slotCount =
+        Math.min(
+            node.getInfo().getCoreCount() / CORES_PER_SLOT,
+            node.getInfo().getMemoryBudgetBytes() / BUDGET_BYTES_PER_SLOT);
+    return Math.clamp(slotCount, 1, MAX_SLOTS_PER_NODE);
+  }
+}

@@ -1,0 +1,120 @@
+package io.kelvin.coordinator.replication;
+
+import io.kelvin.coordinator.membership.Membership;
+import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.term.LeaderTerm;
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.proto.BlobCopy;
+import io.kelvin.protocol.proto.BlobKind;
+import io.kelvin.protocol.proto.NodeInfo;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/** The blob ids, targets and space of the segments that compactions write. */
+public final class SegmentPlacement {
+  private final LeaderTerm term;
+  private final Membership membership;
+  private final Placement placement;
+  private final BlobIdAllocator blobIds;
+  private final BlobClient blobs;
+
+  SegmentPlacement(
+      LeaderTerm term,
+      Membership membership,
+      Placement placement,
+      BlobIdAllocator blobIds,
+      BlobClient blobs) {
+    this.term = term;
+    this.membership = membership;
+    this.placement = placement;
+    this.blobIds = blobIds;
+    this.blobs = blobs;
+  }
+
+  /** Returns a new id. Until it is released, the collection watermark passes no later blob id. */
+  public CompletableFuture<Long> acquireCompactionId() {
+    return blobIds.allocateBlobId().thenApply(blobIds::holdWatermark);
+  }
+
+  public void releaseCompactionId(long compactionId) {
+    blobIds.releaseWatermark(compactionId);
+  }
+
+  public CompletableFuture<Long> allocateBlobId() {
+    return blobIds.allocateBlobId();
+  }
+
+  /** Returns the length of one replica of all files. */
+  public long getStoredBytes() {
+    return membership.getNodes(Node::isStorage).stream()
+            .mapToLong(placement.getPolicy()::getReplicaBytes)
+            .sum()
+        / term.getOptions().replicaCount();
+  }
+
+  /** Returns how many bytes of files still fit, with each one's replicas on distinct nodes. */
+  public long getFreeBytes() {
+    long[] freeBytes =
+        placement.getSchedulableNodes().stream()
+            .mapToLong(node -> node.getHeartbeat().getFreeDiskBytes())
+            .sorted()
+            .toArray();
+    long fittingBytes = Long.MAX_VALUE;
+    long sum = 0;
+    // Without the nodes after index, which can each take a replica of everything.
+    for (int index = 0; index < freeBytes.length; index++) {
+      sum += freeBytes[index];
+      int replicaCount = term.getOptions().replicaCount() - (freeBytes.length - 1 - index);
+      if (replicaCount > 0) {
+        fittingBytes = Math.min(fittingBytes, sum / replicaCount);
+      }
+    }
+    return freeBytes.length < term.getOptions().replicaCount() ? 0 : fittingBytes;
+  }
+
+  /**
+   * Returns replica_count nodes in proper failure domains, if possible without {@code
+   * avoidedAddresses}. Unlike an upload, a compaction never settles for less.
+   */
+  public List<NodeInfo> chooseTargets(long length, Set<String> avoidedAddresses) {
+    int replicaCount = term.getOptions().replicaCount();
+    List<Node> candidates = placement.getCandidates(length);
+    List<Node> preferred =
+        candidates.stream().filter(node -> !avoidedAddresses.contains(node.getAddress())).toList();
+    for (List<Node> nodes : List.of(preferred, candidates)) {
+      List<Node> targets = placement.getPolicy().chooseTargets(nodes, replicaCount);
+      if (isHealthy(targets)) {
+        return targets.stream().map(Node::getInfo).toList();
+      }
+    }
+    throw new KelvinException(
+        ErrorCode.INSUFFICIENT_NODES,
+        "a segment needs %d storage nodes in distinct failure domains with %d free bytes; %s"
+            .formatted(replicaCount, length, membership.describeUnavailableNodes(true)));
+  }
+
+  /** Returns whether a file with just these copies would need no repair now. */
+  public boolean areCopiesHealthy(List<BlobCopy> copies) {
+    return isHealthy(membership.findNodes(copies));
+  }
+
+  /** Deletes segments that no swap will ever name. The inventory finds what this misses. */
+  public void deleteAbandonedSegments(NodeInfo node, List<Long> segmentIds) {
+    Predicate<Long> isUnrecorded = id -> term.getCatalog().findTile(id).isEmpty();
+    blobs.deleteBlobs(
+        node,
+        BlobKind.BLOB_KIND_TILE,
+        segmentIds.stream().filter(isUnrecorded).toList(),
+        "their compaction was abandoned",
+        isUnrecorded);
+  }
+
+  private boolean isHealthy(List<Node> nodes) {
+    return nodes.stream().distinct().count() >= term.getOptions().replicaCount()
+        && nodes.stream().allMatch(node -> node.isSchedulable() && !node.hasCertificateFault())
+        && placement.getPolicy().isFullySpread(nodes);
+  }
+}
