@@ -103,6 +103,24 @@ final class TestCluster {
       long seed,
       long repairGraceMillis,
       int maxFeatureLevel) {
+    this(
+        storageCount,
+        computeCount,
+        replicaCount,
+        seed,
+        repairGraceMillis,
+        maxFeatureLevel,
+        CompactionOptions.DEFAULT);
+  }
+
+  TestCluster(
+      int storageCount,
+      int computeCount,
+      int replicaCount,
+      long seed,
+      long repairGraceMillis,
+      int maxFeatureLevel,
+      CompactionOptions compaction) {
     random = new SplittableRandom(seed);
     List<RaftMember> members =
         IntStream.range(0, 3).mapToObj(i -> new RaftMember("c" + i, "c" + i + ":1")).toList();
@@ -129,7 +147,7 @@ final class TestCluster {
             repairGraceMillis,
             maxFeatureLevel,
             HEAP_BYTES,
-            CompactionOptions.DEFAULT);
+            compaction);
     for (int index = 0; index < members.size(); index++) {
       startCoordinator(index, new CatalogState(), options, null);
     }

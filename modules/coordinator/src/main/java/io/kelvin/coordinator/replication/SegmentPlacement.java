@@ -98,7 +98,10 @@ public final class SegmentPlacement {
 
   /** Returns whether a file with just these copies would need no repair now. */
   public boolean areCopiesHealthy(List<BlobCopy> copies) {
-    return isHealthy(membership.findNodes(copies));
+    return isHealthy(
+        membership.findNodes(copies).stream()
+            .filter(node -> copies.contains(node.toCopy()))
+            .toList());
   }
 
   /** Deletes segments that no swap will ever name. The inventory finds what this misses. */

@@ -1,0 +1,334 @@
+package io.kelvin.coordinator;
+
+import static io.kelvin.coordinator.TestCluster.DATASET;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.kelvin.coordinator.compaction.CompactionStatus;
+import io.kelvin.coordinator.term.CompactionOptions;
+import io.kelvin.coordinator.term.LayoutPins;
+import io.kelvin.core.ErrorCode;
+import io.kelvin.protocol.FeatureLevels;
+import io.kelvin.protocol.LeaderMethods;
+import io.kelvin.protocol.proto.Command;
+import io.kelvin.protocol.proto.CommitUploadRequest;
+import io.kelvin.protocol.proto.CompactionTaskResult;
+import io.kelvin.protocol.proto.DeleteTile;
+import io.kelvin.protocol.proto.FileLayout;
+import io.kelvin.protocol.proto.SegmentRecord;
+import io.kelvin.protocol.proto.TileUpload;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** The leader's part of compaction, with fake tasks. */
+final class CompactionTest {
+  private static final long QUIET_MILLIS = 20_000;
+  private static final long MAX_DELAY_MILLIS = 200_000;
+  private static final long AMPLE_SPACE_BYTES = 1 << 20;
+
+  private TestCluster cluster;
+  private FakeCompactor compactor;
+  private int tileCount;
+
+  @AfterEach
+  void checkDeletions() {
+    assertEquals(List.of(), cluster.unsafeDeletions);
+  }
+
+  @Test
+  void swapsTilesForSegmentsAndDeletesThem() {
+    startCluster(false, AMPLE_SPACE_BYTES, 10);
+    cluster.loop.runFor(2 * MAX_DELAY_MILLIS);
+    assertEquals(List.of(), compactor.requests);
+
+    CompactionStatus status = compactDataset();
+
+    assertEquals(new CompactionStatus(true, 0, 0, 5, null, null), status);
+    assertEquals(0, getLayout().getRetiredFileCount());
+    assertOnlyRecordedFilesAreStored();
+    assertNull(compactDataset().error());
+    assertEquals(5, compactor.countBuildRequests());
+  }
+
+  @Test
+  void leavesOutTilesAboveMaxVersion() {
+    startCluster(false, AMPLE_SPACE_BYTES, 4);
+    long maxVersion = cluster.catalog.getVersion();
+    ingestTiles(3);
+    assertEquals(3, cluster.await(requestCompaction(maxVersion, 30_000)).uncompactedTileCount());
+  }
+
+  @Test
+  void refusesBelowItsFeatureLevel() {
+    cluster = new TestCluster(2, 1);
+    cluster.ingestTiles(1);
+    String message = cluster.awaitFailure(ErrorCode.REFUSED, requestCompaction(1, 0));
+    assertTrue(message.contains("max_feature_level"), message);
+  }
+
+  @Test
+  void storesAtMostATenthTwiceWhileALayoutIsPinned() {
+    startCluster(false, 1, 100);
+    try (LayoutPins.Pin _ = cluster.getLeader().term().getLayoutPins().pinLayout(DATASET)) {
+      CompactionStatus status = cluster.await(requestCompaction(Long.MAX_VALUE, 30_000));
+      assertFalse(status.isFinished());
+      assertTrue(status.waitingReason().contains("running queries"), status.waitingReason());
+      assertTrue(status.uncompactedTileCount() >= 90 && status.uncompactedTileCount() < 100);
+
+      cluster.electLeader(1);
+    }
+    assertEquals(0, compactDataset().uncompactedTileCount());
+    assertOnlyRecordedFilesAreStored();
+  }
+
+  @Test
+  void waitsWhileDisksAreFull() {
+    startCluster(false, AMPLE_SPACE_BYTES, 4);
+    cluster.storageNodes.stream().skip(1).forEach(node -> node.freeDiskBytes = 500);
+    cluster.loop.runFor(2_000);
+    CompactionStatus status = cluster.await(requestCompaction(Long.MAX_VALUE, 50_000));
+    assertEquals("too few live storage nodes have free space", status.waitingReason());
+    assertEquals(List.of(), compactor.requests);
+
+    cluster.storageNodes.forEach(node -> node.freeDiskBytes = 1 << 20);
+    assertEquals(0, compactDataset().uncompactedTileCount());
+  }
+
+  @Test
+  void commitsABatchThatOutlastsTheUploadTimeout() {
+    startCluster(false, AMPLE_SPACE_BYTES, 2);
+    compactor.buildMillis = 5 * TestCluster.UPLOAD_TIMEOUT_MILLIS;
+    assertNull(compactDataset().error());
+    assertEquals(1, compactor.countBuildRequests());
+    cluster.loop.runFor(2 * TestCluster.UPLOAD_TIMEOUT_MILLIS);
+    assertTrue(cluster.catalog.getCollectionWatermark() > listSegmentIds().getFirst());
+    assertOnlyRecordedFilesAreStored();
+  }
+
+  @Test
+  void repeatsTheTasksOfALostComputeNodeAndDeletesTheirFiles() {
+    startCluster(false, AMPLE_SPACE_BYTES, 4);
+    startSlowBuilds();
+    cluster.computeNodes.getFirst().kill();
+    assertNull(compactDataset().error());
+    assertEquals(3, compactor.countBuildRequests());
+    assertOnlyRecordedFilesAreStored();
+  }
+
+  @Test
+  void repeatsATaskThatMakesNoProgress() {
+    startCluster(false, AMPLE_SPACE_BYTES, 2);
+    compactor.buildMillis = Integer.MAX_VALUE;
+    cluster.await(requestCompaction(Long.MAX_VALUE, 1_000));
+    compactor.buildMillis = 0;
+    assertNull(compactDataset().error());
+    assertEquals(2, compactor.countBuildRequests());
+  }
+
+  @Test
+  void rebuildsSegmentsWhoseNodeHasRestarted() {
+    startCluster(false, AMPLE_SPACE_BYTES, 2);
+    startSlowBuilds();
+    cluster.storageNodes.forEach(FakeNode::start);
+    assertNull(compactDataset().error());
+    assertEquals(
+        List.of(false, true, true),
+        compactor.requests.stream().map(request -> request.hasBuild()).toList());
+    assertEquals(1, getLayout().getSegmentCount());
+  }
+
+  @Test
+  void resumesUnderANewLeaderAndCollectsTheOrphans() {
+    startCluster(false, AMPLE_SPACE_BYTES, 4);
+    startSlowBuilds();
+    cluster.electLeader(1);
+    cluster.loop.runFor(1_000);
+    assertEquals(2, compactDataset().segmentCount());
+    cluster.loop.runFor(3 * TestCluster.UPLOAD_TIMEOUT_MILLIS);
+    cluster.storageNodes.forEach(FakeNode::start);
+    assertOnlyRecordedFilesAreStored();
+  }
+
+  @Test
+  void rejectsAPlanThatRepeatsOrOmitsAChunk() {
+    startCluster(false, AMPLE_SPACE_BYTES, 4);
+    assertNothingIsSwapped(
+        ErrorCode.INTERNAL,
+        result ->
+            result.setPlan(result.getPlan().toBuilder().addGroups(result.getPlan().getGroups(0))));
+    assertNothingIsSwapped(
+        ErrorCode.INTERNAL, result -> result.setPlan(result.getPlan().toBuilder().removeGroups(0)));
+    assertEquals(0, compactor.countBuildRequests());
+  }
+
+  @Test
+  void deletesTheSegmentsOfARejectedSwap() {
+    startCluster(false, AMPLE_SPACE_BYTES, 4);
+    assertNothingIsSwapped(
+        ErrorCode.CONFLICT,
+        result -> {
+          result
+              .getSegmentsBuilderList()
+              .forEach(segment -> segment.getContentBuilder().setMemberReadingCounts(0, 49));
+          return result;
+        });
+  }
+
+  @Test
+  void compactsAroundAnUnreadableTileAndNamesIt() {
+    startCluster(false, AMPLE_SPACE_BYTES, 5);
+    long blobId = cluster.getLiveTiles().get(2).getBlobId();
+    compactor.changeResult =
+        (request, result) ->
+            request.getInputsList().stream().anyMatch(input -> input.getBlobId() == blobId)
+                ? createFailure(ErrorCode.DATA_UNAVAILABLE).addUnreadableBlobIds(blobId).build()
+                : result;
+    CompactionStatus status = compactDataset();
+    assertEquals(1, status.uncompactedTileCount());
+    assertEquals(ErrorCode.DATA_UNAVAILABLE, status.error().getCode());
+    assertTrue(status.error().getMessage().contains("tile-2"), status.error().getMessage());
+  }
+
+  @Test
+  void shrinksBatchesThatAreTooLargeForTheNodes() {
+    startCluster(false, AMPLE_SPACE_BYTES, 16);
+    compactor.changeResult =
+        (request, result) ->
+            request.getInputsCount() > 4 ? createFailure(ErrorCode.TOO_LARGE).build() : result;
+    CompactionStatus status = compactDataset();
+    assertNull(status.error());
+    assertEquals(0, status.uncompactedTileCount());
+  }
+
+  @Test
+  void avoidsATargetThatHasFailed() {
+    startCluster(false, AMPLE_SPACE_BYTES, 40);
+    String address = cluster.storageNodes.getFirst().getInfo().getAddress();
+    compactor.changeResult =
+        (request, result) ->
+            request.getBuild().getOutputsList().stream()
+                    .anyMatch(output -> output.getTargetAddressesList().contains(address))
+                ? createFailure(ErrorCode.UNAVAILABLE).addFailedTargetAddresses(address).build()
+                : result;
+    assertNull(compactDataset().error());
+    assertTrue(compactor.countBuildRequests() <= 20 + cluster.computeNodes.size());
+  }
+
+  @Test
+  void compactsInTheBackgroundOnceQuietAndRemovesPurgedMembers() {
+    startCluster(true, AMPLE_SPACE_BYTES, 0);
+    for (int index = 0; index < 6; index++) {
+      ingestTiles(1);
+      cluster.loop.runFor(QUIET_MILLIS / 2);
+    }
+    assertEquals(List.of(), compactor.requests);
+    cluster.loop.runFor(QUIET_MILLIS);
+    assertEquals(0, getLayout().getUncompactedTileCount());
+
+    DeleteTile.Builder deletion =
+        DeleteTile.newBuilder().setDataset(DATASET).setTileId("tile-0").setRequestId("deletion");
+    cluster.await(cluster.getLeader().term().submit(Command.newBuilder().setDeleteTile(deletion)));
+    cluster.loop.runFor(TestCluster.RETENTION_MILLIS + 30_000);
+    assertEquals(1, getLayout().getStaleSegmentCount());
+    cluster.loop.runFor(MAX_DELAY_MILLIS - TestCluster.RETENTION_MILLIS);
+    assertEquals(0, getLayout().getStaleSegmentCount());
+    assertEquals(4, compactor.countBuildRequests());
+    assertOnlyRecordedFilesAreStored();
+  }
+
+  private void startCluster(boolean isBackground, long minSpaceBytes, int tileCount) {
+    CompactionOptions options =
+        new CompactionOptions(
+            isBackground,
+            CompactionOptions.DEFAULT.shape(),
+            CompactionOptions.DEFAULT.periodMillis(),
+            QUIET_MILLIS,
+            MAX_DELAY_MILLIS,
+            minSpaceBytes);
+    cluster =
+        new TestCluster(
+            4, 2, 2, 1, TestCluster.REPAIR_GRACE_MILLIS, FeatureLevels.SEGMENTS, options);
+    compactor = new FakeCompactor(cluster);
+    ingestTiles(tileCount);
+  }
+
+  /** Without a position hash, a tile would await classification. */
+  private void ingestTiles(int count) {
+    for (int index = 0; index < count; index++) {
+      TileUpload upload =
+          cluster.createUpload("tile-" + tileCount++, "00").toBuilder().setKeepBoth(true).build();
+      CommitUploadRequest commit =
+          cluster.writeCopies(upload, cluster.await(cluster.placeTile(upload)));
+      cluster.await(
+          cluster.callLeader(
+              LeaderMethods.COMMIT_UPLOAD, commit.toBuilder().setPositionHash(tileCount).build()));
+    }
+  }
+
+  /** Returns while the first build tasks run, which have written their files. */
+  private void startSlowBuilds() {
+    compactor.buildMillis = 5_000;
+    assertFalse(cluster.await(requestCompaction(Long.MAX_VALUE, 1_000)).isFinished());
+    assertTrue(compactor.countBuildRequests() > 0);
+  }
+
+  private CompletableFuture<CompactionStatus> requestCompaction(long maxVersion, long waitMillis) {
+    return cluster
+        .getLeader()
+        .compaction()
+        .awaitCompaction(DATASET, Math.min(maxVersion, cluster.catalog.getVersion()), waitMillis);
+  }
+
+  private CompactionStatus compactDataset() {
+    long maxVersion = cluster.catalog.getVersion();
+    return Stream.generate(() -> cluster.await(requestCompaction(maxVersion, 30_000)))
+        .limit(20)
+        .filter(CompactionStatus::isFinished)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private void assertNothingIsSwapped(
+      ErrorCode expectedCode, UnaryOperator<CompactionTaskResult.Builder> change) {
+    compactor.changeResult = (_, result) -> change.apply(result.toBuilder()).build();
+    assertEquals(expectedCode, compactDataset().error().getCode());
+    assertEquals(0, getLayout().getVersion());
+    assertOnlyRecordedFilesAreStored();
+  }
+
+  private void assertOnlyRecordedFilesAreStored() {
+    cluster.loop.runFor(2_000);
+    List<Long> fileIds = new ArrayList<>(listSegmentIds());
+    cluster
+        .catalog
+        .listUncompactedTiles(DATASET, 0, 1_000)
+        .forEach(tile -> fileIds.add(tile.getBlobId()));
+    assertEquals(
+        fileIds.stream().flatMap(id -> Stream.of(id, id)).sorted().toList(),
+        cluster.storageNodes.stream().flatMap(node -> node.tiles.stream()).sorted().toList());
+  }
+
+  private List<Long> listSegmentIds() {
+    return cluster.catalog.listSegments(DATASET, 0, 1_000).stream()
+        .map(SegmentRecord::getContent)
+        .map(content -> content.getBlobId())
+        .toList();
+  }
+
+  private FileLayout getLayout() {
+    return cluster.catalog.getFileLayout(DATASET);
+  }
+
+  private static CompactionTaskResult.Builder createFailure(ErrorCode code) {
+    return CompactionTaskResult.newBuilder()
+        .setErrorCode(code.getWireName())
+        .setErrorMessage("test");
+  }
+}

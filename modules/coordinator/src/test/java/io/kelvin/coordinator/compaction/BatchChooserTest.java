@@ -1,0 +1,110 @@
+package io.kelvin.coordinator.compaction;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+final class BatchChooserTest {
+  private static final long PERIOD_MILLIS = 1_000;
+  private static final long MAX_BATCH_BYTES = 10_000;
+  private static final BatchChooser REQUEST = createChooser(Long.MAX_VALUE, Long.MAX_VALUE);
+
+  @Test
+  void separatesPeriods() {
+    assertEquals(
+        List.of(List.of(3L), List.of(4L, 2L), List.of(1L)),
+        chooseIds(
+            REQUEST,
+            createTile(1, 10, 1_000),
+            createTile(2, 10, 999),
+            createTile(3, 10, -1),
+            createTile(4, 10, 0)));
+  }
+
+  @Test
+  void splitsALargePeriodEvenlyInTime() {
+    List<InputFile> tiles =
+        LongStream.range(0, 21).mapToObj(id -> createTile(id, 990, 100 - id)).toList();
+    List<List<InputFile>> batches = REQUEST.chooseBatches(tiles);
+    assertEquals(tiles.reversed(), batches.stream().flatMap(List::stream).toList());
+    assertEquals(3, batches.size());
+    assertTrue(batches.stream().allMatch(batch -> batch.size() >= 6 && batch.size() <= 8));
+  }
+
+  @Test
+  void exceedsALimitOnlyWithOneFile() {
+    InputFile manyChunks = new InputFile(3, 3, 10, BatchChooser.MAX_CHUNK_COUNT, 0, 0, false);
+    assertEquals(
+        List.of(List.of(1L), List.of(2L), List.of(3L), List.of(4L)),
+        chooseIds(
+            REQUEST,
+            createTile(1, 10, 0),
+            createTile(2, 3 * MAX_BATCH_BYTES, 0),
+            manyChunks,
+            createTile(4, 10, 0)));
+  }
+
+  @Test
+  void waitsUntilAPeriodIsQuietOrOverdue() {
+    InputFile[] tiles = {createTile(1, 10, 0), createTile(5, 10, 0), createTile(2, 10, 1_000)};
+    assertEquals(List.of(List.of(2L)), chooseIds(createChooser(4, 0), tiles));
+    assertEquals(List.of(List.of(1L, 5L), List.of(2L)), chooseIds(createChooser(5, 0), tiles));
+    assertEquals(List.of(List.of(1L, 5L)), chooseIds(createChooser(1, 1), tiles));
+  }
+
+  @Test
+  void rewritesOnlyOverdueSegmentsWithPurgedMembers() {
+    assertEquals(
+        List.of(List.of(1L)),
+        chooseIds(
+            createChooser(9, 2),
+            new InputFile(1, 2, 10, 1, 0, 7, true),
+            new InputFile(2, 2, 10, 1, 0, 7, false),
+            new InputFile(3, 3, 10, 1, 0, 8, true)));
+  }
+
+  @Test
+  void putsAMergedSegmentWithPurgedMembersInOneBatch() {
+    assertEquals(
+        List.of(List.of(1L, 2L)),
+        chooseIds(REQUEST, new InputFile(1, 1, 10, 1, 0, 7, true), createTile(2, 10, 0)));
+  }
+
+  @Test
+  void boundsWriteAmplificationAndSegmentCountUnderLateTiles() {
+    int tileCount = 900;
+    long tileLength = 10;
+    List<InputFile> files = new ArrayList<>();
+    long writtenBytes = 0;
+    for (long id = 1; id <= tileCount; id++) {
+      files.add(createTile(2 * id, tileLength, 0));
+      List<List<InputFile>> batches = REQUEST.chooseBatches(files);
+      assertEquals(1, batches.size());
+      long length = InputFile.sumLengths(batches.getFirst());
+      files.removeAll(batches.getFirst());
+      files.add(new InputFile(2 * id + 1, 2 * id + 1, length, 1, 0, id, false));
+      writtenBytes += length;
+      assertTrue(files.size() <= 1 + Math.log((double) id) / Math.log(2));
+    }
+    double amplification = (double) writtenBytes / (tileCount * tileLength);
+    assertTrue(amplification <= Math.log(tileCount) / Math.log(2), "got " + amplification);
+  }
+
+  private static BatchChooser createChooser(long quietVersion, long overdueVersion) {
+    return new BatchChooser(PERIOD_MILLIS, MAX_BATCH_BYTES, quietVersion, overdueVersion);
+  }
+
+  private static InputFile createTile(long version, long length, long timeMillis) {
+    return new InputFile(version, version, length, 1, timeMillis, 0, false);
+  }
+
+  private static List<List<Long>> chooseIds(BatchChooser chooser, InputFile... files) {
+    return chooser.chooseBatches(List.of(files)).stream()
+        .map(batch -> batch.stream().map(InputFile::blobId).toList())
+        .toList();
+  }
+}
