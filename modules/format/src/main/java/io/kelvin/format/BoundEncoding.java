@@ -1,22 +1,11 @@
 package io.kelvin.format;
 
-import java.util.Arrays;
-
 /** How an index stores the least and greatest values of a column. The ordinal is the code. */
 enum BoundEncoding {
   /** The packed integer that decodes to the value. */
   PACKED_INTEGER,
   FLOAT32_BITS,
   FLOAT64_BITS;
-
-  /** Returns the first encoding that represents all of the finite {@code values} exactly. */
-  static BoundEncoding chooseFor(double[] values, ValueConverter converter) {
-    return Arrays.stream(values())
-        .filter(
-            encoding -> Arrays.stream(values).allMatch(value -> encoding.isExact(value, converter)))
-        .findFirst()
-        .orElseThrow();
-  }
 
   long encodeBound(double value, ValueConverter converter) {
     return switch (this) {
@@ -34,7 +23,7 @@ enum BoundEncoding {
     };
   }
 
-  private boolean isExact(double value, ValueConverter converter) {
+  boolean isExact(double value, ValueConverter converter) {
     return decodeBound(encodeBound(value, converter), converter) == value;
   }
 }

@@ -66,6 +66,10 @@ final class ByteReader {
     return buffer.getInt(skipBytes(Integer.BYTES));
   }
 
+  long readLong() {
+    return buffer.getLong(skipBytes(Long.BYTES));
+  }
+
   double readDouble() {
     return buffer.getDouble(skipBytes(Double.BYTES));
   }

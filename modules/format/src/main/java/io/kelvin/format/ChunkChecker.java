@@ -12,6 +12,11 @@ import java.util.function.IntFunction;
 
 /** Decodes column chunks and compares them with the index. Throws CORRUPT_DATA on a mismatch. */
 final class ChunkChecker {
+  /** Receives the first {@code count} values of a column chunk that has passed the checks. */
+  interface ValueSink {
+    void addColumn(int chunk, int column, double[] values, int count);
+  }
+
   private final TileIndex index;
   private final ColumnDecoder decoder = new ColumnDecoder();
   private final double[] page = new double[ColumnDecoder.OUTPUT_LENGTH];
@@ -30,20 +35,20 @@ final class ChunkChecker {
   }
 
   /** Checks time or a variable. */
-  void checkColumn(int chunk, int column, ByteBuffer bytes) {
+  void checkColumn(int chunk, int column, ByteBuffer bytes, ValueSink sink) {
     decoder.open(index, chunk, column, _ -> bytes);
     checkValues(chunk, column);
+    sink.addColumn(chunk, column, values, index.getReadingCount(chunk));
   }
 
-  /** Checks the five coordinate columns against each other, and passes them to {@code hasher}. */
-  void checkCoordinates(int chunk, IntFunction<ByteBuffer> columnBytes, ReadingHasher hasher) {
+  /** Checks the five coordinate columns against each other, and passes on the exact ones. */
+  void checkCoordinates(int chunk, IntFunction<ByteBuffer> columnBytes, ValueSink sink) {
     ByteBuffer validity = sliceValidity(columnBytes.apply(TIME_COLUMN));
     for (int column = LAT_COLUMN; column <= LON_COLUMN; column++) {
       checkCoordinate(chunk, column, columnBytes, validity);
-      hasher.addColumn(chunk, column, values, index.getReadingCount(chunk));
+      sink.addColumn(chunk, column, values, index.getReadingCount(chunk));
     }
-    checkColumn(chunk, TIME_COLUMN, columnBytes.apply(TIME_COLUMN));
-    hasher.addColumn(chunk, TIME_COLUMN, values, index.getReadingCount(chunk));
+    checkColumn(chunk, TIME_COLUMN, columnBytes.apply(TIME_COLUMN), sink);
   }
 
   private void checkCoordinate(
@@ -65,7 +70,8 @@ final class ChunkChecker {
       decoder.getRefinementDecoder().checkBucketsConsumed();
     }
     if (hasQuanta) {
-      boolean touchesBoundary = !index.getQuantizer().quantize(values, count, exactQuanta);
+      boolean touchesBoundary =
+          !index.findView(chunk).getQuantizer().quantize(values, count, exactQuanta);
       if (touchesBoundary != (refinement != null && refinement.touchesBoundary())
           || index.getMax(chunk, column) == TileIndex.getGreatestValue(column)
           || !Arrays.equals(storedQuanta, 0, count, exactQuanta, 0, count)) {
@@ -77,7 +83,7 @@ final class ChunkChecker {
   /** Decodes a coordinate's coarse column into {@link #storedQuanta}, with 0 where missing. */
   private void checkQuanta(int chunk, int column, IntFunction<ByteBuffer> columnBytes) {
     int coarseColumn = COARSE_LAT_COLUMN + column;
-    CoordinateQuantizer quantizer = index.getQuantizer();
+    CoordinateQuantizer quantizer = index.findView(chunk).getQuantizer();
     double min = index.getMin(chunk, column);
     double max = index.getMax(chunk, column);
     boolean isValid =
@@ -127,7 +133,7 @@ final class ChunkChecker {
       count += length;
     }
     ValueStatistics actual = ValueStatistics.measureValues(values, count);
-    ColumnDescriptor descriptor = index.getDescriptor(column);
+    ColumnDescriptor descriptor = index.findView(chunk).getDescriptor(column);
     BitSummary bits = index.getBits(chunk, column);
     if (actual.min() != index.getMin(chunk, column)
         || actual.max() != index.getMax(chunk, column)

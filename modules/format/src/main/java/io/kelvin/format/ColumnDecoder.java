@@ -79,7 +79,7 @@ public final class ColumnDecoder {
     ChunkShape shape = index.getChunkShape(chunk);
     int presentCount = shape.readingCount() - index.getMissingCount(chunk, column);
     unreadCount = 0;
-    converter = index.getConverter(column);
+    converter = index.findView(chunk).getConverter(column);
     BucketRange buckets = index.findBuckets(chunk, column);
     isRefined = buckets != null;
     if (buckets != null) {

@@ -1,5 +1,8 @@
 package io.kelvin.format;
 
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What a tile's index records about a whole column.
  *
@@ -46,15 +49,29 @@ record ColumnDescriptor(
         variable.name(), variable.units(), converter, isWidened, Double.MAX_EXPONENT, true);
   }
 
+  /** Returns this descriptor as it was before any values. */
+  ColumnDescriptor withoutValues() {
+    return new ColumnDescriptor(name, units, converter, isWidened, Double.MAX_EXPONENT, true);
+  }
+
   /** Returns a descriptor that also holds for the values of one more chunk. */
   ColumnDescriptor include(ValueStatistics statistics) {
+    return include(statistics.lowestBitExponent(), statistics.isFloat32());
+  }
+
+  /** Returns a descriptor that also holds for the values that {@code other} describes. */
+  ColumnDescriptor include(ColumnDescriptor other) {
+    return include(other.lowestBitExponent, other.hasFloat32Values);
+  }
+
+  private ColumnDescriptor include(int otherExponent, boolean areFloat32) {
     return new ColumnDescriptor(
         name,
         units,
         converter,
         isWidened,
-        Math.min(lowestBitExponent, statistics.lowestBitExponent()),
-        hasFloat32Values && statistics.isFloat32());
+        Math.min(lowestBitExponent, otherExponent),
+        hasFloat32Values && areFloat32);
   }
 
   void writeTo(ByteWriter output, int column, int version) {
@@ -71,7 +88,9 @@ record ColumnDescriptor(
       output.writeDouble(converter.scale()).writeDouble(converter.offset());
     }
     if (hasText(column, version)) {
-      output.writeString(name);
+      if (version != SegmentTable.FORMAT_VERSION) {
+        output.writeString(name);
+      }
       output.writeString(units);
     }
   }
@@ -84,7 +103,25 @@ record ColumnDescriptor(
     return version == 1 || column >= TileIndex.FIRST_VARIABLE_COLUMN;
   }
 
+  /** Reads a segment's descriptor. Equal units become one string, through {@code sharedUnits}. */
+  static ColumnDescriptor readUnnamed(
+      ByteReader input, int column, String name, Map<String, String> sharedUnits) {
+    ColumnDescriptor descriptor = readFrom(input, column, SegmentTable.FORMAT_VERSION, name);
+    return new ColumnDescriptor(
+        name,
+        sharedUnits.computeIfAbsent(descriptor.units, units -> units),
+        descriptor.converter,
+        descriptor.isWidened,
+        descriptor.lowestBitExponent,
+        descriptor.hasFloat32Values);
+  }
+
   static ColumnDescriptor readFrom(ByteReader input, int column, int version) {
+    return readFrom(input, column, version, null);
+  }
+
+  private static ColumnDescriptor readFrom(
+      ByteReader input, int column, int version, @Nullable String knownName) {
     PackedType type =
         TYPES[
             Corruption.checkRange("a packed type", input.readUnsignedByte(), 0, TYPES.length - 1)];
@@ -110,7 +147,10 @@ record ColumnDescriptor(
       throw Corruption.createError("a column has the invalid packing " + converter);
     }
     boolean hasText = hasText(column, version);
-    String name = hasText ? input.readString() : TileIndex.COORDINATE_NAMES.get(column);
+    String name =
+        knownName != null
+            ? knownName
+            : hasText ? input.readString() : TileIndex.COORDINATE_NAMES.get(column);
     String units = hasText ? input.readString() : TileIndex.COORDINATE_UNITS.get(column);
     Corruption.checkRange("the length of a name", name.length(), 1, TileData.MAX_TEXT_LENGTH);
     Corruption.checkRange("the length of units", units.length(), 0, TileData.MAX_TEXT_LENGTH);

@@ -8,6 +8,14 @@ import org.jspecify.annotations.Nullable;
 /** The encoded columns of one chunk, by column index. */
 record EncodedChunk(ChunkShape shape, LongitudeRange longitudes, List<Column> columns) {
 
+  PackedRecords.ChunkRecord toRecord() {
+    return new PackedRecords.ChunkRecord(
+        shape,
+        columns.get(TileIndex.LAT_COLUMN).refinement(),
+        columns.get(TileIndex.LON_COLUMN).refinement(),
+        longitudes);
+  }
+
   /** A column chunk without its trailer. */
   record Column(
       ByteBuffer contents,

@@ -3,16 +3,16 @@ package io.kelvin.format;
 import static io.kelvin.format.PackedFields.ARC_BYTES;
 import static io.kelvin.format.PackedFields.BITS_FLAG;
 import static io.kelvin.format.TileIndex.COARSE_LAT_COLUMN;
-import static io.kelvin.format.TileIndex.LAT_COLUMN;
 import static io.kelvin.format.TileIndex.LON_COLUMN;
 
 import io.kelvin.core.ChecksumTrailer;
 import io.kelvin.format.PackedFields.BitArrays;
 import io.kelvin.format.PackedFields.ValueRanges;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
-import java.util.stream.DoubleStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,9 +36,11 @@ final class PackedRecords implements IndexRecords {
   private static final BoundEncoding[] ENCODINGS = BoundEncoding.values();
 
   private final PackedFields fields;
-  private final ColumnDescriptor[] descriptors;
 
-  PackedRecords(PackedFields fields, ColumnDescriptor[] descriptors) {
+  /** By chunk. */
+  private final IntFunction<ColumnDescriptor[]> descriptors;
+
+  PackedRecords(PackedFields fields, IntFunction<ColumnDescriptor[]> descriptors) {
     this.fields = fields;
     this.descriptors = descriptors;
     for (ValueRanges ranges : fields.valueRanges) {
@@ -46,27 +48,36 @@ final class PackedRecords implements IndexRecords {
     }
   }
 
+  /** What the records state about one column chunk. */
+  record Entry(
+      int storedLength, ValueStatistics statistics, BitSummary bits, ValueConverter converter) {}
+
+  /** What the records state about one chunk, apart from its column chunks. */
+  record ChunkRecord(
+      ChunkShape shape,
+      @Nullable Refinement latRefinement,
+      @Nullable Refinement lonRefinement,
+      LongitudeRange longitudes) {}
+
+  /** Writes the records; {@code columns} returns the entries of a column, by chunk. */
   static void writeRecords(
-      List<EncodedChunk> chunks,
-      List<ColumnDescriptor> descriptors,
+      List<ChunkRecord> chunks,
+      int columnCount,
+      IntFunction<List<Entry>> columns,
       int firstSalt,
       ByteWriter output) {
     output.writeInt(firstSalt);
     writeArray(chunks, chunk -> chunk.shape().readingCount(), output);
     writeArray(chunks, chunk -> chunk.shape().rowLength(), output);
-    for (int column : List.of(LAT_COLUMN, LON_COLUMN)) {
-      writeArray(
-          chunks, chunk -> Refinement.toCode(chunk.columns().get(column).refinement()), output);
-    }
-    writeArcs(chunks, output);
-    for (int column = 0; column < descriptors.size(); column++) {
-      int columnIndex = column;
-      List<EncodedChunk.Column> entries =
-          chunks.stream().map(chunk -> chunk.columns().get(columnIndex)).toList();
-      writeArray(entries, EncodedChunk.Column::getStoredLength, output);
+    writeArray(chunks, chunk -> Refinement.toCode(chunk.latRefinement()), output);
+    writeArray(chunks, chunk -> Refinement.toCode(chunk.lonRefinement()), output);
+    writeArcs(chunks, columns.apply(LON_COLUMN), output);
+    for (int column = 0; column < columnCount; column++) {
+      List<Entry> entries = columns.apply(column);
+      writeArray(entries, Entry::storedLength, output);
       writeArray(entries, entry -> entry.statistics().missingCount(), output);
       if (!TileIndex.isCoarse(column)) {
-        writeValueRanges(entries, descriptors.get(column).converter(), output);
+        writeValueRanges(entries, output);
       }
     }
   }
@@ -108,14 +119,14 @@ final class PackedRecords implements IndexRecords {
   public double getMin(int chunk, int column) {
     return getMissingCount(chunk, column) == getReadingCount(chunk)
         ? Double.POSITIVE_INFINITY
-        : decodeBound(column, fields.valueRanges[column].minima().getLong(chunk));
+        : decodeBound(chunk, column, fields.valueRanges[column].minima().getLong(chunk));
   }
 
   @Override
   public double getMax(int chunk, int column) {
     return getMissingCount(chunk, column) == getReadingCount(chunk)
         ? Double.NEGATIVE_INFINITY
-        : decodeBound(column, fields.valueRanges[column].maxima().getLong(chunk));
+        : decodeBound(chunk, column, fields.valueRanges[column].maxima().getLong(chunk));
   }
 
   @Override
@@ -141,22 +152,23 @@ final class PackedRecords implements IndexRecords {
     return ChecksumTrailer.LENGTH;
   }
 
-  private double decodeBound(int column, long code) {
+  private double decodeBound(int chunk, int column, long code) {
+    ColumnDescriptor[] schema = descriptors.apply(chunk);
     int exactColumn = TileIndex.isCoarse(column) ? column - COARSE_LAT_COLUMN : column;
     double value =
         ENCODINGS[fields.valueRanges[column].encodingCode()].decodeBound(
-            code, descriptors[exactColumn].converter());
+            code, schema[exactColumn].converter());
     return TileIndex.isCoarse(column)
-        ? CoordinateQuantizer.forConverter(descriptors[column].converter()).findCenter(value)
+        ? CoordinateQuantizer.forConverter(schema[column].converter()).findCenter(value)
         : value;
   }
 
-  private static void writeArcs(List<EncodedChunk> chunks, ByteWriter output) {
+  private static void writeArcs(List<ChunkRecord> chunks, List<Entry> lons, ByteWriter output) {
     ByteWriter arcs = new ByteWriter();
     long[] arcNumbers = new long[chunks.size()];
     for (int chunk = 0; chunk < arcNumbers.length; chunk++) {
       LongitudeRange arc = chunks.get(chunk).longitudes();
-      ValueStatistics statistics = chunks.get(chunk).columns().get(LON_COLUMN).statistics();
+      ValueStatistics statistics = lons.get(chunk).statistics();
       if (!arc.equals(LongitudeRange.normalize(statistics.min(), statistics.max()))) {
         arcs.writeDouble(arc.west()).writeDouble(arc.east());
         arcNumbers[chunk] = arcs.getLength() / ARC_BYTES;
@@ -166,29 +178,30 @@ final class PackedRecords implements IndexRecords {
     output.writeInt(arcs.getLength() / ARC_BYTES).writeBytes(arcs.getBytes());
   }
 
-  private static void writeValueRanges(
-      List<EncodedChunk.Column> entries, ValueConverter converter, ByteWriter output) {
-    List<ValueStatistics> statistics =
-        entries.stream().map(EncodedChunk.Column::statistics).toList();
+  private static void writeValueRanges(List<Entry> entries, ByteWriter output) {
     boolean hasBits = entries.stream().anyMatch(entry -> !entry.bits().equals(BitSummary.UNKNOWN));
-    double[] bounds =
-        statistics.stream()
-            .flatMapToDouble(chunk -> DoubleStream.of(chunk.min(), chunk.max()))
-            .filter(Double::isFinite)
-            .toArray();
-    BoundEncoding encoding = BoundEncoding.chooseFor(bounds, converter);
+    List<Entry> filledEntries =
+        entries.stream().filter(entry -> Double.isFinite(entry.statistics().min())).toList();
+    BoundEncoding encoding =
+        Arrays.stream(ENCODINGS)
+            .filter(
+                candidate -> filledEntries.stream().allMatch(entry -> isExact(candidate, entry)))
+            .findFirst()
+            .orElseThrow();
     output.writeByte(encoding.ordinal() + (hasBits ? BITS_FLAG : 0));
     for (ToDoubleFunction<ValueStatistics> getter :
         List.<ToDoubleFunction<ValueStatistics>>of(ValueStatistics::min, ValueStatistics::max)) {
-      // A chunk without values repeats another's bound, which does not widen the array.
-      double filler =
-          statistics.stream().mapToDouble(getter).filter(Double::isFinite).findFirst().orElse(0);
-      PackedArray.writeValues(
-          statistics.stream()
-              .mapToDouble(getter)
-              .mapToLong(
-                  bound -> encoding.encodeBound(Double.isFinite(bound) ? bound : filler, converter))
-              .toArray(),
+      writeArray(
+          entries,
+          entry -> {
+            // A chunk without values repeats another's bound, which does not widen the array.
+            Entry source =
+                Double.isFinite(entry.statistics().min()) || filledEntries.isEmpty()
+                    ? entry
+                    : filledEntries.getFirst();
+            double bound = getter.applyAsDouble(source.statistics());
+            return encoding.encodeBound(Double.isFinite(bound) ? bound : 0, source.converter());
+          },
           output);
     }
     if (hasBits) {
@@ -197,8 +210,12 @@ final class PackedRecords implements IndexRecords {
     }
   }
 
-  private static <T> void writeArray(
-      List<T> elements, ToLongFunction<T> getter, ByteWriter output) {
+  private static boolean isExact(BoundEncoding encoding, Entry entry) {
+    return encoding.isExact(entry.statistics().min(), entry.converter())
+        && encoding.isExact(entry.statistics().max(), entry.converter());
+  }
+
+  static <T> void writeArray(List<T> elements, ToLongFunction<T> getter, ByteWriter output) {
     PackedArray.writeValues(elements.stream().mapToLong(getter).toArray(), output);
   }
 }

@@ -28,14 +28,21 @@ record TileHeader(
             TileIndex.FIRST_VARIABLE_COLUMN,
             TileIndex.FIRST_VARIABLE_COLUMN + TileData.MAX_VARIABLE_COUNT);
     int indexLength = input.readInt();
-    int maxEntryCount =
-        Math.min(TileIndex.MAX_ENTRY_COUNT, indexLength / MIN_INDEX_BYTES_PER_ENTRY);
+    int maxEntryCount = getMaxEntryCount(indexLength);
     return new TileHeader(
         version,
         columnCount,
         indexLength,
         Corruption.checkRange("the chunk count", input.readInt(), 0, maxEntryCount / columnCount),
         Corruption.checkRange("the reading count", input.readInt(), 0, Shape.MAX_READING_COUNT));
+  }
+
+  private static int getMaxEntryCount(int indexLength) {
+    return Math.min(TileIndex.MAX_ENTRY_COUNT, indexLength / MIN_INDEX_BYTES_PER_ENTRY);
+  }
+
+  int getMaxEntryCount() {
+    return getMaxEntryCount(indexLength);
   }
 
   int getEntryCount() {

@@ -3,18 +3,23 @@ package io.kelvin.format;
 import io.kelvin.core.Bounds;
 import io.kelvin.core.Checksums;
 import io.kelvin.core.CoarseCoordinates;
-import io.kelvin.core.VariableStats;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The index at the start of a tile, in the layout that {@link TileWriter} documents. Immutable. No
  * method changes a buffer's position, and malformed bytes cause CORRUPT_DATA.
+ *
+ * <p>The chunks of a segment ({@link SegmentWriter}) can differ in packing, so the methods that
+ * describe a column's packing without naming a chunk need a view ({@link #findView}). All others
+ * give the same on a view as on the whole index, except {@link #getColumnIndex}.
  */
 public final class TileIndex {
   public static final int LAT_COLUMN = 0;
@@ -63,36 +68,84 @@ public final class TileIndex {
 
   private static final int PARSED_OVERHEAD_BYTES = 1024;
 
+  private static final TileIndex[] NO_VIEWS = {};
+
   private final int version;
   private final int indexLength;
   private final int chunkCount;
   private final int sourceReadingCount;
   private final IndexRecords records;
-  private final ColumnDescriptor[] descriptors;
-  private final ColumnTable columnTable;
+  private final int columnCount;
+
+  /** Null in the whole index of a segment. */
+  private final ColumnDescriptor @Nullable [] descriptors;
+
+  // A tile has the first, and a segment the others.
+  private final @Nullable ColumnTable columnTable;
+  private final @Nullable SegmentTable segmentTable;
+  private final TileIndex[] views;
 
   private TileIndex(byte[] bytes) {
     ByteReader input = new ByteReader(ByteBuffer.wrap(bytes, 0, bytes.length - Integer.BYTES));
     TileHeader header = TileHeader.readFrom(input);
-    int columnCount = header.columnCount();
+    columnCount = header.columnCount();
     version = header.version();
     indexLength = header.indexLength();
     chunkCount = header.chunkCount();
     sourceReadingCount = header.sourceReadingCount();
-    if (version == 1) {
-      records = new FixedRecords(input, chunkCount, columnCount);
-      columnTable =
-          ColumnTable.parse(input.readSlice(input.getRemainingLength()), columnCount, version);
-    } else {
-      columnTable = ColumnTable.parse(input.readSlice(input.readInt()), columnCount, version);
+    long weight = header.getEntryCount();
+    if (version == SegmentTable.FORMAT_VERSION) {
+      int tableLength = input.readInt();
+      int remainingLength = input.getRemainingLength() - tableLength;
+      SegmentTable table = new SegmentTable(bytes, input, header);
+      Corruption.checkRange(
+          "the length after the table",
+          input.getRemainingLength(),
+          remainingLength,
+          remainingLength);
       records =
           new PackedRecords(
-              new PackedFields(bytes, input, chunkCount, columnCount), columnTable.descriptors);
-      if (indexLength != TileHeader.MIN_INDEX_BYTES_PER_ENTRY * header.getEntryCount()) {
-        Corruption.checkRange("the index's padding length", input.getRemainingLength(), 0, 0);
+              new PackedFields(bytes, input, chunkCount, columnCount),
+              chunk -> table.schemas[table.getSchema(chunk)]);
+      weight = SegmentTable.getWeight(chunkCount, columnCount, table.schemas.length);
+      segmentTable = table;
+      columnTable = null;
+      descriptors = null;
+      views = new TileIndex[table.schemas.length];
+      Arrays.setAll(views, schema -> new TileIndex(this, table.schemas[schema]));
+    } else {
+      ColumnTable table;
+      if (version == 1) {
+        records = new FixedRecords(input, chunkCount, columnCount);
+        table =
+            ColumnTable.parse(input.readSlice(input.getRemainingLength()), columnCount, version);
+      } else {
+        table = ColumnTable.parse(input.readSlice(input.readInt()), columnCount, version);
+        records =
+            new PackedRecords(
+                new PackedFields(bytes, input, chunkCount, columnCount), _ -> table.descriptors);
       }
+      segmentTable = null;
+      columnTable = table;
+      descriptors = table.descriptors;
+      views = NO_VIEWS;
     }
-    descriptors = columnTable.descriptors;
+    if (indexLength != TileHeader.MIN_INDEX_BYTES_PER_ENTRY * weight) {
+      Corruption.checkRange("the index's padding length", input.getRemainingLength(), 0, 0);
+    }
+  }
+
+  private TileIndex(TileIndex segment, ColumnDescriptor[] schema) {
+    version = segment.version;
+    indexLength = segment.indexLength;
+    chunkCount = segment.chunkCount;
+    sourceReadingCount = segment.sourceReadingCount;
+    records = segment.records;
+    columnCount = segment.columnCount;
+    segmentTable = segment.segmentTable;
+    views = segment.views;
+    columnTable = null;
+    descriptors = schema;
   }
 
   /** Returns the length of the index, from at least {@link #PREFIX_LENGTH} bytes of a tile. */
@@ -102,7 +155,7 @@ public final class TileIndex {
       throw Corruption.createError("it does not start with a tile header");
     }
     Corruption.checkRange(
-        "the format version", input.readUnsignedShort(), 1, TileFormat.LATEST.getVersion());
+        "the format version", input.readUnsignedShort(), 1, SegmentTable.FORMAT_VERSION);
     input.skipBytes(Short.BYTES);
     return Corruption.checkRange(
         "the index length", input.readInt(), TileHeader.LENGTH + Integer.BYTES, MAX_INDEX_BYTES);
@@ -124,7 +177,9 @@ public final class TileIndex {
   /** Returns the heap that this index takes, which is usually half of the bound or less. */
   public long estimateHeapBytes() {
     long addedBytes =
-        descriptors.length * ((long) Integer.BYTES * chunkCount + PARSED_COLUMN_BYTES);
+        isSegment()
+            ? Integer.BYTES * SegmentTable.getWeight(chunkCount, columnCount, views.length)
+            : columnCount * ((long) Integer.BYTES * chunkCount + PARSED_COLUMN_BYTES);
     return Math.min(
         estimateHeapBytes(indexLength), indexLength + addedBytes + PARSED_OVERHEAD_BYTES);
   }
@@ -164,8 +219,60 @@ public final class TileIndex {
     return new TileIndex(bytes.array());
   }
 
+  /** Returns the length of the file, which for a segment includes its description and parity. */
   public int getTileLength() {
-    return getEntryStart(chunkCount * descriptors.length);
+    return isSegment()
+        ? new SegmentParity(getDescriptionOffset() + getDescriptionLength()).getFileLength()
+        : getEntryStart(chunkCount * columnCount);
+  }
+
+  public boolean isSegment() {
+    return segmentTable != null;
+  }
+
+  /**
+   * Returns the index as it is for {@code chunk}, with the file's numbers of chunks, columns and
+   * entries. Chunks of the same variables, units and packing share one instance.
+   */
+  public TileIndex findView(int chunk) {
+    return segmentTable == null ? this : views[segmentTable.getSchema(chunk)];
+  }
+
+  /** Returns the catalog version of the tile to which a segment's chunk belongs. */
+  public long getMemberVersion(int chunk) {
+    return getSegmentTable().getVersion(getSegmentTable().getMember(chunk));
+  }
+
+  /** Returns the number that a chunk has in its tile's own file. */
+  public int getOriginalChunk(int chunk) {
+    return segmentTable == null ? chunk : segmentTable.getOriginalChunk(chunk);
+  }
+
+  /** Returns how many readings a segment has of each tile, by the tile's version. */
+  public SortedMap<Long, Long> getMemberReadingCounts() {
+    SortedMap<Long, Long> counts = new TreeMap<>();
+    for (int chunk = 0; chunk < chunkCount; chunk++) {
+      counts.merge(getMemberVersion(chunk), (long) getReadingCount(chunk), Long::sum);
+    }
+    return counts;
+  }
+
+  /** Returns the offset of a segment's {@link SegmentDescription}. */
+  public int getDescriptionOffset() {
+    return getEntryStart(chunkCount * columnCount);
+  }
+
+  public int getDescriptionLength() {
+    return getSegmentTable().descriptionLength;
+  }
+
+  /** Returns the CRC32C of a block after the index; a segment has more than its column chunks. */
+  int getBlockChecksum(int block) {
+    return records.getChecksum(block);
+  }
+
+  SegmentTable getSegmentTable() {
+    return Objects.requireNonNull(segmentTable, "the file is a tile, not a segment");
   }
 
   public int getChunkCount() {
@@ -173,16 +280,20 @@ public final class TileIndex {
   }
 
   public int getColumnCount() {
-    return descriptors.length;
+    return columnCount;
   }
 
-  /** Returns the index of the named column, or -1 if the tile has none. */
+  /** Returns the index of the named column, or -1 if the file or the view has none. */
   public int getColumnIndex(String name) {
-    return columnTable.getColumnIndex(name);
+    return columnTable != null
+        ? columnTable.getColumnIndex(name)
+        : getSegmentTable().getColumnIndex(name, descriptors);
   }
 
   public String getColumnName(int column) {
-    return descriptors[column].name();
+    return segmentTable != null
+        ? segmentTable.columnNames.get(column)
+        : getDescriptor(column).name();
   }
 
   /** Returns whether {@link ColumnDecoder#convertPresent} can decode the column. */
@@ -198,7 +309,7 @@ public final class TileIndex {
     return converter.isFloat32Arithmetic()
         || (converter.type() == PackedType.FLOAT32
             && converter.isIdentity()
-            && !descriptors[column].isWidened());
+            && !getDescriptor(column).isWidened());
   }
 
   /** Returns the number of readings that a decoder yields, including invalid ones. */
@@ -271,7 +382,10 @@ public final class TileIndex {
     return refinement == null
         ? null
         : BucketRange.enclose(
-            getQuantizer(), refinement.bucketShift(), getMin(chunk, column), getMax(chunk, column));
+            findView(chunk).getQuantizer(),
+            refinement.bucketShift(),
+            getMin(chunk, column),
+            getMax(chunk, column));
   }
 
   /** Returns the least decoded value, or positive infinity if all are missing. */
@@ -299,7 +413,7 @@ public final class TileIndex {
 
   /** Returns the position of a column chunk in file order. */
   public int getEntryIndex(int chunk, int column) {
-    return getEntryIndex(chunk, Objects.checkIndex(column, descriptors.length), chunkCount);
+    return getEntryIndex(chunk, Objects.checkIndex(column, columnCount), chunkCount);
   }
 
   /** Returns the column at a position in file order. */
@@ -346,58 +460,7 @@ public final class TileIndex {
   }
 
   public TileSummary getSummary() {
-    List<TileSummary.Section> sections = new ArrayList<>();
-    int sectionCount = Math.min(chunkCount, TileSummary.MAX_SECTION_COUNT);
-    for (int i = 0; i < sectionCount; i++) {
-      sections.add(
-          summarizeChunks(chunkCount * i / sectionCount, chunkCount * (i + 1) / sectionCount));
-    }
-    List<VariableStats> variables = new ArrayList<>();
-    for (int column = 0; column < descriptors.length; column++) {
-      if (column != TIME_COLUMN) {
-        variables.add(summarizeColumn(column));
-      }
-    }
-    return new TileSummary(sourceReadingCount, List.copyOf(sections), List.copyOf(variables));
-  }
-
-  private TileSummary.Section summarizeChunks(int firstChunk, int endChunk) {
-    Bounds bounds = getBounds(firstChunk);
-    long readingCount = getReadingCount(firstChunk);
-    for (int chunk = firstChunk + 1; chunk < endChunk; chunk++) {
-      bounds = bounds.union(getBounds(chunk));
-      readingCount += getReadingCount(chunk);
-    }
-    return new TileSummary.Section(firstChunk, endChunk - firstChunk, readingCount, bounds);
-  }
-
-  private VariableStats summarizeColumn(int column) {
-    double min = Double.POSITIVE_INFINITY;
-    double max = Double.NEGATIVE_INFINITY;
-    long storedBytes = 0;
-    for (int chunk = 0; chunk < chunkCount; chunk++) {
-      min = Math.min(min, getMin(chunk, column));
-      max = Math.max(max, getMax(chunk, column));
-      storedBytes += getScannedLength(chunk, column);
-    }
-    ColumnDescriptor descriptor = descriptors[column];
-    return new VariableStats(
-        descriptor.name(),
-        descriptor.units(),
-        min,
-        max,
-        descriptor.lowestBitExponent(),
-        descriptor.hasFloat32Values(),
-        storedBytes);
-  }
-
-  /** Returns the length of a column chunk and of the one that it depends on or is replaced by. */
-  private int getScannedLength(int chunk, int column) {
-    if (isCoarse(column) && !hasQuanta(chunk, column - COARSE_LAT_COLUMN)) {
-      return getLength(chunk, column - COARSE_LAT_COLUMN);
-    }
-    return getLength(chunk, column)
-        + (getRefinement(chunk, column) == null ? 0 : getLength(chunk, COARSE_LAT_COLUMN + column));
+    return new TileSummarizer(this).summarizeFile();
   }
 
   boolean hasQuanta(int chunk, int coordinateColumn) {
@@ -432,11 +495,14 @@ public final class TileIndex {
   }
 
   ColumnDescriptor getDescriptor(int column) {
+    if (descriptors == null) {
+      throw new IllegalStateException("the packing of a segment's column requires findView");
+    }
     return descriptors[column];
   }
 
   ValueConverter getConverter(int column) {
-    return descriptors[column].converter();
+    return getDescriptor(column).converter();
   }
 
   String describe(int chunk, int column) {

@@ -4,17 +4,18 @@ import static io.kelvin.format.Corruption.checkRange;
 import static io.kelvin.format.TileIndex.LAT_COLUMN;
 import static io.kelvin.format.TileIndex.TIME_COLUMN;
 
+import java.util.List;
+import java.util.stream.IntStream;
+
 /** Checks that the records of an index are consistent, so that its accessors cannot fail. */
 final class TileIndexChecker {
   private TileIndexChecker() {}
 
   static void checkIndex(TileIndex index) {
-    ValueConverter time = index.getConverter(TIME_COLUMN);
-    if (time.type() != PackedType.INT64 || !time.isIdentity()) {
-      throw Corruption.createError("the time column has the packing " + time);
-    }
-    if (!index.getConverter(TileIndex.COARSE_LON_COLUMN).equals(index.getQuantizer().converter)) {
-      throw Corruption.createError("a coarse coordinate column has an unexpected packing");
+    if (index.isSegment()) {
+      checkSegmentTable(index);
+    } else {
+      checkPacking(index);
     }
     int unclaimedCount = index.getSourceReadingCount();
     for (int chunk = 0; chunk < index.getChunkCount(); chunk++) {
@@ -28,7 +29,39 @@ final class TileIndexChecker {
       checkRefinement(index, chunk, LAT_COLUMN);
       checkRefinement(index, chunk, TileIndex.LON_COLUMN);
     }
+    checkRange("the end of the chunks", index.getDescriptionOffset(), 0, TileIndex.MAX_TILE_BYTES);
     checkRange("the tile length", index.getTileLength(), 0, TileIndex.MAX_TILE_BYTES);
+  }
+
+  private static void checkPacking(TileIndex index) {
+    ValueConverter time = index.getConverter(TIME_COLUMN);
+    if (time.type() != PackedType.INT64 || !time.isIdentity()) {
+      throw Corruption.createError("the time column has the packing " + time);
+    }
+    if (!index.getConverter(TileIndex.COARSE_LON_COLUMN).equals(index.getQuantizer().converter)) {
+      throw Corruption.createError("a coarse coordinate column has an unexpected packing");
+    }
+  }
+
+  private static void checkSegmentTable(TileIndex index) {
+    SegmentTable table = index.getSegmentTable();
+    int chunkCount = index.getChunkCount();
+    for (int chunk = 0; chunk < chunkCount; chunk++) {
+      checkPacking(index.findView(chunk));
+    }
+    for (int section = 1; section <= table.sectionCount; section++) {
+      int minEnd = section == table.sectionCount ? chunkCount : 0;
+      checkRange(
+          "a section's end",
+          table.getSectionStart(section),
+          Math.max(minEnd, table.getSectionStart(section - 1) + 1),
+          chunkCount);
+    }
+    List<Long> versions =
+        IntStream.range(0, table.memberCount).mapToObj(table::getVersion).toList();
+    if (!versions.equals(List.copyOf(index.getMemberReadingCounts().keySet()))) {
+      throw Corruption.createError("the members are not ascending, or one has no chunk");
+    }
   }
 
   private static void checkChunk(TileIndex index, int chunk) {
@@ -77,7 +110,8 @@ final class TileIndexChecker {
     BucketRange buckets = index.findBuckets(chunk, column);
     if (buckets != null
         && !(index.hasQuanta(chunk, column)
-            && CenterKeys.create(index.getConverter(column), buckets.quantaPerDegree())
+            && CenterKeys.create(
+                    index.findView(chunk).getConverter(column), buckets.quantaPerDegree())
                 .canRepresent(buckets))) {
       throw Corruption.createError(
           index.describe(chunk, column) + " is refined, but lacks quanta or a suitable packing");

@@ -73,7 +73,7 @@ public final class TileValidator {
             tile.readRange(index.getOffset(chunk, column), index.getLength(chunk, column));
         checkRereadBytes(index, chunk, column, columns[column]);
       }
-      contents.checker().checkCoordinates(chunk, column -> columns[column], hasher);
+      contents.checker().checkCoordinates(chunk, column -> columns[column], hasher::addColumn);
     }
     return new Result(index, hasher.getHash());
   }
@@ -89,6 +89,8 @@ public final class TileValidator {
       return;
     } else {
       TileIndex index = TileIndex.wrapBytes(pending.getBytes().order(ByteOrder.LITTLE_ENDIAN));
+      Corruption.checkRange(
+          "the format version", index.getVersion(), 1, TileFormat.LATEST.getVersion());
       TileIndexChecker.checkIndex(index);
       contents = new Contents(index, new ChunkChecker(index));
       pending = new ByteWriter();
@@ -105,7 +107,7 @@ public final class TileValidator {
     int column = contents.index().getEntryColumn(entry);
     contents.index().verify(chunk, column, bytes);
     if (column >= TileIndex.FIRST_VARIABLE_COLUMN) {
-      contents.checker().checkColumn(chunk, column, bytes);
+      contents.checker().checkColumn(chunk, column, bytes, (_, _, _, _) -> {});
     }
   }
 

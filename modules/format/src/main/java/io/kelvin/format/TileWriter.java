@@ -114,7 +114,12 @@ final class TileWriter {
     ByteWriter descriptorBytes = encodeDescriptors();
     ByteWriter body = new ByteWriter();
     body.writeInt(descriptorBytes.getLength()).writeBytes(descriptorBytes.getBytes());
-    PackedRecords.writeRecords(chunks, descriptors, firstSalt, body);
+    PackedRecords.writeRecords(
+        chunks.stream().map(EncodedChunk::toRecord).toList(),
+        descriptors.size(),
+        this::listEntries,
+        firstSalt,
+        body);
     int unpaddedLength = TileHeader.LENGTH + body.getLength() + Integer.BYTES;
     int indexLength =
         Math.max(
@@ -124,6 +129,17 @@ final class TileWriter {
     return new TileHeader(
             version, descriptors.size(), indexLength, chunks.size(), sourceReadingCount)
         .createIndex(body.getBytes());
+  }
+
+  private List<PackedRecords.Entry> listEntries(int column) {
+    ValueConverter converter = descriptors.get(column).converter();
+    return chunks.stream()
+        .map(chunk -> chunk.columns().get(column))
+        .map(
+            entry ->
+                new PackedRecords.Entry(
+                    entry.getStoredLength(), entry.statistics(), entry.bits(), converter))
+        .toList();
   }
 
   /** Hashes all contents, so that a column chunk of another tile fails its checksum in this one. */

@@ -96,8 +96,8 @@ class CorruptionTest {
 
   @Test
   void anotherVersionIsNamed() {
-    tile[4] = 3;
-    assertInvalid(tile, "the format version is 3");
+    tile[4] = 4;
+    assertInvalid(tile, "the format version is 4");
   }
 
   @Test

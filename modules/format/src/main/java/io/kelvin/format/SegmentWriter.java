@@ -1,0 +1,215 @@
+package io.kelvin.format;
+
+import io.kelvin.core.ChecksumTrailer;
+import io.kelvin.core.Checksums;
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
+import io.kelvin.format.SegmentDescription.Member;
+import io.kelvin.format.SegmentOrder.Source;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Copies chunks of tiles and of other segments into a segment, without decoding them.
+ *
+ * <pre>
+ * index: as in {@link TileWriter}, with version 3, the reading count of the chunks, and the {@link
+ *        SegmentTable} in place of the descriptors
+ * column chunks, in the file order of a tile. Each has its bytes from its tile, in the encoding of
+ *        either version, and a new trailer. That of a variable which the tile lacks has no value
+ * the {@link SegmentDescription}
+ * the blocks of the {@link SegmentParity}
+ * </pre>
+ *
+ * <p>The salts of the trailers continue from the column chunks to the last block.
+ */
+public final class SegmentWriter {
+  /** Receives a file's bytes in order, and must not keep the buffer. */
+  public interface Sink {
+    void writeRange(long offset, ByteBuffer bytes);
+  }
+
+  /** A bitmap without words. */
+  private static final ByteBuffer ABSENT_CONTENTS = ByteBuffer.allocate(Short.BYTES);
+
+  private final SegmentSchemas schemas = new SegmentSchemas();
+  private final List<String> columnNames;
+  private final SegmentOrder order;
+  private final ByteBuffer description;
+  private final int firstSalt;
+  private final ByteBuffer index;
+  private final SegmentParity parity;
+
+  /**
+   * Lays out the segment from the inputs' indexes alone. Throws TOO_LARGE beyond the {@link
+   * SegmentLimits}. The inputs must select at least one chunk.
+   */
+  public SegmentWriter(SegmentDescription.Origin origin, List<SegmentInput> inputs) {
+    List<Source> sources = new ArrayList<>();
+    Map<Long, Member> members = new TreeMap<>();
+    SegmentLimits limits = new SegmentLimits();
+    for (SegmentInput input : inputs) {
+      for (int chunk : input.chunks().stream().toArray()) {
+        limits.addChunk(input.index(), chunk);
+        sources.add(new Source(input, chunk, schemas.addView(input.index().findView(chunk))));
+        members.put(input.getMember(chunk).version(), input.getMember(chunk));
+      }
+    }
+    if (sources.isEmpty()) {
+      throw new IllegalArgumentException("the inputs of a segment select no chunk");
+    }
+    checkLimit(limits.isWithinLimits(), sources.size());
+    columnNames = schemas.listColumnNames();
+    order = new SegmentOrder(sources);
+    description = new SegmentDescription(origin, List.copyOf(members.values())).encode();
+    ByteBuffer table = encodeTable(List.copyOf(members.keySet()));
+    // The members' content hashes and the order of their chunks determine every block.
+    firstSalt =
+        31 * Checksums.computeCrc32c(description.duplicate())
+            + Checksums.computeCrc32c(table.duplicate());
+    index = createIndex(table);
+    long bodyLength = (long) index.remaining() + description.remaining() + ChecksumTrailer.LENGTH;
+    for (String name : columnNames) {
+      bodyLength += listEntries(name).stream().mapToLong(PackedRecords.Entry::storedLength).sum();
+    }
+    checkLimit(bodyLength <= TileIndex.MAX_TILE_BYTES / 64 * 62, sources.size());
+    parity = new SegmentParity((int) bodyLength);
+  }
+
+  private static void checkLimit(boolean isWithinLimit, int chunkCount) {
+    if (!isWithinLimit) {
+      throw new KelvinException(
+          ErrorCode.TOO_LARGE, "the " + chunkCount + " chunks exceed the limits of a segment");
+    }
+  }
+
+  public int getLength() {
+    return parity.getFileLength();
+  }
+
+  public int getIndexLength() {
+    return index.remaining();
+  }
+
+  /** Writes the whole file. Throws CORRUPT_DATA if an input fails its checksum. */
+  public void writeTo(Sink sink) {
+    ParityOutput output = new ParityOutput(parity, firstSalt, sink);
+    output.writeBytes(index);
+    for (int column = 0; column < columnNames.size(); ) {
+      int width = column == TileIndex.LAT_COLUMN || column == TileIndex.COARSE_LAT_COLUMN ? 2 : 1;
+      for (Source source : order.chunks) {
+        for (String name : columnNames.subList(column, column + width)) {
+          output.writeBlock(readContents(source, name));
+        }
+      }
+      column += width;
+    }
+    output.writeBlock(description);
+    output.writeParity();
+  }
+
+  private static ByteBuffer readContents(Source source, String name) {
+    int column = source.getIndex().findView(source.chunk()).getColumnIndex(name);
+    return column < 0
+        ? ABSENT_CONTENTS
+        : source.getIndex().sliceContents(source.input().readColumn(source.chunk(), column));
+  }
+
+  private ByteBuffer encodeTable(List<Long> versions) {
+    ByteWriter table = new ByteWriter();
+    table.writeInt(description.remaining() + ChecksumTrailer.LENGTH);
+    columnNames.stream().skip(TileIndex.FIRST_VARIABLE_COLUMN).forEach(table::writeString);
+    table.writeInt(schemas.getSchemaCount());
+    for (int schema = 0; schema < schemas.getSchemaCount(); schema++) {
+      for (int column = 0; column < columnNames.size(); column++) {
+        ColumnDescriptor descriptor = schemas.getDescriptor(schema, columnNames.get(column));
+        if (SegmentTable.isAbsent(descriptor)) {
+          table.writeByte(0);
+        } else {
+          descriptor.writeTo(table.writeByte(1), column, SegmentTable.FORMAT_VERSION);
+        }
+      }
+    }
+    PackedRecords.writeArray(versions, Long::longValue, table.writeInt(versions.size()));
+    PackedRecords.writeArray(
+        order.sectionEnds, Integer::longValue, table.writeInt(order.sectionEnds.size()));
+    PackedRecords.writeArray(order.chunks, Source::schema, table);
+    PackedRecords.writeArray(
+        order.chunks,
+        source ->
+            Collections.binarySearch(versions, source.input().getMember(source.chunk()).version()),
+        table);
+    PackedRecords.writeArray(
+        order.chunks, source -> source.getIndex().getOriginalChunk(source.chunk()), table);
+    return table.getBytes();
+  }
+
+  private ByteBuffer createIndex(ByteBuffer table) {
+    List<PackedRecords.ChunkRecord> records =
+        order.chunks.stream()
+            .map(source -> createRecord(source.getIndex(), source.chunk()))
+            .toList();
+    ByteWriter body = new ByteWriter();
+    body.writeInt(table.remaining()).writeBytes(table);
+    PackedRecords.writeRecords(
+        records,
+        columnNames.size(),
+        column -> listEntries(columnNames.get(column)),
+        firstSalt,
+        body);
+    long weight =
+        SegmentTable.getWeight(records.size(), columnNames.size(), schemas.getSchemaCount());
+    int unpaddedLength = TileHeader.LENGTH + body.getLength() + Integer.BYTES;
+    int indexLength = Math.max(unpaddedLength, TileHeader.MIN_INDEX_BYTES_PER_ENTRY * (int) weight);
+    body.writeBytes(ByteBuffer.allocate(indexLength - unpaddedLength));
+    int readingCount = records.stream().mapToInt(chunk -> chunk.shape().readingCount()).sum();
+    return new TileHeader(
+            SegmentTable.FORMAT_VERSION,
+            columnNames.size(),
+            indexLength,
+            records.size(),
+            readingCount)
+        .createIndex(body.getBytes());
+  }
+
+  private static PackedRecords.ChunkRecord createRecord(TileIndex index, int chunk) {
+    return new PackedRecords.ChunkRecord(
+        index.getChunkShape(chunk),
+        index.getRefinement(chunk, TileIndex.LAT_COLUMN),
+        index.getRefinement(chunk, TileIndex.LON_COLUMN),
+        index.getLongitudeRange(chunk));
+  }
+
+  private List<PackedRecords.Entry> listEntries(String name) {
+    return order.chunks.stream()
+        .map(
+            source -> createEntry(source.getIndex().findView(source.chunk()), source.chunk(), name))
+        .toList();
+  }
+
+  private static PackedRecords.Entry createEntry(TileIndex view, int chunk, String name) {
+    int column = view.getColumnIndex(name);
+    if (column < 0) {
+      return new PackedRecords.Entry(
+          ABSENT_CONTENTS.remaining() + ChecksumTrailer.LENGTH,
+          ValueStatistics.ofMissing(view.getReadingCount(chunk)),
+          BitSummary.UNKNOWN,
+          SegmentTable.ABSENT.converter());
+    }
+    ColumnDescriptor descriptor = view.getDescriptor(column);
+    return new PackedRecords.Entry(
+        view.getLength(chunk, column) + (view.getVersion() == 1 ? ChecksumTrailer.LENGTH : 0),
+        new ValueStatistics(
+            view.getMin(chunk, column),
+            view.getMax(chunk, column),
+            view.getMissingCount(chunk, column),
+            descriptor.lowestBitExponent(),
+            descriptor.hasFloat32Values()),
+        view.getBits(chunk, column),
+        descriptor.converter());
+  }
+}
