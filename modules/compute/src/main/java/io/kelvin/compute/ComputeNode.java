@@ -7,6 +7,7 @@ import io.kelvin.cluster.NodeConfig;
 import io.kelvin.cluster.NodeLineage;
 import io.kelvin.cluster.NodeRuntime;
 import io.kelvin.cluster.Setting;
+import io.kelvin.compute.compaction.CompactionService;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.driver.DriverContext;
@@ -16,6 +17,7 @@ import io.kelvin.executor.cache.CacheDisk;
 import io.kelvin.executor.cache.LocalCacheFile;
 import io.kelvin.executor.session.ExecutorContext;
 import io.kelvin.protocol.DriverMethods;
+import io.kelvin.protocol.MemoryBudget;
 import io.kelvin.storage.BlobService;
 import io.kelvin.transport.EventLoop;
 import io.kelvin.transport.http.HttpResponse;
@@ -61,6 +63,12 @@ public final class ComputeNode {
                 runtime.createCachedThreadPool("planner"),
                 executor.getMemoryLender(),
                 random));
+    CompactionService compaction =
+        CompactionService.start(
+            blobs.getContext(),
+            new MemoryBudget(config.memoryBudgetBytes()),
+            executor.getMemoryLender(),
+            runtime.createThreadPool("compaction", config.coreCount()));
     AtomicBoolean isWarmingUp = new AtomicBoolean(config.warmupTimeout().isPositive());
     StorageProbe storageProbe = new StorageProbe(runtime.getTransport(), loop);
     BandwidthProbe bandwidthProbe = new BandwidthProbe(runtime.getTransport(), loop);
@@ -74,7 +82,7 @@ public final class ComputeNode {
                 blobs
                     .createHeartbeat(runtime.getInfo())
                     .addAllReservations(executor.getReservations())
-                    .setPlanUsage(drivers.getPlanUsage())
+                    .setPlanUsage(compaction.addBorrowedBytes(drivers.getPlanUsage()))
                     .setSpeed(executor.getSpeed())
                     .setIsWarmingUp(isWarmingUp.get())
                     .setIsStorageUnreachable(storageProbe.isStorageUnreachable())

@@ -8,7 +8,6 @@ import io.kelvin.protocol.BlobMessages;
 import io.kelvin.protocol.BlobMethods;
 import io.kelvin.protocol.BlobWriter;
 import io.kelvin.protocol.LeaderMethods;
-import io.kelvin.protocol.PackedBox;
 import io.kelvin.protocol.PeerProber;
 import io.kelvin.protocol.Separation;
 import io.kelvin.protocol.StatsMessages;
@@ -19,7 +18,6 @@ import io.kelvin.protocol.proto.NodeInfo;
 import io.kelvin.protocol.proto.PlaceTileRequest;
 import io.kelvin.protocol.proto.PlaceTileResponse;
 import io.kelvin.protocol.proto.TileAcknowledgement;
-import io.kelvin.protocol.proto.TileSection;
 import io.kelvin.protocol.proto.TileUpload;
 import io.kelvin.storage.BlobContext;
 import java.util.ArrayList;
@@ -188,16 +186,7 @@ final class TileReplication {
             .setIndexLength(index.resultNow().getIndexLength())
             .setTileFormatVersion(index.resultNow().getVersion())
             .setReadingCount(summary.readingCount());
-    for (TileSummary.Section section : summary.sections()) {
-      request.addSections(
-          TileSection.newBuilder()
-              .setFirstChunk(section.firstChunk())
-              .setChunkCount(section.chunkCount())
-              .setReadingCount(section.readingCount())
-              .setBox(PackedBox.pack(section.bounds()))
-              .setMinTimeMillis(section.bounds().minTimeMillis())
-              .setMaxTimeMillis(section.bounds().maxTimeMillis()));
-    }
+    request.addAllSections(SectionMessages.listSections(summary));
     summary.variables().forEach(stats -> request.addVariables(StatsMessages.toMessage(stats)));
     return request.build();
   }

@@ -35,6 +35,15 @@ public final class SegmentLimits {
   private long chunkBytes;
   private long descriptorBytes;
 
+  /**
+   * Returns about what each chunk adds to {@link #estimateHeapBytes}, beyond its length's share.
+   */
+  public static long estimateChunkHeapBytes(int columnCount) {
+    return CHUNK_HEAP_BYTES
+        + 4L * CHUNK_INDEX_BYTES
+        + (Integer.BYTES + 4L * ENTRY_INDEX_BYTES) * columnCount;
+  }
+
   /** Adds a chunk of a tile or a segment. This object keeps {@code index}. */
   public void addChunk(TileIndex index, int chunk) {
     TileIndex view = index.findView(chunk);

@@ -40,13 +40,15 @@ final class BatchRun {
   /** The segments of one task. */
   private static final class Group {
     final SegmentGroup plan;
+    final int firstSegmentNumber;
 
     /** The targets of the latest attempt, and the blob ids that each has been given. */
     final Map<NodeInfo, List<Long>> blobIdsByTarget = new LinkedHashMap<>();
 
     List<SwapFiles.Output> outputs = List.of();
 
-    Group(SegmentGroup plan) {
+    Group(SegmentGroup plan, int firstSegmentNumber) {
+      this.firstSegmentNumber = firstSegmentNumber;
       this.plan = plan;
     }
   }
@@ -59,6 +61,7 @@ final class BatchRun {
   private final List<CompactionInput> inputs = new ArrayList<>();
   private final List<Group> groups = new ArrayList<>();
   private long compactionId;
+  private int segmentCount;
   private boolean isSwapSubmitted;
 
   BatchRun(CompactionContext context, String dataset, List<InputFile> files) {
@@ -164,7 +167,10 @@ final class BatchRun {
 
   private void acceptPlan(CompactionPlan plan) {
     PlanChecker.checkPlan(plan, inputs);
-    plan.getGroupsList().forEach(group -> groups.add(new Group(group)));
+    for (SegmentGroup group : plan.getGroupsList()) {
+      groups.add(new Group(group, segmentCount));
+      segmentCount += group.getSegmentsCount();
+    }
   }
 
   /** The check of the copies and the submission of the swap are one step of the event loop. */
@@ -212,20 +218,25 @@ final class BatchRun {
             .setDataset(dataset)
             .setCompactionId(compactionId)
             .addAllConsumedBlobIds(listInputBlobIds())
-            .setSegmentCount(groups.stream().mapToInt(each -> each.plan.getSegmentsCount()).sum());
+            .setSegmentCount(segmentCount);
     CompletableFuture<Void> placement = CompletableFuture.completedFuture(null);
     for (SegmentPlan plan : group.plan.getSegmentsList()) {
       placement =
           placement
               .thenCompose(_ -> context.placement().allocateBlobId())
-              .thenAccept(blobId -> task.addOutputs(placeOutput(group, plan, blobId)));
+              .thenAccept(
+                  blobId ->
+                      task.addOutputs(
+                          placeOutput(group, plan, blobId)
+                              .setSegmentNumber(
+                                  group.firstSegmentNumber + task.getOutputsCount())));
     }
     return placement.thenApply(
         _ ->
             StartCompactionTaskRequest.newBuilder().setBuild(task).addAllInputs(listInputs(group)));
   }
 
-  private BuildSegmentsTask.Output placeOutput(Group group, SegmentPlan plan, long blobId) {
+  private BuildSegmentsTask.Output.Builder placeOutput(Group group, SegmentPlan plan, long blobId) {
     BuildSegmentsTask.Output.Builder output =
         BuildSegmentsTask.Output.newBuilder().setPlan(plan).setBlobId(blobId);
     for (NodeInfo target :
@@ -233,7 +244,7 @@ final class BatchRun {
       group.blobIdsByTarget.computeIfAbsent(target, _ -> new ArrayList<>()).add(blobId);
       output.addTargetAddresses(target.getAddress());
     }
-    return output.build();
+    return output;
   }
 
   /** The inputs that the group does not read are empty, and keep the indices of the others. */
