@@ -199,7 +199,7 @@ final class TileSelector {
   }
 
   private static long getWeight(Segment segment) {
-    return Math.ceilDiv(segment.getContent().getSectionsCount(), SECTIONS_PER_TILE)
+    return (long) Math.ceilDiv(segment.getContent().getSectionsCount(), SECTIONS_PER_TILE)
         + segment.getMemberCount() / MEMBERS_PER_TILE;
   }
 }
