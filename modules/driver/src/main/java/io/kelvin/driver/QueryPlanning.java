@@ -296,7 +296,9 @@ final class QueryPlanning {
       Job job, ClusterProfile cluster, TilePage firstPage, @Nullable PlanShape earlierShape) {
     // A shape from a release without windows keeps its blocks, which are a result's Zarr chunks.
     if (earlierShape != null && earlierShape.getWindowPageCount() > 0) {
-      return CompletableFuture.completedFuture(earlierShape.getWindowPageCount());
+      // A recomputation can have fewer pages than the first run.
+      return CompletableFuture.completedFuture(
+          Math.clamp(firstPage.getPageCount(), 1, earlierShape.getWindowPageCount()));
     }
     int totalCount = firstPage.getPageCount();
     return totalCount <= 1

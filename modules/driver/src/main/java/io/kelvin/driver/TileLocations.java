@@ -11,10 +11,12 @@ import io.kelvin.protocol.proto.TileLocation;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -39,11 +41,18 @@ final class TileLocations {
   /** Adds the task's chunk ranges to the command, each with the addresses of its replicas. */
   void describeInput(Task task, RunTask.Builder command) {
     IdentityHashMap<Member, Integer> addressIndices = new IdentityHashMap<>();
+    Set<Long> filteredBlobIds = new HashSet<>();
     List<Integer> replicas = List.of();
     Task.Tile tile = null;
     for (Task.ChunkRange range : task.ranges()) {
       if (tile == null || tile.blobId() != range.tile().blobId()) {
         tile = range.tile();
+        if (!tile.excludedVersions().isEmpty() && filteredBlobIds.add(tile.blobId())) {
+          command
+              .addExcludedMembersBuilder()
+              .setBlobId(tile.blobId())
+              .addAllVersions(tile.excludedVersions());
+        }
         replicas = new ArrayList<>(tile.replicas().length);
         for (Member replica : listReadableReplicas(tile)) {
           Integer index = addressIndices.putIfAbsent(replica, addressIndices.size());

@@ -26,6 +26,7 @@ import io.kelvin.protocol.proto.NodeSpeed;
 import io.kelvin.protocol.proto.OpenQueryRequest;
 import io.kelvin.protocol.proto.OpenQueryResponse;
 import io.kelvin.protocol.proto.PartialKey;
+import io.kelvin.protocol.proto.PlanShape;
 import io.kelvin.protocol.proto.Reservation;
 import io.kelvin.protocol.proto.SyncRequest;
 import io.kelvin.protocol.proto.SyncResponse;
@@ -190,7 +191,7 @@ public final class QueryExecutor {
     DriverChannel adopted =
         earlier != null
                 && request.getAdoptsPartials()
-                && earlier.session.layout.planHash() == request.getShape().getPlanHash()
+                && hasSameTasks(earlier.session.request.getShape(), request.getShape())
             ? earlier
             : null;
     PartialTable partials;
@@ -218,6 +219,11 @@ public final class QueryExecutor {
     hasServedQuery = true;
     scheduleLeaseCheck(queryId, request.getSessionId());
     return CompletableFuture.completedFuture(channel.openResponse);
+  }
+
+  private static boolean hasSameTasks(PlanShape first, PlanShape second) {
+    return first.getPlanHash() == second.getPlanHash()
+        && first.getRecomputationHash() == second.getRecomputationHash();
   }
 
   /** Reserves the query's memory before it parses the query. */

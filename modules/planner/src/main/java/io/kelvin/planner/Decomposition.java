@@ -11,12 +11,15 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * A query's slices and tasks. They are a function of the query, its snapshot and the shape alone,
+ * A query's slices and tasks. They are a function of the query, its snapshot, its layout and the shape alone,
  * so a replacement driver arrives at the same ones, and confirms that with the plan hash.
  *
  * <p>A query of many tiles has several windows, and {@code sections} and {@code tasks} are those of
  * the first. The slices, which follow from it, then cover every block. The tasks of each later
  * window are numbered after those of the one before.
+ *
+ * <p>A recomputation can read another layout. It keeps the published slices and the plan hash, which
+ * names their packs.
  */
 public record Decomposition(
     SectionTable sections, PlanShape shape, long blockBytes, List<Slice> slices, List<Task> tasks) {
@@ -34,7 +37,13 @@ public record Decomposition(
       // A later window can touch a block that the first one does not.
       readingCounts = Arrays.stream(readingCounts).map(count -> scale * count + 1).toArray();
     }
-    List<Slice> slices = cutSlices(model.query(), readingCounts, blockBytes, shape, windowControl);
+    boolean keepsSlices =
+        shape.getPublishedSliceBlockCountsList().stream().mapToLong(Integer::longValue).sum()
+            == readingCounts.length;
+    List<Slice> slices =
+        keepsSlices
+            ? measurePublishedSlices(model.query(), readingCounts, blockBytes, shape, windowControl)
+            : cutSlices(model.query(), readingCounts, blockBytes, shape, windowControl);
     List<Task> tasks =
         shape.hasBase()
             ? new Decomposition(sections, shape, blockBytes, slices, List.of())
@@ -47,9 +56,14 @@ public record Decomposition(
                     TaskKind.TASK_KIND_NEW_TILES,
                     windowControl)
                 .cutTasks();
-    long planHash = computeHash(model, sections, shape, slices, tasks);
+    long hash = computeHash(model, sections, shape, slices, tasks);
     PlanShape fixedShape =
-        shape.toBuilder().setWindowPageCount(sections.getPageCount()).setPlanHash(planHash).build();
+        shape.toBuilder()
+            .setWindowPageCount(sections.getPageCount())
+            .setPlanHash(keepsSlices ? shape.getPlanHash() : hash)
+            .setRecomputationHash(keepsSlices ? hash : 0)
+            .clearPublishedSliceBlockCounts()
+            .build();
     return new Decomposition(sections, fixedShape, blockBytes, slices, tasks);
   }
 
@@ -126,9 +140,7 @@ public record Decomposition(
       long blockBytes,
       PlanShape shape,
       PlanningControl control) {
-    boolean skipsEmptyBlocks =
-        query.isEnabled(Optimization.SPARSE_REPLICAS)
-            && query.isEnabled(Optimization.EQUAL_WORK_SLICES);
+    boolean skipsEmptyBlocks = skipsEmptyBlocks(query);
     List<Slice> slices = new ArrayList<>();
     int firstBlock = 0;
     int usedBlockCount = 0;
@@ -156,6 +168,36 @@ public record Decomposition(
     return slices;
   }
 
+  private static List<Slice> measurePublishedSlices(
+      Query query,
+      double[] readingCounts,
+      long blockBytes,
+      PlanShape shape,
+      PlanningControl control) {
+    control.reserveBytes(
+        shape.getPublishedSliceBlockCountsCount() * PlanSize.BYTES_PER_PLANNED_SLICE);
+    List<Slice> slices = new ArrayList<>();
+    int firstBlock = 0;
+    for (int blockCount : shape.getPublishedSliceBlockCountsList()) {
+      int usedBlockCount = 0;
+      double readingCount = 0;
+      for (int block = firstBlock; block < firstBlock + blockCount; block++) {
+        usedBlockCount += readingCounts[block] > 0 || !skipsEmptyBlocks(query) ? 1 : 0;
+        readingCount += readingCounts[block];
+      }
+      // The first plan has shown that the readings fall in no more blocks, whatever today's bounds.
+      usedBlockCount = Math.min(usedBlockCount, Math.max(1, shape.getSliceBlockCount()));
+      slices.add(new Slice(firstBlock, blockCount, usedBlockCount * blockBytes, readingCount));
+      firstBlock += blockCount;
+    }
+    return slices;
+  }
+
+  private static boolean skipsEmptyBlocks(Query query) {
+    return query.isEnabled(Optimization.SPARSE_REPLICAS)
+        && query.isEnabled(Optimization.EQUAL_WORK_SLICES);
+  }
+
   private static long computeHash(
       QueryModel model,
       SectionTable sections,
@@ -163,6 +205,10 @@ public record Decomposition(
       List<Slice> slices,
       List<Task> tasks) {
     long hash = mixHash(0, model.spec().getQueryId());
+    if (model.spec().getLayoutVersion() != 0) {
+      // It decides the files of the later windows, and the members that count in each file.
+      hash = mixHash(hash, model.spec().getLayoutVersion());
+    }
     hash = mixHash(hash, (long) sections.getTotalPageCount() << 32 | sections.getPageCount());
     // These cut the later windows, whose tasks are not hashed.
     hash = mixHash(hash, shape.getTaskReadingCount());

@@ -32,6 +32,7 @@ public final class PlanSize {
   private static final long BYTES_PER_SECTION_ROW = 64;
   private static final long BYTES_PER_RANGE = 28;
   private static final long BYTES_PER_TILE = 52;
+  private static final long BYTES_PER_EXCLUDED_MEMBER = 40;
   private static final long BYTES_PER_SLICE = 900;
   private static final long BYTES_PER_PARTIAL = 80;
   private static final long BYTES_PER_BOUND_PARTIAL = 140;
@@ -84,7 +85,8 @@ public final class PlanSize {
   static long estimateWindowBytes(SectionTable window, PlanShape shape, long blockCount) {
     // With a base, the sections of one TaskKind at a time are copied and measured again.
     return (shape.hasBase() ? 2 : 1)
-        * (window.getSectionCount() * BYTES_PER_SECTION + blockCount * BYTES_PER_BLOCK);
+        * (window.getSectionCount() * BYTES_PER_SECTION + blockCount * BYTES_PER_BLOCK)
+ + window.countExcludedMembers() * BYTES_PER_EXCLUDED_MEMBER;
   }
 
   static long estimateTaskBytes(long taskCount, long pairCount) {
@@ -109,6 +111,7 @@ public final class PlanSize {
   /** Returns what remains of {@link Decomposition#create} when it has returned. */
   static long estimateRetainedBytes(Decomposition decomposition) {
     return decomposition.sections().getSectionCount() * (BYTES_PER_SECTION_ROW + BYTES_PER_RANGE)
+        + decomposition.sections().countExcludedMembers() * BYTES_PER_EXCLUDED_MEMBER
         + decomposition.slices().size() * BYTES_PER_PLANNED_SLICE
         + estimateTaskBytes(decomposition.tasks());
   }
@@ -148,6 +151,7 @@ public final class PlanSize {
     double rangeBytes =
         (double)
             (sections.getSectionCount() * BYTES_PER_RANGE
+                + sections.countExcludedMembers() * BYTES_PER_EXCLUDED_MEMBER
                 + sections.getTileCount() * BYTES_PER_TILE);
     double partialCount = estimatePartialCount(model, decomposition, plan, pairCount);
     double runCount = (double) countRuns(decomposition) * sections.getScale();

@@ -9,20 +9,36 @@ import io.kelvin.protocol.proto.TaskKind;
 import io.kelvin.protocol.proto.TilePage;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** The tiles and sections of one window: some or all of the pages that a query selects. */
 public final class SectionTable {
   private final TilePage rows;
   private final int[] tileOfSection;
   private final int[] firstReplicaOfTile;
+
+  /** Empty if no file has excluded members. */
+  private final Map<Long, List<Long>> excludedVersionsByBlob;
+
   private final long readingCount;
   private final int pageCount;
 
   public SectionTable(List<TilePage> pages) {
+    this(pages, mapExcludedVersions(pages));
+  }
+
+  private SectionTable(List<TilePage> pages, Map<Long, List<Long>> excludedVersionsByBlob) {
+    this.excludedVersionsByBlob = excludedVersionsByBlob;
     TilePage.Builder merged = TilePage.newBuilder();
-    pages.forEach(merged::mergeFrom);
-    rows = merged.build();
+    for (TilePage page : pages) {
+      merged.mergeFrom(page);
+      if (page.getIsBeyondBaseCount() == 0) {
+        page.getIsInBaseList().forEach(isInBase -> merged.addIsBeyondBase(!isInBase));
+      }
+    }
+    rows = merged.clearExcludedCounts().clearExcludedVersions().build();
     pageCount = pages.size();
     tileOfSection = new int[rows.getBoxesCount()];
     firstReplicaOfTile = new int[getTileCount() + 1];
@@ -37,6 +53,26 @@ public final class SectionTable {
       sum += getReadingCount(section);
     }
     readingCount = sum;
+  }
+
+  private static Map<Long, List<Long>> mapExcludedVersions(List<TilePage> pages) {
+    Map<Long, List<Long>> versionsByBlob = new HashMap<>();
+    for (TilePage page : pages) {
+      for (int tile = 0, start = 0; tile < page.getExcludedCountsCount(); tile++) {
+        int end = start + page.getExcludedCounts(tile);
+        if (end > start) {
+          versionsByBlob.put(
+              page.getBlobIds(tile), List.copyOf(page.getExcludedVersionsList().subList(start, end)));
+        }
+        start = end;
+      }
+    }
+    return versionsByBlob;
+  }
+
+  /** Returns the number of members that the segments exclude. */
+  long countExcludedMembers() {
+    return excludedVersionsByBlob.values().stream().mapToLong(List::size).sum();
   }
 
   /** Returns the encoded regions of the dataset, if this is the first window. */
@@ -54,7 +90,10 @@ public final class SectionTable {
     return rows.getIsRepeated();
   }
 
-  /** Returns the sections that can have readings of {@code kind}. The tiles stay as they are. */
+  /**
+   * Returns the sections that can have readings of {@code kind}. The tiles stay as they are. A
+   * segment can have members of several kinds, which its tasks tell apart by version.
+   */
   SectionTable selectSections(TaskKind kind, Grid grid, BaseRef base) {
     TilePage.Builder page =
         TilePage.newBuilder()
@@ -75,7 +114,7 @@ public final class SectionTable {
             .addUnitKeys(getUnitKey(section));
       }
     }
-    return new SectionTable(List.of(page.build()));
+    return new SectionTable(List.of(page.build()), excludedVersionsByBlob);
   }
 
   private boolean mayHaveReadings(int section, TaskKind kind, Grid grid, BaseRef base) {
@@ -87,7 +126,7 @@ public final class SectionTable {
           isInBase && maxMillis >= base.getStartMillis() && minMillis < base.getEndMillis();
       case TASK_KIND_NEW_TIMES ->
           isInBase && (minMillis < base.getStartMillis() || maxMillis >= base.getEndMillis());
-      default -> !isInBase;
+      default -> rows.getIsBeyondBase(getTile(section));
     };
   }
 
@@ -196,6 +235,7 @@ public final class SectionTable {
   Task.Tile createTile(int tile) {
     int[] replicas = new int[rows.getReplicaCounts(tile)];
     Arrays.setAll(replicas, index -> rows.getReplicaNodeNumbers(firstReplicaOfTile[tile] + index));
-    return new Task.Tile(rows.getBlobIds(tile), rows.getIndexLengths(tile), replicas);
+    long blobId = rows.getBlobIds(tile);
+    return new Task.Tile(blobId, rows.getIndexLengths(tile), replicas, excludedVersionsByBlob.getOrDefault(blobId, List.of()));
   }
 }

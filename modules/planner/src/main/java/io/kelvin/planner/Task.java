@@ -30,11 +30,12 @@ public record Task(
     boolean exceedsBuffers) {
 
   /**
-   * A stored tile.
+   * A stored tile or segment.
    *
    * @param replicas the node numbers of its replicas when it was listed
+   * @param excludedVersions ascending; the members of a segment that do not count
    */
-  public record Tile(long blobId, int indexLength, int[] replicas) {}
+  public record Tile(long blobId, int indexLength, int[] replicas, List<Long> excludedVersions) {}
 
   /** Consecutive chunks of one tile. */
   public record ChunkRange(Tile tile, int firstChunk, int chunkCount) {}

@@ -139,6 +139,26 @@ class DecompositionTest {
     assertEquals(expected, actual);
   }
 
+  @Property(tries = 100)
+  void recomputationOfAnotherLayoutKeepsThePublishedSlices(@ForAll long seed) {
+    Example example = Example.draw(seed);
+    Decomposition first = example.decompose();
+    List<Integer> blockCounts = first.slices().stream().map(Slice::blockCount).toList();
+    PlanShape published =
+        first.shape().toBuilder().addAllPublishedSliceBlockCounts(blockCounts).build();
+    SectionTable otherFiles = Example.draw(seed + 1).sections();
+    Set<Long> recomputationHashes = new HashSet<>(Set.of(first.shape().getRecomputationHash()));
+    for (int layoutVersion = 1; layoutVersion <= 2; layoutVersion++) {
+      QuerySpec spec = example.model().spec().toBuilder().setLayoutVersion(layoutVersion).build();
+      Decomposition second = new Example(QueryModel.create(spec), otherFiles, published).decompose();
+      assertEquals(blockCounts, second.slices().stream().map(Slice::blockCount).toList());
+      assertEquals(first.shape(), second.shape().toBuilder().clearRecomputationHash().build());
+      assertTrue(recomputationHashes.add(second.shape().getRecomputationHash()));
+      assertTrue(
+          second.getLargestSliceBytes() <= published.getSliceBlockCount() * first.blockBytes());
+    }
+  }
+
   @Property(tries = 100, seed = "1")
   void putsEveryChunkAndSliceOfFootprintsInOneBoundedTask(@ForAll long seed) {
     Example example = Example.draw(seed);

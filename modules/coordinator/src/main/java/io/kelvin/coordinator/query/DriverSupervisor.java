@@ -14,6 +14,7 @@ import io.kelvin.protocol.proto.AssignDriver;
 import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.QueryRecord;
+import io.kelvin.protocol.proto.SliceResult;
 import io.kelvin.protocol.proto.StartDriverRequest;
 import io.kelvin.protocol.proto.StopDriverRequest;
 import java.util.ArrayList;
@@ -164,6 +165,11 @@ final class DriverSupervisor {
       query.slices.getSlicesAfter(0).stream()
           .filter(slice -> !query.slices.isLost(slice.getSlice()))
           .forEach(request::addFinishedSlices);
+    }
+    if (query.isRecomputation && query.spec.getLayoutVersion() != 0) {
+      for (SliceResult slice : query.slices.getSlicesAfter(0).stream().sorted(Comparator.comparingInt(SliceResult::getSlice)).toList()) {
+        request.getShapeBuilder().addPublishedSliceBlockCounts(slice.getBlockCount());
+      }
     }
     term.call(node.getAddress(), DriverMethods.START_DRIVER, request.build(), CALL_TIMEOUT_MILLIS)
         .whenComplete(
