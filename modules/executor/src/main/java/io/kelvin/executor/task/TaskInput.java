@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -26,6 +27,7 @@ final class TaskInput {
   /** A chunk of scattered points can reach millions of blocks, and this runs on the event loop. */
   private static final long MAX_VISITED_BLOCK_COUNT = 1 << 18;
 
+  /** In a segment, {@code tile} is the view that has the chunk's packing. */
   record Chunk(long blobId, TileIndex tile, TileScan scan, int index) {
     /** Returns the length of the columns that the scan reads. */
     long getByteCount() {
@@ -37,6 +39,7 @@ final class TaskInput {
 
   private final QueryLayout layout;
   private final ScanPlan plan;
+  private final MemberFilter members;
   private final int task;
 
   /** The size for which the planner cuts a task whose rows have no bound. */
@@ -63,6 +66,7 @@ final class TaskInput {
   TaskInput(TaskRun run) {
     layout = run.session.layout;
     plan = run.getScanPlan();
+    members = new MemberFilter(run.session.request, run.command);
     task = run.command.getTask();
     plannedContributionBytes = run.session.resources.receivePool().getCapacityBytes();
     run.command.getBindingsList().forEach(binding -> bindings.put(binding.getSlice(), binding));
@@ -79,14 +83,18 @@ final class TaskInput {
    * @param indexes the index of each of their tiles, by blob id
    */
   List<Chunk> findChunks(RunTask ranges, Map<Long, TileIndex> indexes) {
-    Map<Long, TileScan> scans = new HashMap<>();
+    IdentityHashMap<TileIndex, TileScan> scansByView = new IdentityHashMap<>();
     List<Chunk> neededChunks = new ArrayList<>();
     for (int range = 0; range < ranges.getBlobIdsCount(); range++) {
       long blobId = ranges.getBlobIds(range);
-      TileIndex tile = Objects.requireNonNull(indexes.get(blobId));
-      TileScan scan = scans.computeIfAbsent(blobId, _ -> plan.bind(tile));
+      TileIndex file = Objects.requireNonNull(indexes.get(blobId));
       int firstChunk = ranges.getFirstChunks(range);
       for (int chunk = firstChunk; chunk < firstChunk + ranges.getChunkCounts(range); chunk++) {
+        if (file.isSegment() && !members.containsMember(blobId, file.getMemberVersion(chunk))) {
+          continue;
+        }
+        TileIndex tile = file.findView(chunk);
+        TileScan scan = scansByView.computeIfAbsent(tile, plan::bind);
         if (scan.isChunkNeeded(chunk) && reachesBoundSlice(tile, chunk)) {
           neededChunks.add(new Chunk(blobId, tile, scan, chunk));
           readingCount += tile.getReadingCount(chunk);
