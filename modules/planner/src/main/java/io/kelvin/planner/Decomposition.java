@@ -11,15 +11,16 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * A query's slices and tasks. They are a function of the query, its snapshot, its layout and the shape alone,
- * so a replacement driver arrives at the same ones, and confirms that with the plan hash.
+ * A query's slices and tasks. They are a function of the query, its snapshot, its layout and the
+ * shape alone, so a replacement driver arrives at the same ones, and confirms that with the plan
+ * hash.
  *
  * <p>A query of many tiles has several windows, and {@code sections} and {@code tasks} are those of
  * the first. The slices, which follow from it, then cover every block. The tasks of each later
  * window are numbered after those of the one before.
  *
- * <p>A recomputation can read another layout. It keeps the published slices and the plan hash, which
- * names their packs.
+ * <p>A recomputation can read another layout. It keeps the published slices and the plan hash,
+ * which names their packs.
  */
 public record Decomposition(
     SectionTable sections, PlanShape shape, long blockBytes, List<Slice> slices, List<Task> tasks) {

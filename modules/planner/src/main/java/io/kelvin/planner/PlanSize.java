@@ -85,8 +85,8 @@ public final class PlanSize {
   static long estimateWindowBytes(SectionTable window, PlanShape shape, long blockCount) {
     // With a base, the sections of one TaskKind at a time are copied and measured again.
     return (shape.hasBase() ? 2 : 1)
-        * (window.getSectionCount() * BYTES_PER_SECTION + blockCount * BYTES_PER_BLOCK)
- + window.countExcludedMembers() * BYTES_PER_EXCLUDED_MEMBER;
+            * (window.getSectionCount() * BYTES_PER_SECTION + blockCount * BYTES_PER_BLOCK)
+        + window.countExcludedMembers() * BYTES_PER_EXCLUDED_MEMBER;
   }
 
   static long estimateTaskBytes(long taskCount, long pairCount) {

@@ -62,7 +62,8 @@ public final class SectionTable {
         int end = start + page.getExcludedCounts(tile);
         if (end > start) {
           versionsByBlob.put(
-              page.getBlobIds(tile), List.copyOf(page.getExcludedVersionsList().subList(start, end)));
+              page.getBlobIds(tile),
+              List.copyOf(page.getExcludedVersionsList().subList(start, end)));
         }
         start = end;
       }
@@ -236,6 +237,10 @@ public final class SectionTable {
     int[] replicas = new int[rows.getReplicaCounts(tile)];
     Arrays.setAll(replicas, index -> rows.getReplicaNodeNumbers(firstReplicaOfTile[tile] + index));
     long blobId = rows.getBlobIds(tile);
-    return new Task.Tile(blobId, rows.getIndexLengths(tile), replicas, excludedVersionsByBlob.getOrDefault(blobId, List.of()));
+    return new Task.Tile(
+        blobId,
+        rows.getIndexLengths(tile),
+        replicas,
+        excludedVersionsByBlob.getOrDefault(blobId, List.of()));
   }
 }

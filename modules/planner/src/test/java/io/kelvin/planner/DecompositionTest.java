@@ -19,8 +19,11 @@ import io.kelvin.core.BlockLayout;
 import io.kelvin.core.Bounds;
 import io.kelvin.core.FootprintColumns;
 import io.kelvin.protocol.BlockLayouts;
+import io.kelvin.protocol.proto.BaseRef;
 import io.kelvin.protocol.proto.PlanShape;
 import io.kelvin.protocol.proto.QuerySpec;
+import io.kelvin.protocol.proto.TaskKind;
+import io.kelvin.protocol.proto.TilePage;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -30,6 +33,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -139,6 +143,36 @@ class DecompositionTest {
     assertEquals(expected, actual);
   }
 
+  @Test
+  void segmentWithMembersOnBothSidesOfTheBaseIsInTasksOfBothKinds() {
+    TilePage.Builder segments = Fixtures.createPage(2, 1, 3, Fixtures.drawUniformBoxes());
+    segments.addAllIsInBase(List.of(true, true)).addAllIsBeyondBase(List.of(false, true));
+    segments.addAllExcludedCounts(List.of(1, 2)).addAllExcludedVersions(List.of(3L, 4L, 8L));
+    TilePage.Builder tile = Fixtures.createPage(1, 1, 3, Fixtures.drawUniformBoxes());
+    tile.setBlobIds(0, 3).addIsInBase(false);
+    SectionTable sections =
+        new SectionTable(
+            Stream.of(tile, segments).map(page -> Fixtures.addRegions(page, 1, 1)).toList());
+    BaseRef base =
+        BaseRef.newBuilder().setStartMillis(Long.MIN_VALUE).setEndMillis(Long.MAX_VALUE).build();
+    PlanShape shape = Example.draw(1).shape().toBuilder().clearRegions().setBase(base).build();
+    QueryModel model = QueryModel.create(Fixtures.createGlobalSpec(1, ""));
+
+    Set<List<Object>> inputs = new HashSet<>();
+    for (Task task : new Example(model, sections, shape).decompose().tasks()) {
+      for (Task.ChunkRange range : task.ranges()) {
+        inputs.add(List.of(task.kind(), range.tile().blobId(), range.tile().excludedVersions()));
+      }
+    }
+    assertEquals(
+        Set.of(
+            List.of(TaskKind.TASK_KIND_KEPT, 1L, List.of(3L)),
+            List.of(TaskKind.TASK_KIND_KEPT, 2L, List.of(4L, 8L)),
+            List.of(TaskKind.TASK_KIND_NEW_TILES, 2L, List.of(4L, 8L)),
+            List.of(TaskKind.TASK_KIND_NEW_TILES, 3L, List.of())),
+        inputs);
+  }
+
   @Property(tries = 100)
   void recomputationOfAnotherLayoutKeepsThePublishedSlices(@ForAll long seed) {
     Example example = Example.draw(seed);
@@ -150,7 +184,8 @@ class DecompositionTest {
     Set<Long> recomputationHashes = new HashSet<>(Set.of(first.shape().getRecomputationHash()));
     for (int layoutVersion = 1; layoutVersion <= 2; layoutVersion++) {
       QuerySpec spec = example.model().spec().toBuilder().setLayoutVersion(layoutVersion).build();
-      Decomposition second = new Example(QueryModel.create(spec), otherFiles, published).decompose();
+      Decomposition second =
+          new Example(QueryModel.create(spec), otherFiles, published).decompose();
       assertEquals(blockCounts, second.slices().stream().map(Slice::blockCount).toList());
       assertEquals(first.shape(), second.shape().toBuilder().clearRecomputationHash().build());
       assertTrue(recomputationHashes.add(second.shape().getRecomputationHash()));

@@ -167,7 +167,10 @@ final class DriverSupervisor {
           .forEach(request::addFinishedSlices);
     }
     if (query.isRecomputation && query.spec.getLayoutVersion() != 0) {
-      for (SliceResult slice : query.slices.getSlicesAfter(0).stream().sorted(Comparator.comparingInt(SliceResult::getSlice)).toList()) {
+      for (SliceResult slice :
+          query.slices.getSlicesAfter(0).stream()
+              .sorted(Comparator.comparingInt(SliceResult::getSlice))
+              .toList()) {
         request.getShapeBuilder().addPublishedSliceBlockCounts(slice.getBlockCount());
       }
     }
