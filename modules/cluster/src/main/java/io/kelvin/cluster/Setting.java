@@ -24,6 +24,11 @@ public enum Setting {
   SCRUB_BYTES_PER_SECOND(8 << 20, 0, Long.MAX_VALUE),
   /** The time within which a storage node rereads all its tiles, whatever its load. */
   SCRUB_PERIOD_SECONDS(14 * 24 * 60 * 60, 1, Integer.MAX_VALUE),
+  /**
+   * Compaction stores a tenth of the data twice, or else up to this much of a tenth of the free
+   * space. Larger batches give segments of longer periods.
+   */
+  COMPACTION_SPARE_BYTES(64L << 30, 0, Long.MAX_VALUE),
   /** The size that the segments of a compaction approach. */
   SEGMENT_BYTES(64 << 20, 1 << 16, 1 << 28),
   /** The width and height of the query that compaction keeps on few segments. */

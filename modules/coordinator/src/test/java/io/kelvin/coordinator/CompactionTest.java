@@ -243,7 +243,7 @@ final class CompactionTest {
     assertOnlyRecordedFilesAreStored();
   }
 
-  private void startCluster(boolean isBackground, long minSpaceBytes, int tileCount) {
+  private void startCluster(boolean isBackground, long spareBytes, int tileCount) {
     CompactionOptions options =
         new CompactionOptions(
             isBackground,
@@ -251,7 +251,7 @@ final class CompactionTest {
             CompactionOptions.DEFAULT.periodMillis(),
             QUIET_MILLIS,
             MAX_DELAY_MILLIS,
-            minSpaceBytes);
+            spareBytes);
     cluster =
         new TestCluster(
             4, 2, 2, 1, TestCluster.REPAIR_GRACE_MILLIS, FeatureLevels.SEGMENTS, options);

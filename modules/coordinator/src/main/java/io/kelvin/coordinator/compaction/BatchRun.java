@@ -13,6 +13,7 @@ import io.kelvin.protocol.proto.PlanSegmentsTask;
 import io.kelvin.protocol.proto.SegmentGroup;
 import io.kelvin.protocol.proto.SegmentPlan;
 import io.kelvin.protocol.proto.SegmentRecord;
+import io.kelvin.protocol.proto.SegmentShape;
 import io.kelvin.protocol.proto.StartCompactionTaskRequest;
 import io.kelvin.protocol.proto.SwapFiles;
 import io.kelvin.protocol.proto.TileRecord;
@@ -32,6 +33,9 @@ import java.util.stream.Collectors;
 final class BatchRun {
   /** The groups with a copy on a node that has failed since are built again, this often. */
   private static final int MAX_ROUND_COUNT = 4;
+
+  /** More tasks use more compute nodes, and visit each wide input more often. */
+  private static final int MIN_TASK_COUNT = 4;
 
   /** The errors of a swap that show that it has not taken effect, and never will. */
   private static final Set<ErrorCode> REJECTION_CODES =
@@ -159,10 +163,12 @@ final class BatchRun {
   }
 
   private CompletableFuture<StartCompactionTaskRequest.Builder> createPlanRequest() {
+    SegmentShape.Builder shape = context.getOptions().shape().toBuilder();
+    shape.setTaskBytes(Math.min(shape.getTaskBytes(), getInputBytes() / MIN_TASK_COUNT));
     return CompletableFuture.completedFuture(
         StartCompactionTaskRequest.newBuilder()
             .addAllInputs(inputs.stream().map(this::locateInput).toList())
-            .setPlan(PlanSegmentsTask.newBuilder().setShape(context.getOptions().shape())));
+            .setPlan(PlanSegmentsTask.newBuilder().setShape(shape)));
   }
 
   private void acceptPlan(CompactionPlan plan) {

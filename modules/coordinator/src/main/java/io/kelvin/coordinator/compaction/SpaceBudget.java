@@ -11,7 +11,8 @@ import java.util.Optional;
  * Bytes are those of one replica.
  */
 final class SpaceBudget {
-  private static final int STORED_BYTES_DIVISOR = 10;
+  /** The limit is this share of the stored bytes, or of the free ones. */
+  private static final int LIMIT_DIVISOR = 10;
 
   /** Ingest and repair keep the rest of the free space. */
   private static final int FREE_BYTES_DIVISOR = 2;
@@ -81,9 +82,11 @@ final class SpaceBudget {
   }
 
   private long getLimitBytes() {
-    return Math.max(
-        term.getOptions().compaction().minSpaceBytes(),
-        (placement.getStoredBytes() - getUnreleasedBytes()) / STORED_BYTES_DIVISOR);
+    long storedShare = (placement.getStoredBytes() - getUnreleasedBytes()) / LIMIT_DIVISOR;
+    long spareShare =
+        Math.min(
+            term.getOptions().compaction().spareBytes(), placement.getFreeBytes() / LIMIT_DIVISOR);
+    return Math.max(1, Math.max(storedShare, spareShare));
   }
 
   private long getFreeBytes() {

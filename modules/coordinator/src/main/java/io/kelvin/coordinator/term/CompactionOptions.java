@@ -14,7 +14,7 @@ import java.util.function.ToLongFunction;
  *     long
  * @param maxDelayMillis the age at which a tile is compacted although its period is not quiet, and
  *     from which a segment with purged members is rewritten
- * @param minSpaceBytes the temporary space that compaction may use however little a cluster stores
+ * @param spareBytes see {@link Setting#COMPACTION_SPARE_BYTES}
  */
 public record CompactionOptions(
     boolean isBackground,
@@ -22,11 +22,10 @@ public record CompactionOptions(
     long periodMillis,
     long quietMillis,
     long maxDelayMillis,
-    long minSpaceBytes) {
+    long spareBytes) {
   public static final CompactionOptions DEFAULT = fromSettings(false, Setting::getDefaultValue);
 
-  private static final long TASK_BYTES = 256 << 20;
-  private static final long MIN_SPACE_BYTES = 256 << 20;
+  private static final long TASK_BYTES = 512 << 20;
 
   public static CompactionOptions fromSettings(
       boolean isBackground, ToLongFunction<Setting> getValue) {
@@ -41,6 +40,6 @@ public record CompactionOptions(
         Duration.ofDays(32).toMillis(),
         Duration.ofHours(1).toMillis(),
         Duration.ofDays(1).toMillis(),
-        MIN_SPACE_BYTES);
+        getValue.applyAsLong(Setting.COMPACTION_SPARE_BYTES));
   }
 }
