@@ -57,6 +57,16 @@ A uniform sample of a tile misses one repeated line, so `SharedReadingCounter` s
 copies. Levels and members are exempt by name, since an ensemble's members can start equal. For other scalar coordinates, tiles of one size whose ranges differ are not read,
 which keeps 50 runs of one grid from costing 32 scans each.
 
+The report has a price where every file overlaps. Each archive below has 100 files of 250,000 readings, and went into a new local cluster with one compute node,
+alternately with d27fe60c and fd1e4777, on 32 cores with a load of 80 to 86.
+
+| Archive | Seconds before | After | Nodes' CPU seconds before | After |
+|---|---|---|---|---|
+| Swaths that repeat 5% of their lines | 5.0, 6.1, 7.0 | 7.8, 8.8, 8.1 | 17.7, 20.1, 21.0 | 23.6, 24.3, 23.5 |
+| Rasters with margins of 9%, and up to 8 neighbours | 5.2, 5.1, 7.5 | 11.6, 11.8, 13.6 | 15.8, 16.0, 15.6 | 23.2, 23.0, 25.0 |
+
+Not profiled. An upload's comparisons run one after another, a column at a time, and commits of neighbours now wait for each other.
+
 ## Cost
 
 On 8 cores of a machine with a load average of 45 to 185, which dominates the differences. Seconds for `kelvin ingest` into a new local cluster, in the order of the runs:
