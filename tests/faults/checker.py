@@ -324,15 +324,18 @@ def _order_writes(writes: Sequence[Event]) -> Iterator[Event]:
             latest = max([latest, *group], key=lambda write: write.get("version", 0))
 
 
-def _get_order_key(write: Event, live_content: int | None) -> float:
-    """A rejected write precedes the concurrent commits if live_content explains it, and otherwise follows them."""
+def _get_order_key(write: Event, live_content: int | None) -> tuple[float, bool]:
+    """A rejected write precedes the concurrent commits if live_content explains it, and otherwise follows them.
+
+    Of two puts that got the same version, one with replace comes first: the other can only have repeated it.
+    """
     if "version" in write:
-        return float(write["version"])
+        return write["version"], not write.get("replace")
     if write["action"] == "delete":
         is_explained = live_content is None and write["error"]["code"] == "not_found"
     else:
         is_explained = live_content not in (None, write["content"]) and not write["replace"]
-    return 0 if is_explained else math.inf
+    return 0 if is_explained else math.inf, False
 
 
 def _has_lost_node(result: Event) -> bool:

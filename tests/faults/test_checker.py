@@ -221,6 +221,15 @@ def test_only_one_of_two_concurrent_writes_may_commit(reply: Event, expected_rul
     assert find_rules(events) == expected_rules
 
 
+@pytest.mark.parametrize(("is_replace", "expected_rules"), [(True, set()), (False, {"idempotency"})])
+def test_concurrent_put_of_the_same_content_needs_one_replace(is_replace: bool, expected_rules: set[str]) -> None:
+    events = create_events()
+    replace = events["replace"]
+    events["concurrent_put"] = replace | {"start": replace["start"] - 1, "replace": False}
+    replace["replace"] = is_replace
+    assert find_rules(events) & {"idempotency"} == expected_rules
+
+
 def test_model_follows_the_documented_mask_rules() -> None:
     inside = [(-120, 0), (-100, -60), (0, 0), (-35, 0), (-170, -60), (170, -60), (0, 90), (-42, 2)]
     outside = [(40, -55), (-100, 50), (-58, 0), (-74, 2), (88, 0), (-130, -65), (0, 69)]
