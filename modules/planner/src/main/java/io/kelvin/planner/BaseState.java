@@ -39,8 +39,7 @@ public final class BaseState {
   public BaseState(Query query, BaseListing listing) {
     this.listing = listing;
     KeptState state = listing.getState();
-    Grid baseGrid =
-        query.grid().withTime(state.getTimeJson());
+    Grid baseGrid = query.grid().withTime(state.getTimeJson());
     baseBlocks = BlockLayouts.create(baseGrid, setBlocks(PlanShape.newBuilder()).build());
     StepAlignment alignment = new StepAlignment(baseGrid, query.grid(), state.getStepsPerBlock());
     long groupBlockCount = baseBlocks.getSpatialBlockCount();

@@ -57,7 +57,9 @@ public record ZeroChunk(long elementCount, long elementBytes) {
     ByteBuffer frame = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
     frame.put(BloscFrame.FORMAT_VERSION).put(BloscEncoder.LZ4_VERSION);
     frame.put(
-        (byte) ((byte) (BloscFrame.LZ4_FLAGS | BloscFrame.SHUFFLE_FLAG) | (isCompressed ? 0 : BloscFrame.UNCOMPRESSED_FLAG)));
+        (byte)
+            ((byte) (BloscFrame.LZ4_FLAGS | BloscFrame.SHUFFLE_FLAG)
+                | (isCompressed ? 0 : BloscFrame.UNCOMPRESSED_FLAG)));
     frame.put((byte) elementBytes).putInt(length).putInt(blockBytes).putInt(bytes.length);
     if (isCompressed) {
       for (int block = 0; block < blockCount; block++) {
