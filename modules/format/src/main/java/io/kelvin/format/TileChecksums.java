@@ -28,6 +28,7 @@ public final class TileChecksums {
     }
   }
 
+  @SuppressWarnings("ByteBufferBackingArray") // Only a buffer that spans its array shares it.
   private static byte[] getArray(ByteBuffer index) {
     if (index.hasArray() && index.array().length == index.remaining()) {
       return index.array();

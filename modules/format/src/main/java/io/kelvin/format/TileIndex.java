@@ -156,6 +156,7 @@ public final class TileIndex {
   }
 
   /** Verifies the checksum of a little-endian buffer that holds just an index, and keeps it. */
+  @SuppressWarnings("ByteBufferBackingArray") // The index starts at the array's first byte.
   static TileIndex wrapBytes(ByteBuffer bytes) {
     int checksumOffset = bytes.capacity() - Integer.BYTES;
     if (Checksums.computeCrc32c(bytes.slice(0, checksumOffset)) != bytes.getInt(checksumOffset)) {

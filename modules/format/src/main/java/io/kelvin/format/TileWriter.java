@@ -61,6 +61,7 @@ final class TileWriter {
     checkLimits(0);
   }
 
+  @SuppressWarnings("ByteBufferBackingArray") // allocateTile allocates the array.
   byte[] finish(int sourceReadingCount) {
     EncodedChunk.Column[] entries = sortEntries();
     if (version == 1) {

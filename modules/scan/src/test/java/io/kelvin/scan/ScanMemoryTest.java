@@ -133,6 +133,7 @@ class ScanMemoryTest {
   }
 
   /** Omits the plans, the tile's index and the JDK's objects, which a scan does not own. */
+  @SuppressWarnings("ByteBufferBackingArray") // A buffer retains its whole array.
   private static long measureBytes(Object object, Set<Object> visited)
       throws IllegalAccessException {
     if (object == null

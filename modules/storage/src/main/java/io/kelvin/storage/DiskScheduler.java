@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.SequencedSet;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
@@ -415,7 +416,7 @@ final class DiskScheduler<T> {
     return false;
   }
 
-  private TreeSet<Request> getRequests(IoClass ioClass) {
+  private NavigableSet<Request> getRequests(IoClass ioClass) {
     return byClass.computeIfAbsent(ioClass, _ -> new TreeSet<>(deadlineOrder));
   }
 

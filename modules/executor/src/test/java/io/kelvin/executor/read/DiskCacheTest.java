@@ -29,7 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 class DiskCacheTest {
   private static final long SMALL_CACHE_BYTES = 8 << 20;
   private static final long INDEX_RANGE_BYTES =
-      BlobHeader.LENGTH + FakeStorage.INDEX.getIndexLength();
+      (long) BlobHeader.LENGTH + FakeStorage.INDEX.getIndexLength();
 
   private static final BucketFilter SOME_BUCKETS =
       BucketFilter.ofTerms(List.of(BucketFilter.Term.aroundIntegers(0.3, 0.01, 0, 0)));
