@@ -1,7 +1,7 @@
 # Journal
 
 One file per design decision, with every option, its numbers and the wrong guesses. [bugs/](bugs) has one file per bug, and
-[unreleased/](unreleased/README.md) the decisions of an engine that is not merged.
+[unreleased/](unreleased/README.md) the decisions of features that are not merged.
 
 ## Queries and values
 
@@ -21,6 +21,13 @@ One file per design decision, with every option, its numbers and the wrong guess
 - [Getting the scan compiled](scan-compilation.md)
 - [Warming up a compute node](jit-warm-up.md)
 - [Shared scans](shared-scans.md)
+- [Sharing reads with tasks that arrive late](late-sharing.md)
+- [Sparse blocks, and the accumulators on a mixed archive](sparse-blocks.md)
+- [Bounding a compute node's heap and resident memory](heap-bounds.md)
+- [What locality costs on one machine](one-machine-cost.md)
+- [Where the accumulators' time goes](accumulator-costs.md)
+- [The scan and the compilers on a mixed archive](archive-scan.md)
+- [Mapping from quanta and axes, and comparing packed keys](scan-structure.md)
 
 ## Planning and scheduling
 
@@ -34,6 +41,10 @@ One file per design decision, with every option, its numbers and the wrong guess
 - [Scheduling on a compute node](scheduling.md)
 - [Admission](admission.md)
 - [The latency of a small query](small-query-latency.md)
+- [Deadlines instead of fair shares](deadlines.md)
+- [Stable regions](regions.md)
+- [Recalling tasks from a busy node](task-recall.md)
+- [Kept states: answering a query from an earlier one](kept-states.md)
 
 ## Failures
 
@@ -43,6 +54,8 @@ One file per design decision, with every option, its numbers and the wrong guess
 - [Recovering results](result-recovery.md)
 - [A seeded simulation of the whole cluster](simulation.md)
 - [Promise audit](promise-audit.md)
+- [Failing in time when all replicas hang](hung-storage.md)
+- [Fault tests with a tile cache](caches-in-fault-tests.md)
 
 ## Ingest
 
@@ -58,6 +71,7 @@ One file per design decision, with every option, its numbers and the wrong guess
 - [Packing outside CF, masks and sidecars](packing-conventions.md)
 - [Which map projections to trust](map-projections.md)
 - [The speed of ingest](ingest-speed.md)
+- [Acknowledging a repeated upload](repeated-uploads.md)
 
 ## Storage
 
@@ -71,6 +85,11 @@ One file per design decision, with every option, its numbers and the wrong guess
 - [Repair by block](repair-by-block.md)
 - [Scrub by period](scrub-period.md)
 - [Inventory and collection](collection.md)
+- [Read volume: 29% fewer bytes for the archive day](read-volume.md)
+- [Z-order codes, bit summaries and shorter headers](z-order-codes.md)
+- [Recognizing a tile across format versions](content-hashes.md)
+- [The compute nodes' disk cache](disk-cache.md)
+- [Priority at the storage nodes, and busy, slow or hung disks](storage-priority.md)
 
 ## The catalog
 
@@ -83,6 +102,8 @@ One file per design decision, with every option, its numbers and the wrong guess
 - [The identity of a catalog](lineage.md)
 - [Automatic backups of the catalog](catalog-backups.md)
 - [Retention periods in the catalog](retention.md)
+- [Feature levels](feature-levels.md)
+- [False deaths and resignations on congested storage links](lossy-links.md)
 
 ## Results and clients
 
@@ -90,6 +111,7 @@ One file per design decision, with every option, its numbers and the wrong guess
 - [Converting results](export-speed.md)
 - [GDAL over HTTP, ranges, and the token of a lazy result](gdal-over-http.md)
 - [Start-up of the command line](command-line-start-up.md)
+- [Deterministic projections, and pruning for them](projected-grids.md)
 
 ## Operations and scale
 
@@ -102,3 +124,5 @@ One file per design decision, with every option, its numbers and the wrong guess
 - [What the correctness fixes cost](fix-costs.md)
 - [The first complete version against release 0.2.0](first-version.md)
 - [One queue for CI](ci-queue.md)
+- [The roofline of the archive day](day-roofline.md)
+- [Merging the engine of 846ce79](engine-merge.md)
