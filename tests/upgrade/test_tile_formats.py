@@ -97,6 +97,11 @@ def test_repeated_ingest_gets_its_first_acknowledgement(
         for kind in _KINDS:
             with pytest.raises(kelvin.IngestError, match=rf'"{kind}_1\.nc".*same positions and times'):
                 client.ingest("repeated", write_granule(tmp_path, kind, offset=1, name="duplicate.nc"))
+            # A subset has another position hash, so a compute node decodes both tiles.
+            granule = xr.load_dataset(tmp_path / "duplicate.nc")
+            granule.isel(dict.fromkeys(granule.dims, slice(10, None))).to_netcdf(tmp_path / "subset.nc")
+            with pytest.raises(kelvin.IngestError, match=rf'"{kind}_1\.nc".*over half of the smaller tile'):
+                client.ingest("repeated", tmp_path / "subset.nc")
         paths = [write_granule(tmp_path, kind, offset=1) for kind in _KINDS]
         with pytest.raises(kelvin.IngestError, match="already has different content"):
             client.ingest("repeated", paths)
