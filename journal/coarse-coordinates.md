@@ -57,4 +57,4 @@ float64 tracks, and the archive day has no projected raster. Comparing the versi
 
 The rule now applies only to chunks of points. A raster keeps its coarse column, so aligned grids read as little as before; other grids read its
 plain coordinates, as in version 1. A grid at a raster's own resolution cuts every bucket, and would have read the longer column whole.
-Tracks keep their growth, since the day reads 3.9 instead of 14.7 GB of their coordinates.
+The Landsat tile is now 0.98 times version 1. Tracks keep their growth, since the day reads 3.9 instead of 14.7 GB of their coordinates.

@@ -104,3 +104,16 @@ Skipping them needs a second round trip.
 - **An index has at least 2 bytes per column chunk.** Arrays of width 0 let a few kilobytes describe a million column chunks, whose parsed offsets
   take 4 MB, while memory is reserved from the index's length.
 - **Float64 rasters are no longer refined at any cost** ([coarse-coordinates.md](coarse-coordinates.md#refining-float64-rasters)).
+
+**Ingest was not to get slower, and did, by 7%.** 560 public granules went into a new local cluster on 6 cores, alternating three times, on a machine
+with a load of three times its cores. CPU seconds:
+
+| Release | Client | Compute | Storage | Coordinators | Total | A replica over the NetCDF |
+|---|---|---|---|---|---|---|
+| 0.3.0 | 26.8 to 30.6 | 12.5 to 14.6 | 7.8 to 8.4 | 6.3 to 7.5 | 54.0 to 61.0 | 0.888 |
+| 0.4.0 | 30.5 to 30.7 | 13.7 to 14.4 | 8.5 to 9.3 | 7.2 to 7.8 | 60.4 to 61.6 | 0.888 |
+| Format 2 | 32.0 to 34.5 | 13.4 to 14.9 | 10.1 to 11.4 | 7.2 to 7.4 | 62.7 to 67.6 | 0.891 |
+
+Sorting the residuals into buckets is 8% of the client's samples, which is its whole increase; the rest of the profile is flat. The storage nodes
+do not decode tiles, so their increase has another cause. Of the published sample files, only ASCAT's is larger than in version 1, by 7%: its
+scaled integers gain coarse columns.
