@@ -71,6 +71,8 @@ pool that tasks leave free, and the indexes yield first.
 
 - A read of buckets reserves its expected length, and at least a quarter of the column chunk. Readings on cell edges can need all of it. The limit
   on direct memory has room for that, but the task pool does not count it.
+- The [prefetch of waiting tasks' indexes](task-batches.md) went with the old reader. It saved 6% of the CPU time outside the workers when tasks lacked a few
+  small indexes each. Retained indexes replace it for repeated reads of a tile, but not with `"cache": false`; that was not measured again.
 - Admission counts bytes, although a small range saves as many seeks as a large one.
 - Metadata takes 144 bytes per entry from a fixed share of the heap. A node of 16 GiB addressed at most 600 GiB, so nodes above 2 GiB now give it
   a fortieth of their further memory.

@@ -52,7 +52,8 @@ class ReplicaReaderTest {
   void shortQueryOvertakesALongOne() {
     CompletableFuture<?> longRead = readTiles(200, 10_000);
     clock.runFor(500);
-    clock.runUntil(readTiles(1, 0)::isDone, 250);
+    // The slow replica takes 52 ms for the range in progress, and as long for the short query's.
+    clock.runUntil(readColumns(1)::isDone, 120);
     assertTrue(clock.runUntil(longRead::isDone, 60_000) > 1_000);
   }
 
@@ -66,6 +67,17 @@ class ReplicaReaderTest {
     read.resultNow();
     assertTrue(fast.verifyCount > 0);
     assertEquals(0, slow.verifyCount);
+  }
+
+  @Test
+  void readsACorruptIndexFromTheOtherReplica() {
+    // The corrupt replica is then tried first.
+    reader.source.reader.getReplica(slow.address).markOverdue(clock.getMillis());
+    fast.bytes[30] ^= 1;
+    CompletableFuture<?> read = readTiles(1, 0);
+    clock.runFor(5_000);
+    read.resultNow();
+    assertEquals(List.of(1, 0), List.of(fast.verifyCount, slow.verifyCount));
   }
 
   @Test

@@ -120,6 +120,29 @@ class ScanJobTest {
         runs.stream().map(run -> run.stats.getReadingsShared() > 0).toList());
   }
 
+  /** Indexes are not prefetched, so each job requests its own; see journal/disk-cache.md. */
+  @Test
+  void waitingTasksReadEachIndexOnceAndCountEveryByte() {
+    TaskRun first = createRun(1, "");
+    List<TaskRun> runs = new ArrayList<>();
+    for (int task = 0; task < 10; task++) {
+      runs.add(
+          new TaskRun(
+              first.session,
+              scheduler,
+              new Contributions(resources),
+              first.command.toBuilder().setTask(task).setBlobIds(0, task).build(),
+              clock.getMillis(),
+              AttemptReport.newBuilder()));
+      runs.getLast().run();
+    }
+    clock.runFor(10_000);
+    assertEquals(runs.size(), storage.indexReadCount);
+    runs.forEach(run -> assertEquals(FakeStorage.READING_COUNT, run.stats.getReadingsScanned()));
+    assertEquals(
+        storage.servedBytes, runs.stream().mapToLong(run -> run.stats.getBytesRead()).sum());
+  }
+
   @Test
   void tasksOfDifferentDatasetsShareNoJob() {
     TaskRun other =
