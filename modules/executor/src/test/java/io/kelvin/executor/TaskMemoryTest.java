@@ -155,6 +155,21 @@ class TaskMemoryTest {
   }
 
   @Test
+  void waitingTasksReuseAnIndexAndReportEveryByteRead() {
+    openQuery(1, 1, "", 1 << 20);
+    sendTasks(List.of(createTask(0, 1)));
+    runWorkers(1_000);
+    sendTasks(IntStream.range(1, 10).mapToObj(task -> createTask(task, 1)).toList(), 1);
+    runWorkers(5_000);
+
+    List<AttemptReport> reports = fetchReports();
+    assertEquals(10, reports.stream().filter(r -> r.getAppliedSlicesCount() == 1).count());
+    assertEquals(1, storage.indexReadCount);
+    assertEquals(
+        storage.servedBytes, reports.stream().mapToLong(r -> r.getStats().getBytesRead()).sum());
+  }
+
+  @Test
   void indexesOfOneTaskAreLoadedInGroups() {
     serveTile(1, 2_000);
     openQuery(1, 1, "", 1 << 20);
@@ -313,7 +328,15 @@ class TaskMemoryTest {
   }
 
   private SyncResponse sendTasks(List<RunTask> tasks) {
-    SyncRequest.Builder request = SyncRequest.newBuilder().setQueryId(1).setSessionId(1);
+    return sendTasks(tasks, 0);
+  }
+
+  private SyncResponse sendTasks(List<RunTask> tasks, int firstCommandIndex) {
+    SyncRequest.Builder request =
+        SyncRequest.newBuilder()
+            .setQueryId(1)
+            .setSessionId(1)
+            .setFirstCommandIndex(firstCommandIndex);
     tasks.forEach(task -> request.addCommands(ExecutorCommand.newBuilder().setRunTask(task)));
     return awaitResponse(driver.call("compute", ExecutorMethods.SYNC, request.build(), 1_000));
   }

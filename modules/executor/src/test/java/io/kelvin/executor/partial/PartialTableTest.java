@@ -97,6 +97,21 @@ class PartialTableTest {
   }
 
   @Test
+  void releasedPartialIsChargedBesideNewOnesUntilItsUpdateEnds() {
+    beginWrite(TASK, partial);
+    partial.getOrCreateBlock(0).update(_ -> {});
+    table.releasePartial(0, 101);
+    for (int slice = 1; slice <= 2; slice++) {
+      SlicePartial later = table.findPartial(slice, 101 + slice);
+      beginWrite(TASK, later);
+      later.getOrCreateBlock(slice).update(_ -> {});
+    }
+    assertEquals(3 * sliceBytes, pool.getReservedBytes());
+    table.endWrite(TASK, List.of(partial), null);
+    assertEquals(2 * sliceBytes, pool.getReservedBytes());
+  }
+
+  @Test
   void failedPartialIsNotAdopted() {
     beginWrite(TASK, partial);
     table.endWrite(TASK, List.of(partial), new KelvinException(ErrorCode.DISK_FULL, "no space"));
