@@ -10,8 +10,8 @@ import java.util.List;
 /**
  * The JVM options of a node. journal/jvm-sizing.md has the measurements behind them.
  *
- * <p>A storage node stays within 128 MiB of resident memory, and a compute node within its budget
- * plus 200 MiB, and 4 MiB for each core after the first.
+ * <p>A storage node stays within 128 MiB of resident memory plus its read buffers, and a compute
+ * node within its budget plus 200 MiB, and 4 MiB for each core after the first.
  *
  * @param memoryBytes a compute node's budget or a coordinator's largest heap; unused for storage
  * @param coreCount the cores that the node may use
