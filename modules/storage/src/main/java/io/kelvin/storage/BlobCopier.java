@@ -22,6 +22,13 @@ final class BlobCopier {
   private static final int MAX_CONCURRENT_COPIES = 4;
   private static final int MAX_PENDING_COPIES = 1024;
   private static final int PIECE_LENGTH = 1 << 20;
+
+  /** Four disk reads at any offset. With short pieces a hard disk seeks for half of the time. */
+  private static final int LONG_PIECE_LENGTH = 4 * Extent.MAX_READ_LENGTH - BlobFile.PAGE_LENGTH;
+
+  /** A piece is long only if the previous one came at a rate that leaves it far from a timeout. */
+  private static final long MIN_LONG_PIECE_BYTES_PER_MILLI = 2_500;
+
   private static final long STAT_TIMEOUT_MILLIS = 3000;
   private static final long READ_TIMEOUT_MILLIS = 10_000;
 
@@ -170,18 +177,19 @@ final class BlobCopier {
     }
 
     CompletableFuture<Void> run() {
-      fetchPiece(0);
+      fetchPiece(0, PIECE_LENGTH);
       return completion.whenCompleteAsync((_, _) -> incoming.close(), executor);
     }
 
-    private void fetchPiece(long offset) {
-      int length = (int) Math.min(PIECE_LENGTH, info.getLength() - offset);
+    private void fetchPiece(long offset, int maxLength) {
+      int length = (int) Math.min(maxLength, info.getLength() - offset);
       IoClass ioClass = source.key().isTile() ? IoClass.REPAIR : IoClass.QUERY;
+      long startMillis = context.loop().getMillis();
       context
           .diskQueue()
           .admitWrite(ioClass, length)
           .thenCompose(_ -> source.read(offset, length, READ_TIMEOUT_MILLIS))
-          .thenAcceptAsync(piece -> writePiece(offset, piece), executor)
+          .thenAcceptAsync(piece -> writePiece(offset, piece, startMillis), executor)
           .exceptionally(
               failure -> {
                 completion.completeExceptionally(failure);
@@ -189,7 +197,9 @@ final class BlobCopier {
               });
     }
 
-    private void writePiece(long offset, Payload piece) {
+    private void writePiece(long offset, Payload piece, long startMillis) {
+      int length = piece.getLength();
+      long elapsedMillis = context.loop().getMillis() - startMillis;
       try (piece) {
         incoming.add(offset, piece.getBuffer(), info.getChecksum());
       }
@@ -197,7 +207,8 @@ final class BlobCopier {
         incoming.publish(true);
         completion.complete(null);
       } else {
-        fetchPiece(offset + PIECE_LENGTH);
+        boolean isFast = length >= elapsedMillis * MIN_LONG_PIECE_BYTES_PER_MILLI;
+        fetchPiece(offset + length, isFast ? LONG_PIECE_LENGTH : PIECE_LENGTH);
       }
     }
   }

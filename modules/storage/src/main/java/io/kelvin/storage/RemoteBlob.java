@@ -13,9 +13,15 @@ import java.util.concurrent.CompletableFuture;
 /** The copy of a blob on the node at {@code address}. */
 public record RemoteBlob(Transport transport, String address, BlobKey key) {
   private static final long VERIFY_TIMEOUT_MILLIS = 30_000;
+  private static final int MAX_REFUSAL_COUNT = 8;
 
   /** Returns unverified bytes, or fails with NOT_FOUND if the node cannot serve them. */
   public CompletableFuture<Payload> read(long offset, int length, long timeoutMillis) {
+    return read(offset, length, timeoutMillis, MAX_REFUSAL_COUNT);
+  }
+
+  private CompletableFuture<Payload> read(
+      long offset, int length, long timeoutMillis, int retryCount) {
     ReadBlobsRequest request =
         ReadBlobsRequest.newBuilder()
             .setKind(key.kind())
@@ -34,11 +40,11 @@ public record RemoteBlob(Transport transport, String address, BlobKey key) {
               }
               return response.payload();
             })
-        // The node refuses a request that has waited long in its send queue.
+        // The node refuses a request that has waited long in one of its queues.
         .exceptionallyCompose(
             failure ->
-                KelvinException.from(failure).getCode() == ErrorCode.REFUSED
-                    ? read(offset, length, timeoutMillis)
+                KelvinException.from(failure).getCode() == ErrorCode.REFUSED && retryCount > 0
+                    ? read(offset, length, timeoutMillis, retryCount - 1)
                     : CompletableFuture.failedFuture(failure));
   }
 

@@ -10,11 +10,13 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kelvin.protocol.BlobMethods;
+import io.kelvin.protocol.proto.CopyBlobRequest;
 import io.kelvin.protocol.proto.ReadBlobsRequest;
 import io.kelvin.protocol.proto.ReadBlobsResponse;
 import io.kelvin.transport.Envelope;
 import io.kelvin.transport.FilePayload;
 import io.kelvin.transport.Payload;
+import io.kelvin.transport.SendQueue;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -184,6 +186,50 @@ class ColdReadTest {
   }
 
   @Test
+  void copyOfAColdTileIsReadAndWrittenThroughTheQueues() throws Exception {
+    BlobKey key = addTile(1);
+    evictTiles();
+    CopyBlobRequest request =
+        CopyBlobRequest.newBuilder()
+            .setBlob(key.toMessage())
+            .addSourceAddresses(node.getAddress())
+            .build();
+    node.call(reader, BlobMethods.COPY_BLOB, request).join();
+    assertEquals(BlobStore.Condition.INTACT, reader.store.verify(key));
+    assertTrue(getStatus().startedCount() >= 4);
+    assertTrue(reader.service.getContext().diskQueue().getStatus().startedCount() >= 4);
+  }
+
+  @Test
+  void stalledClientsDoNotHoldTheReadAheadAgainstAnother() throws Exception {
+    List<BlobKey> keys = IntStream.rangeClosed(0, 12).mapToObj(this::addTile).toList();
+    evictTiles();
+    List<TestNode> clients = new ArrayList<>();
+    CompletableFuture<Void> resumption = new CompletableFuture<>();
+    try {
+      for (int index = 0; index < 4; index++) {
+        TestNode client = new TestNode(directory.resolve("stalled-" + index));
+        clients.add(client);
+        for (BlobKey key : keys.subList(3 * index + 1, 3 * index + 4)) {
+          // The first response blocks the client's only network thread.
+          var _ = readTile(client, key, BYTES.length, TIMEOUT_MILLIS).thenRun(resumption::join);
+        }
+      }
+      // Each client then has two responses sent, and the third is loaded or waits for the disk.
+      while (getStatus().startedCount() < keys.size() - 2) {
+        Thread.sleep(5);
+      }
+      readTile(reader, keys.getFirst(), MIB, SendQueue.MAX_WAIT_MILLIS / 2)
+          .join()
+          .payload()
+          .close();
+    } finally {
+      resumption.complete(null);
+      clients.forEach(TestNode::close);
+    }
+  }
+
+  @Test
   void cachedRangesAndProbesAreServedWhileEveryDiskThreadHangs() throws Exception {
     BlobKey cachedKey = addTile(100);
     readTile(cachedKey, MIB).join().payload().close();
@@ -217,7 +263,8 @@ class ColdReadTest {
     cancelled.cancel(false);
     waitUntil(response -> response.getDiskWaitingBytes() == hungBytes);
 
-    assertThrows(CompletionException.class, () -> readTile(createKey(100), 1_000, 300).join());
+    assertThrows(
+        CompletionException.class, () -> readTile(reader, createKey(100), 1_000, 300).join());
     waitUntil(response -> response.getDiskWaitingBytes() == hungBytes);
 
     var _ = readTile(createKey(100), 1_000);
@@ -314,11 +361,11 @@ class ColdReadTest {
   }
 
   private CompletableFuture<Envelope<ReadBlobsResponse>> readTile(BlobKey key, int length) {
-    return readTile(key, length, TIMEOUT_MILLIS);
+    return readTile(reader, key, length, TIMEOUT_MILLIS);
   }
 
   private CompletableFuture<Envelope<ReadBlobsResponse>> readTile(
-      BlobKey key, int length, long timeoutMillis) {
+      TestNode client, BlobKey key, int length, long timeoutMillis) {
     ReadBlobsRequest request =
         ReadBlobsRequest.newBuilder()
             .setKind(BLOB_KIND_TILE)
@@ -327,7 +374,7 @@ class ColdReadTest {
             .addOffsets(0)
             .addLengths(length)
             .build();
-    return reader.transport.exchange(
+    return client.transport.exchange(
         node.getAddress(), BlobMethods.READ_BLOBS, Envelope.of(request), timeoutMillis);
   }
 
