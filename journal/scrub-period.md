@@ -1,5 +1,7 @@
 # Scrub by period
 
+The scrub now reads through the [disk queue](disk-queue.md#shares), which limits it to a fifth of a busy disk.
+
 ## Problem
 
 The scrub ran at 8 MiB/s, which is 43 days for 30 TB, and under queries it verified one byte for every 32 that they read

@@ -1,5 +1,7 @@
 # Keeping storage nodes busy
 
+The windows and `HedgeTimer` described here were later [replaced](storage-priority.md), and `Prefetcher` by a [disk queue](disk-queue.md).
+
 ## Problem
 
 At full size the storage nodes' links or disks are the limit, and a query should use 85% of their sum. With links capped and page
