@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Measure one storage process on an emulated hard disk, under readers that always have requests pending.
 
-Run it as root in its own namespace, after the tests of modules/storage: unshare --mount disk_queue.py /dev/shm/WORK runs
+Run it as root in its own namespace, after the tests of modules/storage:
+unshare --mount disk_queue.py /dev/shm/WORK runs
 """
 
 import argparse
@@ -19,7 +20,7 @@ ROOT = Path(__file__).resolve().parent.parent
 STORAGE_OPTIONS = ("-XX:+UseSerialGC", "-Xmn4m", "-Xmx30m", "-XX:MaxInlineLevel=3", "-XX:ActiveProcessorCount=1")
 SCRUB_DELAY_SECONDS = 30
 
-type Process = subprocess.Popen[str]
+Process = subprocess.Popen[str]
 
 
 def start_java(stack: ExitStack, class_path: str, options: list[str], *arguments: object) -> Process:

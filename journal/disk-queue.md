@@ -95,7 +95,7 @@ one at a time, and one hung file blocked every thread. A version per key now rej
 
 ## The cold day
 
-With [whole tiles](tile-units.md), 60 queries of seed 31 took 15.1 to 18.6 s and 16,700 requests, against 86.9 to 87.9 s and 104,000 for 4cb9b28, in three alternating runs.
+With whole tiles per task, 60 queries of seed 31 took 15.1 to 18.6 s and 16,700 requests, against 86.9 to 87.9 s and 104,000 for 4cb9b28, in three alternating runs.
 The disks delivered about 100 MB/s each over the whole run, short of 120, and a storage node peaked at 141 to 148 MiB.
 
 Requests are still the limit. In a trace of seed 1, 6,494 batches made 23,796 reads of 812 KB on average:
