@@ -173,6 +173,24 @@ class TileEncoderTest {
     assertTrue(message.contains(expectedText), message);
   }
 
+  @ParameterizedTest
+  @CsvSource({"VERSION_1, 0, 90", "VERSION_1, 1, 360", "VERSION_2, 0, 90", "VERSION_2, 1, 360"})
+  void chunkWithTheGreatestValidCoordinateHasNoQuanta(TileFormat format, int column, double limit) {
+    Shape shape = Shape.ofRows(64, 64);
+    for (double greatest : new double[] {limit - 0.125, limit}) {
+      double[] offsets = new Random(1).doubles(shape.getReadingCount()).toArray();
+      // Each other coordinate is well inside its quantum of 1/600 degree.
+      IntToDoubleFunction varied =
+          i -> i == 0 ? greatest : limit - 1 + (i % 64 + 0.25 + offsets[i] / 2) / 600;
+      TileData data =
+          column == TileIndex.LAT_COLUMN
+              ? createTile(shape, varied, _ -> 10)
+              : createTile(shape, _ -> 10, varied);
+      TileIndex index = parseIndex(TileEncoder.encode(data, format));
+      assertEquals(greatest < limit, index.hasQuanta(0, column), "greatest " + greatest);
+    }
+  }
+
   private static TileIndex encode(Shape shape, IntToDoubleFunction lat, IntToDoubleFunction lon) {
     return parseIndex(RoundTrip.checkTile(createTile(shape, lat, lon)));
   }
