@@ -84,7 +84,7 @@ class LocalClusterTest {
   void failedQueryKeepsPreviousOutput(@TempDir Path directory) {
     Path output = directory.resolve("out.zarr");
     runCommand(COUNT_QUERY, output).getResult();
-    Map<String, Object> report = runCommand(COUNT_QUERY, output).getResult();
+    Map<String, Object> report = runCommand(COUNT_QUERY, output, "--no-cache").getResult();
     assertEquals(256L, Json.getObject(report, "stats").get("reading_count"));
     runCommand(COUNT_QUERY, output, "--where", "stt > 0").assertFailure(2, "stt");
     assertTrue(Files.exists(output.resolve("count/zarr.json")));
@@ -100,6 +100,17 @@ class LocalClusterTest {
     Invocation nonEmpty = runCommand(COUNT_QUERY, output);
     assertEquals(0, nonEmpty.exitStatus(), nonEmpty::toString);
     assertFalse(nonEmpty.errorOutput().contains("selected no readings"), nonEmpty::toString);
+  }
+
+  @Test
+  void repeatedQueryWhoseReadingsAllFailTheFilterHasNoWarning(@TempDir Path directory) {
+    for (int run = 0; run < 2; run++) {
+      Invocation query =
+          runCommand(COUNT_QUERY, directory.resolve("out.zarr"), "--where", "lat != lat + 0 * lon");
+      assertEquals(
+          run == 0 ? 256L : 0L, Json.getObject(query.getResult(), "stats").get("reading_count"));
+      assertFalse(query.errorOutput().contains("selected no readings"), query::toString);
+    }
   }
 
   @ParameterizedTest

@@ -69,8 +69,10 @@ public final class QueryRunner {
         terminal.printNote("warning: the result could not be released; it will expire");
       }
       Map<String, Object> status = download.status();
+      Map<String, Object> stats = Json.getObject(status, "stats");
       if (download.byteCount() == 0
-          && Json.getLong(Json.getObject(status, "stats"), "reading_count") == 0) {
+          && Json.getLong(stats, "reading_count") == 0
+          && Json.getLong(stats, "reused_reading_count", 0) == 0) {
         terminal.printNote(
             "warning: the query selected no readings; compare its bbox, time and where with the"
                 + " output of `kelvin dataset describe`");
