@@ -75,6 +75,22 @@ the disk's backlog, up to 1 s, since one late probe hedges all of a node's reque
 Bytes that fail their checksum exclude a replica only for that range. Ranges are now up to 1 MiB, so one that fails everywhere is read again by column
 chunk, and a query need not wait for the repair of a tile whose replicas are damaged in neighbouring chunks.
 
+## Longer requests
+
+The guess was that a hard disk needs one long request per tile, at a replica that is the same for every reader, so that the storage node
+merges more. The cold day with 60 queries, seed 1, whole tile units and the disk queue, on a machine with a load of five times its cores; all
+digests were equal:
+
+| Variant | Disk requests | GB from disks | Total, s | p95, s |
+|---|---|---|---|---|
+| **Requests of 1 MiB, to the replica with the shorter wait**; two runs | 27,700; 25,100 | 20.1; 19.2 | 31.6; 24.3 | 11.6; 9.1 |
+| A tile's ranges in one request of up to 4 MiB, and 8 MiB per job and node | 25,000 | 19.3 | 27.9 | 15.3 |
+| That, and a fixed replica per tile unless its wait is twice as long | 23,600 | 19.1 | 23.9 | 11.5 |
+
+The differences are within the spread of the first row, so nothing was changed. A disk request already averages 760 KB of the 1.25 MiB at which
+the node cuts it, and the node loads a tile's waiting requests together. A first attempt failed a third of the queries: a request may filter at most
+4 MiB by buckets, which 1 MiB of expected bytes never exceeds.
+
 ## Not solved
 
 - The reads of a cancelled query stay in the storage nodes' queues.

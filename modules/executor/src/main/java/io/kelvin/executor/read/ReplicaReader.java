@@ -35,7 +35,11 @@ import org.jspecify.annotations.Nullable;
  * bytes count. Confined to the event loop.
  */
 final class ReplicaReader {
-  /** A response that has started delays all more urgent ones. */
+  /**
+   * A response that has started delays all more urgent ones, and longer requests save no seeks; see
+   * journal/storage-priority.md. A range of buckets counts with at least a quarter of its length,
+   * so a request stays within the 4 MiB that a storage node filters.
+   */
   static final int MAX_REQUEST_BYTES = 1 << 20;
 
   /** A job's further ranges stay free to go to whichever replica turns out to be faster. */
