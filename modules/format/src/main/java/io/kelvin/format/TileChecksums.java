@@ -43,6 +43,7 @@ public final class TileChecksums {
             : new SegmentParity(entries.getEntryEnd(entryCount - 1) + descriptionLength);
   }
 
+  @SuppressWarnings("ByteBufferBackingArray") // Only a buffer that spans its array shares it.
   private static byte[] getArray(ByteBuffer index) {
     if (index.hasArray() && index.array().length == index.remaining()) {
       return index.array();
