@@ -81,6 +81,10 @@ final class PackedFields implements EntryTable {
 
   @Override
   public int getChecksum(int entryIndex) {
-    return ChecksumTrailer.getTotalChecksum(firstSalt + entryIndex);
+    return ChecksumTrailer.getTotalChecksum(getSalt(entryIndex));
+  }
+
+  int getSalt(int entryIndex) {
+    return firstSalt + entryIndex;
   }
 }

@@ -66,6 +66,8 @@ public final class SegmentWriter {
     columnNames = schemas.listColumnNames();
     order = new SegmentOrder(sources);
     description = new SegmentDescription(origin, List.copyOf(members.values())).encode();
+    // Repair holds a block in memory.
+    checkLimit(description.remaining() <= TileIndex.MAX_INDEX_BYTES, sources.size());
     ByteBuffer table = encodeTable(List.copyOf(members.keySet()));
     // The members' content hashes and the order of their chunks determine every block.
     firstSalt =

@@ -1,5 +1,6 @@
 package io.kelvin.format;
 
+import io.kelvin.core.ChecksumTrailer;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +52,16 @@ public final class TileChecksums {
     byte[] copy = new byte[index.remaining()];
     index.get(index.position(), copy);
     return copy;
+  }
+
+  /** Returns null for a tile. A segment's last blocks are those of the parity's stripes. */
+  public @Nullable SegmentParity getParity() {
+    return parity;
+  }
+
+  /** Overwrites the trailer of a segment's block, which makes any contents match its checksum. */
+  public void writeTrailer(int entry, ByteBuffer bytes) {
+    ChecksumTrailer.writeTrailer(bytes, ((PackedFields) entries).getSalt(entry));
   }
 
   public int getEntryCount() {

@@ -2,8 +2,10 @@ package io.kelvin.storage;
 
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
+import io.kelvin.format.SegmentParity;
 import io.kelvin.protocol.proto.BlobKind;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How a kind of blob divides into blocks, the byte ranges that have a CRC32C of their own. A blob
@@ -17,6 +19,12 @@ interface BlobFormat {
     long getEndOffset(int block);
 
     int getChecksum(int block);
+
+    /** Returns the layout of the parity, whose stripes are the last blocks, or null. */
+    @Nullable SegmentParity getParity();
+
+    /** Overwrites the end of a rebuilt parity block, so that it has its checksum. */
+    void writeTrailer(int block, ByteBuffer bytes);
   }
 
   static BlobFormat forKind(BlobKind kind) {

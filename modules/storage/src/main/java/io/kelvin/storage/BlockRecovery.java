@@ -8,6 +8,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the intact bytes of one block in the files of its blob. It holds one copy of the block. */
 final class BlockRecovery {
@@ -21,6 +22,7 @@ final class BlockRecovery {
   }
 
   private final List<SalvageSource> sources;
+  private final @Nullable ParityRecovery parity;
   private final long offset;
   private final byte[] bytes;
   private final int checksum;
@@ -32,11 +34,13 @@ final class BlockRecovery {
   /** {@code isValid} is a further test of bytes that have {@code checksum}. */
   BlockRecovery(
       List<SalvageSource> sources,
+      @Nullable ParityRecovery parity,
       long offset,
       int length,
       int checksum,
       Predicate<ByteBuffer> isValid) {
     this.sources = sources;
+    this.parity = parity;
     this.offset = offset;
     this.checksum = checksum;
     this.isValid = isValid;
@@ -47,7 +51,7 @@ final class BlockRecovery {
     return ByteBuffer.wrap(bytes);
   }
 
-  /** Tries each source, and then splices of each pair. */
+  /** Tries each source, then splices of each pair, and then the parity of each. */
   CompletableFuture<Outcome> recoverBlock() {
     return trySource(0)
         .thenCompose(
@@ -63,6 +67,7 @@ final class BlockRecovery {
     return AsyncLoop.runUntilTrue(
             2 * otherCount,
             step -> step < otherCount ? trySource(step + 1) : trySplices(step - otherCount))
+        .thenCompose(isIntact -> isIntact ? CompletableFuture.completedFuture(true) : tryParity())
         .thenCompose(
             isIntact ->
                 isIntact
@@ -72,8 +77,23 @@ final class BlockRecovery {
   }
 
   private CompletableFuture<Boolean> trySource(int source) {
-    return loadBlock(source)
-        .thenApply(_ -> Checksums.computeCrc32c(bytes) == checksum && isValid.test(getBytes()));
+    return loadBlock(source).thenApply(_ -> isIntact());
+  }
+
+  private CompletableFuture<Boolean> tryParity() {
+    if (parity == null) {
+      return CompletableFuture.completedFuture(false);
+    }
+    return AsyncLoop.runUntilTrue(
+        sources.size(),
+        source ->
+            loadBlock(source)
+                .thenCompose(_ -> parity.repairRange(source, offset, bytes))
+                .thenApply(_ -> isIntact()));
+  }
+
+  private boolean isIntact() {
+    return Checksums.computeCrc32c(bytes) == checksum && isValid.test(getBytes());
   }
 
   private CompletableFuture<Boolean> trySplices(int firstSource) {

@@ -2,6 +2,7 @@ package io.kelvin.storage;
 
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
+import io.kelvin.format.SegmentParity;
 import io.kelvin.protocol.BlobHeader;
 import io.kelvin.protocol.proto.BlobFileKind;
 import io.kelvin.protocol.proto.SalvageBlobRequest;
@@ -98,9 +99,16 @@ final class Salvage {
   }
 
   private CompletableFuture<?> recoverIndex() {
+    // Without its index, a tile cannot be told from a segment; its pages then fail their checksums.
+    ParityRecovery parity = createParityRecovery(SegmentParity.findLayout(request.getLength()));
     BlockRecovery index =
         new BlockRecovery(
-            sources, 0, request.getIndexLength(), format.getIndexChecksum(), this::isOwnIndex);
+            sources,
+            parity,
+            0,
+            request.getIndexLength(),
+            format.getIndexChecksum(),
+            this::isOwnIndex);
     return index
         .recoverBlock()
         .thenCompose(
@@ -108,6 +116,10 @@ final class Salvage {
               hasChanges = outcome == Outcome.RECOVERED;
               return isLost(outcome) ? preserveFile() : assembleBlob(index.getBytes());
             });
+  }
+
+  private @Nullable ParityRecovery createParityRecovery(@Nullable SegmentParity layout) {
+    return layout == null ? null : new ParityRecovery(sources, layout);
   }
 
   /** A misdirected write can leave the intact index of another blob, even of the same lengths. */
@@ -183,6 +195,7 @@ final class Salvage {
 
   private CompletableFuture<?> recoverBlocks(ByteBuffer index, BlobStore.@Nullable Draft draft) {
     BlockMap blocks = format.parseIndex(index);
+    ParityRecovery parity = createParityRecovery(blocks.getParity());
     lostBytes = 0;
     return AsyncLoop.runUntilTrue(
         blocks.getBlockCount(),
@@ -190,11 +203,16 @@ final class Salvage {
           long offset = block == 0 ? index.remaining() : blocks.getEndOffset(block - 1);
           int length = Math.toIntExact(blocks.getEndOffset(block) - offset);
           BlockRecovery recovery =
-              new BlockRecovery(sources, offset, length, blocks.getChecksum(block), _ -> true);
+              new BlockRecovery(
+                  sources, parity, offset, length, blocks.getChecksum(block), _ -> true);
           return recovery
               .recoverBlock()
               .thenApply(
                   outcome -> {
+                    if (isLost(outcome) && lostBytes == 0 && rebuildParity(blocks, block, draft)) {
+                      hasChanges = true;
+                      return false;
+                    }
                     recordOutcome(outcome, length);
                     if (draft != null) {
                       writeBytes(draft, offset, recovery.getBytes());
@@ -202,6 +220,19 @@ final class Salvage {
                     return false;
                   });
         });
+  }
+
+  /** Returns false unless {@code block} is of the parity. All earlier blocks must be intact. */
+  private static boolean rebuildParity(
+      BlockMap blocks, int block, BlobStore.@Nullable Draft draft) {
+    SegmentParity layout = blocks.getParity();
+    int stripe = layout == null ? -1 : block - (blocks.getBlockCount() - layout.getStripeCount());
+    if (layout != null && stripe >= 0 && draft != null) {
+      ByteBuffer bytes = ParityRecovery.computeBlock(layout, stripe, draft);
+      blocks.writeTrailer(block, bytes);
+      writeBytes(draft, layout.getBlockOffset(stripe), bytes);
+    }
+    return stripe >= 0;
   }
 
   private void recordOutcome(Outcome outcome, int length) {

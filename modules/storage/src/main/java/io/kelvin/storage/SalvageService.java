@@ -21,8 +21,8 @@ import org.slf4j.LoggerFactory;
 final class SalvageService {
   private static final Logger LOG = LoggerFactory.getLogger(SalvageService.class);
 
-  /** The buffers of a few sources, a block, and the differences between two copies of it. */
-  private static final long WORKING_BYTES = 3 << 20;
+  /** The buffers of a few sources, a block, the differences between two copies, and parity. */
+  private static final long WORKING_BYTES = 3584 << 10;
 
   /** A salvage with a larger index runs alone. */
   private static final long BUDGET_BYTES = 8 << 20;

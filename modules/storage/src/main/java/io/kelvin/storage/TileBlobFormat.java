@@ -1,9 +1,11 @@
 package io.kelvin.storage;
 
+import io.kelvin.format.SegmentParity;
 import io.kelvin.format.TileChecksums;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
-/** The blocks of a tile are its index and its column chunks. */
+/** The blocks of a tile are its index and its column chunks. A segment adds further ones. */
 final class TileBlobFormat implements BlobFormat {
   @Override
   public int getIndexChecksum() {
@@ -27,6 +29,16 @@ final class TileBlobFormat implements BlobFormat {
       @Override
       public int getChecksum(int block) {
         return entries.getChecksum(block);
+      }
+
+      @Override
+      public @Nullable SegmentParity getParity() {
+        return entries.getParity();
+      }
+
+      @Override
+      public void writeTrailer(int block, ByteBuffer bytes) {
+        entries.writeTrailer(block, bytes);
       }
     };
   }

@@ -286,7 +286,7 @@ class SalvageTest {
     return createFile(new BlobKey(BLOB_KIND_TILE, 2, 0), tile);
   }
 
-  private static byte[] createFile(BlobKey key, byte[] tile) {
+  static byte[] createFile(BlobKey key, byte[] tile) {
     return ByteBuffer.allocate(BlobHeader.LENGTH + tile.length)
         .put(new BlobHeader(key.toMessage(), tile.length, TestNode.computeChecksum(tile)).encode())
         .put(tile)
@@ -294,7 +294,7 @@ class SalvageTest {
   }
 
   /** The tile has 16 chunks, and 1 MiB of incompressible values. */
-  private static byte[] encodeTile(long seed) {
+  static byte[] encodeTile(long seed) {
     int side = 512;
     Shape shape = Shape.ofRows(side, side);
     float[] lat = new float[side * side];
