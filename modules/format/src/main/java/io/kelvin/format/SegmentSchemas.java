@@ -15,7 +15,7 @@ final class SegmentSchemas {
   private final Map<String, Integer> columnIndices = new LinkedHashMap<>();
 
   private final Map<Set<ColumnDescriptor>, Integer> schemasByPacking = new HashMap<>();
-  private final Map<TileIndex, Integer> schemasByView = new IdentityHashMap<>();
+  private final IdentityHashMap<TileIndex, Integer> schemasByView = new IdentityHashMap<>();
   private final List<Map<String, ColumnDescriptor>> schemas = new ArrayList<>();
 
   /** Returns the number of the schema of a tile's index or of a segment's view. */

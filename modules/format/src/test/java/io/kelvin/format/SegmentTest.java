@@ -255,7 +255,7 @@ class SegmentTest {
   private static byte[] encodeGrid(int side, long timeMillis, double scale, TileFormat format) {
     Shape shape = Shape.ofRows(side, side);
     double[] axis = IntStream.range(0, side).mapToDouble(i -> 0.1 * i).toArray();
-    int[] values = new Random(1).ints(side * side, 0, 1000).toArray();
+    int[] values = new Random(1).ints(shape.getReadingCount(), 0, 1000).toArray();
     Packing packing = Packing.IDENTITY.withScaling(scale, 0, false);
     return TileEncoder.encode(
             new TileData(
