@@ -40,7 +40,29 @@ All were weighed by reasoning. None was measured at full size.
 
 `SegmentModelTest` interleaves swaps, rival swaps, purges, releases and reloads, and compares each query's pages with a model after every step.
 
+## After a restore
+
+An older backup names files that compactions have deleted, and `enable-collection` would delete their only copies.
+
+| Option | Verdict |
+|---|---|
+| Replay each compaction as a swap, from its segments' lists of inputs | The first design. A rewrite deletes some segments of an earlier compaction, which is then incomplete for good, or all of them, and its list with them |
+| Take segments until each tile's reading count is reached | Chunks mostly have equal sizes, so an abandoned segment can make the sum right with one chunk twice and one missing |
+| **For each tile without a live replica, an exact cover of its chunks** | Chosen. Abandoned and retired segments are only further candidates |
+
+A segment may be needed for one tile and be a duplicate for another. The end version that marks a purged member therefore also marks one that counts
+elsewhere, and the next rewrite drops it. That changes known segments in place, so an adoption ends all earlier layouts. Tiles from after the backup
+are no longer files of their own, so the number that the operator confirms also counts them inside the adopted segments.
+
+## Repeated uploads
+
+An acknowledgement promises two intact copies, and a confirmation reads a whole file. A segment has hundreds of members, so ingesting a dataset again
+would read it hundreds of times. The leader therefore remembers a segment's confirmation for 10 minutes, for the same incarnations and recorded replicas.
+
 ## Not done
 
+- A file that is quarantined on every node is not searched after a restore, although parity might repair it.
+- If a segment is lost while its inputs are still retired, they are released anyway. No command undoes a swap.
+- An upload's comparison pins no layout. If a release overtakes it, the client retries.
 - A selection still visits the rows of compacted tiles, for that hash. Its cost follows the tiles, and only the pages follow the segments.
 - Each end of a member copies the end versions of its segments, so deleting all n members of a segment takes n² steps.

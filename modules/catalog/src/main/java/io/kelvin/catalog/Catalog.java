@@ -122,8 +122,20 @@ public interface Catalog {
   /** Returns the segment with the given blob id, which can be retired. */
   Optional<SegmentRecord> findSegment(long blobId);
 
-  /** Returns the segments in which the present layout has the readings of a retained tile. */
-  List<SegmentRecord> listSegmentsOf(TileRecord tile);
+  /** Returns the retained tile that the blob id identifies, with or without a file. */
+  Optional<TileRecord> findTileByBlobId(long blobId);
+
+  /**
+   * Returns the files in which the present layout has the readings of {@code tile}: its own, or
+   * segments. There are none once the tile has been purged.
+   */
+  List<TileRecord> listFilesOf(TileRecord tile);
+
+  /**
+   * Counts the tiles that are in segments, and that a restore has lost because they are later than
+   * its backup.
+   */
+  long countMembersLostInRestore();
 
   /**
    * Returns at most {@code limit} segments of the present layout above {@code afterBlobId}, in

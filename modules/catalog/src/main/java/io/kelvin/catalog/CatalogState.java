@@ -31,12 +31,10 @@ import io.kelvin.protocol.proto.UserRecord;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
@@ -140,6 +138,8 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
           result.setLayoutVersion(
               tables.swapCommands.swapFiles(command.getSwapFiles(), retentionTime));
       case RELEASE_FILES -> tables.swapCommands.releaseFiles(command.getReleaseFiles(), result);
+      case ADOPT_SEGMENTS ->
+          tables.adoptionCommands.adoptSegments(command.getAdoptSegments(), retentionTime);
       case KIND_NOT_SET -> {
         if (!command.getUnknownFields().isEmpty()) {
           // Skipping a command that newer members apply would make this replica diverge.
@@ -346,19 +346,33 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
   }
 
   @Override
-  public List<SegmentRecord> listSegmentsOf(TileRecord tile) {
-    return listCurrentSegments(
-        tile.getDataset(), files -> files.findSegmentsOf(tile.getVersion()), Integer.MAX_VALUE);
+  public Optional<TileRecord> findTileByBlobId(long blobId) {
+    return Optional.ofNullable(tables.tiles.findByBlobId(blobId)).map(tables.tiles::toRecord);
+  }
+
+  @Override
+  public List<TileRecord> listFilesOf(TileRecord tile) {
+    Tile found = tables.tiles.findByBlobId(tile.getBlobId());
+    return found == null ? List.of() : tables.tiles.listFiles(found);
+  }
+
+  @Override
+  public long countMembersLostInRestore() {
+    return tables.tiles.getDatasets().values().stream()
+        .flatMap(dataset -> dataset.files().getSegmentsFrom(Long.MIN_VALUE).stream())
+        .filter(Segment::hasPurgedMember)
+        .flatMap(segment -> segment.getContent().getMemberVersionsList().stream())
+        .filter(tables.history::isLostInRestore)
+        .distinct()
+        .count();
   }
 
   @Override
   public List<SegmentRecord> listSegments(String dataset, long afterBlobId, int limit) {
-    return listCurrentSegments(dataset, files -> files.getSegmentsFrom(afterBlobId + 1), limit);
-  }
-
-  private List<SegmentRecord> listCurrentSegments(
-      String dataset, Function<DatasetFiles, Collection<Segment>> getSegments, int limit) {
-    return lookUpDataset(dataset).map(Dataset::files).map(getSegments).orElse(List.of()).stream()
+    return lookUpDataset(dataset)
+        .map(found -> found.files().getSegmentsFrom(afterBlobId + 1))
+        .orElse(List.of())
+        .stream()
         .filter(segment -> segment.getRetiredVersion() == 0)
         .limit(limit)
         .map(tables.tiles.getSegments()::toRecord)

@@ -27,6 +27,8 @@ final class CatalogTables {
   final ReplyTable replies = new ReplyTable();
   final TileCommands tileCommands = new TileCommands(tiles, history, nodes, blobIds);
   final SwapCommands swapCommands = new SwapCommands(tiles, history, nodes, blobIds);
+  final AdoptionCommands adoptionCommands =
+      new AdoptionCommands(tiles, history, nodes, blobIds, swapCommands);
   final UploadChecks uploadChecks = new UploadChecks(tiles, history);
   final ReleasedCommands releasedCommands = new ReleasedCommands(tiles, tileCommands, uploadChecks);
   final CommitPolicy commitPolicy = new CommitPolicy(tiles, uploadChecks);

@@ -57,6 +57,12 @@ final class DatasetFiles {
     totals.setVersion(version);
   }
 
+  /** Starts a layout that is the only one that can be listed. */
+  void replaceAllLayouts(long version) {
+    setVersion(version);
+    oldestVersion = version;
+  }
+
   /** Returns the lowest layout version none of whose files has been released. */
   long getOldestVersion() {
     return oldestVersion;
@@ -81,14 +87,14 @@ final class DatasetFiles {
     return segmentsByBlobId.tailMap(firstBlobId, true).values();
   }
 
-  /** Returns the segments that have the member, including the retired ones. */
+  /** Returns the segments in which the member counts, including the retired ones. */
   List<Segment> findSegmentsOf(long memberVersion) {
     return batchesByVersion.tailMap(memberVersion, false).values().stream()
         .filter(
             batch ->
                 batch.minMemberVersion <= memberVersion && memberVersion <= batch.maxMemberVersion)
         .flatMap(batch -> batch.segments.values().stream())
-        .filter(segment -> segment.findMember(memberVersion) >= 0)
+        .filter(segment -> segment.countsMember(memberVersion))
         .toList();
   }
 

@@ -7,6 +7,7 @@ import io.kelvin.protocol.proto.TileSection;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +16,7 @@ final class Segment implements SectionedFile {
   /** The end version of a live member. */
   static final long LIVE = Long.MAX_VALUE;
 
-  /** The end version of a member that is not retained, which no snapshot sees. */
+  /** The end version of a member that is not retained, or counts elsewhere. No snapshot sees it. */
   static final long PURGED = 0;
 
   private static final long[] ALL_LIVE = {};
@@ -26,6 +27,7 @@ final class Segment implements SectionedFile {
   private final long retiredVersion;
   private final long[] endVersions;
   private final int replicaSetId;
+  private final long readingCount;
   private final @Nullable Bounds bounds;
 
   Segment(StoredSegment stored) {
@@ -39,6 +41,7 @@ final class Segment implements SectionedFile {
             ? ALL_LIVE
             : ends.stream().mapToLong(Long::longValue).toArray();
     replicaSetId = stored.getReplicaSetId();
+    readingCount = content.getMemberReadingCountsList().stream().mapToLong(Long::longValue).sum();
     bounds =
         content.getSectionsList().stream()
             .map(DatasetSummary::getBounds)
@@ -51,6 +54,7 @@ final class Segment implements SectionedFile {
     compactionId = original.compactionId;
     version = original.version;
     bounds = original.bounds;
+    readingCount = original.readingCount;
     this.retiredVersion = retiredVersion;
     this.endVersions = endVersions;
     this.replicaSetId = replicaSetId;
@@ -64,10 +68,16 @@ final class Segment implements SectionedFile {
     return new Segment(this, retiredVersion, endVersions, newId);
   }
 
-  Segment withEndVersion(long memberVersion, long endVersion) {
+  Segment withEndVersions(Map<Long, Long> endVersionsByMember) {
     long[] changed = IntStream.range(0, getMemberCount()).mapToLong(this::getEndVersion).toArray();
-    changed[findMember(memberVersion)] = endVersion;
+    endVersionsByMember.forEach((member, endVersion) -> changed[findMember(member)] = endVersion);
     return new Segment(this, retiredVersion, changed, replicaSetId);
+  }
+
+  /** Returns whether some snapshot can see the tile in this segment. */
+  boolean countsMember(long memberVersion) {
+    int index = findMember(memberVersion);
+    return index >= 0 && getEndVersion(index) != PURGED;
   }
 
   SegmentContent getContent() {
@@ -119,7 +129,7 @@ final class Segment implements SectionedFile {
   }
 
   long getReadingCount() {
-    return IntStream.range(0, getMemberCount()).mapToLong(content::getMemberReadingCounts).sum();
+    return readingCount;
   }
 
   /** Returns {@link #LIVE} if any member is live, and {@link #PURGED} if none is retained. */

@@ -68,15 +68,22 @@ final class SegmentTable {
   List<Segment> setEndVersion(Tile member, long endVersion) {
     List<Segment> removed = new ArrayList<>();
     for (Segment segment : member.getFiles().findSegmentsOf(member.getVersion())) {
-      Segment changed = segment.withEndVersion(member.getVersion(), endVersion);
-      if (changed.getLastEndVersion() == Segment.PURGED) {
-        removeSegment(segment);
+      if (!setEndVersions(segment, Map.of(member.getVersion(), endVersion))) {
         removed.add(segment);
-      } else {
-        replaceSegment(segment, changed);
       }
     }
     return removed;
+  }
+
+  /** Returns false if no member counts afterwards, in which case it has removed the segment. */
+  boolean setEndVersions(Segment segment, Map<Long, Long> endVersionsByMember) {
+    Segment changed = segment.withEndVersions(endVersionsByMember);
+    if (changed.getLastEndVersion() == Segment.PURGED) {
+      removeSegment(segment);
+      return false;
+    }
+    replaceSegment(segment, changed);
+    return true;
   }
 
   private void updateCounts(Segment segment, int delta) {

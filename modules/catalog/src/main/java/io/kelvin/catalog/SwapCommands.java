@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
 
 /**
  * Applies the commands that replace files with segments. Its checks preserve the invariant of
@@ -27,20 +28,7 @@ record SwapCommands(TileTable tiles, VersionHistory history, NodeRegistry nodes,
 
   /** Returns the dataset's layout version afterwards. */
   long swapFiles(SwapFiles command, long timeMillis) {
-    if (nodes.getFeatureLevel() < FeatureLevels.SEGMENTS) {
-      throw Rejections.create(
-          ErrorCode.REFUSED,
-          "segments need feature level %d, and the cluster has %d; see max_feature_level",
-          FeatureLevels.SEGMENTS,
-          nodes.getFeatureLevel());
-    }
-    Dataset dataset = tiles.getDatasets().get(command.getDataset());
-    if (dataset == null) {
-      throw Rejections.create(
-          ErrorCode.CONFLICT,
-          "dataset %s has no retained tile",
-          Json.describe(command.getDataset()));
-    }
+    Dataset dataset = getDataset(command.getDataset());
     if (isRepeated(command, dataset)) {
       return dataset.files().getVersion();
     }
@@ -76,6 +64,23 @@ record SwapCommands(TileTable tiles, VersionHistory history, NodeRegistry nodes,
     return version;
   }
 
+  /** Returns the dataset of a command that adds segments, or rejects the command. */
+  Dataset getDataset(String name) {
+    if (nodes.getFeatureLevel() < FeatureLevels.SEGMENTS) {
+      throw Rejections.create(
+          ErrorCode.REFUSED,
+          "segments need feature level %d, and the cluster has %d; see max_feature_level",
+          FeatureLevels.SEGMENTS,
+          nodes.getFeatureLevel());
+    }
+    Dataset dataset = tiles.getDatasets().get(name);
+    if (dataset == null) {
+      throw Rejections.create(
+          ErrorCode.CONFLICT, "dataset %s has no retained tile", Json.describe(name));
+    }
+    return dataset;
+  }
+
   void releaseFiles(ReleaseFiles command, CommandResult.Builder result) {
     Dataset dataset = tiles.getDatasets().get(command.getDataset());
     if (dataset == null) {
@@ -98,7 +103,8 @@ record SwapCommands(TileTable tiles, VersionHistory history, NodeRegistry nodes,
     result.setHasMore(files.hasFilesRetiredBy(command.getLayoutVersion()));
   }
 
-  private static long getEndVersion(Dataset dataset, long memberVersion) {
+  /** Returns the end version that the tile has in the segments in which it counts. */
+  static long getEndVersion(Dataset dataset, long memberVersion) {
     Tile tile = dataset.findTile(memberVersion);
     if (tile == null) {
       return Segment.PURGED;
@@ -117,21 +123,23 @@ record SwapCommands(TileTable tiles, VersionHistory history, NodeRegistry nodes,
     if (usedIds.size() < command.getInputBlobIdsCount()) {
       throw Rejections.create(ErrorCode.INVALID_INPUT, "input_blob_ids has a repeated id");
     }
-    for (SwapFiles.Output output : command.getOutputsList()) {
-      SegmentContent content = output.getContent();
-      try {
-        if (!usedIds.add(content.getBlobId())) {
-          throw new IllegalArgumentException("the command has its blob id twice");
-        }
-        UploadChecks.validateSections(content.getSectionsList(), Catalog.MAX_SEGMENT_SECTION_COUNT);
-        validateMembers(content);
-      } catch (IllegalArgumentException e) {
-        throw Rejections.create(
-            ErrorCode.INVALID_INPUT,
-            "segment %016x is invalid: %s",
-            content.getBlobId(),
-            String.valueOf(e.getMessage()));
+    command.getOutputsList().forEach(output -> validateContent(output.getContent(), usedIds));
+  }
+
+  /** Adds the blob id to {@code usedIds}, which must lack it. */
+  static void validateContent(SegmentContent content, Set<Long> usedIds) {
+    try {
+      if (!usedIds.add(content.getBlobId())) {
+        throw new IllegalArgumentException("the command has its blob id twice");
       }
+      UploadChecks.validateSections(content.getSectionsList(), Catalog.MAX_SEGMENT_SECTION_COUNT);
+      validateMembers(content);
+    } catch (IllegalArgumentException e) {
+      throw Rejections.create(
+          ErrorCode.INVALID_INPUT,
+          "segment %016x is invalid: %s",
+          content.getBlobId(),
+          String.valueOf(e.getMessage()));
     }
   }
 
@@ -196,8 +204,15 @@ record SwapCommands(TileTable tiles, VersionHistory history, NodeRegistry nodes,
     Map<Long, Long> surplusByMember = new TreeMap<>();
     command
         .getOutputsList()
-        .forEach(output -> addReadings(surplusByMember, output.getContent(), 1));
-    inputs.segments().forEach(segment -> addReadings(surplusByMember, segment.getContent(), -1));
+        .forEach(output -> addReadings(surplusByMember, output.getContent(), _ -> 1));
+    inputs
+        .segments()
+        .forEach(
+            segment ->
+                addReadings(
+                    surplusByMember,
+                    segment.getContent(),
+                    index -> segment.getEndVersion(index) == Segment.PURGED ? 0 : -1));
     for (Tile tile : inputs.tiles()) {
       if (!surplusByMember.containsKey(tile.getVersion())) {
         throw Rejections.create(
@@ -220,11 +235,11 @@ record SwapCommands(TileTable tiles, VersionHistory history, NodeRegistry nodes,
   }
 
   private static void addReadings(
-      Map<Long, Long> countsByMember, SegmentContent content, int sign) {
+      Map<Long, Long> countsByMember, SegmentContent content, IntUnaryOperator getSign) {
     for (int index = 0; index < content.getMemberVersionsCount(); index++) {
       countsByMember.merge(
           content.getMemberVersions(index),
-          sign * content.getMemberReadingCounts(index),
+          getSign.applyAsInt(index) * content.getMemberReadingCounts(index),
           Long::sum);
     }
   }
@@ -232,13 +247,9 @@ record SwapCommands(TileTable tiles, VersionHistory history, NodeRegistry nodes,
   /** Checks the blob id and the copies, and returns the node numbers of the current copies. */
   private int[] validateCopies(SwapFiles command, SwapFiles.Output output) {
     long blobId = output.getContent().getBlobId();
-    if (command.getIsAdoption() && blobIds.isCollectionEnabled()) {
-      throw Rejections.create(
-          ErrorCode.CONFLICT, "segment %016x cannot be adopted once collection is enabled", blobId);
-    }
     if (tiles.isBlobIdUsed(blobId)
         || blobIds.isReleased(blobId)
-        || (blobId < blobIds.getWatermark() && !command.getIsAdoption())) {
+        || blobId < blobIds.getWatermark()) {
       throw Rejections.create(
           ErrorCode.FENCED,
           "the blob id of segment %016x is in use or below the collection watermark %016x",
@@ -246,7 +257,7 @@ record SwapCommands(TileTable tiles, VersionHistory history, NodeRegistry nodes,
           blobIds.getWatermark());
     }
     int[] nodeNumbers = nodes.findCurrentNodeNumbers(output.getCopiesList());
-    int requiredCount = command.getIsAdoption() ? 1 : Math.max(2, command.getMinCopyCount());
+    int requiredCount = Math.max(2, command.getMinCopyCount());
     if (nodeNumbers.length < requiredCount) {
       throw Rejections.create(
           ErrorCode.FENCED,

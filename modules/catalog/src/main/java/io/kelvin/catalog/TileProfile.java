@@ -36,7 +36,8 @@ record TileProfile(
     Map<String, VariableInfo> variableInfos,
     Map<String, Long> coordinateHashes,
     OptionalLong positionHash,
-    @Nullable PositionSample sample) {
+    @Nullable PositionSample sample,
+    boolean isLost) {
 
   /** Above the 37 s between TAI and UTC. */
   private static final long MAX_IMAGE_SHIFT_MILLIS = 40_000;
@@ -58,7 +59,8 @@ record TileProfile(
         infos,
         mapHashes(schema, new CoordinateComparator(commit).listHashes()),
         OptionalLong.of(commit.getPositionHash()),
-        SampleMessages.getSample(commit.getMetadata()));
+        SampleMessages.getSample(commit.getMetadata()),
+        /* isLost= */ false);
   }
 
   static TileProfile ofTile(TileTable tiles, Tile tile) {
@@ -71,7 +73,8 @@ record TileProfile(
         Map.of(),
         mapHashes(schema, details.coordinateHashes()),
         details.positionHash(),
-        details.sample());
+        details.sample(),
+        tiles.isLost(tile));
   }
 
   private static SequencedSet<String> listVariableNames(TileSchema schema) {
@@ -100,10 +103,6 @@ record TileProfile(
 
   boolean isUpload() {
     return record.getVersion() == 0;
-  }
-
-  boolean isLost() {
-    return !isUpload() && record.getReplicaNodeNumbersCount() == 0;
   }
 
   /** Returns bounds that every tile which this one {@link #overlaps} overlaps too. */

@@ -248,13 +248,20 @@ final class TileTable {
     tile.getBlock().markReleased(tile.row());
   }
 
-  /** Returns whether a file that the present layout has for {@code tile} has no replica. */
-  boolean isLost(Tile tile) {
+  /** Returns the files in which the present layout has the readings of {@code tile}. */
+  List<TileRecord> listFiles(Tile tile) {
     return tile.isCompacted()
         ? tile.getFiles().findSegmentsOf(tile.getVersion()).stream()
-            .anyMatch(
-                segment ->
-                    segment.getRetiredVersion() == 0 && segments.getReplicas(segment).length == 0)
+            .filter(segment -> segment.getRetiredVersion() == 0)
+            .map(segments::toFileRecord)
+            .toList()
+        : List.of(toRecord(tile));
+  }
+
+  /** Returns whether one of those files has no replica. */
+  boolean isLost(Tile tile) {
+    return tile.isCompacted()
+        ? listFiles(tile).stream().anyMatch(file -> file.getReplicaNodeNumbersCount() == 0)
         : getReplicas(tile).length == 0;
   }
 

@@ -86,7 +86,10 @@ record UploadChecks(TileTable tiles, VersionHistory history) {
     }
     if (latest != null && latest.isLive()) {
       boolean isSameContent = latest.getDetails().contentHash().equals(commit.getContentHash());
-      if (isSameContent && !replacesMetadata(commit) && !tiles.isLost(latest)) {
+      if (isSameContent
+          && !replacesMetadata(commit)
+          && !tiles.isLost(latest)
+          && !commit.getRestoresCompactedTile()) {
         return latest;
       }
       if (!isSameContent && !commit.getReplace()) {

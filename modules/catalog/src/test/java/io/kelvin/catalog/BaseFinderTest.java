@@ -15,7 +15,6 @@ import io.kelvin.protocol.proto.ListTilesRequest;
 import io.kelvin.protocol.proto.QuerySpec;
 import io.kelvin.protocol.proto.ReserveBlobRange;
 import io.kelvin.protocol.proto.TilePage;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
@@ -194,16 +193,7 @@ class BaseFinderTest {
     catalog.apply(reserve);
     assertTrue(listFirstPage(catalog.state.getVersion()).hasBase());
 
-    CatalogTables restored =
-        CatalogTables.read(
-            new ByteArrayInputStream(
-                TestCatalog.serializeSnapshot(catalog.state.captureSnapshot())));
-    restored.blobIds.endGeneration();
-    catalog
-        .state
-        .readSnapshot(
-            new ByteArrayInputStream(TestCatalog.serializeSnapshot(restored.captureSnapshot())))
-        .run();
+    catalog.restoreState();
     catalog.apply(reserve);
     assertFalse(listFirstPage(catalog.state.getVersion()).getIsRepeated());
   }

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.protobuf.ByteString;
 import io.kelvin.core.ErrorCode;
+import io.kelvin.protocol.proto.AdoptSegments;
 import io.kelvin.protocol.proto.AdvanceWatermark;
 import io.kelvin.protocol.proto.BaseRef;
 import io.kelvin.protocol.proto.Command;
@@ -78,7 +79,6 @@ class SwapCommandsTest {
     assertRejected(
         ErrorCode.FENCED,
         changed -> changed.getOutputsBuilder(1).getContentBuilder().setBlobId(usedId));
-    assertRejected(ErrorCode.CONFLICT, changed -> changed.setIsAdoption(true));
     catalog.apply(
         Command.newBuilder()
             .setAdvanceWatermark(AdvanceWatermark.newBuilder().setBlobId(segmentIds.getLast())));
@@ -196,6 +196,44 @@ class SwapCommandsTest {
     assertEquals(hash, page.getSelectionHash());
     assertEquals(List.of(true, true), page.getIsInBaseList());
     assertEquals(List.of(false, true), page.getIsBeyondBaseList());
+  }
+
+  @Test
+  void adoptionNeedsARestoreAndEveryReadingAndEndsTheEarlierLayouts() throws IOException {
+    AdoptSegments.Builder adoption = AdoptSegments.newBuilder().setDataset(TestCatalog.DATASET);
+    swap.getOutputsList().forEach(output -> adoption.addNewSegmentsBuilder().setFile(output));
+    AdoptSegments.Move.Builder move =
+        adoption
+            .addMovesBuilder()
+            .setMemberVersion(first.getVersion())
+            .addSegmentBlobIds(segmentIds.getFirst());
+    Runnable adopt = () -> catalog.apply(Command.newBuilder().setAdoptSegments(adoption));
+    QuerySpec earlier = createSpec();
+    move.addSegmentBlobIds(segmentIds.getLast());
+    catalog.assertRejected(ErrorCode.CONFLICT, adopt);
+    catalog.restoreState();
+    move.setSegmentBlobIds(1, segmentIds.getFirst());
+    catalog.assertRejected(ErrorCode.CONFLICT, adopt);
+    move.setSegmentBlobIds(1, segmentIds.getLast());
+    adopt.run();
+
+    catalog.assertRejected(ErrorCode.CONFLICT, () -> listTiles(earlier));
+    TilePage page = listTiles(createSpec());
+    assertEquals(
+        List.of(second.getBlobId(), segmentIds.getFirst(), segmentIds.getLast()),
+        page.getBlobIdsList());
+    assertEquals(List.of(second.getVersion()), page.getExcludedVersionsList());
+    // The excluded readings of the second tile are no input of a rewrite.
+    SwapFiles.Builder rewrite = catalog.createSwap(segmentIds);
+    catalog.assertRejected(
+        ErrorCode.CONFLICT,
+        () ->
+            catalog.swapFiles(
+                rewrite
+                    .clone()
+                    .addOutputs(
+                        catalog.createOutput(Map.of(1L, READING_COUNT, 2L, READING_COUNT)))));
+    catalog.swapFiles(rewrite.addOutputs(catalog.createOutput(Map.of(1L, READING_COUNT))));
   }
 
   private QuerySpec createSpec() {

@@ -272,6 +272,13 @@ final class TestCatalog {
     state.readSnapshot(new ByteArrayInputStream(bytes)).run();
   }
 
+  /** Replaces the state with a restore of its backup. */
+  void restoreState() throws IOException {
+    CatalogTables restored = CatalogTables.read(state.captureSnapshot().openStream());
+    restored.blobIds.endGeneration();
+    state.readSnapshot(restored.captureSnapshot().openStream()).run();
+  }
+
   /** Asserts that {@code action} fails with {@code code} and leaves the state unchanged. */
   void assertRejected(ErrorCode code, Runnable action) {
     try {

@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.kelvin.catalog.CatalogBackup;
 import io.kelvin.catalog.CatalogState;
 import io.kelvin.coordinator.leader.LeaderServices;
 import io.kelvin.coordinator.membership.Node;
@@ -23,7 +22,6 @@ import io.kelvin.protocol.proto.TileAcknowledgement;
 import io.kelvin.protocol.proto.TileRecord;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,7 +29,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -397,16 +394,8 @@ class LineageTest {
   }
 
   private void restoreBackup(byte[] backup) throws IOException {
-    Path raftDirectory = Files.createTempDirectory(directory, "raft");
-    CatalogBackup.restore(Files.write(directory.resolve("backup"), backup), raftDirectory);
-    try (Stream<Path> files = Files.walk(raftDirectory)) {
-      Path snapshot =
-          files
-              .filter(file -> file.getFileName().toString().matches("snapshot\\.\\d+_\\d+"))
-              .findFirst()
-              .orElseThrow();
-      replaceCatalog(Files.readAllBytes(snapshot));
-    }
+    cluster.restoreBackup(backup, directory);
+    cluster.loop.runFor(3_000);
   }
 
   private void replaceCatalog(byte[] snapshot) throws IOException {

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.google.protobuf.MessageLite;
+import io.kelvin.catalog.CatalogBackup;
 import io.kelvin.catalog.CatalogState;
 import io.kelvin.consensus.RaftMember;
 import io.kelvin.consensus.ReplicatedLog;
@@ -41,6 +42,8 @@ import io.kelvin.transport.Method;
 import io.kelvin.transport.Transport;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +53,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Three production coordinators, with fake nodes, network, log and clock. */
 final class TestCluster {
@@ -212,6 +216,20 @@ final class TestCluster {
       state.readSnapshot(new ByteArrayInputStream(snapshot)).run();
     }
     electLeader(0);
+  }
+
+  /** Like {@link #replaceCatalog}, as a new generation. Writes files under {@code directory}. */
+  void restoreBackup(byte[] backup, Path directory) throws IOException {
+    Path raftDirectory = Files.createTempDirectory(directory, "raft");
+    CatalogBackup.restore(Files.write(directory.resolve("backup"), backup), raftDirectory);
+    try (Stream<Path> files = Files.walk(raftDirectory)) {
+      Path snapshot =
+          files
+              .filter(file -> file.getFileName().toString().matches("snapshot\\.\\d+_\\d+"))
+              .findFirst()
+              .orElseThrow();
+      replaceCatalog(Files.readAllBytes(snapshot));
+    }
   }
 
   LeaderServices getLeader() {

@@ -233,13 +233,14 @@ final class DatasetRoutes {
   }
 
   private static Map<String, Object> describeTile(ApiCall call, TileRecord tile) {
+    TileRecord file = call.leader().replication().getReplicaSets().findLeastReplicatedFile(tile);
     return Json.createObject(
         "tile_id", tile.getTileId(),
         "version", tile.getVersion(),
         "reading_count", tile.getReadingCount(),
         "stored_bytes", tile.getLength(),
-        "replicas", getReplicaIds(call, tile, Node::isLiveOrPresumed),
-        "unavailable_replicas", getReplicaIds(call, tile, node -> !node.isLiveOrPresumed()));
+        "replicas", getReplicaIds(call, file, Node::isLiveOrPresumed),
+        "unavailable_replicas", getReplicaIds(call, file, node -> !node.isLiveOrPresumed()));
   }
 
   private static List<String> getReplicaIds(ApiCall call, TileRecord tile, Predicate<Node> filter) {

@@ -28,9 +28,15 @@ final class CollectionSwitch {
   private final Membership membership;
   private final BlobIdAllocator blobIds;
   private final BlobClient blobs;
+  private final SegmentAdoption adoption;
 
   CollectionSwitch(
-      LeaderTerm term, Membership membership, BlobIdAllocator blobIds, BlobClient blobs) {
+      LeaderTerm term,
+      Membership membership,
+      BlobIdAllocator blobIds,
+      BlobClient blobs,
+      SegmentAdoption adoption) {
+    this.adoption = adoption;
     this.term = term;
     this.membership = membership;
     this.blobIds = blobIds;
@@ -38,8 +44,9 @@ final class CollectionSwitch {
   }
 
   /**
-   * Fails with CONFLICT unless every storage node is live, and the number of unknown tiles on them
-   * that may have been acknowledged is 0 or {@code confirmedTileCount}.
+   * First adopts the segments that lost tiles need. Fails with CONFLICT unless every storage node
+   * is live, and the number of unknown tiles on them that may have been acknowledged is 0 or {@code
+   * confirmedTileCount}.
    */
   CompletableFuture<?> enableCollection(long confirmedTileCount) {
     List<Node> nodes = membership.getNodes(Node::isStorage);
@@ -54,10 +61,14 @@ final class CollectionSwitch {
         EnableCollection.newBuilder()
             .setLastConfirmedNodeNumber(nodes.stream().mapToInt(Node::getNumber).max().orElse(0));
     NavigableSet<Long> unknownIds = new TreeSet<>();
-    return CompletableFuture.allOf(
-            nodes.stream()
-                .map(node -> listUnknownTiles(node, unknownIds))
-                .toArray(CompletableFuture[]::new))
+    return adoption
+        .adoptSegments()
+        .thenCompose(
+            _ ->
+                CompletableFuture.allOf(
+                    nodes.stream()
+                        .map(node -> listUnknownTiles(node, unknownIds))
+                        .toArray(CompletableFuture[]::new)))
         .thenCompose(_ -> confirmDeletion(unknownIds, confirmedTileCount))
         .thenCompose(_ -> term.submit(Command.newBuilder().setEnableCollection(command)));
   }
@@ -76,19 +87,24 @@ final class CollectionSwitch {
 
   private CompletableFuture<Void> confirmDeletion(
       NavigableSet<Long> unknownIds, long confirmedTileCount) {
-    if (unknownIds.isEmpty()) {
+    long unknownCount =
+        unknownIds.size()
+            + (term.getCatalog().isCollectionEnabled()
+                ? 0
+                : term.getCatalog().countMembersLostInRestore());
+    if (unknownCount == 0) {
       return CompletableFuture.completedFuture(null);
     }
-    if (confirmedTileCount != unknownIds.size()) {
+    if (confirmedTileCount != unknownCount) {
       throw new KelvinException(
           ErrorCode.CONFLICT,
           ("collection would delete %1$d tiles that the catalog does not know, and that may have"
                   + " been acknowledged after its backup. Ingest their files again, or restore a"
                   + " later backup. To delete them, pass --delete-tiles %1$d (in HTTP,"
                   + " delete_tile_count=%1$d)")
-              .formatted(unknownIds.size()));
+              .formatted(unknownCount));
     }
-    LOG.warn("an operator has confirmed the deletion of {} unknown tiles", unknownIds.size());
+    LOG.warn("an operator has confirmed the deletion of {} unknown tiles", unknownCount);
     return blobIds.reserveRange(
         Objects.requireNonNullElse(unknownIds.floor(MAX_COLLECTED_BLOB_ID), 0L) + 1);
   }

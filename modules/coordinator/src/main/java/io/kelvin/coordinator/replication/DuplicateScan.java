@@ -3,6 +3,7 @@ package io.kelvin.coordinator.replication;
 import io.kelvin.catalog.CommitPolicy;
 import io.kelvin.coordinator.membership.Membership;
 import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.term.LayoutPins;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
@@ -47,14 +48,31 @@ public final class DuplicateScan {
     this.replicaSets = replicaSets;
   }
 
-  /** Adds the addresses of the live replicas of each committed tile in {@code request}. */
+  /**
+   * Adds the files, and the addresses of their live replicas, of each committed tile in {@code
+   * request}.
+   */
   static CompareTilesRequest.Builder locateTiles(
       LeaderTerm term, ReplicaSets replicaSets, CompareTilesRequest request) {
     CompareTilesRequest.Builder located = request.toBuilder();
     for (var tile : List.of(located.getFirstBuilder(), located.getSecondBuilder())) {
-      term.getCatalog().findTile(tile.getBlobId()).stream()
-          .flatMap(record -> replicaSets.getReplicas(record, Node::isLiveOrPresumed).stream())
-          .forEach(node -> tile.addReplicaAddresses(node.getAddress()));
+      TileRecord record =
+          term.getCatalog()
+              .findTileByBlobId(tile.getBlobId())
+              .orElse(TileRecord.getDefaultInstance());
+      for (TileRecord file : term.getCatalog().listFilesOf(record)) {
+        CompareTilesRequest.Tile.Builder location =
+            file.getIsSegment()
+                ? tile.setMemberVersion(record.getVersion())
+                    .addSegmentsBuilder()
+                    .setTileId(tile.getTileId())
+                    .setBlobId(file.getBlobId())
+                    .setIndexLength(file.getIndexLength())
+                : tile;
+        replicaSets
+            .getReplicas(file, Node::isLiveOrPresumed)
+            .forEach(node -> location.addReplicaAddresses(node.getAddress()));
+      }
     }
     return located;
   }
@@ -123,7 +141,7 @@ public final class DuplicateScan {
       case CommitPolicy.EarlierDuplicate original ->
           CompletableFuture.completedFuture(List.of(new Finding(tile, original)));
       case CommitPolicy.MissingComparisons missing ->
-          compareTiles(missing.requests().getFirst())
+          compareTiles(tile.getDataset(), missing.requests().getFirst())
               .thenCompose(
                   result ->
                       checkTile(
@@ -131,18 +149,21 @@ public final class DuplicateScan {
     };
   }
 
-  private CompletableFuture<TileComparison> compareTiles(CompareTilesRequest request) {
+  private CompletableFuture<TileComparison> compareTiles(
+      String dataset, CompareTilesRequest request) {
     List<NodeInfo> nodes = membership.getLiveComputeNodes();
     if (nodes.isEmpty()) {
       throw new KelvinException(ErrorCode.UNAVAILABLE, "no compute node is live to compare tiles");
     }
     String address = nodes.get(term.getRandom().nextInt(nodes.size())).getAddress();
+    LayoutPins.Pin pin = term.getLayoutPins().pinLayout(dataset);
     return term.watchCall(
-        address,
-        term.call(
             address,
-            DriverMethods.COMPARE_TILES,
-            locateTiles(term, replicaSets, request).build(),
-            COMPARISON_TIMEOUT_MILLIS));
+            term.call(
+                address,
+                DriverMethods.COMPARE_TILES,
+                locateTiles(term, replicaSets, request).build(),
+                COMPARISON_TIMEOUT_MILLIS))
+        .whenComplete((_, _) -> pin.close());
   }
 }

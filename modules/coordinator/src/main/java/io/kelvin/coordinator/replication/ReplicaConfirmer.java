@@ -1,8 +1,11 @@
 package io.kelvin.coordinator.replication;
 
 import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.term.LeaderOptions;
+import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.TileRecord;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -14,6 +17,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Establishes that a committed tile has two intact copies, before it is acknowledged again. */
 final class ReplicaConfirmer {
+  /** A repeated ingest would otherwise read each segment once for each of its members. */
+  private static final long SEGMENT_CONFIRMATION_MILLIS = 600_000;
+
+  private final LeaderTerm term;
   private final ReplicaSets replicaSets;
   private final Placement placement;
   private final BlobClient blobs;
@@ -23,12 +30,16 @@ final class ReplicaConfirmer {
   /** By blob id. A slow request is resent, and its duplicates must not read the tile again. */
   private final Map<Long, CompletableFuture<List<Node>>> confirmations = new HashMap<>();
 
+  private final Map<Long, List<BlobCopy>> confirmedCopiesBySegment = new HashMap<>();
+
   ReplicaConfirmer(
+      LeaderTerm term,
       ReplicaSets replicaSets,
       Placement placement,
       BlobClient blobs,
       TileCopier copier,
       Trimmer trimmer) {
+    this.term = term;
     this.replicaSets = replicaSets;
     this.placement = placement;
     this.blobs = blobs;
@@ -38,9 +49,50 @@ final class ReplicaConfirmer {
 
   /**
    * Returns the replicas that are intact now and not surplus, in order of node number. A single one
-   * is copied first, so the list has one element only if no other node can take the tile.
+   * is copied first, so the list has one element only if no other node can take the tile. For a
+   * compacted tile, it is the shortest list of its segments, and never empty.
    */
   CompletableFuture<List<Node>> confirmReplicas(TileRecord tile) {
+    List<TileRecord> files = term.getCatalog().listFilesOf(tile);
+    if (files.isEmpty() || !files.getFirst().getIsSegment()) {
+      return confirmFile(tile);
+    }
+    return files.stream()
+        .map(segment -> confirmSegment(tile, segment))
+        .reduce((first, second) -> first.thenCombine(second, (a, b) -> b.size() < a.size() ? b : a))
+        .orElseThrow();
+  }
+
+  private CompletableFuture<List<Node>> confirmSegment(TileRecord member, TileRecord segment) {
+    long blobId = segment.getBlobId();
+    List<BlobCopy> confirmed = confirmedCopiesBySegment.getOrDefault(blobId, List.of());
+    List<Node> remaining =
+        replicaSets.getReplicas(
+            segment, node -> node.isLive() && confirmed.contains(node.toCopy()));
+    if (remaining.size() >= LeaderOptions.MIN_REPLICA_COUNT) {
+      return CompletableFuture.completedFuture(trimmer.excludeSurplusReplicas(blobId, remaining));
+    }
+    return confirmFile(segment)
+        .thenApply(
+            nodes -> {
+              if (nodes.isEmpty()) {
+                // A retry adds a version once the replicas are known to be lost.
+                throw new KelvinException(
+                    ErrorCode.UNAVAILABLE,
+                    "tile %s is in %s, of which no copy could be confirmed"
+                        .formatted(member.getTileId(), segment.getTileId()));
+              }
+              List<BlobCopy> copies = nodes.stream().map(Node::toCopy).toList();
+              if (confirmedCopiesBySegment.put(blobId, copies) == null) {
+                term.getLoop()
+                    .schedule(
+                        SEGMENT_CONFIRMATION_MILLIS, () -> confirmedCopiesBySegment.remove(blobId));
+              }
+              return nodes;
+            });
+  }
+
+  private CompletableFuture<List<Node>> confirmFile(TileRecord tile) {
     CompletableFuture<List<Node>> confirmation = confirmations.get(tile.getBlobId());
     if (confirmation == null) {
       confirmation =

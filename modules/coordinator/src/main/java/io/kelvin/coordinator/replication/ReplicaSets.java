@@ -15,6 +15,7 @@ import io.kelvin.protocol.proto.RemoveReplicas;
 import io.kelvin.protocol.proto.TileRecord;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -55,6 +56,18 @@ public final class ReplicaSets {
       }
     }
     return replicas;
+  }
+
+  /**
+   * Returns the file whose replicas stand for {@code tile}: its own, or its segment with the fewest
+   * live replicas.
+   */
+  public TileRecord findLeastReplicatedFile(TileRecord tile) {
+    return !tile.getIsCompacted()
+        ? tile
+        : term.getCatalog().listFilesOf(tile).stream()
+            .min(Comparator.comparingInt(file -> getReplicas(file, Node::isLiveOrPresumed).size()))
+            .orElse(tile);
   }
 
   /** Returns the storage nodes that pass {@code filter} now. */

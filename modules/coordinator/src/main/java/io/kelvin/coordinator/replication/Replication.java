@@ -16,15 +16,20 @@ import io.kelvin.protocol.proto.Empty;
 import io.kelvin.protocol.proto.LocateTilesRequest;
 import io.kelvin.protocol.proto.LocateTilesResponse;
 import io.kelvin.protocol.proto.ReportLostTilesRequest;
+import io.kelvin.protocol.proto.SegmentRecord;
 import io.kelvin.protocol.proto.SliceResult;
 import io.kelvin.protocol.proto.TileLocation;
+import io.kelvin.protocol.proto.TileRecord;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,6 +37,7 @@ import org.slf4j.LoggerFactory;
 public final class Replication {
   private static final Logger LOG = LoggerFactory.getLogger(Replication.class);
   private static final long CHECK_INTERVAL_MILLIS = 500;
+  private static final int MAX_NAMED_MEMBER_COUNT = 5;
 
   /** Lengthens the interval for many replica sets, so that checks take a bounded share of time. */
   private static final long CHECKED_SETS_PER_MILLI = 200;
@@ -74,7 +80,7 @@ public final class Replication {
     trimmer =
         new Trimmer(term, membership, placement.getPolicy(), replicaSets, copier, inventory, blobs);
     ReplicaConfirmer confirmer =
-        new ReplicaConfirmer(replicaSets, placement, blobs, copier, trimmer);
+        new ReplicaConfirmer(term, replicaSets, placement, blobs, copier, trimmer);
     resultEviction = new ResultEviction(term, membership, replicaSets, blobs);
     duplicateScan = new DuplicateScan(term, membership, replicaSets);
     ingest =
@@ -85,7 +91,13 @@ public final class Replication {
     rebalancer = new Rebalancer(term, membership, placement, replicaSets, copier);
     resultRepair = new ResultRepair(term, membership, placement, blobs, resultEviction);
     resultCollector = new ResultCollector(term, membership, blobs);
-    collectionSwitch = new CollectionSwitch(term, membership, blobIds, blobs);
+    collectionSwitch =
+        new CollectionSwitch(
+            term,
+            membership,
+            blobIds,
+            blobs,
+            new SegmentAdoption(term, membership, replicaSets, blobs));
     collector = new Collector(term, replicaSets, blobIds, blobs, resultCollector);
     term.schedulePeriodic(Collector.INTERVAL_MILLIS, collector::collectGarbage);
     term.schedulePeriodic(CHECK_INTERVAL_MILLIS, this::checkReplicas);
@@ -169,12 +181,41 @@ public final class Replication {
           .ifPresent(
               tile ->
                   location
-                      .setTileId(tile.getTileId())
+                      .setTileId(describeFile(tile))
                       .addAllReplicaNodeNumbers(tile.getReplicaNodeNumbersList()));
       blockRepair.describeDamage(location);
       response.addTiles(location);
     }
     return response.build();
+  }
+
+  /** Returns a tile's id, or a segment's name with the ids of some of its tiles. */
+  private String describeFile(TileRecord file) {
+    SegmentRecord segment = term.getCatalog().findSegment(file.getBlobId()).orElse(null);
+    if (segment == null) {
+      return file.getTileId();
+    }
+    List<Long> versions =
+        IntStream.range(0, segment.getMemberEndVersionsCount())
+            .filter(index -> segment.getMemberEndVersions(index) != 0)
+            .boxed()
+            // The live tiles come first, since ingesting the others again would not help.
+            .sorted(Comparator.comparingLong(index -> -segment.getMemberEndVersions(index)))
+            .map(segment.getContent()::getMemberVersions)
+            .toList();
+    String tileIds =
+        versions.stream()
+            .limit(MAX_NAMED_MEMBER_COUNT)
+            .flatMap(
+                version -> term.getCatalog().findTileByVersion(file.getDataset(), version).stream())
+            .map(TileRecord::getTileId)
+            .collect(Collectors.joining(", "));
+    int unnamedCount = versions.size() - MAX_NAMED_MEMBER_COUNT;
+    return "%s%s in %s"
+        .formatted(
+            tileIds,
+            unnamedCount > 0 ? " and %d other tiles".formatted(unnamedCount) : "",
+            file.getTileId());
   }
 
   /** Returns whether the catalog counts on the node for any tile or result. */

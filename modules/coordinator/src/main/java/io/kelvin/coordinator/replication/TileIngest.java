@@ -225,7 +225,9 @@ public final class TileIngest {
 
   /** Returns whether the confirmed replicas are still recorded, on nodes that are not dead. */
   private boolean isStillValid(TileAcknowledgement acknowledgement, TileRecord tile) {
+    // ReplicaConfirmer remembers the confirmations of segments.
     return acknowledgement.getVersion() == tile.getVersion()
+        && !tile.getIsCompacted()
         && replicaSets.getReplicas(tile, node -> node.getState() != Node.State.DEAD).stream()
             .map(Node::getId)
             .toList()
@@ -273,7 +275,7 @@ public final class TileIngest {
             });
   }
 
-  private static CommitTile createCommand(CommitUploadRequest request) {
+  private CommitTile createCommand(CommitUploadRequest request) {
     CommitTile.Builder command =
         createCommit(request.getUpload())
             .setBlobId(request.getBlobId())
@@ -332,15 +334,16 @@ public final class TileIngest {
   }
 
   /**
-   * Returns the live version if it has the upload's content, so that the upload can restore its
-   * blob. Another length shows that another version of Kelvin encoded it.
+   * Returns the live version if it has the upload's content in a file of its own, so that the
+   * upload can restore its blob. Another length shows that another version of Kelvin encoded it.
    */
   private Optional<TileRecord> findIdenticalTile(TileUpload upload, long length) {
     return term.getCatalog()
         .findLiveTile(upload.getDataset(), upload.getTileId())
         .filter(
             tile ->
-                tile.getContentHash().equals(upload.getContentHash())
+                !tile.getIsCompacted()
+                    && tile.getContentHash().equals(upload.getContentHash())
                     && tile.getLength() == length
                     && !term.getCatalog().replacesMetadata(createCommit(upload).build()));
   }
@@ -412,7 +415,7 @@ public final class TileIngest {
                 excludedNodeIds.isEmpty() ? "" : "; writing failed on " + excludedNodeIds));
   }
 
-  private static CommitTile.Builder createCommit(TileUpload upload) {
+  private CommitTile.Builder createCommit(TileUpload upload) {
     return CommitTile.newBuilder()
         .setDataset(upload.getDataset())
         .setTileId(upload.getTileId())
@@ -423,7 +426,18 @@ public final class TileIngest {
         .setMetadata(upload.getMetadata())
         .setMaxSupersededVersion(upload.getMaxSupersededVersion())
         .setBaseVersion(upload.getBaseVersion())
+        .setRestoresCompactedTile(hasUnreachableSegment(upload))
         .setRequestId(upload.getRequestId());
+  }
+
+  /** Returns whether a segment of the live tile is only on nodes that are not merely restarting. */
+  private boolean hasUnreachableSegment(TileUpload upload) {
+    Predicate<Node> mayServe =
+        node -> node.getState() != Node.State.DEAD || !membership.isLastinglyUnavailable(node);
+    return term.getCatalog().findLiveTile(upload.getDataset(), upload.getTileId()).stream()
+        .filter(TileRecord::getIsCompacted)
+        .flatMap(tile -> term.getCatalog().listFilesOf(tile).stream())
+        .anyMatch(segment -> replicaSets.getReplicas(segment, mayServe).isEmpty());
   }
 
   private TileAcknowledgement toAcknowledgement(TileRecord tile) {
@@ -433,7 +447,7 @@ public final class TileIngest {
             .setVersion(tile.getVersion())
             .addAllSupersededTileIds(tile.getSupersededTileIdsList())
             .setReadingCount(tile.getReadingCount());
-    for (int nodeNumber : tile.getReplicaNodeNumbersList()) {
+    for (int nodeNumber : replicaSets.findLeastReplicatedFile(tile).getReplicaNodeNumbersList()) {
       term.getCatalog()
           .findNode(nodeNumber)
           .ifPresent(node -> acknowledgement.addReplicaNodeIds(node.getInfo().getNodeId()));

@@ -1,0 +1,141 @@
+package io.kelvin.coordinator.replication;
+
+import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.term.LeaderTerm;
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
+import io.kelvin.format.SegmentDescription;
+import io.kelvin.format.TileIndex;
+import io.kelvin.protocol.BlobHeader;
+import io.kelvin.protocol.BlobMessages;
+import io.kelvin.protocol.BlobMethods;
+import io.kelvin.protocol.PackedBox;
+import io.kelvin.protocol.proto.BlobId;
+import io.kelvin.protocol.proto.BlobKind;
+import io.kelvin.protocol.proto.ReadBlobsRequest;
+import io.kelvin.protocol.proto.SegmentContent;
+import java.nio.ByteBuffer;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Reads what a file on the storage nodes states about itself, if it is a segment. */
+record SegmentReader(LeaderTerm term) {
+  private static final long READ_TIMEOUT_MILLIS = 30_000;
+
+  /**
+   * @param chunksByMember by tile version, the numbers that the chunks have in their tile
+   */
+  record FoundSegment(
+      SegmentContent content, SegmentDescription description, Map<Long, BitSet> chunksByMember) {}
+
+  /**
+   * Returns nothing for a tile's file, or if the description is damaged on all {@code nodes}. Fails
+   * if a node that may have an intact one does not answer.
+   */
+  CompletableFuture<Optional<FoundSegment>> readSegment(long blobId, List<Node> nodes) {
+    if (nodes.isEmpty()) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    return readCopy(blobId, nodes.getFirst())
+        .exceptionallyCompose(
+            failure ->
+                readSegment(blobId, nodes.subList(1, nodes.size()))
+                    .thenApply(
+                        found -> {
+                          KelvinException error = KelvinException.from(failure);
+                          if (found.isEmpty() && error.getCode() != ErrorCode.CORRUPT_DATA) {
+                            throw error;
+                          }
+                          return found;
+                        }));
+  }
+
+  private CompletableFuture<Optional<FoundSegment>> readCopy(long blobId, Node node) {
+    return readPrefix(blobId, node, TileIndex.PREFIX_LENGTH, TileIndex::getIndexLength)
+        .thenCompose(length -> readPrefix(blobId, node, length, TileIndex::parseValidated))
+        .thenCompose(
+            index ->
+                !index.isSegment()
+                    ? CompletableFuture.completedFuture(Optional.empty())
+                    : readRange(
+                        blobId,
+                        node,
+                        index.getDescriptionOffset(),
+                        index.getDescriptionLength(),
+                        bytes ->
+                            Optional.of(
+                                describeSegment(
+                                    blobId, index, SegmentDescription.parse(index, bytes)))));
+  }
+
+  private static FoundSegment describeSegment(
+      long blobId, TileIndex index, SegmentDescription description) {
+    Map<Long, Long> readingCounts = index.getMemberReadingCounts();
+    SegmentContent.Builder content =
+        SegmentContent.newBuilder()
+            .setBlobId(blobId)
+            .setLength(index.getTileLength())
+            .setIndexLength(index.getIndexLength())
+            .addAllMemberVersions(readingCounts.keySet())
+            .addAllMemberReadingCounts(readingCounts.values());
+    for (var section : index.getSummary().sections()) {
+      content
+          .addSectionsBuilder()
+          .setFirstChunk(section.firstChunk())
+          .setChunkCount(section.chunkCount())
+          .setReadingCount(section.readingCount())
+          .setBox(PackedBox.pack(section.bounds()))
+          .setMinTimeMillis(section.bounds().minTimeMillis())
+          .setMaxTimeMillis(section.bounds().maxTimeMillis());
+    }
+    Map<Long, BitSet> chunksByMember = new HashMap<>();
+    for (int chunk = 0; chunk < index.getChunkCount(); chunk++) {
+      chunksByMember
+          .computeIfAbsent(index.getMemberVersion(chunk), _ -> new BitSet())
+          .set(index.getOriginalChunk(chunk));
+    }
+    return new FoundSegment(content.build(), description, chunksByMember);
+  }
+
+  private <T> CompletableFuture<T> readPrefix(
+      long blobId, Node node, int length, Function<ByteBuffer, T> parser) {
+    BlobId blob = BlobMessages.createTileId(blobId);
+    return readRange(
+        blobId,
+        node,
+        BlobHeader.OFFSET,
+        BlobHeader.LENGTH + length,
+        bytes -> parser.apply(BlobHeader.getVerifiedContent(blob, bytes)));
+  }
+
+  private <T> CompletableFuture<T> readRange(
+      long blobId, Node node, long offset, int length, Function<ByteBuffer, T> parser) {
+    ReadBlobsRequest request =
+        ReadBlobsRequest.newBuilder()
+            .setKind(BlobKind.BLOB_KIND_TILE)
+            .addIds(blobId)
+            .addOffsets(offset)
+            .addLengths(length)
+            .build();
+    return term.readPayload(node.getAddress(), BlobMethods.READ_BLOBS, request, READ_TIMEOUT_MILLIS)
+        .thenApply(
+            payload -> {
+              try (payload) {
+                term.checkNotEnded();
+                ByteBuffer bytes = payload.getBuffer();
+                if (bytes.remaining() != length) {
+                  throw new KelvinException(
+                      ErrorCode.UNAVAILABLE,
+                      "node %s cannot read %d bytes at offset %d of blob %016x"
+                          .formatted(node.getId(), length, offset, blobId));
+                }
+                return parser.apply(bytes);
+              }
+            });
+  }
+}

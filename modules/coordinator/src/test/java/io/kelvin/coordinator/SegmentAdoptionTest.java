@@ -1,0 +1,303 @@
+package io.kelvin.coordinator;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.kelvin.core.ErrorCode;
+import io.kelvin.format.PackedColumn;
+import io.kelvin.format.PackedType;
+import io.kelvin.format.Packing;
+import io.kelvin.format.SegmentDescription.Member;
+import io.kelvin.format.SegmentDescription.Origin;
+import io.kelvin.format.SegmentInput;
+import io.kelvin.format.SegmentWriter;
+import io.kelvin.format.Shape;
+import io.kelvin.format.Strides;
+import io.kelvin.format.TileData;
+import io.kelvin.format.TileEncoder;
+import io.kelvin.format.TileIndex;
+import io.kelvin.protocol.BlobHeader;
+import io.kelvin.protocol.BlobMessages;
+import io.kelvin.protocol.BlobMethods;
+import io.kelvin.protocol.LeaderMethods;
+import io.kelvin.protocol.proto.Command;
+import io.kelvin.protocol.proto.CommitUploadRequest;
+import io.kelvin.protocol.proto.ReadBlobsRequest;
+import io.kelvin.protocol.proto.ReadBlobsResponse;
+import io.kelvin.protocol.proto.SegmentContent;
+import io.kelvin.protocol.proto.StatBlobResponse;
+import io.kelvin.protocol.proto.SwapFiles;
+import io.kelvin.protocol.proto.TileRecord;
+import io.kelvin.protocol.proto.TileUpload;
+import io.kelvin.transport.Envelope;
+import io.kelvin.transport.Payload;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Restores of backups whose files compactions have deleted since. Each tile has four equal chunks.
+ */
+class SegmentAdoptionTest {
+  private static final int SIDE = 256;
+  private static final byte[] TILE = encodeTile();
+  private static final TileIndex TILE_INDEX = TileIndex.parse(ByteBuffer.wrap(TILE));
+  private static final long COLLECTION_MILLIS = 200_000;
+
+  private final TestCluster cluster = TestCluster.createWithSegments(2, 1);
+  private final Map<Long, byte[]> contentsByBlobId = new HashMap<>();
+  private final Map<Long, SwapFiles.Output> outputsByBlobId = new HashMap<>();
+  private final List<TileRecord> tiles = new ArrayList<>();
+  private boolean areReadsFailing;
+  @TempDir Path directory;
+
+  @BeforeEach
+  void ingestTiles() {
+    assertEquals(4, TILE_INDEX.getChunkCount());
+    for (FakeNode node : cluster.storageNodes) {
+      node.start().register(BlobMethods.READ_BLOBS, request -> readRange(request.message()));
+    }
+    cluster.loop.runFor(1_000);
+    ingestTile("a");
+    ingestTile("b");
+  }
+
+  @Test
+  void tilesAreFoundAfterTheirCompactionWasPartlyRewritten() throws IOException {
+    byte[] backup = captureCatalog();
+    long west = writeSegment(tiles, 0, 1);
+    long east = writeSegment(tiles, 2, 3);
+    swapFiles(getTileIds(), west, east);
+    long northEast = writeSegment(tiles, 2);
+    long southEast = writeSegment(tiles, 3);
+    swapFiles(List.of(east), northEast, southEast);
+
+    restoreBackup(backup);
+    tiles.forEach(tile -> assertEquals(Set.of(west, northEast, southEast), getFileIds(tile)));
+    enableCollection(0);
+    assertEquals(Set.of(west, northEast, southEast), cluster.getStoredBlobIds());
+    assertEquals(0, cluster.countUnderReplicatedTiles());
+  }
+
+  @Test
+  void abandonedSegmentWithAsManyReadingsIsNotTaken() throws IOException {
+    byte[] backup = captureCatalog();
+    long west = writeSegment(tiles, 0, 1);
+    long east = writeSegment(tiles, 2, 3);
+    swapFiles(getTileIds(), west, east);
+    writeSegment(tiles, 0, 2);
+
+    restoreBackup(backup);
+    tiles.forEach(tile -> assertEquals(Set.of(west, east), getFileIds(tile)));
+    enableCollection(1);
+    assertEquals(Set.of(west, east), cluster.getStoredBlobIds());
+  }
+
+  @Test
+  void tileLeavesAKnownSegmentThatItsNewOneOverlaps() throws IOException {
+    TileRecord first = tiles.getFirst();
+    long west = writeSegment(tiles, 0, 1);
+    long firstEast = writeSegment(List.of(first), 2, 3);
+    long secondEast = writeSegment(List.of(tiles.getLast()), 2, 3);
+    swapFiles(getTileIds(), west, firstEast, secondEast);
+    byte[] backup = captureCatalog();
+    long whole = writeSegment(List.of(first), 0, 1, 2, 3);
+    long secondWest = writeSegment(List.of(tiles.getLast()), 0, 1);
+    swapFiles(List.of(west, firstEast), whole, secondWest);
+    // Its deletion was still pending.
+    cluster.storageNodes.forEach(node -> node.tiles.add(west));
+
+    restoreBackup(backup);
+    assertEquals(Set.of(whole), getFileIds(first));
+    assertEquals(Set.of(west, secondEast), getFileIds(tiles.getLast()));
+    cluster.await(
+        cluster.uploadTile(cluster.createUpload("a", "01").toBuilder().setReplace(true).build()));
+    assertEquals(Set.of(whole), getFileIds(first));
+    assertEquals(0, cluster.catalog.findSegment(west).orElseThrow().getMemberEndVersions(0));
+  }
+
+  @Test
+  void intactTileKeepsItsFileAndALaterTileNeedsAConfirmation() throws IOException {
+    byte[] backup = captureCatalog();
+    ingestTile("later");
+    long segmentId = writeSegment(tiles, 0, 1, 2, 3);
+    swapFiles(getTileIds(), segmentId);
+    TileRecord intact = tiles.getFirst();
+    cluster.storageNodes.forEach(node -> node.tiles.add(intact.getBlobId()));
+
+    restoreBackup(backup);
+    assertEquals(Set.of(intact.getBlobId()), getFileIds(intact));
+    assertEquals(Set.of(segmentId), getFileIds(tiles.get(1)));
+    String message =
+        cluster.awaitFailure(
+            ErrorCode.CONFLICT, cluster.getLeader().replication().enableCollection(0));
+    assertTrue(message.contains("--delete-tiles 1 "), message);
+    enableCollection(1);
+    assertEquals(Set.of(intact.getBlobId(), segmentId), cluster.getStoredBlobIds());
+  }
+
+  @Test
+  void collectionStaysOffWhileASegmentCannotBeRead() throws IOException {
+    byte[] backup = captureCatalog();
+    long segmentId = writeSegment(tiles, 0, 1, 2, 3);
+    swapFiles(getTileIds(), segmentId);
+    areReadsFailing = true;
+
+    restoreBackup(backup);
+    cluster.awaitFailure(
+        ErrorCode.UNAVAILABLE, cluster.getLeader().replication().enableCollection(1));
+    assertFalse(cluster.catalog.isCollectionEnabled());
+    areReadsFailing = false;
+    enableCollection(0);
+    assertEquals(Set.of(segmentId), getFileIds(tiles.getFirst()));
+  }
+
+  @Test
+  void tileThatLacksAChunkStaysUnavailable() throws IOException {
+    byte[] backup = captureCatalog();
+    long west = writeSegment(tiles, 0, 1);
+    long east = writeSegment(tiles, 2, 3);
+    swapFiles(getTileIds(), west, east);
+    cluster.storageNodes.forEach(node -> node.tiles.remove(east));
+
+    restoreBackup(backup);
+    assertEquals(
+        2, cluster.getLeader().replication().getReplicaSets().takeCensus().getUnavailableCount());
+    assertTrue(cluster.catalog.findSegment(west).isEmpty());
+  }
+
+  private static byte[] encodeTile() {
+    Shape shape = Shape.ofRows(SIDE, SIDE);
+    double[] axis = IntStream.range(0, SIDE).mapToDouble(index -> 0.01 * index).toArray();
+    return TileEncoder.encode(
+            new TileData(
+                shape,
+                new PackedColumn(
+                    "lat", "", PackedType.FLOAT64, axis, Strides.PER_ROW, Packing.IDENTITY),
+                new PackedColumn(
+                    "lon", "", PackedType.FLOAT64, axis, Strides.PER_COLUMN, Packing.IDENTITY),
+                PackedColumn.ofTime(new long[] {0}, Strides.PER_TILE),
+                List.of(
+                    new PackedColumn(
+                        "sst",
+                        "K",
+                        PackedType.INT32,
+                        new int[SIDE * SIDE],
+                        shape.getDenseStrides(),
+                        Packing.IDENTITY))))
+        .bytes();
+  }
+
+  private void ingestTile(String tileId) {
+    TileUpload upload = cluster.createUpload(tileId, "00");
+    CommitUploadRequest request =
+        cluster.writeCopies(upload, cluster.await(cluster.placeTile(upload)));
+    contentsByBlobId.put(request.getBlobId(), TILE);
+    cluster.await(
+        cluster.callLeader(
+            LeaderMethods.COMMIT_UPLOAD, request.toBuilder().setReadingCount(SIDE * SIDE).build()));
+    tiles.add(cluster.getLiveTiles().getLast());
+  }
+
+  private List<Long> getTileIds() {
+    return tiles.stream().map(TileRecord::getBlobId).toList();
+  }
+
+  /** Stores a segment with the given chunks of each member, and returns its blob id. */
+  private long writeSegment(List<TileRecord> members, int... chunkNumbers) {
+    TileUpload unused = cluster.createUpload("segment", "00");
+    CommitUploadRequest file =
+        cluster.writeCopies(unused, cluster.await(cluster.placeTile(unused)));
+    BitSet chunks = new BitSet();
+    IntStream.of(chunkNumbers).forEach(chunks::set);
+    SegmentWriter writer =
+        new SegmentWriter(
+            new Origin(TestCluster.DATASET, file.getBlobId(), 0, 1, List.of()),
+            members.stream()
+                .map(tile -> Member.ofTile(tile.getTileId(), tile.getVersion(), "00", TILE_INDEX))
+                .map(
+                    member ->
+                        new SegmentInput(
+                            TILE_INDEX, List.of(member), chunks, ByteBuffer.wrap(TILE)::slice))
+                .toList());
+    ByteBuffer bytes = ByteBuffer.allocate(writer.getLength());
+    writer.writeTo((_, part) -> bytes.put(part));
+    contentsByBlobId.put(file.getBlobId(), bytes.array());
+    StatBlobResponse header = StatBlobResponse.newBuilder().setLength(writer.getLength()).build();
+    cluster.storageNodes.forEach(node -> node.wrongHeaders.put(file.getBlobId(), header));
+    Map<Long, Long> readingCounts = TileIndex.parse(bytes.flip()).getMemberReadingCounts();
+    SegmentContent.Builder content =
+        SegmentContent.newBuilder()
+            .setBlobId(file.getBlobId())
+            .setLength(writer.getLength())
+            .addAllSections(file.getSectionsList())
+            .addAllMemberVersions(readingCounts.keySet())
+            .addAllMemberReadingCounts(readingCounts.values());
+    outputsByBlobId.put(
+        file.getBlobId(),
+        SwapFiles.Output.newBuilder()
+            .setContent(content)
+            .addAllCopies(file.getCopiesList())
+            .build());
+    return file.getBlobId();
+  }
+
+  private void swapFiles(List<Long> inputIds, Long... outputIds) {
+    SwapFiles.Builder swap =
+        SwapFiles.newBuilder().setDataset(TestCluster.DATASET).addAllInputBlobIds(inputIds);
+    List.of(outputIds).forEach(blobId -> swap.addOutputs(outputsByBlobId.get(blobId)));
+    cluster.await(cluster.getLeader().term().submit(Command.newBuilder().setSwapFiles(swap)));
+    cluster.loop.runUntil(
+        () -> inputIds.stream().noneMatch(cluster.getStoredBlobIds()::contains), 2_000);
+  }
+
+  private CompletableFuture<Envelope<ReadBlobsResponse>> readRange(ReadBlobsRequest request) {
+    byte[] content = contentsByBlobId.get(request.getIds(0));
+    ByteBuffer file =
+        ByteBuffer.allocate(BlobHeader.LENGTH + content.length)
+            .put(
+                new BlobHeader(BlobMessages.createTileId(request.getIds(0)), content.length, 0)
+                    .encode())
+            .put(content);
+    ByteBuffer range =
+        file.slice(
+            BlobHeader.LENGTH + (int) request.getOffsets(0),
+            areReadsFailing ? 0 : request.getLengths(0));
+    return CompletableFuture.completedFuture(
+        new Envelope<>(ReadBlobsResponse.getDefaultInstance(), Payload.wrap(range)));
+  }
+
+  private byte[] captureCatalog() throws IOException {
+    return cluster.catalog.captureSnapshot().openStream().readAllBytes();
+  }
+
+  private void restoreBackup(byte[] backup) throws IOException {
+    cluster.restoreBackup(backup, directory);
+    cluster.loop.runFor(10_000);
+  }
+
+  private void enableCollection(int deletedCount) {
+    cluster.await(cluster.getLeader().replication().enableCollection(deletedCount));
+    cluster.loop.runFor(COLLECTION_MILLIS);
+    assertEquals(List.of(), cluster.unsafeDeletions);
+  }
+
+  private Set<Long> getFileIds(TileRecord tile) {
+    return cluster.catalog.listFilesOf(tile).stream()
+        .map(TileRecord::getBlobId)
+        .collect(Collectors.toSet());
+  }
+}
