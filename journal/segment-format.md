@@ -33,6 +33,12 @@ columns obey format 2's rules. Copying gives the exact length before any read, a
 plain coordinates and unsplit residuals, about a quarter of the archive day's bytes ([read-volume.md](read-volume.md)); they do gain the short index. Transcoding
 needs a spool or two passes, because the index precedes the chunks. It belongs with a denser codec, in a rewrite of segments.
 
+## Duplicate checks on a compacted tile
+
+The comparisons walk a tile by its chunk numbers, and one of them matches those numbers between two tiles. Instead of teaching each about segments,
+`MemberIndex` rebuilds the tile's own index from its segments, one at a time, and maps each column chunk to its location. The verdicts are then those of the
+tile's file. A segment does not record a member's format, so `SampleMatcher` now tells the two chunkings of points apart by their lengths alone.
+
 ## Parity
 
 | Option | Outcome |

@@ -115,7 +115,7 @@ final class ReadingScanner {
                 readColumns(chunk, columns);
               }
             },
-            reader.context().tileExecutor())
+            reader.getContext().tileExecutor())
         .exceptionally(
             failure -> {
               completion.completeExceptionally(failure);

@@ -2,6 +2,7 @@ package io.kelvin.compute;
 
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
+import io.kelvin.format.MemberIndex;
 import io.kelvin.format.TileIndex;
 import io.kelvin.protocol.BlobHeader;
 import io.kelvin.protocol.BlobMessages;
@@ -15,48 +16,126 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads verified parts of a stored tile, one at a time, each from the first replica that has it
- * intact. Futures complete on the tile executor.
- *
- * @param failedAddresses are tried last, so that a paused node does not time out for each read
+ * intact. A compacted tile is read from its segments, and has the chunks of its former file.
+ * Futures complete on the tile executor.
  */
-record StoredTileReader(
-    BlobContext context, CompareTilesRequest.Tile tile, Set<String> failedAddresses) {
+final class StoredTileReader {
   private static final long READ_TIMEOUT_MILLIS = 10_000;
+  private static final long BYTES_PER_INDEX_BYTE = 2;
 
+  /** The records and locations of a compacted tile's column chunks are objects. */
+  private static final long BYTES_PER_MEMBER_INDEX_BYTE = 20;
+
+  private final BlobContext context;
+  private final CompareTilesRequest.Tile tile;
+  private final Set<String> failedAddresses;
+  private final @Nullable MemberIndex member;
+
+  /** {@code failedAddresses} are tried last, so that a paused node does not time out each read. */
+  StoredTileReader(
+      BlobContext context, CompareTilesRequest.Tile tile, Set<String> failedAddresses) {
+    this.context = context;
+    this.tile = tile;
+    this.failedAddresses = failedAddresses;
+    member = tile.getSegmentsCount() == 0 ? null : new MemberIndex(tile.getMemberVersion());
+  }
+
+  BlobContext getContext() {
+    return context;
+  }
+
+  CompareTilesRequest.Tile getTile() {
+    return tile;
+  }
+
+  /**
+   * Returns the heap of the tile's index, and of the one segment's index that is read at a time.
+   */
+  long estimateHeapBytes() {
+    int segmentIndexLength =
+        tile.getSegmentsList().stream()
+            .mapToInt(CompareTilesRequest.Tile::getIndexLength)
+            .max()
+            .orElse(0);
+    return member == null
+        ? BYTES_PER_INDEX_BYTE * tile.getIndexLength()
+        : BYTES_PER_MEMBER_INDEX_BYTE * tile.getIndexLength()
+            + segmentIndexLength
+            + TileIndex.estimateHeapBytes(segmentIndexLength);
+  }
+
+  /** Must be called once, before {@link #readColumn}. */
   CompletableFuture<TileIndex> readIndex() {
-    return readRange(
-        BlobHeader.OFFSET,
-        BlobHeader.LENGTH + tile.getIndexLength(),
-        bytes -> TileIndex.parse(BlobHeader.getVerifiedContent(getKey().toMessage(), bytes)));
+    if (member == null) {
+      return readFileIndex(tile);
+    }
+    CompletableFuture<?> completion = CompletableFuture.completedFuture(null);
+    for (CompareTilesRequest.Tile segment : tile.getSegmentsList()) {
+      completion =
+          completion.thenCompose(_ -> readFileIndex(segment).thenAccept(member::addSegment));
+    }
+    return completion.thenApply(_ -> member.createIndex());
   }
 
   CompletableFuture<ByteBuffer> readColumn(TileIndex index, int chunk, int column) {
+    if (member == null) {
+      return readVerifiedCopy(
+          tile,
+          index.getOffset(chunk, column),
+          index.getLength(chunk, column),
+          bytes -> index.verify(chunk, column, bytes));
+    }
+    MemberIndex.Location location = member.getLocation(chunk, column);
+    return readVerifiedCopy(
+        tile.getSegments(location.segment()),
+        location.offset(),
+        location.length(),
+        location::verify);
+  }
+
+  private CompletableFuture<TileIndex> readFileIndex(CompareTilesRequest.Tile file) {
     return readRange(
-        index.getOffset(chunk, column),
-        index.getLength(chunk, column),
+        file,
+        BlobHeader.OFFSET,
+        BlobHeader.LENGTH + file.getIndexLength(),
+        bytes -> TileIndex.parse(BlobHeader.getVerifiedContent(getKey(file).toMessage(), bytes)));
+  }
+
+  private CompletableFuture<ByteBuffer> readVerifiedCopy(
+      CompareTilesRequest.Tile file, int offset, int length, Consumer<ByteBuffer> verifier) {
+    return readRange(
+        file,
+        offset,
+        length,
         bytes -> {
-          index.verify(chunk, column, bytes);
+          verifier.accept(bytes);
           return ByteBuffer.allocate(bytes.remaining()).put(bytes).flip();
         });
   }
 
-  private BlobKey getKey() {
-    return BlobKey.of(BlobMessages.createTileId(tile.getBlobId()));
+  private static BlobKey getKey(CompareTilesRequest.Tile file) {
+    return BlobKey.of(BlobMessages.createTileId(file.getBlobId()));
   }
 
   private <T> CompletableFuture<T> readRange(
-      long offset, int length, Function<ByteBuffer, T> parser) {
-    List<String> addresses = new ArrayList<>(tile.getReplicaAddressesList());
+      CompareTilesRequest.Tile file, long offset, int length, Function<ByteBuffer, T> parser) {
+    List<String> addresses = new ArrayList<>(file.getReplicaAddressesList());
     addresses.sort(Comparator.comparing(failedAddresses::contains));
-    return readReplica(addresses, offset, length, parser);
+    return readReplica(getKey(file), addresses, offset, length, parser);
   }
 
   private <T> CompletableFuture<T> readReplica(
-      List<String> addresses, long offset, int length, Function<ByteBuffer, T> parser) {
+      BlobKey key,
+      List<String> addresses,
+      long offset,
+      int length,
+      Function<ByteBuffer, T> parser) {
     if (addresses.isEmpty()) {
       return CompletableFuture.failedFuture(
           new KelvinException(
@@ -64,7 +143,7 @@ record StoredTileReader(
               "the tile \"%s\" may be a duplicate, and has no readable replica to compare; retry, delete it, or use --keep-both"
                   .formatted(tile.getTileId())));
     }
-    RemoteBlob blob = new RemoteBlob(context.transport(), addresses.getFirst(), getKey());
+    RemoteBlob blob = new RemoteBlob(context.transport(), addresses.getFirst(), key);
     return blob.read(offset, length, READ_TIMEOUT_MILLIS)
         .thenApplyAsync(
             bytes -> {
@@ -77,7 +156,8 @@ record StoredTileReader(
             failure -> {
               blob.reportIfCorrupt(KelvinException.from(failure));
               failedAddresses.add(addresses.getFirst());
-              return readReplica(addresses.subList(1, addresses.size()), offset, length, parser);
+              return readReplica(
+                  key, addresses.subList(1, addresses.size()), offset, length, parser);
             });
   }
 }

@@ -17,8 +17,6 @@ final class TileComparer {
   /** Four samples, two footprints, the keys of four bin grids and the buffers of a chunk. */
   private static final long BYTES_PER_COMPARISON = 12 << 20;
 
-  private static final long BYTES_PER_INDEX_BYTE = 2;
-
   private final BlobContext context;
   private final ByteBudget budget;
 
@@ -48,10 +46,7 @@ final class TileComparer {
       CompareTilesRequest request, Set<String> failedAddresses) {
     StoredTileReader first = new StoredTileReader(context, request.getFirst(), failedAddresses);
     StoredTileReader second = new StoredTileReader(context, request.getSecond(), failedAddresses);
-    long bytes =
-        BYTES_PER_COMPARISON
-            + BYTES_PER_INDEX_BYTE
-                * (request.getFirst().getIndexLength() + request.getSecond().getIndexLength());
+    long bytes = BYTES_PER_COMPARISON + first.estimateHeapBytes() + second.estimateHeapBytes();
     return budget
         .acquire(bytes)
         .thenComposeAsync(_ -> first.readIndex(), context.tileExecutor())

@@ -34,7 +34,9 @@ final class TilePair {
       this.reader = reader;
       this.outline = outline;
       hasher =
-          reader.tile().getNeedsPositionHash() ? new ReadingHasher(outline.index(), visitor) : null;
+          reader.getTile().getNeedsPositionHash()
+              ? new ReadingHasher(outline.index(), visitor)
+              : null;
       double spacingDegrees =
           Math.max(firstOutline.estimateSpacingDegrees(), secondOutline.estimateSpacingDegrees());
       validReadings = new ReadingSample(firstOutline.computeValidToleranceDegrees(secondOutline));
@@ -87,7 +89,7 @@ final class TilePair {
     TileComparison.Side toMessage(Side other) {
       TileComparison.Side.Builder side =
           TileComparison.Side.newBuilder()
-              .setBlobId(reader.tile().getBlobId())
+              .setBlobId(reader.getTile().getBlobId())
               .setPartnerShare(allReadings.getPartnerShare())
               .setFootprintShare(getFootprintSample().computeShare(other.footprint::covers));
       if (simultaneity != null) {

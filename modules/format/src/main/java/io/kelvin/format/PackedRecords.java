@@ -3,6 +3,7 @@ package io.kelvin.format;
 import static io.kelvin.format.PackedFields.ARC_BYTES;
 import static io.kelvin.format.PackedFields.BITS_FLAG;
 import static io.kelvin.format.TileIndex.COARSE_LAT_COLUMN;
+import static io.kelvin.format.TileIndex.LAT_COLUMN;
 import static io.kelvin.format.TileIndex.LON_COLUMN;
 
 import io.kelvin.core.ChecksumTrailer;
@@ -50,14 +51,37 @@ final class PackedRecords implements IndexRecords {
 
   /** What the records state about one column chunk. */
   record Entry(
-      int storedLength, ValueStatistics statistics, BitSummary bits, ValueConverter converter) {}
+      int storedLength, ValueStatistics statistics, BitSummary bits, ValueConverter converter) {
+    /** Returns the entry of a stored column chunk; one of version 1 gains a trailer. */
+    static Entry copyOf(TileIndex view, int chunk, int column) {
+      ColumnDescriptor descriptor = view.getDescriptor(column);
+      return new Entry(
+          view.getLength(chunk, column) + (view.getVersion() == 1 ? ChecksumTrailer.LENGTH : 0),
+          new ValueStatistics(
+              view.getMin(chunk, column),
+              view.getMax(chunk, column),
+              view.getMissingCount(chunk, column),
+              descriptor.lowestBitExponent(),
+              descriptor.hasFloat32Values()),
+          view.getBits(chunk, column),
+          descriptor.converter());
+    }
+  }
 
   /** What the records state about one chunk, apart from its column chunks. */
   record ChunkRecord(
       ChunkShape shape,
       @Nullable Refinement latRefinement,
       @Nullable Refinement lonRefinement,
-      LongitudeRange longitudes) {}
+      LongitudeRange longitudes) {
+    static ChunkRecord copyOf(TileIndex index, int chunk) {
+      return new ChunkRecord(
+          index.getChunkShape(chunk),
+          index.getRefinement(chunk, LAT_COLUMN),
+          index.getRefinement(chunk, LON_COLUMN),
+          index.getLongitudeRange(chunk));
+    }
+  }
 
   /** Writes the records; {@code columns} returns the entries of a column, by chunk. */
   static void writeRecords(

@@ -47,12 +47,10 @@ public final class SampleMatcher implements ReadingHasher.PositionVisitor {
     storedChunkLength = haveOtherChunks ? storedIndex.getReadingCount(0) : 1;
   }
 
-  /** Returns whether the format of {@code index} cuts sorted points more often than the other's. */
+  /** Returns whether {@code index} cuts points as version 2 does, and the other less often. */
   private static boolean hasShorterChunks(TileIndex index, TileIndex other) {
     ChunkShape otherShape = other.getChunkShape(0);
-    return index.getVersion() > 1
-        && other.getVersion() == 1
-        && index
+    return index
             .getChunkShape(0)
             .equals(new ChunkShape(PointChunker.MAX_SORTED_CHUNK_LENGTH, Chunk.Points.ROW_LENGTH))
         && otherShape.rowLength() == Chunk.Points.ROW_LENGTH

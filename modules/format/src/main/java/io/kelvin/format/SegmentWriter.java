@@ -153,7 +153,7 @@ public final class SegmentWriter {
   private ByteBuffer createIndex(ByteBuffer table) {
     List<PackedRecords.ChunkRecord> records =
         order.chunks.stream()
-            .map(source -> createRecord(source.getIndex(), source.chunk()))
+            .map(source -> PackedRecords.ChunkRecord.copyOf(source.getIndex(), source.chunk()))
             .toList();
     ByteWriter body = new ByteWriter();
     body.writeInt(table.remaining()).writeBytes(table);
@@ -165,25 +165,14 @@ public final class SegmentWriter {
         body);
     long weight =
         SegmentTable.getWeight(records.size(), columnNames.size(), schemas.getSchemaCount());
-    int unpaddedLength = TileHeader.LENGTH + body.getLength() + Integer.BYTES;
-    int indexLength = Math.max(unpaddedLength, TileHeader.MIN_INDEX_BYTES_PER_ENTRY * (int) weight);
-    body.writeBytes(ByteBuffer.allocate(indexLength - unpaddedLength));
     int readingCount = records.stream().mapToInt(chunk -> chunk.shape().readingCount()).sum();
-    return new TileHeader(
-            SegmentTable.FORMAT_VERSION,
-            columnNames.size(),
-            indexLength,
-            records.size(),
-            readingCount)
-        .createIndex(body.getBytes());
-  }
-
-  private static PackedRecords.ChunkRecord createRecord(TileIndex index, int chunk) {
-    return new PackedRecords.ChunkRecord(
-        index.getChunkShape(chunk),
-        index.getRefinement(chunk, TileIndex.LAT_COLUMN),
-        index.getRefinement(chunk, TileIndex.LON_COLUMN),
-        index.getLongitudeRange(chunk));
+    return TileHeader.createPaddedIndex(
+        SegmentTable.FORMAT_VERSION,
+        columnNames.size(),
+        records.size(),
+        readingCount,
+        (int) weight,
+        body);
   }
 
   private List<PackedRecords.Entry> listEntries(String name) {
@@ -202,16 +191,6 @@ public final class SegmentWriter {
           BitSummary.UNKNOWN,
           SegmentTable.ABSENT.converter());
     }
-    ColumnDescriptor descriptor = view.getDescriptor(column);
-    return new PackedRecords.Entry(
-        view.getLength(chunk, column) + (view.getVersion() == 1 ? ChecksumTrailer.LENGTH : 0),
-        new ValueStatistics(
-            view.getMin(chunk, column),
-            view.getMax(chunk, column),
-            view.getMissingCount(chunk, column),
-            descriptor.lowestBitExponent(),
-            descriptor.hasFloat32Values()),
-        view.getBits(chunk, column),
-        descriptor.converter());
+    return PackedRecords.Entry.copyOf(view, chunk, column);
   }
 }

@@ -49,6 +49,21 @@ record TileHeader(
     return chunkCount * columnCount;
   }
 
+  /** Returns a whole index, after it has padded {@code body} for {@code entryCount} offsets. */
+  static ByteBuffer createPaddedIndex(
+      int version,
+      int columnCount,
+      int chunkCount,
+      int readingCount,
+      int entryCount,
+      ByteWriter body) {
+    int unpaddedLength = LENGTH + body.getLength() + Integer.BYTES;
+    int indexLength = Math.max(unpaddedLength, MIN_INDEX_BYTES_PER_ENTRY * entryCount);
+    body.writeBytes(ByteBuffer.allocate(indexLength - unpaddedLength));
+    return new TileHeader(version, columnCount, indexLength, chunkCount, readingCount)
+        .createIndex(body.getBytes());
+  }
+
   /** Returns a whole index: this header, {@code body}, and the checksum of both. */
   ByteBuffer createIndex(ByteBuffer body) {
     ByteWriter index = new ByteWriter(indexLength);

@@ -121,15 +121,13 @@ final class TileWriter {
         this::listEntries,
         firstSalt,
         body);
-    int unpaddedLength = TileHeader.LENGTH + body.getLength() + Integer.BYTES;
-    int indexLength =
-        Math.max(
-            unpaddedLength,
-            TileHeader.MIN_INDEX_BYTES_PER_ENTRY * chunks.size() * descriptors.size());
-    body.writeBytes(ByteBuffer.allocate(indexLength - unpaddedLength));
-    return new TileHeader(
-            version, descriptors.size(), indexLength, chunks.size(), sourceReadingCount)
-        .createIndex(body.getBytes());
+    return TileHeader.createPaddedIndex(
+        version,
+        descriptors.size(),
+        chunks.size(),
+        sourceReadingCount,
+        chunks.size() * descriptors.size(),
+        body);
   }
 
   private List<PackedRecords.Entry> listEntries(int column) {

@@ -79,6 +79,44 @@ class SegmentTest {
         index.getIndexLength() + 4L * index.getChunkCount() * index.getColumnCount()
             < index.estimateHeapBytes());
     assertBlocksCoverFile(segment);
+    expectedCounts
+        .keySet()
+        .forEach(version -> assertMemberIndex(tiles.get(version), version, halves));
+  }
+
+  private static void assertMemberIndex(byte[] tile, long version, List<SegmentInput> segments) {
+    MemberIndex member = new MemberIndex(version);
+    segments.forEach(segment -> member.addSegment(segment.index()));
+    TileIndex index = member.createIndex();
+    TileIndex original = parseIndex(tile);
+    assertEquals(original.getSummary().sections(), index.getSummary().sections());
+    assertEquals(original.getColumnCount(), index.getColumnCount());
+    for (int chunk = 0; chunk < index.getChunkCount(); chunk++) {
+      for (int column = 0; column < index.getColumnCount(); column++) {
+        MemberIndex.Location location = member.getLocation(chunk, column);
+        ByteBuffer bytes =
+            segments
+                .get(location.segment())
+                .reader()
+                .readRange(location.offset(), location.length());
+        location.verify(bytes);
+        int originalColumn = original.getColumnIndex(index.getColumnName(column));
+        assertEquals(original.getMax(chunk, originalColumn), index.getMax(chunk, column));
+        assertEquals(
+            original.sliceContents(RoundTrip.sliceColumn(tile, original, chunk, originalColumn)),
+            index.sliceContents(bytes));
+      }
+    }
+  }
+
+  @Test
+  void memberThatLacksOrRepeatsAChunkIsCorrupt() {
+    byte[] tile = encodeGrid(256, 0, 1, TileFormat.VERSION_2);
+    TileIndex segment = parseIndex(writeSegment(List.of(selectChunks(tile, 8, i -> i != 1))));
+    MemberIndex member = new MemberIndex(8);
+    member.addSegment(segment);
+    assertCorrupt(member::createIndex);
+    assertCorrupt(() -> member.addSegment(segment));
   }
 
   private static void assertSameChunk(byte[] tile, byte[] segment, TileIndex index, int chunk) {

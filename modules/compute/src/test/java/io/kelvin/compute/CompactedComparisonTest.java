@@ -1,0 +1,130 @@
+package io.kelvin.compute;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.kelvin.format.SegmentDescription;
+import io.kelvin.format.SegmentInput;
+import io.kelvin.format.SegmentWriter;
+import io.kelvin.format.TileEncoder;
+import io.kelvin.format.TileFormat;
+import io.kelvin.format.TileIndex;
+import io.kelvin.protocol.BlobMessages;
+import io.kelvin.protocol.BlobWriter;
+import io.kelvin.protocol.DriverMethods;
+import io.kelvin.protocol.proto.CompareTilesRequest;
+import io.kelvin.protocol.proto.CompareTilesRequest.Scope;
+import io.kelvin.protocol.proto.CompareTilesRequest.Tile;
+import io.kelvin.protocol.proto.TileComparison;
+import io.kelvin.synthetic.Box;
+import io.kelvin.synthetic.Layout;
+import io.kelvin.synthetic.SyntheticDataset;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class CompactedComparisonTest {
+  private static final int SEGMENT_COUNT = 3;
+  private static final long TIMEOUT_MILLIS = 60_000;
+
+  private RelayCluster cluster;
+  private String storageAddress;
+  private long lastBlobId;
+
+  @BeforeEach
+  void startCluster(@TempDir Path directory) throws IOException {
+    cluster = new RelayCluster(directory);
+    storageAddress = cluster.startStorageNode(Long.MAX_VALUE).getInfo().getAddress();
+  }
+
+  @AfterEach
+  void stopCluster() {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"SWATH,VERSION_1", "SWATH,VERSION_2", "POINTS,VERSION_1", "POINTS,VERSION_2"})
+  void compactedTileComparesAsItsFileDoes(Layout layout, TileFormat format) {
+    var dataset =
+        new SyntheticDataset(layout, 2, 400, SyntheticDataset.DEFAULT_START, 1, Box.GLOBE, null);
+    byte[] tile = TileEncoder.encode(dataset.generateTile(0), format).bytes();
+    byte[] neighbor = TileEncoder.encode(dataset.generateTile(1)).bytes();
+    Tile upload = storeFile(TileEncoder.encode(dataset.generateTile(0)).bytes());
+    Tile stored = storeFile(tile).toBuilder().setNeedsPositionHash(true).build();
+    Tile.Builder compacted = stored.toBuilder().clearReplicaAddresses().setMemberVersion(2);
+    for (int segment = 0; segment < SEGMENT_COUNT; segment++) {
+      compacted.addSegments(storeFile(writeSegment(segment, List.of(neighbor, tile))));
+    }
+    for (Scope scope : List.of(Scope.POSITIONS, Scope.SHARED_READINGS, Scope.COPIED_READINGS)) {
+      TileComparison expected = compareTiles(scope, upload, stored);
+      assertTrue(
+          scope == Scope.POSITIONS
+              ? expected.getSecond().getPartnerShare() == 1
+              : expected.getSharedReadings().getHasEqualValues());
+      assertEquals(expected, compareTiles(scope, upload, compacted.build()));
+      assertEquals(
+          compareTiles(scope, stored, upload), compareTiles(scope, compacted.build(), upload));
+    }
+  }
+
+  private TileComparison compareTiles(Scope scope, Tile first, Tile second) {
+    CompareTilesRequest request =
+        CompareTilesRequest.newBuilder()
+            .setScope(scope)
+            .setFirst(first)
+            .setSecond(second)
+            .addVariableNames("sst")
+            .addCoordinateNames("red")
+            .build();
+    String address = cluster.compute.getInfo().getAddress();
+    return cluster
+        .leader
+        .call(address, DriverMethods.COMPARE_TILES, request, TIMEOUT_MILLIS)
+        .join();
+  }
+
+  /** Takes every third chunk of {@code tiles}, whose versions count from 1. */
+  private static byte[] writeSegment(int segment, List<byte[]> tiles) {
+    List<SegmentInput> inputs = new ArrayList<>();
+    for (byte[] tile : tiles) {
+      TileIndex index = TileIndex.parse(ByteBuffer.wrap(tile));
+      BitSet chunks = new BitSet();
+      IntStream.range(0, index.getChunkCount())
+          .filter(chunk -> chunk % SEGMENT_COUNT == segment)
+          .forEach(chunks::set);
+      var member = SegmentDescription.Member.ofTile("tile", inputs.size() + 1L, "ff", index);
+      inputs.add(new SegmentInput(index, List.of(member), chunks, ByteBuffer.wrap(tile)::slice));
+    }
+    var origin = new SegmentDescription.Origin("swath", 1, segment, SEGMENT_COUNT, List.of());
+    SegmentWriter writer = new SegmentWriter(origin, inputs);
+    byte[] file = new byte[writer.getLength()];
+    writer.writeTo((offset, bytes) -> bytes.get(file, (int) offset, bytes.remaining()));
+    return file;
+  }
+
+  private Tile storeFile(byte[] file) {
+    BlobWriter.write(
+            cluster.leader,
+            storageAddress,
+            BlobMessages.createTileId(++lastBlobId),
+            ByteBuffer.wrap(file),
+            TIMEOUT_MILLIS)
+        .join();
+    return Tile.newBuilder()
+        .setBlobId(lastBlobId)
+        .setIndexLength(TileIndex.getIndexLength(ByteBuffer.wrap(file)))
+        .addReplicaAddresses(storageAddress)
+        .build();
+  }
+}
