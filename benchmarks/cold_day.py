@@ -10,6 +10,7 @@ import hashlib
 import json
 import math
 import shutil
+import signal
 import subprocess
 import sys
 import time
@@ -22,6 +23,7 @@ from hard_disks import Disk, mount_disk, run_command, throttle_disks
 from harness import Cluster, JsonObject, compute_percentile, hash_result, read_cpu_seconds, read_peak_memory_mib
 
 IN_FLIGHT_COUNT = 12
+RELEASE_SECONDS = 10
 HASH_PROCESS_COUNT = 6
 BYTE_STATISTICS = {"sent": "bytes_read", "cached": "bytes_cached", "shared": "bytes_shared", "merged": "bytes_merged"}
 
@@ -51,6 +53,18 @@ def ingest_workload(cluster: Cluster, workload_directory: Path) -> None:
     for directory in sorted((workload_directory / "tiles").iterdir()):
         cluster.run_command("ingest", directory.name, directory)
     cluster.run_command("cluster", "stop")
+
+
+def compact_datasets(cluster: Cluster, options: argparse.Namespace) -> float:
+    """Compact on unthrottled disks, wait until the replaced files are deleted, and return the commands' seconds."""
+    start_with_empty_caches(cluster, options)
+    start = time.monotonic()
+    for directory in sorted((options.workload_directory / "tiles").iterdir()):
+        cluster.run_command("dataset", "compact", directory.name)
+    seconds = time.monotonic() - start
+    time.sleep(RELEASE_SECONDS)
+    cluster.run_command("cluster", "stop")
+    return round(seconds, 1)
 
 
 def start_with_empty_caches(cluster: Cluster, options: argparse.Namespace) -> None:
@@ -148,6 +162,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--memory", default="256MiB", help="each compute node's budget")
     parser.add_argument("--query-count", type=int, help="run only the first queries; 0 only ingests")
     parser.add_argument("--cache-share", type=float, help="sets node.cache_bytes: all caches over the input's bytes")
+    parser.add_argument("--compact", action="store_true", help="compact the work directory's tiles first, for good")
     parser.add_argument("--warm", action="store_true", help="leave the disks and their page cache unlimited")
     parser.add_argument("--link-rate", help="caps what each storage node sends, such as 400mbit")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="as in `kelvin cluster start`")
@@ -156,6 +171,7 @@ def parse_options() -> argparse.Namespace:
 
 def main() -> None:
     options = parse_options()
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))  # stops the cluster and unmounts its disks
     options.work_directory.mkdir(parents=True, exist_ok=True)
     cluster = Cluster(options.work_directory / "cluster", kelvin=options.kelvin.absolute())
     run_command("ip", "link", "set", "lo", "up")
@@ -164,6 +180,9 @@ def main() -> None:
         stack.callback(cluster.run_command, "cluster", "stop")
         if not (marker_path := options.work_directory / "ingested").exists():
             ingest_workload(cluster, options.workload_directory)
+            marker_path.touch()
+        if options.compact and not (marker_path := options.work_directory / "compacted").exists():
+            print(json.dumps({"compaction_seconds": compact_datasets(cluster, options)}), flush=True)
             marker_path.touch()
         if options.query_count == 0:
             return
