@@ -105,3 +105,41 @@ The ratio of the days fell from 1.29 (33.2 s against 25.8, seed 3) to 1.06. The 
 default they took 95 core-seconds instead of 124, in single runs on a loaded machine. That option stays deleted, since separate machines showed no gain.
 
 New nodes with the cache were not measured again. At `0200db1` they took 38.7, 39.5 and 36.0 s against 32.2, 28.8 and 31.1, with a p95 of 4.07 s against 5.23.
+
+## In 0.5.0
+
+0.5.0 keeps Reno on loopback and `node.loop_core`, and gives each region whole tiles. Every fourth granule of `swath` (1,119 files) ran on the peer set-up,
+on 16 vCPUs with AVX-512 of a machine with a load of 61 to 130. Two clusters stayed up and their rounds alternated. Core-seconds of a round of the 12 queries,
+each the median of seven; all versions gave the same digest. Wall times were meaningless at that load, and equal runs differ by about 5% in CPU time.
+
+| | `4cb9b28` | `846ce79` | `4cb9b28`, second series | 0.5.0 |
+|---|---|---|---|---|
+| All processes | 18.0 | 17.0 | 17.2 | 18.2 |
+| Workers, with express threads | 6.8 | 6.1 | 6.1 | 6.7 |
+| Storage nodes | 1.26 | 1.73 | 1.38 | 1.16 |
+| Compute nodes' compilers | 0.6 | 0.7 | 0.5 | 1.0 |
+| Clients | 3.4 | 2.9 | 3.5 | 3.6 |
+| MB read | 2,368 | 1,809 | 2,400 | 1,842 |
+| MB merged | 161 | 147 | 121 | 309 |
+| The queries' peak accumulators, summed, MB | 260 | 275 | 249 | 416 |
+
+- The storage nodes' excess is gone. Reno and the disk queue came together, so neither's share is known.
+- `846ce79` was not slower than the release in CPU time here. The 3.8 s above were on a processor without AVX-512, with four times the readings.
+- Twice the bytes are merged, presumably because regions of whole tiles overlap more. Disabling work stealing left that at 243 and 296 MB.
+- A quarter of the readings on the same grids overstates every cost per cell fourfold.
+
+With `replicated`, in two series of three rounds each:
+
+| | Workers, core-seconds | MB read | MB merged |
+|---|---|---|---|
+| Everything enabled | 6.9, 6.7 | 1,907, 1,850 | 312, 260 |
+| Without sparse blocks | 10.6, 10.2 | 1,946, 1,839 | 799, 817 |
+| Without shared scans | 6.8, 7.7 | 2,493, 2,493 | 250, 303 |
+
+The workers' profile is flat, and no change followed from it. These are the shares that grew; none of the remedies was built.
+
+| Share of the workers' samples | `4cb9b28` | 0.5.0 | Possible remedy |
+|---|---|---|---|
+| Mapping cells to a sparse block's slots | 0 | 5.7% | Start dense where the plan expects many readings per cell |
+| Importing partials; exporting them takes as long in 0.5.0 | 3.2%, with contributions | 4.5% | Key regions by section while reads come from the page cache |
+| Opening a chunk's decoders | 3.3% | 5.4% | Decode from the received buffer, without the copy |
