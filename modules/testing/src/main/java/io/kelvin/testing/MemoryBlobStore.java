@@ -7,6 +7,8 @@ import io.kelvin.protocol.proto.BlobFileKind;
 import io.kelvin.protocol.proto.BlobKind;
 import io.kelvin.storage.BlobKey;
 import io.kelvin.storage.BlobStore;
+import io.kelvin.storage.DiskMeter;
+import io.kelvin.storage.OpenRanges;
 import io.kelvin.storage.ScrubProgress;
 import io.kelvin.transport.Payload;
 import java.io.ByteArrayOutputStream;
@@ -15,9 +17,11 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.function.IntConsumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -26,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A blob store for single-threaded simulations, with the faults of a disk. */
 public final class MemoryBlobStore implements BlobStore {
+  private static final int SMALL_CACHE_BLOB_COUNT = 4;
+
   /** {@code info} is what the node cached when it opened the file, which no fault changes. */
   private record Blob(byte[] file, Info info, boolean isDurable) {
     int getContentLength() {
@@ -40,7 +46,9 @@ public final class MemoryBlobStore implements BlobStore {
   /** The offsets in stored files whose reads fail. */
   private final Map<BlobKey, BitSet> unreadableOffsets = new HashMap<>();
 
+  private final SequencedSet<BlobKey> cachedKeys = new LinkedHashSet<>();
   private final long capacityBytes;
+  private boolean hasSmallCache;
   private boolean isFull;
   private boolean hasFailed;
   private boolean isReadOnly;
@@ -213,6 +221,31 @@ public final class MemoryBlobStore implements BlobStore {
   @Override
   public boolean hasPartialFile(BlobKey key) {
     return partialBlobs.containsKey(key);
+  }
+
+  /** Keeps few blobs cached instead of all, so that most reads go through the disk queue. */
+  public void setSmallCache(boolean hasSmallCache) {
+    this.hasSmallCache = hasSmallCache;
+  }
+
+  @Override
+  public @Nullable OpenRanges openCached(List<Range> ranges) {
+    return !hasSmallCache || ranges.stream().allMatch(range -> cachedKeys.contains(range.key()))
+        ? BlobStore.super.openCached(ranges)
+        : null;
+  }
+
+  @Override
+  public List<OpenRanges> load(List<List<Range>> requests, DiskMeter meter) {
+    for (Range range : requests.stream().flatMap(List::stream).toList()) {
+      if (cachedKeys.add(range.key())) {
+        meter.recordRead(range.length(), true);
+      }
+      if (cachedKeys.size() > SMALL_CACHE_BLOB_COUNT) {
+        cachedKeys.removeFirst();
+      }
+    }
+    return BlobStore.super.load(requests, meter);
   }
 
   @Override

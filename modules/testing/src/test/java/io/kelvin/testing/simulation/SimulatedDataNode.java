@@ -70,6 +70,7 @@ sealed class SimulatedDataNode extends SimulatedNode permits SimulatedComputeNod
     BlobCopy self =
         BlobCopy.newBuilder().setNodeId(id).setIncarnation(info.getIncarnation()).build();
     int diskMillis = cluster.configuration.maxLatencyMillis();
+    disk.setSmallCache(!cluster.configuration.isDirected());
     blobs =
         new BlobService(
             new BlobContext(
