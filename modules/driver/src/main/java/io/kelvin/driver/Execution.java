@@ -95,6 +95,7 @@ final class Execution implements SessionManager.Listener {
             dispatcher,
             limits,
             storageFaults,
+            new HashSet<>(),
             new HashSet<>());
     completion =
         new SliceCompletion(

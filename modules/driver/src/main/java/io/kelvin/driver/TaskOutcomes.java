@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * Records the reports of task attempts in the coverage table, and retries what they left missing.
  *
  * @param unreadableTasks the tasks that some node has failed to read
+ * @param recoveredTasks those of them that a later attempt has read
  */
 record TaskOutcomes(
     QueryScope scope,
@@ -20,7 +21,8 @@ record TaskOutcomes(
     TaskDispatcher dispatcher,
     FailureLimits limits,
     StorageFaults storageFaults,
-    Set<Integer> unreadableTasks) {
+    Set<Integer> unreadableTasks,
+    Set<Integer> recoveredTasks) {
   private static final long RETRY_DELAY_MILLIS = 250;
 
   void acceptReport(Participant runner, Attempt.OfTask attempt, AttemptReport report) {
@@ -51,7 +53,8 @@ record TaskOutcomes(
       limits.recordProgress("task " + task);
       runner.unreadableTasks.clear();
       sessions.recordSuccessfulTask(runner.node);
-      if (unreadableTasks.remove(task)) {
+      // An eviction can make the task run again. If it then fails too, the replicas are the cause.
+      if (unreadableTasks.remove(task) && recoveredTasks.add(task)) {
         evictFailedReaders(task);
       }
       dispatcher.retryTask(task, null);

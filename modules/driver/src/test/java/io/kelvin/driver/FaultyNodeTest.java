@@ -3,11 +3,13 @@ package io.kelvin.driver;
 import static io.kelvin.driver.StubCluster.createSpec;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.kelvin.core.Json;
 import io.kelvin.protocol.DriverMethods;
 import io.kelvin.protocol.proto.AttemptReport;
 import io.kelvin.protocol.proto.StartDriverRequest;
+import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -72,6 +74,22 @@ class FaultyNodeTest {
         0,
         Json.getLong(
             Json.parseObject(cluster.endsByQuery.get(1L).getStatsJson()), "lost_node_count"));
+  }
+
+  @Test
+  void rarelyReadableTaskEvictsItsFailedReadersOnlyOnce() {
+    int nodeCount = 4;
+    for (int seed = 0; seed < 20; seed++) {
+      StubCluster flaky = new StubCluster(nodeCount, 10);
+      Random random = new Random(seed);
+      flaky.isReadFailing = task -> task.getTask() == 0 && random.nextInt(20) != 0;
+      flaky.startDriver(createSpec(1, "ada", 1, ", \"strategy\": \"partitioned\""));
+      flaky.loop.runUntil(() -> flaky.endsByQuery.containsKey(1L), 300_000);
+      long evictionCount =
+          Json.getLong(
+              Json.parseObject(flaky.endsByQuery.get(1L).getStatsJson()), "lost_node_count");
+      assertTrue(evictionCount < nodeCount, evictionCount + " evictions with seed " + seed);
+    }
   }
 
   @Test

@@ -51,6 +51,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** A real driver service on the first of some nodes, whose leader and executors are stubs. */
@@ -98,8 +99,8 @@ final class StubCluster implements Leader {
         report.mergeFrom(failureByNode.get(nodeId));
         report.setAttemptId(command.getRunTask().getAttemptId());
       } else if (command.hasRunTask()
-          && haveTilesMoved
-          && command.getRunTask().getReplicasCount() == 0) {
+          && ((haveTilesMoved && command.getRunTask().getReplicasCount() == 0)
+              || isReadFailing.test(command.getRunTask()))) {
         report
             .setAttemptId(command.getRunTask().getAttemptId())
             .addAllUnreadableBlobIds(command.getRunTask().getBlobIdsList());
@@ -170,6 +171,8 @@ final class StubCluster implements Leader {
 
   /** Whether each tile is readable only at a replica that the listing of tiles lacks. */
   boolean haveTilesMoved;
+
+  Predicate<RunTask> isReadFailing = _ -> false;
 
   /** By node id, the additional duration of each task. */
   final Map<String, Long> taskDelayMillisByNode = new HashMap<>();
