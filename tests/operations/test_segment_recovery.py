@@ -1,0 +1,76 @@
+"""Compacted tiles after a restore of an older backup, and after the loss of a segment."""
+
+from pathlib import Path
+
+import kelvin
+import pytest
+from clusters.base import create_query
+from clusters.local import LocalCluster
+from clusters.waiting import wait_for
+from kelvin.errors import KelvinError
+
+TILE_COUNT = 32
+START_OPTIONS = ["--coordinators", "1", "--storage", "2", "--compute", "1", "--set", "max_feature_level=3"]
+QUERY = create_query() | {"cache": False}
+
+
+@pytest.fixture
+def cluster(distribution: Path, tmp_path: Path) -> LocalCluster:
+    return LocalCluster(distribution / "bin/kelvin", tmp_path / "cluster")
+
+
+def list_stored_files(cluster: LocalCluster) -> set[Path]:
+    return {path for path in cluster.directory.glob("data/storage-*/tiles/**/*") if path.is_file()}
+
+
+def compact_dataset(cluster: LocalCluster) -> None:
+    """Return once no file from before the compaction is left."""
+    input_paths = list_stored_files(cluster)
+    assert input_paths
+    cluster.run_command("dataset", "compact", "swath")
+    wait_for(lambda: input_paths.isdisjoint(list_stored_files(cluster)), "the inputs are deleted")
+
+
+def get_versions(client: kelvin.Client) -> dict[str, int]:
+    return {tile["tile_id"]: tile["version"] for tile in client.list_tiles("swath")}
+
+
+def test_backup_from_before_a_compaction_is_restored(cluster: LocalCluster, tmp_path: Path) -> None:
+    backup_file = tmp_path / "catalog.backup"
+    with cluster.run_nodes(*START_OPTIONS) as client:
+        cluster.generate_tiles("swath", f"0:{TILE_COUNT}")
+        expected_result = client.query(QUERY, lazy=False, progress=False)
+        expected_versions = get_versions(client)
+        cluster.run_command("cluster", "backup", backup_file)
+        cluster.generate_tiles("swath", f"{TILE_COUNT}:{TILE_COUNT + 3}")
+        compact_dataset(cluster)
+    cluster.restore_backup(backup_file)
+
+    with cluster.run_nodes() as client:
+        refusal = cluster.run_command("cluster", "enable-collection", status=2)[-1]
+        assert "--delete-tiles 3 " in refusal["error"]["message"]
+        assert client.query(QUERY, progress=False).equals(expected_result)
+        cluster.run_command("cluster", "enable-collection", "--delete-tiles", "3")
+        compact_dataset(cluster)
+        cluster.generate_tiles("swath", f"0:{TILE_COUNT}")
+        assert get_versions(client) == expected_versions
+        assert client.query(QUERY, progress=False).equals(expected_result)
+
+
+def test_tiles_of_a_lost_segment_are_named_and_ingested_again(cluster: LocalCluster) -> None:
+    with cluster.run_nodes(*START_OPTIONS) as client:
+        cluster.generate_tiles("swath", f"0:{TILE_COUNT}")
+        expected_result = client.query(QUERY, lazy=False, progress=False)
+        compact_dataset(cluster)
+    for path in list_stored_files(cluster):
+        path.unlink()
+
+    with cluster.run_nodes() as client:
+        tiles = list(client.list_tiles("swath"))
+        assert [tile["replicas"] for tile in tiles] == [[]] * TILE_COUNT
+        with pytest.raises(KelvinError, match="in segment") as failure:
+            client.query(QUERY, progress=False)
+        assert tiles[0]["tile_id"] in str(failure.value)
+        cluster.generate_tiles("swath", f"0:{TILE_COUNT}")
+        assert client.query(QUERY, progress=False).equals(expected_result)
+        assert cluster.get_status()["unavailable_tile_count"] == 0
