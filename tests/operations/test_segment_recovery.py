@@ -2,11 +2,12 @@
 
 from pathlib import Path
 
-import kelvin
 import pytest
 from clusters.base import create_query
 from clusters.local import LocalCluster
 from clusters.waiting import wait_for
+
+import kelvin
 from kelvin.errors import KelvinError
 
 TILE_COUNT = 32
