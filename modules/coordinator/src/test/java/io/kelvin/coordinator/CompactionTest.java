@@ -208,6 +208,29 @@ final class CompactionTest {
   }
 
   @Test
+  void runsTheOtherBatchesAfterOneThatNeverVerifies() {
+    startCluster(false, 0, 100);
+    long blobId = cluster.getLiveTiles().getFirst().getBlobId();
+    compactor.changeResult =
+        (request, result) ->
+            request.getInputsList().stream().anyMatch(input -> input.getBlobId() == blobId)
+                ? createFailure(ErrorCode.CORRUPT_DATA).build()
+                : result;
+    CompactionStatus status = compactDataset();
+    assertEquals(ErrorCode.CORRUPT_DATA, status.error().getCode());
+    assertTrue(status.uncompactedTileCount() <= 10, status.toString());
+  }
+
+  @Test
+  void makesNoTinySegmentsAfterTheComputeNodesDisksWereFull() {
+    startCluster(true, AMPLE_SPACE_BYTES, 16);
+    compactor.changeResult = (_, _) -> createFailure(ErrorCode.DISK_FULL).build();
+    cluster.loop.runFor(5 * QUIET_MILLIS);
+    compactor.changeResult = (_, result) -> result;
+    assertEquals(8, compactDataset().segmentCount());
+  }
+
+  @Test
   void avoidsATargetThatHasFailed() {
     startCluster(false, AMPLE_SPACE_BYTES, 40);
     String address = cluster.storageNodes.getFirst().getInfo().getAddress();

@@ -1,5 +1,7 @@
 package io.kelvin.compute.compaction;
 
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
 import io.kelvin.storage.BlobStore;
 import io.kelvin.transport.Payload;
 import java.nio.ByteBuffer;
@@ -15,7 +17,7 @@ record Spool(BlobStore.Draft draft, TaskState task) {
   static <T> CompletableFuture<T> runWithSpool(
       TaskContext context, long length, Function<Spool, CompletableFuture<T>> work) {
     return CompletableFuture.supplyAsync(
-            () -> new Spool(context.blobs().store().createDraft(length), context.state()),
+            () -> new Spool(createDraft(context.blobs().store(), length), context.state()),
             context.blobs().tileExecutor())
         .thenCompose(
             spool ->
@@ -23,6 +25,18 @@ record Spool(BlobStore.Draft draft, TaskState task) {
                     .thenCompose(work)
                     .whenCompleteAsync(
                         (_, _) -> spool.draft().close(), context.blobs().tileExecutor()));
+  }
+
+  /** Results and uploads need the disk too, so a spool takes at most half of its free space. */
+  private static BlobStore.Draft createDraft(BlobStore store, long length) {
+    long freeBytes = store.getFreeBytes();
+    if (length > freeBytes / 2) {
+      throw new KelvinException(
+          ErrorCode.DISK_FULL,
+          "a compaction's spool of %d bytes exceeds half of the %d free bytes of a compute node"
+              .formatted(length, freeBytes));
+    }
+    return store.createDraft(length);
   }
 
   /** Writes the remaining bytes, without changing the buffer's position. */

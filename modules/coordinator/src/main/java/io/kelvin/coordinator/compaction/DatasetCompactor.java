@@ -130,7 +130,7 @@ final class DatasetCompactor {
         .rollbackCheck()
         .awaitClearance(ErrorCode.UNAVAILABLE)
         .thenCompose(_ -> scan.listFiles())
-        .thenAccept(files -> pendingBatches.addAll(createChooser(served).chooseBatches(files)))
+        .thenAccept(files -> queueBatches(createChooser(served).chooseBatches(files)))
         .whenComplete(
             (_, failure) -> {
               isScanning = false;
@@ -142,6 +142,14 @@ final class DatasetCompactor {
                 advance();
               }
             });
+  }
+
+  private void queueBatches(List<List<InputFile>> batches) {
+    // A reduced limit applies to few batches, since small segments stay small.
+    boolean isReduced = maxBatchBytes < context.space().getMaxBatchBytes();
+    batches.stream()
+        .limit(isReduced ? MAX_RUNNING_BATCH_COUNT : Long.MAX_VALUE)
+        .forEach(pendingBatches::add);
   }
 
   private BatchChooser createChooser(@Nullable Request served) {
@@ -208,8 +216,20 @@ final class DatasetCompactor {
       LOG.warn("compaction of dataset {} skips files: {}", dataset, error.getMessage());
       return;
     }
-    if (error.getCode() == ErrorCode.TOO_LARGE || error.getCode() == ErrorCode.DISK_FULL) {
+    ErrorCode code = error.getCode();
+    boolean isSplittable = batch.getFiles().size() > 1;
+    if (code == ErrorCode.TOO_LARGE && isSplittable) {
       maxBatchBytes = batch.getInputBytes() / 2.0;
+    } else if (code == ErrorCode.DISK_FULL) {
+      maxBatchBytes =
+          Math.max(
+              batch.getInputBytes() / 2.0, (double) context.getOptions().shape().getSegmentBytes());
+    }
+    // An error of this batch's files must not keep the other batches from ever running.
+    if (code != ErrorCode.INTERNAL
+        && code != ErrorCode.CORRUPT_DATA
+        && (code != ErrorCode.TOO_LARGE || isSplittable)) {
+      pendingBatches.clear();
     }
     failPass(error);
   }
@@ -224,7 +244,6 @@ final class DatasetCompactor {
         error.getMessage(),
         error.getCode() == ErrorCode.INTERNAL ? error : null);
     hasPassFailed = true;
-    pendingBatches.clear();
     waitingReason = "a retry follows this failure: " + error.getMessage();
     nextScanMillis = term.getMillis() + BACKOFF.getDelayMillis(++failureCount, term.getRandom());
     Request failed = request;

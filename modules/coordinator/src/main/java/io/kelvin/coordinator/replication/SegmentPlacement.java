@@ -117,7 +117,10 @@ public final class SegmentPlacement {
 
   private boolean isHealthy(List<Node> nodes) {
     return nodes.stream().distinct().count() >= term.getOptions().replicaCount()
-        && nodes.stream().allMatch(node -> node.isSchedulable() && !node.hasCertificateFault())
+        && nodes.stream()
+            .allMatch(
+                node ->
+                    node.isSchedulable() && !node.hasPendingDrain() && !node.hasCertificateFault())
         && placement.getPolicy().isFullySpread(nodes);
   }
 }

@@ -1,0 +1,46 @@
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import xarray as xr
+from clusters.base import create_query
+from clusters.local import LocalCluster
+from clusters.waiting import wait_for
+
+TILE_COUNT = 64
+
+
+def test_compaction_survives_its_leader_and_changes_no_result(distribution: Path, tmp_path: Path) -> None:
+    cluster = LocalCluster(distribution / "bin/kelvin", tmp_path)
+    query = create_query() | {"cache": False}
+    # Without spare bytes there are ten batches or more, between which the leader is killed.
+    settings = ["max_feature_level=3", "compaction_spare_bytes=0", "segment_bytes=64KiB"]
+    options = [word for setting in settings for word in ("--set", setting)]
+    with cluster.run_nodes("--storage", "3", "--compute-memory", "64MiB", *options) as client:
+        cluster.generate_tiles("swath", f"0:{TILE_COUNT}")
+        expected = client.query(query, progress=False).load()
+        status = cluster.get_status()
+        assert status["uncompacted_tile_count"] == TILE_COUNT
+        token = cluster.run_command("user", "add", "writer", "--role", "ingest")[-1]["token"]
+        refusal = cluster.run_command("dataset", "compact", "swath", token=token, status=1)
+        assert refusal[-1]["error"]["code"] == "forbidden"
+        assert cluster.run_command("dataset", "compact", "absent", status=2)[-1]["error"]["code"] == "not_found"
+
+        process_ids = cluster.list_process_ids()
+        with ThreadPoolExecutor(1) as threads:
+            command = threads.submit(cluster.run_command, "dataset", "compact", "swath")
+            wait_for(lambda: cluster.get_status()["segment_count"] > 0, "the first batch is swapped")
+            status = cluster.get_status()
+            assert status["uncompacted_tile_count"] > 0
+            cluster.kill_processes([process_ids[status["leader"]], process_ids["compute-1"]])
+            xr.testing.assert_equal(client.query(query, progress=False), expected)
+            [outcome] = command.result()
+
+        assert outcome["is_finished"]
+        assert outcome["uncompacted_tile_count"] == 0
+        assert cluster.get_status()["segment_count"] == outcome["segment_count"]
+        xr.testing.assert_equal(client.query(query, progress=False), expected)
+        wait_for(lambda: count_replicas(cluster) == 2 * outcome["segment_count"], "the inputs are released")
+
+
+def count_replicas(cluster: LocalCluster) -> int:
+    return sum(node["tile_count"] for node in cluster.get_status()["nodes"] if node["role"] == "storage")
