@@ -32,7 +32,7 @@ final class TaskRunner {
 
   private final LeaderTerm term;
   private final TaskSlots slots;
-  private final Set<CompletableFuture<NodeInfo>> awaitedSlots = new LinkedHashSet<>();
+  private final List<CompletableFuture<NodeInfo>> awaitedSlots = new ArrayList<>();
   private final Set<RemoteTask> runningTasks = new LinkedHashSet<>();
   private final Set<String> failedTargetAddresses = new HashSet<>();
   private final Set<Long> unreadableBlobIds = new HashSet<>();
@@ -111,8 +111,9 @@ final class TaskRunner {
       return CompletableFuture.failedFuture(createCancellation());
     }
     CompletableFuture<NodeInfo> slot = slots.acquireSlot();
+    awaitedSlots.removeIf(CompletableFuture::isDone);
     awaitedSlots.add(slot);
-    return slot.whenComplete((_, _) -> awaitedSlots.remove(slot));
+    return slot;
   }
 
   private CompletableFuture<CompactionTaskResult> runOnNode(
