@@ -19,6 +19,7 @@ import io.kelvin.core.BlockLayout;
 import io.kelvin.core.Bounds;
 import io.kelvin.core.FootprintColumns;
 import io.kelvin.protocol.BlockLayouts;
+import io.kelvin.protocol.RegionTree;
 import io.kelvin.protocol.proto.PlanShape;
 import io.kelvin.protocol.proto.QuerySpec;
 import java.util.Arrays;
@@ -295,6 +296,7 @@ class DecompositionTest {
       }
     }
     assertTrue(smallTasks.size() > 4 * largeTasks.size());
+    RegionTree regions = new RegionTree(sections.getRegions());
     for (Task small : smallTasks) {
       List<Integer> parents =
           small.ranges().stream()
@@ -302,6 +304,10 @@ class DecompositionTest {
               .distinct()
               .toList();
       assertEquals(1, parents.size());
+      // Nested tasks meet only if they run on one node.
+      assertEquals(
+          regions.findRegion(largeTasks.get(parents.getFirst()).key()),
+          regions.findRegion(small.key()));
     }
   }
 

@@ -11,6 +11,7 @@ import static io.kelvin.planner.Fixtures.createSpec;
 import static io.kelvin.planner.Fixtures.drawUniformBoxes;
 import static io.kelvin.planner.Fixtures.planQuery;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -18,6 +19,7 @@ import io.kelvin.core.ErrorCode;
 import io.kelvin.core.FootprintColumns;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
+import io.kelvin.core.Strategy;
 import io.kelvin.protocol.MemoryBudget;
 import io.kelvin.protocol.proto.ClusterState;
 import io.kelvin.protocol.proto.NodeSpeed;
@@ -175,7 +177,13 @@ class PlannerTest {
     SectionTable sections = createSections(4_000, _ -> createBox(0, 0, 40));
     QuerySpec spec = createSpec("\"bbox\": [0, 0, 40, 40], \"grid\": {\"resolution\": 0.005}");
     Plan plan = planQuery(spec, sections, createCluster(16, 2048 * MIB)).getPlan();
+    // Replicas along regions are sparse and unreserved. Without regions they would be dense.
     assertTrue((double) plan.getReservationBytes() < QueryModel.create(spec).getDenseBytes() / 4);
+    assertNotEquals(
+        Strategy.REPLICATED,
+        planQuery(spec, createScatteredSectionsWithoutRegions(4_000), createCluster(16, 2048 * MIB))
+            .getPlan()
+            .strategy());
   }
 
   @Test
@@ -209,7 +217,19 @@ class PlannerTest {
     SectionTable sections = createSections(500, _ -> createBox(0, 0, 40));
     QuerySpec spec = createSpec("\"bbox\": [0, 0, 40, 40], \"grid\": {\"resolution\": 0.016}");
     Planner planner = planQuery(spec, sections, createCluster(16, BUDGET_BYTES));
+    // Regions spread the scan, so slices need spread only the merge. Without them they spread both.
     assertTrue(planner.getDecomposition().slices().size() >= 16);
+    Planner bySlices =
+        planQuery(
+            spec, createScatteredSectionsWithoutRegions(500), createCluster(16, BUDGET_BYTES));
+    assertTrue(bySlices.getDecomposition().slices().size() >= 4 * 16);
+  }
+
+  private static SectionTable createScatteredSectionsWithoutRegions(int count) {
+    return new SectionTable(
+        List.of(
+            Fixtures.createPage(count, 1, Fixtures.STORAGE_NODE_COUNT, _ -> createBox(0, 0, 40))
+                .build()));
   }
 
   @Test
