@@ -1,5 +1,6 @@
 package io.kelvin.compute;
 
+import io.kelvin.compute.sections.SectionMessages;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.format.TileIndex;

@@ -1,6 +1,6 @@
 package io.kelvin.compute.compaction;
 
-import io.kelvin.compute.SectionMessages;
+import io.kelvin.compute.sections.SectionMessages;
 import io.kelvin.format.SegmentDescription;
 import io.kelvin.format.SegmentInput;
 import io.kelvin.format.SegmentLimits;

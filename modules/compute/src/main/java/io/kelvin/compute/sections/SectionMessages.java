@@ -1,4 +1,4 @@
-package io.kelvin.compute;
+package io.kelvin.compute.sections;
 
 import io.kelvin.format.TileSummary;
 import io.kelvin.protocol.PackedBox;

@@ -1,0 +1,2 @@
+/** The sections of a stored file, as the catalog receives them. */
+package io.kelvin.compute.sections;
