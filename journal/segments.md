@@ -52,6 +52,16 @@ probably because a task's input is limited to 12 MiB on a node of 256 MiB.
 | Whole coordinates: exact, and coarse | 0.9 or more, and 0.7 or more | The same |
 | Variables, times and the rest | About 9.2 | The same |
 
+## Small tiles gain
+
+`--tile-factor 1 --scale 0.2`, seed 31: 1,915 files of 2.5 GB, 8 compute nodes, 60 queries. One run each, with equal digests; compaction took 12.5 s.
+This is not T19's set-up, and a 2° box was not measured.
+
+| Layout | Disk requests | GB from disks | GB sent | Total, s | p95, s |
+|---|---|---|---|---|---|
+| Tiles | 16,400 | 7.0 | 2.1 | 15.4 | 5.1 |
+| Segments | 8,400 | 5.6 | 2.5 | 8.8 | 3.3 |
+
 ## Next steps, by expected gain
 
 None of these was built. The gains are bounds from the trace.
