@@ -89,12 +89,12 @@ record AdoptionCommands(
       areAllUsable &= index >= 0;
       readingCount += index >= 0 ? content.getMemberReadingCounts(index) : 0;
     }
-    if (!areAllUsable || readingCount != tile.getDetails().readingCount()) {
+    if (!areAllUsable || readingCount != tile.countStoredReadings()) {
       throw Rejections.create(
           ErrorCode.CONFLICT,
           "%s has %d readings, and its %d segments have %d, or one is retired or lacks it",
           UploadChecks.describeTile(tile.getSummary().getName(), tile.getDetails().tileId()),
-          tile.getDetails().readingCount(),
+          tile.countStoredReadings(),
           segmentIds.size(),
           readingCount);
     }

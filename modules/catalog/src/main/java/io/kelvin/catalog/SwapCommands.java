@@ -218,7 +218,7 @@ record SwapCommands(TileTable tiles, VersionHistory history, NodeRegistry nodes,
         throw Rejections.create(
             ErrorCode.CONFLICT, "no output has readings of input %016x", tile.getBlobId());
       }
-      surplusByMember.merge(tile.getVersion(), -tile.getDetails().readingCount(), Long::sum);
+      surplusByMember.merge(tile.getVersion(), -tile.countStoredReadings(), Long::sum);
     }
     surplusByMember.forEach(
         (version, surplus) -> {

@@ -61,6 +61,11 @@ record Tile(Dataset.NumberedBlock owner, int row) implements SectionedFile {
     return sections;
   }
 
+  /** Excludes the readings that ingest has dropped for their invalid coordinates. */
+  long countStoredReadings() {
+    return listSections().stream().mapToLong(TileSection::getReadingCount).sum();
+  }
+
   int getHandle() {
     return owner.getHandle(row);
   }

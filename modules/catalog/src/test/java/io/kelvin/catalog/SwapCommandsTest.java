@@ -30,7 +30,11 @@ class SwapCommandsTest {
   private static final long READING_COUNT = 16_384;
 
   private final TestCatalog catalog = TestCatalog.createWithSegments();
-  private final TileRecord first = catalog.replaceTile("a", "1");
+
+  /** Its source has further readings with invalid coordinates, which no chunk stores. */
+  private final TileRecord first =
+      catalog.commitTile(catalog.createCommit("a", "1").setReadingCount(READING_COUNT + 100));
+
   private final TileRecord second = catalog.replaceTile("b", "1");
 
   /** Its first output has half of the first tile, and the other has the rest of both. */

@@ -206,9 +206,10 @@ class SegmentAdoptionTest {
     CommitUploadRequest request =
         cluster.writeCopies(upload, cluster.await(cluster.placeTile(upload)));
     contentsByBlobId.put(request.getBlobId(), TILE);
-    cluster.await(
-        cluster.callLeader(
-            LeaderMethods.COMMIT_UPLOAD, request.toBuilder().setReadingCount(SIDE * SIDE).build()));
+    // The source has another row, with invalid coordinates, which no chunk stores.
+    CommitUploadRequest.Builder commit = request.toBuilder().setReadingCount(SIDE * SIDE + SIDE);
+    commit.getSectionsBuilder(0).setReadingCount(SIDE * SIDE);
+    cluster.await(cluster.callLeader(LeaderMethods.COMMIT_UPLOAD, commit.build()));
     tiles.add(cluster.getLiveTiles().getLast());
   }
 

@@ -230,8 +230,7 @@ final class SegmentAdoption {
         if (tile != null
             && tile.record.getDataset().equals(origin.dataset())
             && tile.record.getTileId().equals(member.tileId())
-            && tile.record.getContentHash().equals(member.contentHash())
-            && tile.record.getReadingCount() == member.readingCount()) {
+            && tile.record.getContentHash().equals(member.contentHash())) {
           tile.chunkCount = member.chunkCount();
           tile.chunksBySegment.put(
               blobId, segment.chunksByMember().getOrDefault(member.version(), new BitSet()));
