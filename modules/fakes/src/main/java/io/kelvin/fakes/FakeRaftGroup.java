@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,7 @@ public final class FakeRaftGroup<C, R> {
   private final List<Entry<C, R>> entries = new ArrayList<>();
   private final Map<RaftMember, Log> logs = new LinkedHashMap<>();
   private final List<BiConsumer<C, R>> commitListeners = new ArrayList<>();
+  private final List<Consumer<C>> submitListeners = new ArrayList<>();
   private @Nullable Log leader;
   private long term;
 
@@ -56,6 +58,11 @@ public final class FakeRaftGroup<C, R> {
   /** Calls {@code listener} with each command that is not rejected, at the instant it commits. */
   public void addCommitListener(BiConsumer<C, R> listener) {
     commitListeners.add(listener);
+  }
+
+  /** Calls {@code listener} with each command as a member submits it, before it commits. */
+  public void addSubmitListener(Consumer<C> listener) {
+    submitListeners.add(listener);
   }
 
   /** Starts or restarts a member, whose empty {@code state} is restored from a snapshot. */
@@ -155,6 +162,7 @@ public final class FakeRaftGroup<C, R> {
 
     @Override
     public CompletableFuture<R> submit(C command) {
+      submitListeners.forEach(submitListener -> submitListener.accept(command));
       CompletableFuture<R> result = new CompletableFuture<>();
       lastCommitMillis =
           Math.max(lastCommitMillis, clock.getMillis() + commitDelayMillis.getAsLong());

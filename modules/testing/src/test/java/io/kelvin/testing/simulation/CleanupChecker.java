@@ -18,6 +18,7 @@ record CleanupChecker(SimulatedCluster cluster, boolean areLostTilesExpected) {
     List<String> problems = new ArrayList<>();
     for (SimulatedComputeNode node : cluster.computeNodes) {
       checkZero(problems, node, "drivers", node.drivers.getDriverCount());
+      checkZero(problems, node, "bytes for compaction", node.compactionLender.getBorrowedBytes());
       checkZero(problems, node, "sessions", node.executor.getReservations().size());
       checkZero(problems, node, "bytes of accumulator", node.executor.getReservedBytes());
       checkZero(

@@ -2,6 +2,7 @@ package io.kelvin.testing.simulation;
 
 import io.kelvin.fakes.FakeNetwork;
 import io.kelvin.protocol.BlobMethods;
+import io.kelvin.protocol.CompactionMethods;
 import io.kelvin.protocol.DriverMethods;
 import io.kelvin.protocol.ExecutorMethods;
 import io.kelvin.protocol.LeaderMethods;
@@ -38,6 +39,17 @@ final class FaultSchedule implements FakeNetwork.Observer {
           BlobMethods.PUT_BLOB,
           BlobMethods.COPY_BLOB);
 
+  private static final List<Method<?, ?>> COMPACTION_TRIGGER_METHODS =
+      List.of(
+          CompactionMethods.START_TASK,
+          CompactionMethods.POLL_TASK,
+          CompactionMethods.END_TASK,
+          BlobMethods.PUT_BLOB,
+          BlobMethods.CONFIRM_BLOB,
+          BlobMethods.CONFIRM_BLOB,
+          BlobMethods.DELETE_BLOBS,
+          BlobMethods.DELETE_BLOBS);
+
   /** A fault that starts at the {@code remainingCount}th request of a method. */
   private static final class Trigger {
     final Method<?, ?> method;
@@ -57,6 +69,7 @@ final class FaultSchedule implements FakeNetwork.Observer {
   private final Faults faults;
   private final List<Trigger> triggers = new ArrayList<>();
   private final Map<Integer, Runnable> activeFaults = new TreeMap<>();
+  private final List<Method<?, ?>> triggerMethods = new ArrayList<>(TRIGGER_METHODS);
   private boolean isStopped;
   private boolean hasDestroyedTiles;
   private int faultCount;
@@ -81,6 +94,10 @@ final class FaultSchedule implements FakeNetwork.Observer {
   /** Returns whether an outage has wiped more disks than the cluster tolerates. */
   boolean hasDestroyedTiles() {
     return hasDestroyedTiles;
+  }
+
+  void addCompactionTriggers() {
+    triggerMethods.addAll(COMPACTION_TRIGGER_METHODS);
   }
 
   void start() {
@@ -147,7 +164,7 @@ final class FaultSchedule implements FakeNetwork.Observer {
           List.of(cluster.choose(cluster.nodes), cluster.choose(cluster.nodes)));
       return;
     }
-    Method<?, ?> method = cluster.choose(TRIGGER_METHODS);
+    Method<?, ?> method = cluster.choose(triggerMethods);
     boolean isFrequent =
         method.equals(ExecutorMethods.SYNC) || method.equals(BlobMethods.READ_BLOBS);
     Trigger trigger = new Trigger(method, 1 + random.nextInt(isFrequent ? 30 : 3), action);

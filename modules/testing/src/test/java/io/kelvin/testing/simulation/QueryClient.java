@@ -39,6 +39,9 @@ final class QueryClient {
   private boolean isDownloading;
   private boolean mustSucceed;
 
+  /** The snapshot that the query names, or 0 for the latest. */
+  private long requestedVersion;
+
   QueryClient(
       SimulatedCluster cluster, WriteLoad writes, Faults faults, TestQuery query, String key) {
     this.cluster = cluster;
@@ -53,10 +56,17 @@ final class QueryClient {
     return call.request() instanceof SyncRequest sync && sync.getQueryId() == queryId;
   }
 
+  /** Submits the query on a snapshot, which may expire before the leader accepts the query. */
+  void submitAtVersion(long version, boolean isSuccessRequired) {
+    requestedVersion = version;
+    submit(isSuccessRequired);
+  }
+
   void submit(boolean isSuccessRequired) {
     mustSucceed = isSuccessRequired;
     long acknowledgedVersion = writes.getAcknowledgedVersion();
-    Query parsed = QueryParser.parse(query.toJson());
+    String prefix = requestedVersion == 0 ? "{" : "{\"snapshot_version\":" + requestedVersion + ",";
+    Query parsed = QueryParser.parse(prefix + query.toJson().substring(1));
     String user = "user-" + cluster.random.nextInt(2);
     cluster
         .callLeader(leader -> leader.queries().submitQuery(parsed, user, key))
@@ -176,7 +186,10 @@ final class QueryClient {
     long version = record.getSpec().getSnapshotVersion();
     cluster.trace.add(() -> "query %x (%d) is %s".formatted(queryId, queryId, query.toJson()));
     writes.recordSnapshot(version);
-    if (version < acknowledgedVersion) {
+    if (requestedVersion != 0 && version != requestedVersion) {
+      cluster.reportFailure(
+          "P3: expected snapshot %d, got %d".formatted(requestedVersion, version));
+    } else if (requestedVersion == 0 && version < acknowledgedVersion) {
       cluster.reportFailure(
           "P3: snapshot %d lacks the acknowledged version %d"
               .formatted(version, acknowledgedVersion));
@@ -202,6 +215,11 @@ final class QueryClient {
 
   private void acceptRefusal(KelvinException error) {
     isRefused = true;
+    if (error.getCode() == ErrorCode.INVALID_QUERY
+        && requestedVersion != 0
+        && requestedVersion < cluster.catalog.getOldestVersion()) {
+      return;
+    }
     cluster.paths.add(RecoveryPath.QUERY_REFUSED);
     if (error.getCode() != ErrorCode.REFUSED
         || !error.getMessage().matches(".*needs \\d+ bytes.*")) {

@@ -25,6 +25,10 @@ final class ScenarioContext implements FakeNetwork.Observer {
   final SimulatedCluster cluster;
   final Faults faults;
   final WriteLoad writes;
+
+  /** Null in a seed without compaction. */
+  final CompactionLoad compaction;
+
   private final FaultSchedule schedule;
   private final Function<TestQuery, QueryClient> clientFactory;
 
@@ -37,11 +41,13 @@ final class ScenarioContext implements FakeNetwork.Observer {
       SimulatedCluster cluster,
       Faults faults,
       WriteLoad writes,
+      CompactionLoad compaction,
       FaultSchedule schedule,
       Function<TestQuery, QueryClient> clientFactory) {
     this.cluster = cluster;
     this.faults = faults;
     this.writes = writes;
+    this.compaction = compaction;
     this.schedule = schedule;
     this.clientFactory = clientFactory;
     cluster.network.addObserver(this);
@@ -51,6 +57,13 @@ final class ScenarioContext implements FakeNetwork.Observer {
   QueryClient submitQuery(TestQuery query) {
     QueryClient client = clientFactory.apply(query);
     client.submit(true);
+    return client;
+  }
+
+  /** Submits a query of a snapshot, which must succeed unless the snapshot has expired. */
+  QueryClient submitQueryAtVersion(TestQuery query, long version) {
+    QueryClient client = clientFactory.apply(query);
+    client.submitAtVersion(version, true);
     return client;
   }
 

@@ -4,6 +4,7 @@ import io.kelvin.catalog.Catalog;
 import io.kelvin.catalog.CatalogState;
 import io.kelvin.consensus.RaftMember;
 import io.kelvin.coordinator.leader.LeaderServices;
+import io.kelvin.coordinator.term.CompactionOptions;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.fakes.FakeLoop;
@@ -51,6 +52,8 @@ final class SimulatedCluster {
 
   /** Whether tasks are whole tile units, whose remote slices take several attempts. */
   boolean hasWholeUnits;
+
+  CompactionOptions compactionOptions = CompactionOptions.DEFAULT;
 
   final Trace trace;
   final NetworkConditions conditions;
@@ -117,7 +120,12 @@ final class SimulatedCluster {
         .toList();
   }
 
-  /** Returns the tiles that some retained snapshot sees. */
+  /** Returns the blob ids of the files in which the present layout has a tile's readings. */
+  List<Long> listBlobIdsOf(TileRecord tile) {
+    return catalog.listFilesOf(tile).stream().map(TileRecord::getBlobId).toList();
+  }
+
+  /** Returns the catalog's files: segments, and retained tiles whose files are not released. */
   List<TileRecord> getRetainedTiles() {
     List<TileRecord> tiles = new ArrayList<>();
     for (Catalog.TileCursor cursor = catalog.scanTiles(_ -> true); !cursor.isDone(); ) {
@@ -127,7 +135,11 @@ final class SimulatedCluster {
   }
 
   static BlobKey getKey(TileRecord tile) {
-    return new BlobKey(BlobKind.BLOB_KIND_TILE, tile.getBlobId(), 0);
+    return getKey(tile.getBlobId());
+  }
+
+  static BlobKey getKey(long blobId) {
+    return new BlobKey(BlobKind.BLOB_KIND_TILE, blobId, 0);
   }
 
   <T> T choose(List<T> options) {

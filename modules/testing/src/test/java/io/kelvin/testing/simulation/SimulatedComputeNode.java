@@ -7,6 +7,7 @@ import io.kelvin.compute.BandwidthProbe;
 import io.kelvin.compute.ResultDownloader;
 import io.kelvin.compute.StorageProbe;
 import io.kelvin.compute.TileUploader;
+import io.kelvin.compute.compaction.CompactionService;
 import io.kelvin.driver.DriverContext;
 import io.kelvin.driver.DriverService;
 import io.kelvin.executor.QueryExecutor;
@@ -34,6 +35,7 @@ final class SimulatedComputeNode extends SimulatedDataNode {
   QueryExecutor executor;
   TileUploader uploader;
   ResultDownloader downloader;
+  ScaledMemoryLender compactionLender;
 
   /** Whether the executor's threads make no progress, while the planner and the disk do. */
   boolean areWorkersStalled;
@@ -149,6 +151,12 @@ final class SimulatedComputeNode extends SimulatedDataNode {
                 planningThreads,
                 executor.getMemoryLender(),
                 random));
+    compactionLender = new ScaledMemoryLender(executor.getMemoryLender());
+    CompactionService.start(
+        blobs.getContext(),
+        new MemoryBudget(ScaledMemoryLender.SCALE * info.getMemoryBudgetBytes()),
+        compactionLender,
+        planningThreads);
     uploader = new TileUploader(blobs.getContext(), RELAY_BYTES);
     downloader = new ResultDownloader(blobs, id, RELAY_BYTES);
     storageProbe = new StorageProbe(transport, process);
@@ -178,7 +186,7 @@ final class SimulatedComputeNode extends SimulatedDataNode {
     return blobs
         .createHeartbeat(info)
         .addAllReservations(executor.getReservations())
-        .setPlanUsage(drivers.getPlanUsage())
+        .setPlanUsage(compactionLender.addBorrowedBytes(drivers.getPlanUsage()))
         .setSpeed(executor.getSpeed())
         .setIsStorageUnreachable(storageProbe.isStorageUnreachable())
         .setIsStorageLinkSlow(bandwidthProbe.isLinkSlow())

@@ -4,7 +4,6 @@ import io.kelvin.catalog.CatalogState;
 import io.kelvin.consensus.RaftMember;
 import io.kelvin.consensus.ReplicatedLog;
 import io.kelvin.coordinator.leader.Coordinator;
-import io.kelvin.coordinator.term.CompactionOptions;
 import io.kelvin.coordinator.term.LeaderOptions;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.protocol.FeatureLevels;
@@ -40,7 +39,7 @@ final class SimulatedCoordinator extends SimulatedNode {
             REPAIR_GRACE_MILLIS,
             FeatureLevels.SEGMENTS,
             1L << 30,
-            CompactionOptions.DEFAULT);
+            cluster.compactionOptions);
     coordinator =
         new Coordinator(
             new LeaderTerm.Environment(

@@ -16,9 +16,12 @@ import io.kelvin.storage.BlobKey;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** One seed: builds a cluster, puts it under load and faults, and checks the promises. */
 final class Simulation {
@@ -47,6 +50,9 @@ final class Simulation {
   private TestQuery repeatedQuery;
 
   private boolean hasLoadEnded;
+
+  /** Null in a seed without compaction. */
+  private CompactionLoad compaction;
 
   /** If {@code directedScenario} is null, the seed draws the load and the faults. */
   Simulation(long seed, DirectedScenario directedScenario, Path spillDirectory, boolean isTraced) {
@@ -112,7 +118,8 @@ final class Simulation {
                 runRandomLoad();
               } else {
                 directedScenario.forcePaths(
-                    new ScenarioContext(cluster, faults, writes, schedule, this::addQuery));
+                    new ScenarioContext(
+                        cluster, faults, writes, compaction, schedule, this::addQuery));
               }
               schedule.stop();
               runAfterFaults();
@@ -136,6 +143,9 @@ final class Simulation {
   }
 
   private void runRandomLoad() {
+    if (compaction != null && cluster.random.nextBoolean()) {
+      compaction.compactAllTiles();
+    }
     long loadMillis = configuration.loadMillis();
     long firstMillis = configuration.sharesScans() ? cluster.random.nextLong(loadMillis / 2) : 0;
     long spreadMillis =
@@ -154,6 +164,9 @@ final class Simulation {
     if (cluster.random.nextInt(3) == 0) {
       repeatedQuery = drawQuery();
       submitVariants(VARIANT_COUNT);
+    }
+    if (compaction != null) {
+      compaction.startRandomLoad(writes, this::addRandomQuery);
     }
     schedule.start();
     clock.runFor(loadMillis);
@@ -210,6 +223,13 @@ final class Simulation {
     waitUntil(
         this::haveQueriesEnded, QUERY_TIMEOUT_MILLIS, "P4: a query does not end after the faults");
     waitUntil(writes::isIdle, QUERY_TIMEOUT_MILLIS, "a write does not end after the faults");
+    if (compaction != null) {
+      // The retained results are then recomputed from another layout.
+      compaction.compactAllTiles();
+      addRandomQuery().submit(!schedule.hasDestroyedTiles());
+      waitUntil(
+          this::haveQueriesEnded, QUERY_TIMEOUT_MILLIS, "P4: a query on segments does not end");
+    }
     queries.forEach(QueryClient::checkOutcome);
     queries.forEach(query -> query.checkResult(schedule.hasDestroyedTiles()));
     queries.forEach(QueryClient::checkDownloads);
@@ -217,12 +237,31 @@ final class Simulation {
 
   private void checkCleanup() {
     CleanupChecker checker = new CleanupChecker(cluster, schedule.hasDestroyedTiles());
-    for (long millis = 0; checker.findProblem().isPresent(); millis += 2_000) {
+    waitForNoProblem(checker::findProblem);
+    if (compaction != null) {
+      compaction.compactAllTiles();
+      waitForNoProblem(() -> compaction.findProblem().or(checker::findProblem));
+    }
+  }
+
+  private void waitForNoProblem(Supplier<Optional<String>> findProblem) {
+    for (long millis = 0; findProblem.get().isPresent(); millis += 2_000) {
       if (millis > CLEANUP_TIMEOUT_MILLIS) {
-        fail(checker.findProblem().orElseThrow());
+        fail(findProblem.get().orElseThrow());
       }
       clock.runFor(2_000);
     }
+  }
+
+  /** Compacts the dataset into small segments throughout the seed, and checks every layout. */
+  Simulation withCompaction() {
+    compaction = new CompactionLoad(cluster, faults, schedule);
+    return this;
+  }
+
+  /** Returns how often each event of a compaction has occurred. */
+  Map<CompactionEvent, Integer> getCompactionEventCounts() {
+    return compaction.getEventCounts();
   }
 
   /** Gives the drivers shapes whose tasks are whole tile units that exceed a contribution. */

@@ -81,16 +81,15 @@ class SimulationTest {
   void seedReproducesItsTrace() {
     LongStream.range(0, 24)
         .parallel()
-        .forEach(
-            seed -> {
-              List<String> first = recordTrace(seed);
-              List<String> second = recordTrace(seed);
-              assertTrue(first.size() > 100);
-              for (int index = 0; index < Math.min(first.size(), second.size()); index++) {
-                assertEquals(first.get(index), second.get(index), "seed " + seed);
-              }
-              assertEquals(first.size(), second.size(), "seed " + seed);
-            });
+        .forEach(seed -> assertSameTrace(seed, recordTrace(seed), recordTrace(seed)));
+  }
+
+  static void assertSameTrace(long seed, List<String> first, List<String> second) {
+    assertTrue(first.size() > 100);
+    for (int index = 0; index < Math.min(first.size(), second.size()); index++) {
+      assertEquals(first.get(index), second.get(index), "seed " + seed);
+    }
+    assertEquals(first.size(), second.size(), "seed " + seed);
   }
 
   private List<String> recordTrace(long seed) {

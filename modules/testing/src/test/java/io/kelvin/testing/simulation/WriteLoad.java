@@ -34,9 +34,18 @@ final class WriteLoad {
   /** What one version did; a deletion has a null tile. */
   private record Change(String tileId, TestTile tile) {}
 
+  /** The nodes that have had an intact copy of a tile's own file since its upload was repeated. */
+  private static final class RepeatedUpload {
+    final Set<SimulatedDataNode> holders = new HashSet<>();
+    boolean hasHadTwoCopies;
+  }
+
   private static final List<List<TileFormat>> FORMAT_MIXES =
       List.of(
           List.of(TileFormat.VERSION_1), List.of(TileFormat.LATEST), List.of(TileFormat.values()));
+
+  /** The period within which a segment is read at most once for repeated uploads. */
+  private static final long SEGMENT_CONFIRMATION_MILLIS = 600_000;
 
   private final SimulatedCluster cluster;
   private final Faults faults;
@@ -45,7 +54,9 @@ final class WriteLoad {
   private final List<String> idleTileIds = new ArrayList<>();
   private final Map<Long, TileRecord> deletionsByBlobId = new HashMap<>();
   private final Map<String, Long> purgedDeletions = new HashMap<>();
-  private final Map<BlobKey, Set<SimulatedDataNode>> repeatedUploadHolders = new HashMap<>();
+  private final Map<String, RepeatedUpload> repeatedUploads = new HashMap<>();
+  private final Map<Long, Set<SimulatedDataNode>> holdersBySegment = new HashMap<>();
+  private final Set<Long> swapVersions = new HashSet<>();
   private int requestCount;
   private int pendingCount;
   private long greatestSnapshotVersion;
@@ -57,6 +68,7 @@ final class WriteLoad {
     formats = cluster.choose(FORMAT_MIXES);
     cluster.raft.addCommitListener(this::checkCommit);
     cluster.raft.addCommitListener(this::trackDeletions);
+    cluster.raft.addCommitListener(this::trackSwaps);
     cluster.raft.addCommitListener((_, _) -> recordHolders());
   }
 
@@ -77,7 +89,7 @@ final class WriteLoad {
   Collection<TestTile> getSnapshot(long version) {
     assertEquals(
         cluster.catalog.getVersion(),
-        changes.size(),
+        changes.size() + swapVersions.size(),
         "P3: the catalog has a version that no request was acknowledged with");
     Map<String, TestTile> tiles = new TreeMap<>();
     changes
@@ -125,8 +137,7 @@ final class WriteLoad {
   void repeatUpload(String tileId) {
     TileRecord live = cluster.catalog.findLiveTile(TestQuery.DATASET, tileId).orElseThrow();
     Change change = changes.get(live.getVersion());
-    BlobKey key = SimulatedCluster.getKey(live);
-    repeatedUploadHolders.put(key, new HashSet<>());
+    repeatedUploads.put(tileId, new RepeatedUpload());
     recordHolders();
     recordWrite(
         change,
@@ -134,7 +145,7 @@ final class WriteLoad {
             .thenApply(
                 acknowledgement -> {
                   recordHolders();
-                  if (repeatedUploadHolders.remove(key).size() < 2) {
+                  if (!repeatedUploads.remove(tileId).hasHadTwoCopies) {
                     cluster.reportFailure(
                         "P2: " + tileId + " is acknowledged again without two copies");
                   }
@@ -143,14 +154,33 @@ final class WriteLoad {
   }
 
   private void recordHolders() {
-    repeatedUploadHolders.forEach(
-        (key, holders) ->
-            cluster.storageNodes.stream()
-                .filter(
-                    node ->
-                        node.disk.copyDurableBlobs().verify(key) == BlobStore.Condition.INTACT
-                            || faults.isLossUnknown(node))
-                .forEach(holders::add));
+    repeatedUploads.forEach(this::recordHolders);
+  }
+
+  private void recordHolders(String tileId, RepeatedUpload upload) {
+    TileRecord tile = cluster.catalog.findLiveTile(TestQuery.DATASET, tileId).orElseThrow();
+    boolean hasTwoCopies = true;
+    for (long blobId : cluster.listBlobIdsOf(tile)) {
+      BlobKey key = SimulatedCluster.getKey(blobId);
+      Set<SimulatedDataNode> holders =
+          tile.getIsCompacted() ? getRecentHolders(blobId) : upload.holders;
+      cluster.storageNodes.stream()
+          .filter(
+              node ->
+                  node.disk.copyDurableBlobs().verify(key) == BlobStore.Condition.INTACT
+                      || faults.isLossUnknown(node))
+          .forEach(holders::add);
+      hasTwoCopies &= holders.size() >= 2;
+    }
+    upload.hasHadTwoCopies |= hasTwoCopies;
+  }
+
+  /** Returns the nodes that have had a segment intact during recent repeated uploads. */
+  private Set<SimulatedDataNode> getRecentHolders(long blobId) {
+    if (holdersBySegment.putIfAbsent(blobId, new HashSet<>()) == null) {
+      cluster.clock.schedule(SEGMENT_CONFIRMATION_MILLIS, () -> holdersBySegment.remove(blobId));
+    }
+    return holdersBySegment.get(blobId);
   }
 
   private TileUpload createUpload(String tileId, TestTile tile, boolean replaces) {
@@ -160,7 +190,7 @@ final class WriteLoad {
         .setContentHash("%x%02x".formatted(tile.index(), tile.format().getVersion()))
         .setReplace(replaces)
         .setKeepBoth(true)
-        .setBaseVersion(getAcknowledgedVersion())
+        .setBaseVersion(getBaseVersion())
         .setRequestId("request-" + requestCount++)
         .build();
   }
@@ -186,7 +216,7 @@ final class WriteLoad {
         DeleteTile.newBuilder()
             .setDataset(TestQuery.DATASET)
             .setTileId(tileId)
-            .setBaseVersion(getAcknowledgedVersion())
+            .setBaseVersion(getBaseVersion())
             .setRequestId("request-" + requestCount++)
             .build();
     recordWrite(
@@ -230,6 +260,18 @@ final class WriteLoad {
             idleTileIds.add(change.tileId());
           }
         });
+  }
+
+  /** Returns what a client knows of the catalog's version: swaps take versions too. */
+  private long getBaseVersion() {
+    return Math.max(
+        getAcknowledgedVersion(), cluster.catalog.getFileLayout(TestQuery.DATASET).getVersion());
+  }
+
+  private void trackSwaps(Command command, CommandResult result) {
+    if (command.hasSwapFiles()) {
+      swapVersions.add(result.getLayoutVersion());
+    }
   }
 
   private void trackDeletions(Command command, CommandResult result) {
