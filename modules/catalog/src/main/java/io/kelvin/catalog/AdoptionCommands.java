@@ -123,6 +123,11 @@ record AdoptionCommands(
     if (!tile.isCompacted()) {
       tiles.retireFile(tile, version);
     }
+    // A deleted file would count as an unavailable tile until collection is enabled.
+    if (tile.hasFile() && tiles.getReplicas(tile).length == 0) {
+      tiles.releaseFile(tile);
+      blobIds.markReleased(tile.getBlobId());
+    }
     for (Segment segment : tile.getFiles().findSegmentsOf(tile.getVersion())) {
       endVersionsBySegment
           .computeIfAbsent(segment.getBlobId(), _ -> new HashMap<>())

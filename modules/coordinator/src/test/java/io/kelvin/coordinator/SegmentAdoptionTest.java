@@ -87,6 +87,7 @@ class SegmentAdoptionTest {
 
     restoreBackup(backup);
     tiles.forEach(tile -> assertEquals(Set.of(west, northEast, southEast), getFileIds(tile)));
+    assertEquals(0, cluster.countUnderReplicatedTiles());
     enableCollection(0);
     assertEquals(Set.of(west, northEast, southEast), cluster.getStoredBlobIds());
     assertEquals(0, cluster.countUnderReplicatedTiles());
