@@ -93,6 +93,10 @@ final class CompactionLoad {
         () -> "tiles stay uncompacted: " + getLayout());
   }
 
+  Optional<String> findUnpurgedTile() {
+    return checker.findUnpurgedTile();
+  }
+
   /** Finds what compaction has yet to rewrite or release in an idle cluster. */
   Optional<String> findProblem() {
     FileLayout layout = getLayout();

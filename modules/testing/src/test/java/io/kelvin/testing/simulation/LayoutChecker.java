@@ -57,6 +57,15 @@ final class LayoutChecker implements FakeNetwork.Observer {
     return eventCounts;
   }
 
+  /** Names a replaced or deleted tile that is still retained, and may have no file of its own. */
+  Optional<String> findUnpurgedTile() {
+    return tilesByVersion.keySet().stream()
+        .flatMap(version -> findTile(version).stream())
+        .filter(tile -> tile.getEndVersion() != 0)
+        .map(tile -> tile.getTileId() + " has been replaced or deleted, and is not purged")
+        .findFirst();
+  }
+
   /** Names a segment that has chunks of a tile that is no longer retained. */
   Optional<String> findPurgedReadings() {
     return cluster.getRetainedTiles().stream()

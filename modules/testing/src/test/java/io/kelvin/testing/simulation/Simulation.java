@@ -239,6 +239,7 @@ final class Simulation {
     CleanupChecker checker = new CleanupChecker(cluster, schedule.hasDestroyedTiles());
     waitForNoProblem(checker::findProblem);
     if (compaction != null) {
+      waitForNoProblem(compaction::findUnpurgedTile);
       compaction.compactAllTiles();
       waitForNoProblem(() -> compaction.findProblem().or(checker::findProblem));
     }
