@@ -16,6 +16,7 @@ import io.kelvin.ingest.source.Attributes;
 import io.kelvin.ingest.source.Container;
 import io.kelvin.ingest.source.Dimension;
 import io.kelvin.ingest.source.Failures;
+import io.kelvin.ingest.source.LatitudeAxis;
 import io.kelvin.ingest.source.Overrides;
 import io.kelvin.ingest.source.PlatformAttributes;
 import io.kelvin.ingest.source.SourceVariable;
@@ -193,7 +194,7 @@ public final class CfTilePlan implements TilePlan {
     TileData tile =
         new TileData(
             shape,
-            lat,
+            LongitudeAxis.isAxis(space) ? LatitudeAxis.clampToPoles(lat) : lat,
             LongitudeAxis.isAxis(space) ? LongitudeAxis.wrap(lon) : lon,
             timeRule.evaluate(shape, timeInputs),
             variables);

@@ -24,6 +24,7 @@ import io.kelvin.ingest.source.Failures;
 import io.kelvin.ingest.source.FileTime;
 import io.kelvin.ingest.source.GdalSeries;
 import io.kelvin.ingest.source.InputFile;
+import io.kelvin.ingest.source.LatitudeAxis;
 import io.kelvin.ingest.source.NumericArray;
 import io.kelvin.ingest.source.Overrides;
 import io.kelvin.ingest.source.PlatformAttributes;
@@ -50,9 +51,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A GeoTIFF's full-resolution image as a tile: one reading at the centre of each pixel. */
 public final class GeoTiffPlan implements TilePlan {
-  /** Exceeds the error of a pixel size with 6 significant digits, summed over 180 degrees. */
-  private static final double POLE_TOLERANCE_DEGREES = 1e-3;
-
   private record Band(int index, String name, String units, Packing packing) {}
 
   private record Plane(NumericArray array, BitSet omitted) {}
@@ -139,7 +137,7 @@ public final class GeoTiffPlan implements TilePlan {
   }
 
   private double getLatitude(int row, int column) {
-    return clampToPole(transform.getY(row, column));
+    return LatitudeAxis.clampToPole(transform.getY(row, column));
   }
 
   /** Throws, with a candidate for each interpretation, unless {@code layout} settles them all. */
@@ -419,13 +417,6 @@ public final class GeoTiffPlan implements TilePlan {
   /** A raster that crosses the antimeridian may run past the longitudes that a tile accepts. */
   private static double wrapLongitude(double longitude) {
     return longitude < -180 ? longitude + 360 : longitude > 360 ? longitude - 360 : longitude;
-  }
-
-  /** A rounded pixel size puts a row that is centred on a pole slightly beyond it. */
-  private static double clampToPole(double latitude) {
-    return Math.abs(latitude) <= 90 + POLE_TOLERANCE_DEGREES
-        ? Math.clamp(latitude, -90.0, 90.0)
-        : latitude;
   }
 
   private static PackedColumn createCoordinate(String name, double[] degrees, Strides strides) {

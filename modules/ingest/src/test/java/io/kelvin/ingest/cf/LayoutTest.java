@@ -100,6 +100,15 @@ class LayoutTest {
   }
 
   @Test
+  void clampsLatitudeAxisToPolesButNotFillValues() {
+    MemoryFile file =
+        MemoryFile.createWithStartTime()
+            .add("/lat", "lat=4", -999, -90.00001, 0, 90.00001)
+            .add("/lon", "lon=1");
+    assertArrayEquals(new double[] {-999, -90, 0, 90}, decode(file.read(), "lat"));
+  }
+
+  @Test
   void wrapsLongitudeAxisButNotFillValues() {
     MemoryFile file =
         MemoryFile.createWithStartTime()
