@@ -217,10 +217,11 @@ public final class LayoutResolver {
           && options.options().time() == null
           && !space.isEmpty()) {
         boolean isFromProfile = stated.options().time() == null;
-        choice = times.checkStated(choice.candidates().getFirst(), isFromProfile);
-        if (choice.isSettled() && isFromProfile && hasMidnightReference) {
-          choice = times.checkMidnightReference(choice.candidates().getFirst());
-        }
+        choice =
+            times.checkStated(
+                choice.candidates().getFirst(),
+                isFromProfile,
+                isFromProfile && hasMidnightReference);
       }
       return choice.isSettled() && time == null
           ? checkRecord(choice.candidates().getFirst())

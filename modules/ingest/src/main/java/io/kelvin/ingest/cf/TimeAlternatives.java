@@ -161,20 +161,24 @@ final class TimeAlternatives {
    *
    * @param isLinked whether to take it as linked, as a profile's time is by the product's manual
    */
-  Choice<TimeExpression> checkStated(TimeExpression stated, boolean isLinked) {
+  Choice<TimeExpression> checkStated(
+      TimeExpression stated, boolean isLinked, boolean hasMidnightReference) {
     List<SourceVariable> rivals = new ArrayList<>(findRivals(rules.createRule(stated), isLinked));
     stated.listVariableOperands().forEach(operand -> rivals.remove(rules.resolve(operand)));
-    if (isLinked && mayIncludeOffset(stated)) {
+    Choice<TimeExpression> choice =
+        hasMidnightReference ? checkMidnightReference(stated) : Choice.of(stated);
+    boolean includesOffset = choice.isSettled() && !choice.candidates().contains(stated);
+    if (isLinked && !includesOffset && mayIncludeOffset(stated)) {
       rivals.add(rules.resolve(stated.getOperand(Role.REFERENCE)));
     }
-    return rivals.isEmpty() ? Choice.of(stated) : createAmbiguity(List.of(stated), rivals);
+    return rivals.isEmpty() ? choice : createAmbiguity(List.of(stated), rivals);
   }
 
   /**
    * Checks {@code sum} against a product whose reference is a midnight. A reference that is its
    * offset after a midnight already includes that offset, and is the whole time.
    */
-  Choice<TimeExpression> checkMidnightReference(TimeExpression sum) {
+  private Choice<TimeExpression> checkMidnightReference(TimeExpression sum) {
     TimeRule sumRule = rules.createRule(sum);
     if (!sum.hasRole(Role.OFFSET) || sumRule.inputs().size() < 2) {
       return Choice.of(sum);

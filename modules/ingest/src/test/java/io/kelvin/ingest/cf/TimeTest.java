@@ -216,6 +216,21 @@ class TimeTest {
   }
 
   @Test
+  void readsTropomiTimePerRowThatIncludesOffset() {
+    MemoryFile file =
+        new MemoryFile()
+            .add("/lat", "y=2 x=1")
+            .add("/lon", "y=2 x=1")
+            .add("/scanline", "y=2")
+            .add("/ground_pixel", "x=1")
+            .add("/time", "y=2", 90_000, 90_060)
+            .set("units", "seconds since 2010-01-01")
+            .add("/delta_time", "y=2", 3_600_000, 3_660_000)
+            .set("units", "milliseconds");
+    assertTimes(file, "2010-01-02T01:00:00Z", "2010-01-02T01:01:00Z");
+  }
+
+  @Test
   void refusesTropomiReferenceThatMayIncludeOffset() {
     for (MemoryFile file :
         List.of(
