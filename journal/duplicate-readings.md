@@ -65,7 +65,20 @@ alternately with d27fe60c and fd1e4777, on 32 cores with a load of 80 to 86.
 | Swaths that repeat 5% of their lines | 5.0, 6.1, 7.0 | 7.8, 8.8, 8.1 | 17.7, 20.1, 21.0 | 23.6, 24.3, 23.5 |
 | Rasters with margins of 9%, and up to 8 neighbours | 5.2, 5.1, 7.5 | 11.6, 11.8, 13.6 | 15.8, 16.0, 15.6 | 23.2, 23.0, 25.0 |
 
-Not profiled. An upload's comparisons run one after another, a column at a time, and commits of neighbours now wait for each other.
+A flight recording of the rasters had only 396 samples on the compute node, half of them in `ReadingSample`'s maps. Each comparison reserved 12 MiB of a budget of 16 MiB,
+so a node ran one at a time, a column per round trip. A count of shared readings has one sample, and now reserves 3.5 MiB (computed, not measured), which lets four run.
+The gain is not established: with a load of 110 to 120, the rasters took 20.1 and 21.9 s before, and 22.6 and 14.0 s after. Commits of neighbours still wait for each other.
+
+### Tiles that a scalar coordinate tells apart
+
+An independent tester (a model) tried 64 sets of files, and these rules failed:
+
+| Rule | Failure | Now |
+|---|---|---|
+| Such tiles are read only if they overlap by over half, and not if they have one size and different ranges | Rolling windows and downloads with another `expver` counted twice without a warning, as did granules with a scalar `orbit` | Only tiles with equal positions and times skip the reading and the report. Of the newly read tiles, 4 are compared, since a forecast overlaps dozens of earlier runs |
+| Any partners with equal values make a copy | Would refuse the margin of two diagonal images, once those are read | Over half of one tile's valid readings need a partner |
+| The first 8 variables are compared | Two runs with 9 static fields were a conflict | Variables with different ranges come first |
+| A reference time counts only as a variable | cfgrib names it `time`, so runs that share most steps were a conflict, unlike in 4cb9b28 | Its hash is `:reference_time`. It counts only if the periods differ, since no query can select by it |
 
 ## Cost
 

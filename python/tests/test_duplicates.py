@@ -189,6 +189,18 @@ def test_repeated_time_steps_are_a_conflict(archive: Archive, cluster: LocalClus
     archive.ingest_tiles({"second": second}, replace=True)
 
 
+def add_static_fields(series: xr.Dataset) -> xr.Dataset:
+    """Add more variables than a comparison reads, which sort before `sst` and are equal at all steps."""
+    return series.assign({f"field_{index}": 0 * series.sst + series.lat + index for index in range(9)})
+
+
+def create_diagonal_scene(first_column: int) -> xr.Dataset:
+    """A narrow image, whose box is nearly that of its neighbour."""
+    rows, columns = np.mgrid[:200, first_column : first_column + 10]
+    coordinates = {"lat": (("y", "x"), 0.01 * rows), "lon": (("y", "x"), 0.01 * (rows + columns)), "time": TIME}
+    return xr.Dataset({"sst": (("y", "x"), 280.0 + rows + columns)}, coordinates)
+
+
 OVERLAPPING_TILES = {
     "scan_lines": (create_swath(**MODIS), create_swath(280, **MODIS), 20 * 100),
     "one_scan_line": (create_swath(), create_swath(299), 100),
@@ -196,12 +208,26 @@ OVERLAPPING_TILES = {
     "series_margin": (create_series(range(10)), create_series(range(10), 37), 10 * 30 * 3),
     "boundary_step": (create_series(range(25)), create_series(range(24, 49)), 1200),
     "forecasts": (create_series(range(10)), create_series(range(7, 17)) + 1, 3 * 1200),
+    "forecasts_of_most_steps": (
+        create_series(range(10)).assign_coords(run=1),
+        (create_series(range(2, 12)) + 1).assign_coords(run=2),
+        8 * 1200,
+    ),
+    "forecasts_with_static_fields": (
+        add_static_fields(create_series(range(10))),
+        add_static_fields(create_series(range(7, 17)) + 1),
+        3 * 1200,
+    ),
+    "diagonal_margin": (create_diagonal_scene(0), create_diagonal_scene(9), 200),
 }
 
 
+@pytest.mark.parametrize("has_scalar_coordinate", [False, True])
 @pytest.mark.parametrize("kind", OVERLAPPING_TILES)
-def test_overlap_of_a_product_is_reported(archive: Archive, kind: str) -> None:
+def test_overlap_of_a_product_is_reported(archive: Archive, kind: str, has_scalar_coordinate: bool) -> None:
     first, second, shared_count = OVERLAPPING_TILES[kind]
+    if has_scalar_coordinate:
+        first, second = first.assign_coords(cycle=1), second.assign_coords(cycle=2)
     assert archive.ingest_tiles({"first": first})[0].overlaps == {}
     with pytest.warns(UserWarning, match=f'second: the live tile "first" has about {shared_count} of its readings'):
         assert archive.ingest_tiles({"second": second})[0].overlaps == {"first": shared_count}
@@ -223,6 +249,36 @@ def test_copy_with_another_scalar_coordinate_is_a_conflict(archive: Archive, row
     archive.assert_conflict({"copy": copy}, '"original".*same positions, times and values.*--keep-both', replace=True)
     archive.ingest_tiles({"copy": copy}, keep_both=True)
     assert [entry["match"] for entry in archive.client.list_duplicates(archive.dataset)] == ["same_values"]
+
+
+@pytest.mark.parametrize(
+    ("hours", "match"),
+    [(range(1, 11), "same_values"), (range(8, 18), "repeated_steps"), (range(8, 30), "repeated_steps")],
+)
+def test_later_window_with_another_scalar_coordinate_is_a_conflict(archive: Archive, hours: range, match: str) -> None:
+    archive.ingest_tiles({"original": create_series(range(10)).assign_coords(expver=1)})
+    window = create_series(hours).assign_coords(expver=5)
+    archive.assert_conflict({"window": window}, '"original".*values.*--keep-both')
+    archive.ingest_tiles({"window": window}, keep_both=True)
+    assert [entry["match"] for entry in archive.client.list_duplicates(archive.dataset)] == [match]
+
+
+def create_forecast(reference_hour: int) -> xr.Dataset:
+    """A run of 10 steps with cfgrib's coordinates, of which `time` is the reference time."""
+    series = create_series(range(reference_hour, reference_hour + 10)) + reference_hour
+    return series.rename(time="step").assign_coords(
+        step=("step", np.arange(10), {"standard_name": "forecast_period", "units": "hours"}),
+        valid_time=("step", series.time.values, {"standard_name": "time"}),
+        time=((), series.time.values[0], {"standard_name": "forecast_reference_time"}),
+    )
+
+
+def test_later_forecast_run_is_reported_unlike_a_subset(archive: Archive) -> None:
+    archive.ingest_tiles({"first": create_forecast(0)})
+    archive.assert_conflict({"subset": create_forecast(0).isel(step=slice(2, 10))}, '"first".*over half')
+    with pytest.warns(UserWarning, match="readings too"):
+        assert archive.ingest_tiles({"second": create_forecast(2)})[0].overlaps == {"first": 8 * 1200}
+    assert archive.count_values() == 20 * 1200
 
 
 def test_one_of_many_concurrent_copies_commits(archive: Archive) -> None:

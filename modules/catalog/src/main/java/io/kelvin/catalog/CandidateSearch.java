@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.TreeMap;
@@ -18,6 +19,12 @@ record CandidateSearch(TileTable tiles, Dataset dataset, DuplicateJudge judge) {
    * Otherwise n files of one region and day would need n * n / 2 comparisons.
    */
   static final int MAX_OVERLAPPING_COUNT = 32;
+
+  /**
+   * Of the tiles that a coordinate tells from an upload, and that are no subset or superset of it,
+   * only this many are read. Otherwise each forecast would be compared with all its earlier runs.
+   */
+  private static final int MAX_SHIFTED_COUNT = 4;
 
   /** Bounds the records that one search decodes on the event loop. */
   private static final int MAX_DECODED_COUNT = 1024;
@@ -88,7 +95,10 @@ record CandidateSearch(TileTable tiles, Dataset dataset, DuplicateJudge judge) {
   private List<TileProfile> selectCandidates(
       TileProfile tile, List<Tile> indexedTiles, List<Tile> overlappingTiles) {
     Map<Long, TileProfile> candidatesByVersion = new TreeMap<>();
-    indexedTiles.forEach(other -> addCandidate(tile, other, candidatesByVersion));
+    for (Tile other : indexedTiles) {
+      findCandidate(tile, other, candidatesByVersion)
+          .ifPresent(profile -> candidatesByVersion.put(other.getVersion(), profile));
+    }
     // Likewise, only the newest of the tiles that a coordinate tells from this one are read.
     List<Long> selectableVersions =
         candidatesByVersion.values().stream()
@@ -99,20 +109,39 @@ record CandidateSearch(TileTable tiles, Dataset dataset, DuplicateJudge judge) {
         .skip(MAX_OVERLAPPING_COUNT)
         .forEach(candidatesByVersion::remove);
     int maxCount = candidatesByVersion.size() + MAX_OVERLAPPING_COUNT;
+    List<TileProfile> shiftedTiles = new ArrayList<>();
     for (Tile other : overlappingTiles) {
       if (candidatesByVersion.size() < maxCount) {
-        addCandidate(tile, other, candidatesByVersion);
+        findCandidate(tile, other, candidatesByVersion)
+            .ifPresent(
+                profile -> {
+                  if (isShiftedRun(tile, profile)) {
+                    shiftedTiles.add(profile);
+                  } else {
+                    candidatesByVersion.put(other.getVersion(), profile);
+                  }
+                });
       }
     }
+    shiftedTiles.stream()
+        .limit(MAX_SHIFTED_COUNT)
+        .forEach(profile -> candidatesByVersion.put(profile.record().getVersion(), profile));
     return List.copyOf(candidatesByVersion.values());
   }
 
-  private void addCandidate(TileProfile tile, Tile other, Map<Long, TileProfile> candidates) {
-    if (!candidates.containsKey(other.getVersion())) {
-      TileProfile profile = TileProfile.ofTile(tiles, other);
-      if (!profile.getTileId().equals(tile.getTileId()) && judge.mayBeDuplicates(tile, profile)) {
-        candidates.put(other.getVersion(), profile);
-      }
-    }
+  private boolean isShiftedRun(TileProfile tile, TileProfile other) {
+    return (!tile.mayCoincide(other)
+            || tile.record().getReadingCount() == other.record().getReadingCount())
+        && judge.areSelectable(tile, other);
+  }
+
+  /** Returns the profile of {@code other}, unless it is in {@code candidates} or no duplicate. */
+  private Optional<TileProfile> findCandidate(
+      TileProfile tile, Tile other, Map<Long, TileProfile> candidates) {
+    return candidates.containsKey(other.getVersion())
+        ? Optional.empty()
+        : Optional.of(TileProfile.ofTile(tiles, other))
+            .filter(profile -> !profile.getTileId().equals(tile.getTileId()))
+            .filter(profile -> judge.mayBeDuplicates(tile, profile));
   }
 }

@@ -69,23 +69,27 @@ final class DuplicateJudge {
 
   /** Returns false if the tiles are distinct whatever their readings are. */
   boolean mayBeDuplicates(TileProfile first, TileProfile second) {
-    return (areSelectable(first, second)
-            ? first.mayCoincide(second)
-            : first.mayShareReadings(second))
+    return first.mayShareReadings(second)
         && !listCommonVariables(first, second).isEmpty()
         && !levels.haveDifferentLevels(first, second);
   }
 
-  /** Returns whether a query can select the readings of either tile by a coordinate. */
+  /** Returns whether a coordinate or a forecast's reference time tells the tiles apart. */
   boolean areSelectable(TileProfile first, TileProfile second) {
-    return levels.compareLevels(first, second).relation() == Relation.SELECTABLE;
+    return first.isOtherForecast(second)
+        || levels.compareLevels(first, second).relation() == Relation.SELECTABLE;
+  }
+
+  /** Returns whether the tiles are runs on one grid and period, which a coordinate tells apart. */
+  private boolean areParallelRuns(TileProfile first, TileProfile second) {
+    return first.mayHaveEqualPositions(second) && areSelectable(first, second);
   }
 
   /** Returns the number of readings that {@link #findDuplicate} found in both tiles. */
   long countSharedReadings(TileProfile first, TileProfile second) {
     TileComparison result =
         comparisons.get(new ComparisonKey(first.getBlobId(), second.getBlobId(), true));
-    return result == null || areSelectable(first, second)
+    return result == null || areParallelRuns(first, second)
         ? 0
         : result.getSharedReadings().getReadingCount();
   }
@@ -128,20 +132,22 @@ final class DuplicateJudge {
     if (first.isLost() || second.isLost()) {
       return Optional.empty();
     }
-    boolean isSelectable = areSelectable(first, second);
-    return findComparison(
-            first, second, isSelectable ? Scope.COPIED_READINGS : Scope.SHARED_READINGS)
+    Scope scope = areParallelRuns(first, second) ? Scope.COPIED_READINGS : Scope.SHARED_READINGS;
+    return findComparison(first, second, scope)
         .map(TileComparison::getSharedReadings)
         .filter(SharedReadings::getHasEqualValues)
-        .filter(
-            shared ->
-                isSelectable || (shared.getHasSeveralSteps() && !first.hasEqualTimeRange(second)))
-        .map(
-            _ ->
-                new Duplicate(
-                    second,
-                    isSelectable ? DuplicateMatch.SAME_VALUES : DuplicateMatch.REPEATED_STEPS,
-                    false));
+        .flatMap(shared -> classifyRepetition(first, second, shared))
+        .map(match -> new Duplicate(second, match, false));
+  }
+
+  private Optional<DuplicateMatch> classifyRepetition(
+      TileProfile first, TileProfile second, SharedReadings shared) {
+    if (shared.getIsMajority() && first.mayCoincide(second) && areSelectable(first, second)) {
+      return Optional.of(DuplicateMatch.SAME_VALUES);
+    }
+    return shared.getHasSeveralSteps() && !first.hasEqualTimeRange(second)
+        ? Optional.of(DuplicateMatch.REPEATED_STEPS)
+        : Optional.empty();
   }
 
   /** Returns whether {@code upload} has the positions and times of {@code tile}, or nearly. */

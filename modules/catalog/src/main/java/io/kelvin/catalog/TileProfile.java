@@ -148,6 +148,14 @@ record TileProfile(
     return mayCoincide(other) || Overlap.intersects(bounds, other.bounds);
   }
 
+  /** Returns whether the tiles are forecasts with different reference times and periods. */
+  boolean isOtherForecast(TileProfile other) {
+    Long hash = coordinateHashes.get(GranuleKey.REFERENCE_TIME);
+    return hash != null
+        && !hash.equals(other.coordinateHashes.getOrDefault(GranuleKey.REFERENCE_TIME, hash))
+        && !hasEqualTimeRange(other);
+  }
+
   boolean hasEqualTimeRange(TileProfile other) {
     return bounds.minTimeMillis() == other.bounds.minTimeMillis()
         && bounds.maxTimeMillis() == other.bounds.maxTimeMillis();

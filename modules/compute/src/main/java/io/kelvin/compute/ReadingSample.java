@@ -114,7 +114,12 @@ final class ReadingSample {
   /** Returns whether the readings with a partner all have its values, and these vary. */
   boolean hasEqualValues() {
     return !valueEqualities.containsValue(false)
-        && valueEqualities.keySet().stream().mapToLong(Reading::valueHash).distinct().count() > 1;
+        && valueEqualities.keySet().stream()
+                .mapToLong(Reading::valueHash)
+                .distinct()
+                .limit(2)
+                .count()
+            > 1;
   }
 
   float getPartnerShare() {

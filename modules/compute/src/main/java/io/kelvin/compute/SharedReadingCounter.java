@@ -5,6 +5,7 @@ import io.kelvin.core.Bounds;
 import io.kelvin.core.VariableStats;
 import io.kelvin.protocol.proto.CompareTilesRequest;
 import io.kelvin.protocol.proto.TileComparison;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +44,12 @@ final class SharedReadingCounter {
             .toList();
     variableNames =
         (varyingNames.isEmpty() ? request.getVariableNamesList() : varyingNames)
-            .stream().limit(MAX_VARIABLE_COUNT).toList();
+            .stream()
+                // A static field has equal values in any two tiles, so it must not displace the
+                // others.
+                .sorted(Comparator.comparing(this::hasEqualRange))
+                .limit(MAX_VARIABLE_COUNT)
+                .toList();
     toleranceDegrees = first.computeValidToleranceDegrees(second);
     sample = new ReadingSample(toleranceDegrees);
   }
@@ -134,8 +140,11 @@ final class SharedReadingCounter {
     TileComparison.Builder result = TileComparison.newBuilder();
     result.getFirstBuilder().setBlobId(request.getFirst().getBlobId());
     result.getSecondBuilder().setBlobId(request.getSecond().getBlobId());
+    int validCount =
+        Math.min(first.countMostValues(variableNames), second.countMostValues(variableNames));
     result
         .getSharedReadingsBuilder()
+        .setIsMajority(2 * sample.estimatePartnerCount() > validCount)
         .setReadingCount(sample.estimatePartnerCount())
         .setHasEqualValues(sample.hasEqualValues())
         .setHasSeveralSteps(hasRepeatedAnchorInFirst && hasRepeatedAnchorInSecond);

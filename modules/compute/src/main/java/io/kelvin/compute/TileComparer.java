@@ -15,7 +15,10 @@ import java.util.concurrent.CompletableFuture;
  */
 final class TileComparer {
   /** Four samples, two footprints, the keys of four bin grids and the buffers of a chunk. */
-  private static final long BYTES_PER_COMPARISON = 12 << 20;
+  private static final long BYTES_PER_POSITION_COMPARISON = 12 << 20;
+
+  /** One sample, of up to 2.5 MiB, and the buffers of a chunk. */
+  private static final long BYTES_PER_SHARED_COUNT = 3584 << 10;
 
   private static final long BYTES_PER_INDEX_BYTE = 2;
 
@@ -49,7 +52,9 @@ final class TileComparer {
     StoredTileReader first = new StoredTileReader(context, request.getFirst(), failedAddresses);
     StoredTileReader second = new StoredTileReader(context, request.getSecond(), failedAddresses);
     long bytes =
-        BYTES_PER_COMPARISON
+        (request.getScope() == CompareTilesRequest.Scope.POSITIONS
+                ? BYTES_PER_POSITION_COMPARISON
+                : BYTES_PER_SHARED_COUNT)
             + BYTES_PER_INDEX_BYTE
                 * (request.getFirst().getIndexLength() + request.getSecond().getIndexLength());
     return budget

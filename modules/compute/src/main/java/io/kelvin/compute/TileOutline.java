@@ -5,6 +5,7 @@ import io.kelvin.core.VariableStats;
 import io.kelvin.format.TileIndex;
 import io.kelvin.format.TileSummary;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -58,6 +59,18 @@ record TileOutline(TileIndex index, Bounds bounds, Map<String, VariableStats> va
 
   int countReadings() {
     return IntStream.range(0, index.getChunkCount()).map(index::getReadingCount).sum();
+  }
+
+  /** Returns the greatest number of values that one of the variables {@code names} has. */
+  int countMostValues(List<String> names) {
+    return countReadings() - names.stream().mapToInt(this::countMissingValues).min().orElse(0);
+  }
+
+  private int countMissingValues(String name) {
+    int column = index.getColumnIndex(name);
+    return IntStream.range(0, index.getChunkCount())
+        .map(chunk -> index.getMissingCount(chunk, column))
+        .sum();
   }
 
   /** Returns the distance within which a valid reading is the partner of one in {@code other}. */

@@ -18,11 +18,15 @@ public final class GranuleKey {
   /** The group of the coordinates, which tells the beams of one instrument apart. */
   public static final String GROUP = ":group";
 
+  /** A forecast's reference time, which tells runs with common valid times apart. */
+  public static final String REFERENCE_TIME = ":reference_time";
+
   /** Overlapping tiles that agree in one of these, and differ in none, are the same granule. */
   public static final List<String> IDENTIFYING_NAMES = List.of(ORBIT, SCENE, GRANULE);
 
   /** These do not distinguish tiles with the same positions; a reprocessing can correct them. */
-  public static final List<String> CORRECTABLE_NAMES = List.of(ORBIT, SCENE, GRANULE, GROUP);
+  public static final List<String> CORRECTABLE_NAMES =
+      List.of(ORBIT, SCENE, GRANULE, GROUP, REFERENCE_TIME);
 
   private GranuleKey() {}
 }

@@ -1,6 +1,7 @@
 package io.kelvin.ingest.cf;
 
 import io.kelvin.core.CoordinateHashes;
+import io.kelvin.core.GranuleKey;
 import io.kelvin.core.KelvinException;
 import io.kelvin.ingest.cf.VariableSelector.Selection;
 import io.kelvin.ingest.source.Attributes;
@@ -77,6 +78,15 @@ final class ExtraCoordinates {
             computeHash(() -> hashValues(decoder.apply(variable), variable.getUnits(), hasAxis)));
       }
     }
+    inputs.stream()
+        .filter(
+            input -> TimeVariables.isForecastReference(input) && !space.bind(input).hasAnyAxis())
+        .findFirst()
+        .ifPresent(
+            input ->
+                hashes.put(
+                    GranuleKey.REFERENCE_TIME,
+                    computeHash(() -> hashValues(decoder.apply(input), input.getUnits(), false))));
     for (Unreadable object : container.unreadable()) {
       TextArray text = object.text();
       if (text != null
