@@ -15,7 +15,10 @@ import java.util.concurrent.CompletableFuture;
  */
 final class TileComparer {
   /** Four samples, two footprints, the keys of four bin grids and the buffers of a chunk. */
-  private static final long BYTES_PER_COMPARISON = 12 << 20;
+  private static final long BYTES_PER_POSITION_COMPARISON = 12 << 20;
+
+  /** One sample, of up to 2.5 MiB, and the buffers of a chunk. */
+  private static final long BYTES_PER_SHARED_COUNT = 3584 << 10;
 
   private final BlobContext context;
   private final ByteBudget budget;
@@ -46,7 +49,12 @@ final class TileComparer {
       CompareTilesRequest request, Set<String> failedAddresses) {
     StoredTileReader first = new StoredTileReader(context, request.getFirst(), failedAddresses);
     StoredTileReader second = new StoredTileReader(context, request.getSecond(), failedAddresses);
-    long bytes = BYTES_PER_COMPARISON + first.estimateHeapBytes() + second.estimateHeapBytes();
+    long bytes =
+        (request.getScope() == CompareTilesRequest.Scope.POSITIONS
+                ? BYTES_PER_POSITION_COMPARISON
+                : BYTES_PER_SHARED_COUNT)
+            + first.estimateHeapBytes()
+            + second.estimateHeapBytes();
     return budget
         .acquire(bytes)
         .thenComposeAsync(_ -> first.readIndex(), context.tileExecutor())
