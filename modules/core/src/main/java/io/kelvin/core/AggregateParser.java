@@ -110,19 +110,22 @@ final class AggregateParser {
       case "percentile" ->
           new Aggregate.Percentile(name, readValue("q", "method"), readPercent(), readMethod());
       case "median" -> new Aggregate.Percentile(name, readValue("method"), 50, readMethod());
-      default ->
-          throw createError(
-              "%s.op must be count, sum, mean, min, max, histogram, best, variance, std,"
-                  + " percentile, median or coverage, got %s",
-              field, Json.describe(op));
+      default -> throw createUnknownOperationError(op);
     };
   }
 
+  private KelvinException createUnknownOperationError(String op) {
+    return createError(
+        "%s.op must be count, sum, mean, min, max, histogram, best, variance, std, percentile or"
+            + " median, got %s",
+        field, Json.describe(op));
+  }
+
   private Aggregate parseCoverage() {
-    checkKeys("value");
     if (!hasFootprints) {
-      throw createError("%s.op is coverage, which requires \"footprints\": true", field);
+      throw createUnknownOperationError("coverage");
     }
+    checkKeys("value");
     Expression value = readOptionalExpression("value");
     Expression isPresent =
         value == null

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,13 +28,16 @@ public final class QueryParser {
           "grid",
           "where",
           "mask",
-          "footprints",
           "aggregates",
           "strategy",
           "group_count",
           "disabled_optimizations",
           "snapshot_version",
           "cache");
+
+  /** No tile has footprints yet, so a new query cannot have this key; tests of the engine do. */
+  private static final List<String> KEYS_WITH_FOOTPRINTS =
+      Stream.concat(KEYS.stream(), Stream.of("footprints")).toList();
 
   private QueryParser() {}
 
@@ -76,7 +80,7 @@ public final class QueryParser {
 
   private static Query readQuery(String json, LanguageVersion languageVersion, boolean isAccepted) {
     Map<String, Object> object = Json.asObject(Json.parse(json), "the query");
-    QueryFields.checkKeys(object, "the query", KEYS);
+    QueryFields.checkKeys(object, "the query", isAccepted ? KEYS_WITH_FOOTPRINTS : KEYS);
     String dataset = Json.getString(object, "dataset");
     if (dataset.isEmpty()) {
       throw createError("dataset must be the name of a dataset, got \"\"");

@@ -222,6 +222,9 @@ class ProjectedMappingTest {
           """
           'crs': 'EPSG:4326'                           | is not projected
           'crs': 'EPSG:27700'                          | shifted from WGS 84
+          'crs': 3973                                  | the code is deprecated
+          'crs': 3974                                  | the code is deprecated
+          'crs': 3975                                  | the code is deprecated
           'crs': 1                                     | not in the built-in EPSG table
           'crs': 'EASE'                                | expected an EPSG code
           'crs': '+proj=aeqd'                          | a projection other than

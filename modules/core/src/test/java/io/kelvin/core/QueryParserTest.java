@@ -83,6 +83,8 @@ class QueryParserTest {
       textBlock =
           """
           'wher': '1' | unknown key "wher"
+          'footprints': true | unknown key "footprints"
+          'aggregates': {'a': {'op': 'coverage'}} | percentile or median, got "coverage"
           'dataset': 5 | dataset must be a string, got 5
           'bbox': [0, -3, 10, -7] | south (-3) must be less than north (-7)
           'bbox': [0, 0, 10] | [west, south, east, north], got [0,0,10]

@@ -8,6 +8,7 @@ import io.kelvin.core.Batch;
 import io.kelvin.core.BlockLayout;
 import io.kelvin.core.Bounds;
 import io.kelvin.core.FootprintColumns;
+import io.kelvin.core.LanguageVersion;
 import io.kelvin.core.Query;
 import io.kelvin.core.QueryParser;
 import io.kelvin.core.Vector3;
@@ -132,7 +133,7 @@ class FootprintScanTest {
         {'dataset': 'test', %s, 'footprints': true, 'aggregates': {
           'sum': {'op': 'sum', 'value': 'reading'}, 'mean': {'op': 'mean', 'value': 'reading'}}}"""
             .formatted(grid);
-    Query query = QueryParser.parse(text.replace('\'', '"'));
+    Query query = QueryParser.parse(text.replace('\'', '"'), LanguageVersion.CURRENT);
     query = query.withGrid(query.grid().withFootprints(radius));
     return new ScanPlan(query, new BlockLayout(query.grid(), blockSideLog2, blockSideLog2, 1));
   }

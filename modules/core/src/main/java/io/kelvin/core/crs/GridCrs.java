@@ -2,6 +2,7 @@ package io.kelvin.core.crs;
 
 import java.util.OptionalDouble;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -28,6 +29,9 @@ public record GridCrs(
   private static final Pattern EPSG_CODE =
       Pattern.compile("(?i)(?:(?:\\+init=)?EPSG: ?)?(\\d{1,9})");
 
+  /** PROJ projects these on a sphere, and GDAL, like {@link EpsgTable}, on the ellipsoid. */
+  private static final Set<Integer> AMBIGUOUS_CODES = Set.of(3973, 3974, 3975);
+
   /** Parses an EPSG code or a PROJ string, and refuses a system that needs a datum shift. */
   public static GridCrs parse(String text) {
     if (text.length() > MAX_TEXT_LENGTH) {
@@ -37,6 +41,11 @@ public record GridCrs(
     Matcher matcher = EPSG_CODE.matcher(text.strip());
     if (matcher.matches()) {
       int code = Integer.parseInt(matcher.group(1));
+      if (AMBIGUOUS_CODES.contains(code)) {
+        throw CrsFailures.createInvalid(
+            "the code is deprecated, and its definitions differ by kilometres; give EPSG:6931 to"
+                + " 6933 for EASE-Grid 2.0, or EPSG:3408 to 3410 for the original EASE-Grid");
+      }
       String definition =
           EpsgTable.findDefinition(code)
               .orElseThrow(
