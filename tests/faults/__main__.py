@@ -17,7 +17,7 @@ from clusters.base import select_distribution
 from clusters.network import enter_namespaces
 from clusters.waiting import wait_until
 
-from faults import load, model
+from faults import load, model, reuse_load
 from faults.checker import Checker
 from faults.history import History, get_time, read_history
 from faults.injector import SHORT_DURATIONS_SECONDS, Injector
@@ -40,14 +40,16 @@ def create_parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser("tests/faults/run", description=__doc__)
     commands = parser.add_subparsers(dest="command", required=True)
     random_parser = commands.add_parser("random", help="run the load and random faults on a private cluster")
+    reuse_parser = commands.add_parser("reuse", help="run repeated queries, random faults and a restore on one")
     scenario_parser = commands.add_parser("scenarios", help="run directed scenarios, each on a private cluster")
     load_parser = commands.add_parser("load", help="run the load on any cluster; the token is KELVIN_TOKEN")
     check_parser = commands.add_parser("check", help="check histories again")
-    for command in (random_parser, scenario_parser, load_parser):
+    for command in (random_parser, reuse_parser, scenario_parser, load_parser):
         command.add_argument("--output", type=Path, required=True, help="a new directory for histories and logs")
-    for command in (random_parser, load_parser):
+    for command in (random_parser, reuse_parser, load_parser):
         command.add_argument("--seconds", type=float, default=60, help="the duration of the load")
         command.add_argument("--seed", type=int, default=1)
+    for command in (random_parser, load_parser):
         command.add_argument("--dataset", choices=model.EXTRA_CONTENTS, default="default", help="the tiles to query")
     random_parser.add_argument("--replicas", type=int, choices=(2, 3), default=2, help="the replicas of a tile")
     random_parser.add_argument("--tls", action="store_true", help="use TLS for HTTP and between the nodes")
@@ -55,6 +57,7 @@ def create_parser() -> argparse.ArgumentParser:
     random_parser.add_argument(
         "--fault-seconds", type=float, nargs="+", default=SHORT_DURATIONS_SECONDS, help="the fault durations to draw"
     )
+    reuse_parser.add_argument("--memory", type=int, default=64, help="each compute node's, in MiB")
     scenario_parser.add_argument("names", nargs="*", help=f"by default all of {', '.join(SCENARIOS)}")
     scenario_parser.add_argument("--jobs", type=int, default=1, help="scenarios at a time")
     load_parser.add_argument("--endpoint", required=True, help="the coordinators' URLs, separated by commas")
@@ -92,6 +95,18 @@ def run_random_faults(
     injector = Injector(testbed.cluster, testbed.history, seed, durations_seconds)
     with load.run_load(testbed.target, seed, dataset_name=dataset_name), injector.inject_faults():
         wait_until(lambda: testbed.history.failure_count, seconds)
+    testbed.record_final_state(injector.find_corrupt_files)
+
+
+def run_reuse_faults(directory: Path, seconds: float, seed: int, memory_bytes: int) -> None:
+    """Run reuse_load under random faults, for half of seconds before a restore and half after it."""
+    testbed = Testbed(directory, Options(memory_bytes=memory_bytes, workload="reuse"))
+    for phase in (0, 1):
+        injector = Injector(testbed.cluster, testbed.history, 2 * seed + phase, SHORT_DURATIONS_SECONDS)
+        with reuse_load.run_load(testbed.target, f"{seed}-{phase}"), injector.inject_faults():
+            wait_until(lambda: testbed.history.failure_count, seconds / 2)
+        if phase == 0:
+            reuse_load.restore_older_catalog(testbed, injector)
     testbed.record_final_state(injector.find_corrupt_files)
 
 
@@ -138,6 +153,8 @@ def run_command(arguments: argparse.Namespace) -> bool:
     directory.mkdir(parents=True)
     if arguments.command == "load":
         run_remote_load(arguments)
+    elif arguments.command == "reuse":
+        run_reuse_faults(directory, arguments.seconds, arguments.seed, arguments.memory << 20)
     elif arguments.command == "random":
         options = Options(
             storage_count=arguments.replicas + 2,

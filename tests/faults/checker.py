@@ -3,15 +3,19 @@
 import bisect
 import functools
 import itertools
+import json
 import math
+import multiprocessing
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
+from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
 from datetime import datetime
 
-from faults import model
+from faults import model, reuse_model
 from faults.history import Event
 
+_REFERENCE_PROCESS_COUNT = 4
 _TERMINAL_STATES = {"succeeded", "failed", "cancelled"}
 _OUTAGE_CODES = {
     "corrupt_data",
@@ -61,6 +65,7 @@ class Checker:
             *self._check_submits(),
             *self._check_outcomes(),
             *self._check_replies(),
+            *self._check_reuse(),
         ]
 
     def count_events(self) -> Event:
@@ -104,6 +109,12 @@ class Checker:
                 for result in results.values()
                 for name, value in result["stats"].items()
                 if name.startswith("bytes_") and value
+            ),
+            "results_by_change_since_base": Counter(
+                change for result in results.values() for change in self._list_changes_since_base(result)
+            ),
+            "queued_for_identical_query": len(
+                {reply["query_id"] for reply in replies if "identical query" in reply.get("reason", "")}
             ),
             "results_recomputed": len(
                 results.keys() & {reply["query_id"] for reply in replies if reply.get("is_recomputing")}
@@ -272,18 +283,71 @@ class Checker:
             else:
                 yield from self._check_result(outcome)
 
-    def _check_result(self, outcome: Event) -> Iterator[Violation]:
-        version = self._submits[outcome["query_id"]]["snapshot_version"]
+    def _list_contents(self, version: int) -> list[int]:
         live_commits = self._find_live_commits(version).values()
-        contents = sorted(commit.content for commit in live_commits if commit.content is not None)
+        return sorted(commit.content for commit in live_commits if commit.content is not None)
+
+    @functools.cached_property
+    def _reuse_digests(self) -> dict[str, dict[str, str]]:
+        """The expected digests by query id, if the history has the tiles of reuse_model."""
+        if not any(setup.get("workload") == "reuse" for setup in self._events["setup"]):
+            return {}
+        cases = {
+            query_id: (
+                json.dumps(submit.get("query") or model.create_query("", submit["shape"], "auto")),
+                tuple(self._list_contents(submit["snapshot_version"])),
+            )
+            for query_id, submit in self._submits.items()
+        }
+        distinct_cases = sorted(set(cases.values()))
+        with ProcessPoolExecutor(_REFERENCE_PROCESS_COUNT, multiprocessing.get_context("spawn")) as executor:
+            results = executor.map(reuse_model.compute_digests, *zip(*distinct_cases, strict=True), chunksize=16)
+            digests = dict(zip(distinct_cases, results, strict=True))
+        return {query_id: digests[case] for query_id, case in cases.items()}
+
+    def _check_result(self, outcome: Event) -> Iterator[Violation]:
+        submit = self._submits[outcome["query_id"]]
+        version = submit["snapshot_version"]
+        contents = self._list_contents(version)
         if outcome["snapshot_version"] != version:
             yield Violation("P3", f"expected the snapshot_version {version} in the result", outcome)
+        elif self._reuse_digests:
+            if outcome["digests"] != (digests := self._reuse_digests[outcome["query_id"]]):
+                yield Violation("P1", f"expected the digests {digests} for {submit.get('query')}", outcome)
         elif model.SHAPES[outcome["shape"]].selects_all_readings() and outcome["contents"] != contents:
             expected, actual = Counter(contents), Counter[int](outcome["contents"])
             difference = f"lacks the contents {list(expected - actual)} and adds {list(actual - expected)}"
             yield Violation("P3", f"the grid {difference}", outcome)
         elif outcome["digests"] != (digests := model.compute_digests(outcome["shape"], tuple(contents))):
             yield Violation("P1", f"expected the digests {digests}", outcome)
+
+    def _list_changes_since_base(self, result: Event) -> list[str]:
+        """Return how a result's query differs from the one whose kept state it read; nothing if it read none."""
+        submit, base = self._submits[result["query_id"]], self._submits.get(result.get("base_query_id", ""))
+        if base is None:
+            return []
+        tiles, base_tiles = (
+            {commit.version for commit in self._find_live_commits(event["snapshot_version"]).values()}
+            for event in (submit, base)
+        )
+        changes = {
+            "any": True,
+            "added_tiles": tiles - base_tiles,
+            "removed_tiles": base_tiles - tiles,
+            "time_range": submit.get("query", {}).get("time") != base.get("query", {}).get("time"),
+            "lost_node": _has_lost_node(result),
+        }
+        return [name for name, is_present in changes.items() if is_present]
+
+    def _check_reuse(self) -> Iterator[Violation]:
+        """A base is an accepted query of no later snapshot, and neither query forces a strategy."""
+        for outcome in self._events["outcome"]:
+            if base_id := outcome.get("base_query_id"):
+                submit, base = self._submits[outcome["query_id"]], self._submits.get(base_id)
+                if base is None or base["snapshot_version"] > submit["snapshot_version"]:
+                    yield Violation("reuse", f"the base is unknown or has a later snapshot: {base}", outcome)
+                elif {submit["strategy"], base["strategy"]} != {"auto"}:
+                    yield Violation("reuse", "a query with a forced strategy has used or kept a state", outcome)
 
     def _check_replies(self) -> Iterator[Violation]:
         """Check single HTTP replies, including those that a client's retries hid."""

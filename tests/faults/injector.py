@@ -89,11 +89,11 @@ class Injector:
                     if not self._damage_lock.acquire(blocking=False):
                         continue
                     stack.callback(self._damage_lock.release)
-                    if not self._has_full_redundancy():
+                    if not self.has_full_redundancy():
                         continue
                 self._run_fault(role, kind, random)
 
-    def _has_full_redundancy(self) -> bool:
+    def has_full_redundancy(self) -> bool:
         """Return whether every tile has all its replicas intact."""
         with contextlib.suppress(KelvinError):
             return not (self._cluster.get_status()["under_replicated_tile_count"] or self.find_corrupt_files())

@@ -28,10 +28,10 @@ _BURST_QUERY_COUNT = 4
 _STATUS_LAG_SECONDS = 2
 
 
-def ingest_base_tiles(session: Session, snapshot_retention_seconds: float | None) -> None:
+def ingest_base_tiles(session: Session, snapshot_retention_seconds: float | None, workload: str = "default") -> None:
     """Begin a history."""
     target = session.target
-    fields = {"dataset": target.dataset, "snapshot_retention_seconds": snapshot_retention_seconds}
+    fields = {"dataset": target.dataset, "snapshot_retention_seconds": snapshot_retention_seconds, "workload": workload}
     target.history.record_event("setup", get_time(), **fields)
     for content in range(model.BASE_CONTENT_COUNT):
         _ingest_tile(session, f"base-{content}", content)

@@ -45,7 +45,7 @@ _POLAR_RADIUS_METERS = 6_371_228
 _EDGE_TOLERANCE_METERS = 2.0**-14
 _MARKER_DEGREES = 2
 _MAX_MARKER_COUNT = 1000
-_COSTLY_CONDITION = "sin(value) + cos(value) + atan(value) < 4"  # true for every reading
+COSTLY_CONDITION = "sin(value) + cos(value) + atan(value) < 4"  # true for every reading
 
 
 @dataclass(frozen=True)
@@ -123,7 +123,7 @@ def create_query(dataset: str, shape_name: str, strategy: str) -> dict[str, Any]
         "dataset": dataset,
         "bbox": shape.box,
         "grid": {"resolution": shape.resolution},
-        "where": _COSTLY_CONDITION + (f" and value >= {shape.min_value}" if shape.min_value else ""),
+        "where": COSTLY_CONDITION + (f" and value >= {shape.min_value}" if shape.min_value else ""),
         "aggregates": aggregates,
         "strategy": strategy,
     }

@@ -1,5 +1,6 @@
 """One client's operations, each recorded in the history. They use only a cluster's endpoints and token."""
 
+import contextlib
 import json
 import math
 import os
@@ -110,8 +111,19 @@ class Session:
             query["snapshot_version"] = snapshot_version
         if not self._uses_cache:
             query["cache"] = False
+        return self._send_query(query, {"shape": shape}, key)
+
+    def submit_custom_query(self, query: Event) -> Event:
+        """Submit a query that has no shape; the checker evaluates it with reuse_model."""
+        return self._send_query(query, {"shape": None, "query": query}, "")
+
+    def _send_query(self, query: Event, fields: Event, key: str) -> Event:
         key = key or uuid.uuid4().hex
-        fields: Event = {"shape": shape, "strategy": strategy, "requested_version": snapshot_version, "key": key}
+        fields |= {
+            "strategy": query.get("strategy", "auto"),
+            "requested_version": query.get("snapshot_version"),
+            "key": key,
+        }
         start = self._begin_operation(key)
         try:
             reply = self.transport.request_json("POST", "/v1/queries", json.dumps(query).encode())
@@ -132,6 +144,10 @@ class Session:
         except KelvinError as error:
             fields |= {"error": describe_error(error), "has_output": self.has_output(query.id)}
         return self._end_operation("outcome", start, fields)
+
+    def poll_status(self, query_id: str) -> None:
+        with contextlib.suppress(KelvinError):
+            self.client.get_query(query_id).get_status()
 
     def has_output(self, query_id: str) -> bool:
         try:
@@ -278,15 +294,16 @@ class Session:
 _WRITE_REPLY_FIELDS = {"type", "start", "end", "version", "replicas", "error"}
 
 
-def _describe_result(result: xr.Dataset, shape: str) -> Event:
+def _describe_result(result: xr.Dataset, shape: str | None) -> Event:
     arrays = {str(name): variable.values for name, variable in result.data_vars.items()}
+    has_markers = shape is not None and model.SHAPES[shape].selects_all_readings()
     return {
         "snapshot_version": int(result.attrs["snapshot_version"]),
-        "contents": model.identify_contents(arrays["count"]) if model.SHAPES[shape].selects_all_readings() else None,
+        "contents": model.identify_contents(arrays["count"]) if has_markers else None,
         "digests": model.hash_arrays(arrays),
     }
 
 
 def _describe_status(status: Event) -> Event:
     stats = {name: status["stats"].get(name, 0) for name in _STATS_FIELDS}
-    return {"strategy": status["strategy"], "stats": stats}
+    return {"strategy": status["strategy"], "stats": stats, "base_query_id": status["stats"].get("base_query_id")}

@@ -1,5 +1,6 @@
 """The checker accepts a correct history, and names the right rule for each doctored one."""
 
+import json
 import math
 import statistics
 from collections import defaultdict
@@ -8,7 +9,7 @@ from collections.abc import Callable
 import numpy as np
 import pytest
 
-from faults import model
+from faults import model, reuse_model
 from faults.checker import Checker
 from faults.history import Event
 
@@ -25,7 +26,7 @@ def create_put(tile_id: str, content: int, **fields: object) -> Event:
 
 def create_submit(query_id: str, version: int, requested_version: int | None = None) -> Event:
     identity = {"query_id": query_id, "key": query_id, "snapshot_version": version}
-    return {"type": "submit", "shape": "coarse", "requested_version": requested_version} | identity
+    return {"type": "submit", "shape": "coarse", "strategy": "auto", "requested_version": requested_version} | identity
 
 
 def create_outcome(query_id: str, **fields: object) -> Event:
@@ -141,6 +142,8 @@ DOCTORED_EVENTS: dict[str, tuple[str, Event, str]] = {
     "failure under a tolerated fault": ("outage", {"is_tolerated": True}, "availability"),
     "failure outside the outage": ("outage", {"start": 0, "end": 1}, "availability"),
     "result lost": ("reread", {"error": UNAVAILABLE, "has_output": False}, "availability"),
+    "base with a later snapshot": ("old_result", {"base_query_id": "q1"}, "reuse"),
+    "unknown base": ("last_result", {"base_query_id": "q9"}, "reuse"),
     "memory held": ("release", {"held": ["compute-1 has reserved_bytes 1"]}, "release"),
     "result after cancellation": ("reread", {"is_cancelled": True}, "release"),
     "output after release": (
@@ -163,6 +166,28 @@ def test_doctored_history_is_rejected(case: str) -> None:
     if name == "old_submit" and "error" in fields:
         del events["old_result"]
     assert rule in find_rules(events)
+
+
+def test_forced_strategy_may_not_keep_a_state() -> None:
+    events = create_events()
+    events["last_result"]["base_query_id"] = "q3"
+    assert find_rules(events) == set()
+    events["old_submit"]["strategy"] = "hybrid"
+    assert find_rules(events) == {"reuse"}
+
+
+def test_reuse_workload_is_checked_against_its_own_model() -> None:
+    events = create_events()
+    events["setup"]["workload"] = "reuse"
+    query = reuse_model.FAMILIES[0]
+    for event in events.values():
+        if event["type"] == "submit":
+            event["query"] = query
+        elif "digests" in event:
+            event["digests"] = reuse_model.compute_digests(json.dumps(query), tuple(event["contents"]))
+    assert find_rules(events) == set()
+    events["last_result"]["digests"] = reuse_model.compute_digests(json.dumps(reuse_model.FAMILIES[1]), (SECOND,))
+    assert find_rules(events) == {"P1"}
 
 
 def test_model_agrees_with_a_loop_over_readings() -> None:

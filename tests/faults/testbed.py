@@ -11,13 +11,12 @@ from clusters.isolated import IsolatedCluster
 from faults import load
 from faults.history import History, get_time
 from faults.session import Session, Target
-from faults.tiles import create_tiles
+from faults.tiles import create_reuse_tiles, create_tiles
 
 SNAPSHOT_RETENTION_SECONDS = 10
 
 # The two periods are short so that collection runs during the faults. All else has its default.
 _SETTINGS = {
-    "node.memory": 16 << 20,
     "snapshot_retention_seconds": SNAPSHOT_RETENTION_SECONDS,
     "upload_timeout_seconds": 15,
 }
@@ -39,6 +38,9 @@ class Options:
     """Without the disk cache and kept states, every query reads the storage nodes."""
     keeps_states: bool = True
     """Without kept states, a repeated query scans again, and does not wait for an identical one."""
+    memory_bytes: int = 16 << 20
+    workload: str = "default"
+    """The tiles: "default" for those of model, or "reuse" for those of reuse_model."""
 
 
 class Testbed:
@@ -48,7 +50,7 @@ class Testbed:
 
     def __init__(self, directory: Path, options: Options) -> None:
         self.history = History(directory / "history.jsonl")
-        settings = _SETTINGS | {"replica_count": options.replica_count}
+        settings = _SETTINGS | {"replica_count": options.replica_count, "node.memory": options.memory_bytes}
         if not options.uses_cache:
             settings["node.cache_bytes"] = 0
         if not (options.uses_cache and options.keeps_states):
@@ -59,7 +61,7 @@ class Testbed:
         for index, node in enumerate(cluster.list_nodes() if options.rack_count else []):
             node.rack = f"rack-{index % options.rack_count}"
         cluster.max_core_count = options.core_count
-        tiles = create_tiles(cluster.disk_directory / "tiles")
+        tiles = (create_reuse_tiles if options.workload == "reuse" else create_tiles)(cluster.disk_directory / "tiles")
         cluster.start_stopped_nodes()
         self.target = Target(
             cluster.get_endpoints(),
@@ -71,7 +73,7 @@ class Testbed:
             cluster.ca_file,
         )
         self.session = Session(self.target, Random(0))
-        load.ingest_base_tiles(self.session, SNAPSHOT_RETENTION_SECONDS)
+        load.ingest_base_tiles(self.session, SNAPSHOT_RETENTION_SECONDS, options.workload)
 
     @contextlib.contextmanager
     def record_fault(self, kind: str, is_tolerated: bool) -> Iterator[None]:

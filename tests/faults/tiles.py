@@ -1,5 +1,6 @@
 """The workload's contents as NetCDF files, and as the bytes that `kelvin ingest` uploads for them."""
 
+import itertools
 import json
 import os
 import subprocess
@@ -13,7 +14,7 @@ from urllib.parse import parse_qsl, urlsplit
 import numpy as np
 import xarray as xr
 
-from faults import model
+from faults import model, reuse_model
 from kelvin.ingest import find_command
 
 
@@ -30,6 +31,26 @@ def create_tiles(directory: Path) -> list[Tile]:
     paths = [directory / f"content-{content}.nc" for content in range(model.CONTENT_COUNT)]
     for content, path in enumerate(paths):
         _write_file(content, path)
+    return _encode_tiles(paths, format_version=2)
+
+
+def create_reuse_tiles(directory: Path) -> list[Tile]:
+    """Return a tile per content of reuse_model, alternately of format 1 and 2."""
+    tiles: list[list[Tile]] = []
+    for format_version in (1, 2):
+        format_directory = directory / f"format-{format_version}"
+        format_directory.mkdir(parents=True)
+        contents = range(format_version - 1, reuse_model.CONTENT_COUNT, 2)
+        paths = [format_directory / f"content-{content}.nc" for content in contents]
+        for content, path in zip(contents, paths, strict=True):
+            reuse_model.write_file(content, path)
+        tiles.append(_encode_tiles(paths, format_version))
+    return list(itertools.chain.from_iterable(zip(*tiles, strict=True)))
+
+
+def _encode_tiles(paths: list[Path], format_version: int) -> list[Tile]:
+    """Return the tiles of paths, which are all the files of one directory."""
+    directory = paths[0].parent
     tiles: dict[str, Tile] = {}
 
     class UploadRecorder(BaseHTTPRequestHandler):
@@ -39,7 +60,9 @@ def create_tiles(directory: Path) -> list[Tile]:
             self.send_json({"layouts": []})
 
         def do_POST(self) -> None:
-            self.send_json({"base_version": 0, "tile_format_version": 2, "urls": [f"{endpoint}/upload?ticket=none"]})
+            self.send_json(
+                {"base_version": 0, "tile_format_version": format_version, "urls": [f"{endpoint}/upload?ticket=none"]}
+            )
 
         def do_PUT(self) -> None:
             parameters = dict(parse_qsl(urlsplit(self.path).query))
