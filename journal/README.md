@@ -45,6 +45,7 @@ One file per design decision, with every option, its numbers and the wrong guess
 - [Stable regions](regions.md)
 - [Recalling tasks from a busy node](task-recall.md)
 - [Kept states: answering a query from an earlier one](kept-states.md)
+- [Whole tiles per task and region](tile-units.md)
 
 ## Failures
 
@@ -90,6 +91,13 @@ One file per design decision, with every option, its numbers and the wrong guess
 - [Recognizing a tile across format versions](content-hashes.md)
 - [The compute nodes' disk cache](disk-cache.md)
 - [Priority at the storage nodes, and busy, slow or hung disks](storage-priority.md)
+- [Segments in the catalog](segment-catalog.md)
+- [The format of a segment](segment-format.md)
+- [A queue per disk](disk-queue.md)
+- [The compaction job](compaction-job.md)
+- [Queries on segments](segment-queries.md)
+- [Segments, and why the cold day with large tiles gains nothing](segments.md)
+- [The checks of compaction](compaction-checks.md)
 
 ## The catalog
 
