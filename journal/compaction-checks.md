@@ -54,6 +54,9 @@ Each of these changes to the product failed seed 0.
 | Inputs are never released | Retired files at the end |
 | A task sometimes keeps its memory | Borrowed bytes at the end |
 
+The runs on real processes are commit 154f736, which the next commit removes, since none has passed five times. The scenario of a lost segment passed 2 of 4:
+its deletion had not destroyed the segment, and its last correction has not been run.
+
 ## Wrong guesses
 
 | Failure | Cause |

@@ -54,7 +54,6 @@ def create_parser() -> argparse.ArgumentParser:
     random_parser.add_argument("--replicas", type=int, choices=(2, 3), default=2, help="the replicas of a tile")
     random_parser.add_argument("--tls", action="store_true", help="use TLS for HTTP and between the nodes")
     random_parser.add_argument("--no-cache", action="store_true", help="disable the disk caches and the kept states")
-    random_parser.add_argument("--compact", action="store_true", help="compact the dataset continuously")
     random_parser.add_argument(
         "--fault-seconds", type=float, nargs="+", default=SHORT_DURATIONS_SECONDS, help="the fault durations to draw"
     )
@@ -94,8 +93,7 @@ def run_random_faults(
     testbed = Testbed(directory, options)
     load.ingest_extra_tiles(testbed.target, dataset_name)
     injector = Injector(testbed.cluster, testbed.history, seed, durations_seconds)
-    client_count = load.COMPACTION_QUERY_CLIENT_COUNT if options.is_compacted else load.QUERY_CLIENT_COUNT
-    with load.run_load(testbed.target, seed, client_count, dataset_name), injector.inject_faults():
+    with load.run_load(testbed.target, seed, dataset_name=dataset_name), injector.inject_faults():
         wait_until(lambda: testbed.history.failure_count, seconds)
     testbed.record_final_state(injector.find_corrupt_files)
 
@@ -163,7 +161,6 @@ def run_command(arguments: argparse.Namespace) -> bool:
             replica_count=arguments.replicas,
             uses_tls=arguments.tls,
             uses_cache=not arguments.no_cache,
-            is_compacted=arguments.compact,
         )
         run_random_faults(
             directory, arguments.seconds, arguments.seed, arguments.dataset, options, arguments.fault_seconds

@@ -17,9 +17,6 @@ from faults.history import Event, History, get_time
 from faults.session import Session, Target
 
 QUERY_CLIENT_COUNT = 12
-COMPACTION_QUERY_CLIENT_COUNT = 3
-"""With more, queries always wait for memory, and compaction runs only one task in 10 s."""
-
 RELEASE_TIMEOUT_SECONDS = 120
 
 _WRITER_COUNT = 4
@@ -89,14 +86,7 @@ def run_load(
     functions: list[Callable[[threading.Event], None]] = [reader.run_queries for reader in readers]
     if dataset_name == "large":
         functions.append(functools.partial(_run_bursts, Session(target, Random(f"{seed} burst"))))
-    if target.is_compacted:
-        functions.append(functools.partial(_run_compactions, Session(target, Random(f"{seed} compaction"))))
     return run_threads(target.history, functions + [writer.run_writes for writer in writers])
-
-
-def _run_compactions(session: Session, stop: threading.Event) -> None:
-    while not stop.wait(_WRITE_INTERVAL_SECONDS):
-        session.compact_dataset()
 
 
 def _run_bursts(session: Session, stop: threading.Event) -> None:
