@@ -28,6 +28,7 @@ One file per design decision, with every option, its numbers and the wrong guess
 - [Where the accumulators' time goes](accumulator-costs.md)
 - [The scan and the compilers on a mixed archive](archive-scan.md)
 - [Mapping from quanta and axes, and comparing packed keys](scan-structure.md)
+- [Footprints](footprints.md)
 
 ## Planning and scheduling
 

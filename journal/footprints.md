@@ -1,5 +1,7 @@
 # Footprints and weights
 
+The scan of footprints is merged. Their ingest is not, and queries refuse the key; the rest of this entry describes commit 846ce79.
+
 ## Problem
 
 TROPOMI at 0.01° filled 3,170 cells of the half million that its pixels cover, and a complete 0.01° grid queried at 0.01° came back a third
