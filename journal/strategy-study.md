@@ -122,6 +122,8 @@ them are bound by the links. In those runs `auto` and `replicated` cut up to twi
 
 ### Which strategy wins where
 
+![Wait against accumulator size for each strategy](../docs/images/strategy-sweep.png)
+
 | Input | 8 and 16 nodes | 200 nodes |
 |---|---|---|
 | Compact tiles, uniform or hot | All within 12% | Replicated; the others take up to 37% longer |
@@ -201,3 +203,14 @@ over the target, to at most 463 MiB.
 - **Scattered points no longer separate the strategies.** At 0.8 MB `partitioned` shuffles 11 MB for 67 million readings. The rule "replicated wins if N r > P A" is thus not tested by this dataset any more.
 - **The study found a regression.** That build had just cut the accumulator memory to 168 MiB, and refused forced `replicated` at 190 MB. So these runs use 175 MB;
   190 MB is accepted again, and remains the script's size.
+
+## Again with tile units
+
+`0c72e0a8` and `1c0adb53`, on 16 nodes of one quiet machine, with seed 107; [docs/strategies.md](../docs/strategies.md#measurements) has the tables.
+Held out: 0.95, 1.02 at worst, and an error of 16%. The sweep, which now has a dataset of large tiles: 1.01, 1.13 and 16%.
+
+- **A loaded machine cannot judge this.** With a load of over 100 on 32 cores, 8 nodes and seed 106, the figures were 0.99, 1.44 and 27%, and for the sweep 1.11, 1.79 and 38%.
+  In the held-out set's worst case, `auto` and `replicated` took 58 and 50 ms in the engine, and the rest was the client. The sweep's worst, scattered points at 190 MB,
+  stayed with regions there; on the quiet machine `auto` beat every forced strategy in that case.
+- **A lower preference for regions,** 1.15 instead of 1.5, gave 0.97 and 1.03 on the five cases of 190 MB, against 0.99 and 1.04. That is within the noise, and such plans share no reads, so it was dropped.
+- The report read the cases `107.1` and `107.10` as one number, and pooled them.
