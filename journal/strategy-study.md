@@ -213,4 +213,4 @@ Held out: 0.95, 1.02 at worst, and an error of 16%. The sweep, which now has a d
   In the held-out set's worst case, `auto` and `replicated` took 58 and 50 ms in the engine, and the rest was the client. The sweep's worst, scattered points at 190 MB,
   stayed with regions there; on the quiet machine `auto` beat every forced strategy in that case.
 - **A lower preference for regions,** 1.15 instead of 1.5, gave 0.97 and 1.03 on the five cases of 190 MB, against 0.99 and 1.04. That is within the noise, and such plans share no reads, so it was dropped.
-- The report read the cases `107.1` and `107.10` as one number, and pooled them.
+- A one-off summary of the held-out runs read the cases `107.1` and `107.10` as one number, and pooled them.
