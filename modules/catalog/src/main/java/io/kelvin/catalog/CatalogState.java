@@ -92,6 +92,7 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
       case DELETE_TILE -> result.setTile(tiles.deleteTile(command.getDeleteTile(), retentionTime));
       case CLASSIFY_TILES -> tiles.classifyTiles(command.getClassifyTiles());
       case SET_SOURCES -> tiles.setSources(command.getSetSources());
+      case SET_FINGERPRINTS -> tiles.setFingerprints(command.getSetFingerprints());
       case RECORD_SOURCES -> tables.releasedCommands.recordSources(command.getRecordSources());
       case ADD_REPLICAS -> result.addAllChangedBlobIds(tiles.addReplicas(command.getAddReplicas()));
       case REMOVE_REPLICAS ->

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Up to {@link #CAPACITY} tiles of one dataset, as columns, in order of version. Rows are only
- * appended, and the three mutable columns are copied on write after a {@link #capture}, so a
+ * appended, and the mutable columns are copied on write after a {@link #capture}, so a
  * snapshot shares the arrays.
  */
 final class RowBlock {
@@ -51,6 +51,10 @@ final class RowBlock {
   private long[] endVersions = NO_VALUES;
 
   private long[] endRequestHashes = NO_VALUES;
+
+  /** As long as the last row with a fingerprint needs. */
+  private long[] fingerprints = NO_VALUES;
+
   private boolean isShared;
 
   /** Covers a prefix of the rows. */
@@ -176,6 +180,19 @@ final class RowBlock {
     endRequestHashes[row] = endRequestHash;
   }
 
+  /** Returns the fingerprint of the row's source, or 0. */
+  long getFingerprint(int row) {
+    return row < fingerprints.length ? fingerprints[row] : 0;
+  }
+
+  void setFingerprint(int row, long fingerprint) {
+    unshareColumns();
+    if (row >= fingerprints.length) {
+      fingerprints = Arrays.copyOf(fingerprints, Math.min(CAPACITY, 2 * row + 1));
+    }
+    fingerprints[row] = fingerprint;
+  }
+
   boolean isPurged(int row) {
     return replicaSetIds[row] == PURGED;
   }
@@ -199,6 +216,7 @@ final class RowBlock {
       replicaSetIds = replicaSetIds.clone();
       endVersions = endVersions.clone();
       endRequestHashes = endRequestHashes.clone();
+      fingerprints = fingerprints.clone();
       isShared = false;
     }
   }
@@ -266,6 +284,9 @@ final class RowBlock {
         if (getEndVersion(row) != 0) {
           repacked.setEndVersion(newRow, endVersions[row], endRequestHashes[row]);
         }
+        if (getFingerprint(row) != 0) {
+          repacked.setFingerprint(newRow, fingerprints[row]);
+        }
       }
     }
     repacked.seal();
@@ -274,7 +295,8 @@ final class RowBlock {
 
   /**
    * Returns an encoder of the present rows, which any thread can run later. The encoding is the row
-   * count, the length of the end columns, and then each column, in little-endian order.
+   * count, the length of the end columns, and then each column, in little-endian order. The
+   * fingerprints take the rest of the bytes.
    */
   Supplier<byte[]> capture() {
     isShared = true;
@@ -284,12 +306,14 @@ final class RowBlock {
     List<int[]> intColumns = List.of(tileIdHashes, replicaSetIds);
     List<long[]> endColumns = List.of(endVersions, endRequestHashes);
     int endLength = endVersions.length;
+    long[] capturedFingerprints = fingerprints;
     return () -> {
       int length =
           8
               + count * BYTES_PER_ROW
               + endLength * 2 * Long.BYTES
-              + capturedRecords.getEncodedLength();
+              + capturedRecords.getEncodedLength()
+              + capturedFingerprints.length * Long.BYTES;
       ByteBuffer output = ByteBuffer.allocate(length).order(ByteOrder.LITTLE_ENDIAN);
       output.putInt(count).putInt(endLength);
       longColumns.forEach(
@@ -297,6 +321,7 @@ final class RowBlock {
       intColumns.forEach(column -> advance(output, count * 4).asIntBuffer().put(column, 0, count));
       endColumns.forEach(column -> advance(output, endLength * 8).asLongBuffer().put(column));
       capturedRecords.encode(output);
+      output.asLongBuffer().put(capturedFingerprints);
       return output.array();
     };
   }
@@ -321,6 +346,8 @@ final class RowBlock {
       advance(input, column.length * 8).asLongBuffer().get(column);
     }
     block.records = RecordColumn.decode(input, count);
+    block.fingerprints = new long[input.remaining() / Long.BYTES];
+    input.asLongBuffer().get(block.fingerprints);
     block.purgedCount = (int) IntStream.range(0, count).filter(block::isPurged).count();
     block.seal();
     return block;

@@ -13,6 +13,7 @@ import io.kelvin.protocol.proto.DeleteTile;
 import io.kelvin.protocol.proto.NodeRecord;
 import io.kelvin.protocol.proto.RecordSources;
 import io.kelvin.protocol.proto.RemoveReplicas;
+import io.kelvin.protocol.proto.SetFingerprints;
 import io.kelvin.protocol.proto.TileRecord;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -162,6 +163,16 @@ final class TileCommands {
     Tile tile = tiles.findByBlobId(command.getBlobId());
     if (tile != null && tile.isLive()) {
       tile.getSummary().setSources(tile, command.getSourcesList());
+    }
+  }
+
+  void setFingerprints(SetFingerprints command) {
+    Dataset dataset = tiles.getDatasets().get(command.getDataset());
+    for (SetFingerprints.Entry entry : command.getTilesList()) {
+      Tile tile = dataset == null ? null : dataset.findTile(entry.getVersion());
+      if (tile != null && tile.isLive()) {
+        tile.getBlock().setFingerprint(tile.row(), entry.getFingerprint());
+      }
     }
   }
 

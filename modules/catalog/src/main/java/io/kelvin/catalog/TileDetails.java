@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  *           request hash (fixed 64), previous version, length, reading count, schema id,
  *           with flag 2: the number of coordinate hashes, and each (fixed 64),
  *           with flag 4: the sample's degrees (floats) and layout hash (fixed 32),
+ *           with flag 8: the source (string), which with flag 16 lacks the tile id at its end,
  *           and unless it is a legacy tile: position hash (fixed 64), a class id per variable
  * index length, section count
  * sections: first chunk, chunk count, reading count, box (fixed 64),
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param previousVersion the preceding version of the same tile id, or 0
  * @param coordinateHashes one for each of the schema's coordinate names
+ * @param source the path or URL of the tile's file, or empty
  * @param positionHash absent for a legacy tile, which a release without these hashes committed
  * @param classIds the {@link ValueClass} of each variable of the schema; none for a legacy tile
  */
@@ -45,6 +47,7 @@ record TileDetails(
     int schemaId,
     List<Long> coordinateHashes,
     @Nullable PositionSample sample,
+    String source,
     OptionalLong positionHash,
     List<Integer> classIds) {
 
@@ -53,6 +56,8 @@ record TileDetails(
   private static final int HEXADECIMAL_FLAG = 1;
   private static final int COORDINATES_FLAG = 2;
   private static final int SAMPLE_FLAG = 4;
+  private static final int SOURCE_FLAG = 8;
+  private static final int SOURCE_PREFIX_FLAG = 16;
 
   /** Encodes the record of a tile whose earliest time is {@code minTimeMillis}. */
   byte[] encodeRecord(int indexLength, List<TileSection> sections, long minTimeMillis) {
@@ -83,15 +88,18 @@ record TileDetails(
     byte[] details =
         new byte
             [2 * MAX_FIXED_BYTES
-                + 3 * (tileId.length() + contentHash.length())
+                + 3 * (tileId.length() + contentHash.length() + source.length())
                 + Long.BYTES * coordinateHashes.size()
                 + 5 * classIds.size()];
     CodedOutputStream output = CodedOutputStream.newInstance(details);
+    boolean endsWithId = source.endsWith(tileId);
     output.writeStringNoTag(tileId);
     output.writeUInt32NoTag(
         (isHexadecimal ? HEXADECIMAL_FLAG : 0)
             | (coordinateHashes.isEmpty() ? 0 : COORDINATES_FLAG)
-            | (sample == null ? 0 : SAMPLE_FLAG));
+            | (sample == null ? 0 : SAMPLE_FLAG)
+            | (source.isEmpty() ? 0 : SOURCE_FLAG)
+            | (endsWithId ? SOURCE_PREFIX_FLAG : 0));
     if (isHexadecimal) {
       output.writeByteArrayNoTag(HexFormat.of().parseHex(contentHash));
     } else {
@@ -113,6 +121,10 @@ record TileDetails(
         output.writeFloatNoTag(degrees);
       }
       output.writeFixed32NoTag(sample.layoutHash());
+    }
+    if (!source.isEmpty()) {
+      output.writeStringNoTag(
+          source.substring(0, source.length() - (endsWithId ? tileId.length() : 0)));
     }
     if (positionHash.isPresent()) {
       output.writeFixed64NoTag(positionHash.getAsLong());
@@ -155,6 +167,8 @@ record TileDetails(
           record.readUInt32(),
           (flags & COORDINATES_FLAG) != 0 ? readCoordinateHashes(record) : List.of(),
           (flags & SAMPLE_FLAG) != 0 ? readSample(record) : null,
+          ((flags & SOURCE_FLAG) != 0 ? record.readString() : "")
+              + ((flags & SOURCE_PREFIX_FLAG) != 0 ? tileId : ""),
           record.isAtEnd() ? OptionalLong.empty() : OptionalLong.of(record.readFixed64()),
           readClassIds(record));
     } catch (IOException e) {

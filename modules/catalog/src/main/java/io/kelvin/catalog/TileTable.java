@@ -179,6 +179,7 @@ final class TileTable {
             dataset.summary().internSchema(commit),
             new CoordinateComparator(commit).listHashes(),
             SampleMessages.getSample(commit.getMetadata()),
+            commit.getMetadata().getSource(),
             commit.hasPositionHash()
                 ? OptionalLong.of(commit.getPositionHash())
                 : OptionalLong.empty(),
@@ -391,6 +392,8 @@ final class TileTable {
             .setVersion(tile.getVersion())
             .setEndVersion(tile.getEndVersion())
             .setContentHash(details.contentHash())
+            .setSource(details.source())
+            .setFingerprint(tile.getBlock().getFingerprint(tile.row()))
             .setIsCompacted(tile.isCompacted())
             .setBlobId(tile.getBlobId())
             .setLength(details.length())

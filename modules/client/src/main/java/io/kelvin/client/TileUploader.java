@@ -80,6 +80,24 @@ public final class TileUploader {
     }
   }
 
+  /** Describes those of the live tiles {@code tileIds} that have a {@code fingerprint}. */
+  public List<Map<String, Object>> findFingerprints(List<String> tileIds) {
+    byte[] body = Json.writeBytes(Map.of("tile_ids", tileIds));
+    Map<String, Object> reply =
+        coordinators.sendJson("POST", datasetPath + "/fingerprints/lookup", body);
+    return Json.getList(reply, "tiles").stream().map(tile -> Json.asObject(tile, "tiles")).toList();
+  }
+
+  /** Records the fingerprints of the tiles' sources, by the tiles' versions. */
+  public void recordFingerprints(Map<Long, String> fingerprints) {
+    List<Map<String, Object>> tiles =
+        fingerprints.entrySet().stream()
+            .map(tile -> Json.createObject("version", tile.getKey(), "fingerprint", tile.getValue()))
+            .toList();
+    coordinators.sendJson(
+        "POST", datasetPath + "/fingerprints", Json.writeBytes(Map.of("tiles", tiles)));
+  }
+
   /** Uploads a tile that belongs to no batch, and whose duplicates are not kept. */
   public Map<String, Object> uploadTile(
       String tileId, byte[] tile, String contentHash, boolean replace) {
@@ -95,18 +113,28 @@ public final class TileUploader {
    */
   public Map<String, Object> uploadTile(
       String tileId, byte[] tile, String contentHash, ConflictOptions options) {
-    return uploadTile(tileId, tile, contentHash, TileMetadata.EMPTY, options);
+    return uploadTile(tileId, tile, contentHash, TileMetadata.EMPTY, "", options);
   }
 
-  /** Like the other overloads, with what the tile's file states about it. */
+  /**
+   * Like the other overloads, with what the tile's file states about it.
+   *
+   * @param source the path or URL of the file, without credentials, or empty
+   */
   public Map<String, Object> uploadTile(
       String tileId,
       byte[] tile,
       String contentHash,
       TileMetadata metadata,
+      String source,
       ConflictOptions options) {
+    Map<String, Object> members = metadata.toJson();
+    members.put(
+        "source", source.substring(0, Math.min(source.length(), TileMetadata.MAX_SOURCE_LENGTH)));
     byte[] json =
-        metadata.equals(TileMetadata.EMPTY) ? new byte[0] : Json.writeBytes(metadata.toJson());
+        metadata.equals(TileMetadata.EMPTY) && source.isEmpty()
+            ? new byte[0]
+            : Json.writeBytes(members);
     boolean replace = options.replace();
     // A replace must see every earlier change of the tile, so it cannot use a cached version.
     Session session = replace ? fetchSession() : getSession();

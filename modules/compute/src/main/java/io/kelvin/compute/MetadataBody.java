@@ -3,6 +3,7 @@ package io.kelvin.compute;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
+import io.kelvin.core.TileMetadata;
 import io.kelvin.protocol.proto.UploadMetadata;
 import io.kelvin.transport.Payload;
 import io.kelvin.transport.PayloadSource;
@@ -15,7 +16,7 @@ import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A body that starts with the JSON of a {@link io.kelvin.core.TileMetadata}; reads yield the rest.
+ * A body that starts with the JSON of a {@link TileMetadata}; reads yield the rest.
  */
 final class MetadataBody implements PayloadSource {
   private final PayloadSource body;
@@ -76,7 +77,13 @@ final class MetadataBody implements PayloadSource {
     UploadMetadata.Builder metadata =
         UploadMetadata.newBuilder()
             .addAllAuxiliaryNames(getStrings(json, "auxiliary_names"))
-            .addAllRelabelledNames(getStrings(json, "relabelled_names"));
+            .addAllRelabelledNames(getStrings(json, "relabelled_names"))
+            .setSource(Json.getString(json, "source", ""));
+    if (metadata.getSource().length() > TileMetadata.MAX_SOURCE_LENGTH) {
+      throw new KelvinException(
+          ErrorCode.INVALID_INPUT,
+          "source has more than " + TileMetadata.MAX_SOURCE_LENGTH + " characters");
+    }
     new TreeMap<>(Json.getObject(json, "sources"))
         .forEach(
             (name, source) ->

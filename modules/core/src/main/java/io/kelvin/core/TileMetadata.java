@@ -32,6 +32,9 @@ public record TileMetadata(
 
   public static final int MAX_JSON_BYTES = 2 << 20;
 
+  /** The limit on the JSON member {@code source}, the path or URL of the file. */
+  public static final int MAX_SOURCE_LENGTH = 4096;
+
   public Map<String, Object> toJson() {
     Map<String, String> hashes = new TreeMap<>();
     coordinateHashes.forEach((name, hash) -> hashes.put(name, Long.toHexString(hash)));

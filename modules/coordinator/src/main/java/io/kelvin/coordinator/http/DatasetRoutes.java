@@ -42,6 +42,7 @@ final class DatasetRoutes {
     router.addJsonRoute("/v1/datasets/{name}", call -> describeDataset(getDataset(call)));
     router.addJsonRoute("/v1/datasets/{name}/tiles", DatasetRoutes::listTiles);
     router.addJsonRoute("/v1/datasets/{name}/tiles/{tile_id...}", DatasetRoutes::getTile);
+    FingerprintRoutes.addTo(router);
     router.addRoute(
         "GET", "/v1/datasets/{name}/duplicates", USER_ROLE_INGEST, DatasetRoutes::listDuplicates);
     router.addRoute(
@@ -232,13 +233,14 @@ final class DatasetRoutes {
         sources);
   }
 
-  private static Map<String, Object> describeTile(ApiCall call, TileRecord tile) {
+  static Map<String, Object> describeTile(ApiCall call, TileRecord tile) {
     TileRecord file = call.leader().replication().getReplicaSets().findLeastReplicatedFile(tile);
     return Json.createObject(
         "tile_id", tile.getTileId(),
         "version", tile.getVersion(),
         "reading_count", tile.getReadingCount(),
         "stored_bytes", tile.getLength(),
+        "source", tile.getSource().isEmpty() ? null : tile.getSource(),
         "replicas", getReplicaIds(call, file, Node::isLiveOrPresumed),
         "unavailable_replicas", getReplicaIds(call, file, node -> !node.isLiveOrPresumed()));
   }

@@ -423,7 +423,10 @@ public final class TileIngest {
         .setReplace(upload.getReplace())
         .setKeepBoth(upload.getKeepBoth())
         .setComparesReplacedLevel(true)
-        .setMetadata(upload.getMetadata())
+        .setMetadata(
+            term.getCatalog().getFeatureLevel() >= FeatureLevels.TILE_SOURCES
+                ? upload.getMetadata()
+                : upload.getMetadata().toBuilder().clearSource().build())
         .setMaxSupersededVersion(upload.getMaxSupersededVersion())
         .setBaseVersion(upload.getBaseVersion())
         .setRestoresCompactedTile(hasUnreachableSegment(upload))

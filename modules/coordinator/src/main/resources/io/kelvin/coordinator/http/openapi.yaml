@@ -271,6 +271,54 @@ paths:
                         variable: {type: string, description: A variable of both tiles}
                   next_after: {type: integer, description: Absent from the last page}
         default: {$ref: "#/components/responses/Error"}
+  /v1/datasets/{name}/fingerprints:
+    post:
+      summary: Record the fingerprints of the sources of live tiles
+      x-role: ingest
+      parameters: [$ref: "#/components/parameters/Name"]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              required: [tiles]
+              properties:
+                tiles:
+                  type: array
+                  maxItems: 1000
+                  items:
+                    required: [version, fingerprint]
+                    properties: {version: {type: integer}, fingerprint: {type: string, pattern: "^[0-9a-f]{16}$"}}
+      responses:
+        "200":
+          description: Nothing is recorded below feature level 4
+          content:
+            application/json:
+              schema: {required: [recorded], properties: {recorded: {type: boolean}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/datasets/{name}/fingerprints/lookup:
+    post:
+      summary: Describe those of the given live tiles that have a fingerprint
+      x-role: ingest
+      parameters: [$ref: "#/components/parameters/Name"]
+      requestBody:
+        content:
+          application/json:
+            schema: {required: [tile_ids], properties: {tile_ids: {type: array, maxItems: 1000, items: {type: string}}}}
+      responses:
+        "200":
+          description: The tiles
+          content:
+            application/json:
+              schema:
+                required: [tiles]
+                properties:
+                  tiles:
+                    type: array
+                    items:
+                      allOf: [$ref: "#/components/schemas/Tile"]
+                      required: [fingerprint]
+                      properties: {fingerprint: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/datasets/{name}/tiles/{tile_id}:
     get:
       summary: Describe a live tile, with the content_hash of its upload
@@ -700,6 +748,7 @@ components:
         version: {type: integer}
         reading_count: {type: integer}
         stored_bytes: {type: integer}
+        source: {type: string, description: The path or URL that the tile was read from}
         replicas: {$ref: "#/components/schemas/Strings"}
         unavailable_replicas: {$ref: "#/components/schemas/Strings"}
     Retention:
