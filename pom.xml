@@ -33,6 +33,7 @@
     <module>modules/coordinator</module>
     <module>modules/server</module>
     <module>modules/ingest</module>
+    <module>modules/sources</module>
     <module>modules/synthetic</module>
     <module>modules/export</module>
     <module>modules/client</module>

@@ -29,6 +29,11 @@
     </dependency>
     <dependency>
       <groupId>io.kelvin</groupId>
+      <artifactId>kelvin-sources</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.kelvin</groupId>
       <artifactId>kelvin-synthetic</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -49,6 +49,27 @@
       <outputDirectory>lib</outputDirectory>
       <!-- The same names as in the Class-Path of the server's manifest. -->
       <outputFileNameMapping>${artifact.groupId}.${artifact.artifactId}${dashClassifier?}.jar</outputFileNameMapping>
+      <excludes>
+        <exclude>software.amazon.*:*</exclude>
+        <exclude>org.apache.httpcomponents.*:*</exclude>
+        <exclude>org.reactivestreams:*</exclude>
+        <exclude>org.apache.commons:*</exclude>
+        <exclude>commons-io:*</exclude>
+        <exclude>commons-codec:*</exclude>
+      </excludes>
+    </dependencySet>
+    <!-- Only ingest has these on its class path. -->
+    <dependencySet>
+      <outputDirectory>lib/sources</outputDirectory>
+      <outputFileNameMapping>${artifact.groupId}.${artifact.artifactId}.jar</outputFileNameMapping>
+      <includes>
+        <include>software.amazon.*:*</include>
+        <include>org.apache.httpcomponents.*:*</include>
+        <include>org.reactivestreams:*</include>
+        <include>org.apache.commons:*</include>
+        <include>commons-io:*</include>
+        <include>commons-codec:*</include>
+      </includes>
     </dependencySet>
   </dependencySets>
 </assembly>

@@ -17,13 +17,11 @@ public final class TileReader {
   private TileReader() {}
 
   /**
-   * Returns whether a directory walk should ingest {@code path}: it has a known extension and is
+   * Returns whether a directory walk should ingest {@code fileName}: it has a known extension and is
    * not hidden. Reading itself recognizes a format by content alone.
    */
-  public static boolean isSupportedName(Path path) {
-    return SUPPORTED_NAME
-        .matcher(String.valueOf(path.getFileName()).toLowerCase(Locale.ROOT))
-        .matches();
+  public static boolean isSupportedName(String fileName) {
+    return SUPPORTED_NAME.matcher(fileName.toLowerCase(Locale.ROOT)).matches();
   }
 
   public static TileData read(Path path, IngestOptions options) {
@@ -45,6 +43,10 @@ public final class TileReader {
 
   /** Like {@link #open(Path, IngestOptions)}, with the layouts that a dataset has saved. */
   public static TileSource open(Path path, LayoutRequest request) {
-    return TileSource.open(path, request.withFile(path.toString()));
+    return open(path, new FileLabel(path.toString(), path.toString()), request);
+  }
+
+  public static TileSource open(Path path, FileLabel label, LayoutRequest request) {
+    return TileSource.open(path, label.name(), request.withFile(label.operand()));
   }
 }

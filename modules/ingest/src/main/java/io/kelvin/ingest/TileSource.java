@@ -37,25 +37,25 @@ public final class TileSource implements AutoCloseable {
   /** The share of the heap that one file may take; the rest is for encoding it. */
   private static final double MAX_HEAP_FRACTION = 0.7;
 
-  private final Path path;
+  private final String name;
   private final InputFile file;
   private final TilePlan plan;
   private final Resolution resolution;
 
   private record ResolvedPlan(TilePlan plan, Resolution resolution) {}
 
-  private TileSource(Path path, InputFile file, ResolvedPlan resolved) {
-    this.path = path;
+  private TileSource(String name, InputFile file, ResolvedPlan resolved) {
+    this.name = name;
     this.file = file;
     plan = resolved.plan();
     resolution = resolved.resolution();
   }
 
-  static TileSource open(Path path, LayoutRequest request) {
-    InputFile file = translateFailures(path, () -> openFile(path));
+  static TileSource open(Path path, String name, LayoutRequest request) {
+    InputFile file = translateFailures(name, () -> openFile(path));
     try {
       return new TileSource(
-          path, file, translateFailures(path, () -> createPlan(file, path, request)));
+          name, file, translateFailures(name, () -> createPlan(file, path, request)));
     } catch (RuntimeException e) {
       file.close();
       throw e;
@@ -92,7 +92,7 @@ public final class TileSource implements AutoCloseable {
    */
   public TileData read(Consumer<String> warnings) {
     return translateFailures(
-        path,
+        name,
         () -> {
           long neededBytes = getDescription().estimatedHeapBytes();
           long availableBytes = (long) (Runtime.getRuntime().maxMemory() * MAX_HEAP_FRACTION);
@@ -110,7 +110,7 @@ public final class TileSource implements AutoCloseable {
   /** Reads what the file states about {@code data}, the result of {@link #read}. */
   public TileMetadata readMetadata(TileData data) {
     return translateFailures(
-        path,
+        name,
         () -> {
           TileMetadata metadata = plan.readMetadata(data);
           file.checkUnchanged();
@@ -120,7 +120,7 @@ public final class TileSource implements AutoCloseable {
 
   /** See {@link TilePlan#findUnlabelledVariables}. */
   public List<String> findUnlabelledVariables(Set<String> componentNames) {
-    return translateFailures(path, () -> plan.findUnlabelledVariables(componentNames));
+    return translateFailures(name, () -> plan.findUnlabelledVariables(componentNames));
   }
 
   @Override
@@ -202,7 +202,7 @@ public final class TileSource implements AutoCloseable {
     } else if (magic.startsWith("GRIB")) {
       return "GRIB is not supported; convert the file to NetCDF";
     } else if (Stream.of("\037\213", "BZh", "PK\003\004").anyMatch(magic::startsWith)) {
-      return "file is a gzip, bzip2 or zip archive; decompress it first";
+      return "file is a gzip, bzip2 or zip archive; decompress it first, or ingest it under a name that ends in .gz, .bz2 or .zip";
     } else if (magic.startsWith("version https")) {
       return "file is a Git LFS pointer; fetch its content with `git lfs pull`";
     } else if (magic.stripLeading().startsWith("<")) {
@@ -212,14 +212,14 @@ public final class TileSource implements AutoCloseable {
   }
 
   /** Names the file in every failure. The parsers rely on bounds checks to detect bad fields. */
-  private static <T> T translateFailures(Path path, Supplier<T> action) {
+  private static <T> T translateFailures(String name, Supplier<T> action) {
     try {
       return action.get();
     } catch (KelvinException e) {
-      throw Failures.addContext(path.toString(), e);
+      throw Failures.addContext(name, e);
     } catch (UncheckedIOException e) {
       throw new KelvinException(
-          ErrorCode.INVALID_INPUT, path + ": cannot read file: " + e.getCause(), e);
+          ErrorCode.INVALID_INPUT, name + ": cannot read file: " + e.getCause(), e);
     } catch (BufferUnderflowException
         | BufferOverflowException
         | IndexOutOfBoundsException
@@ -227,7 +227,7 @@ public final class TileSource implements AutoCloseable {
         | ArithmeticException e) {
       throw new KelvinException(
           ErrorCode.INVALID_INPUT,
-          path + ": file is corrupt: a field is out of range (" + e + ")",
+          name + ": file is corrupt: a field is out of range (" + e + ")",
           e);
     }
   }

@@ -123,7 +123,7 @@ class BadFilesTest {
     "README.md, false"
   })
   void recognizesNamesInDirectories(String fileName, boolean expected) {
-    assertEquals(expected, TileReader.isSupportedName(directory.resolve(fileName)));
+    assertEquals(expected, TileReader.isSupportedName(fileName));
   }
 
   @Test

@@ -27,7 +27,7 @@ class ArchitectureTest {
   private static final List<List<String>> LAYERS =
       List.of(
           List.of("core"),
-          List.of("format", "aggregate", "result", "transport"),
+          List.of("format", "aggregate", "result", "transport", "sources"),
           List.of("scan", "protocol", "consensus", "ingest", "synthetic", "export", "client"),
           List.of("planner", "cluster", "catalog", "fakes"),
           List.of("storage", "driver", "executor", "coordinator"),

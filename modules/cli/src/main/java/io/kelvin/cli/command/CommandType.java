@@ -10,7 +10,7 @@ public enum CommandType {
   DEMO("demo", "", "Run a query on a small cluster, and write Zarr and a PNG"),
   QUERY("query", "[QUERY.json]", "Run a query and write its result; '-' reads standard input"),
   EXPLAIN("explain", "[QUERY.json]", "Show the predicted cost of a query under each strategy"),
-  INGEST("ingest", "DATASET PATH...", "Add NetCDF, HDF5 or GeoTIFF files, or directories of them"),
+  INGEST("ingest", "DATASET [PATH_OR_URL]...", "Add files, directories, archives or URLs of tiles"),
   INSPECT("inspect", "FILE...", "Show what ingest would take from a file"),
   GENERATE("generate", "DATASET", "Fill a dataset with synthetic swaths"),
   DATASET_LIST("dataset list", "", "List the datasets"),

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class FileFlags {
   private static final Flag LAT = new Flag("lat", "PATH", "The latitude variable");
   private static final Flag LON = new Flag("lon", "PATH", "The longitude variable");
-  private static final Flag TIME =
+  static final Flag TIME =
       new Flag(
           "time", "PATH_OR_INSTANT", "The time: PATH[=UNITS], ROLE:PATH,..., @start or an instant");
   private static final Flag VARIABLES =

@@ -70,6 +70,7 @@ final class GenerateCommand implements Command {
             uploader,
             arguments.has(IngestCommand.REPLACE),
             arguments.has(IngestCommand.KEEP_BOTH),
+            IngestPipeline.DEFAULT_MEMORY_BYTES,
             terminal)
         .ingestTiles(end - first, index -> new SyntheticInput(dataset, first + index));
   }

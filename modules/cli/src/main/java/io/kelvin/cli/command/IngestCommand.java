@@ -1,5 +1,11 @@
 package io.kelvin.cli.command;
 
+import io.kelvin.cli.ingest.Source;
+import io.kelvin.cli.ingest.SourceLoader;
+import io.kelvin.cli.ingest.SourceOptions;
+import io.kelvin.cli.ingest.StagingRoot;
+import io.kelvin.sources.SourceStores;
+import io.kelvin.sources.Urls;
 import io.kelvin.cli.console.Arguments;
 import io.kelvin.cli.console.Flag;
 import io.kelvin.cli.console.Terminal;
@@ -44,6 +50,7 @@ final class IngestCommand implements Command {
     List<Flag> flags = new ArrayList<>(TILE_FLAGS);
     flags.addAll(FileFlags.ALL);
     flags.add(SAVE_LAYOUT);
+    flags.addAll(SourceFlags.ALL);
     return ConnectionFlags.appendTo(flags);
   }
 
@@ -60,18 +67,40 @@ final class IngestCommand implements Command {
             new DatasetLayouts(client, dataset),
             arguments.has(SAVE_LAYOUT),
             TILE_FLAGS);
-    List<TileInput> inputs =
-        InputFiles.listInputs(
-            readPaths(operands.subList(1, operands.size())),
-            arguments.getOptional(TILE_ID),
-            opener,
-            arguments.has(ASSUME_SAME_GROUPS)
-                ? GroupedNames.ignoreDataset()
-                : GroupedNames.forDataset(client, dataset),
-            terminal);
+    List<String> locations = readLocations(operands.subList(1, operands.size()));
+    List<String> urls = locations.stream().filter(Urls::hasScheme).toList();
+    List<Path> paths =
+        locations.stream().filter(text -> !Urls.hasScheme(text)).map(Path::of).toList();
+    String tileId = arguments.getOptional(TILE_ID);
+    if (tileId != null && (SourceFlags.hasLists(arguments) || (!urls.isEmpty() && locations.size() > 1))) {
+      throw Arguments.createError(TILE_ID + " needs a single file");
+    }
+    if (locations.isEmpty() && !SourceFlags.hasLists(arguments)) {
+      throw Arguments.createError("there is nothing to ingest; give a path, a URL, --manifest or --stac");
+    }
+    List<Source> localSources =
+        paths.isEmpty() ? List.of() : InputFiles.listSources(paths, tileId, terminal);
+    GroupedNames names =
+        arguments.has(ASSUME_SAME_GROUPS)
+            ? GroupedNames.ignoreDataset()
+            : GroupedNames.forDataset(client, dataset);
     TileUploader uploader = client.createUploader(dataset);
-    return new IngestPipeline(uploader, arguments.has(REPLACE), arguments.has(KEEP_BOTH), terminal)
-        .ingestTiles(inputs.size(), index -> new RelabelledInput(inputs.get(index), units));
+    try (var stores = new SourceStores(System.getenv());
+        var staging = new StagingRoot(SourceFlags.getStagingParent(arguments))) {
+      SourceOptions options = SourceFlags.createOptions(arguments, opener, names, units, staging);
+      var pipeline =
+          new IngestPipeline(
+              uploader,
+              arguments.has(REPLACE),
+              arguments.has(KEEP_BOTH),
+              SourceFlags.getMemoryBytes(arguments),
+              terminal);
+      var loader = new SourceLoader(pipeline, uploader, stores, options, terminal);
+      loader.loadSources(localSources);
+      urls.forEach(url -> loader.loadUrl(url, tileId));
+      SourceFlags.loadLists(arguments, loader);
+      return loader.finish();
+    }
   }
 
   private static Map<String, String> parseUnits(Arguments arguments) {
@@ -89,13 +118,13 @@ final class IngestCommand implements Command {
   }
 
   /** The sole operand "-" stands for a list on standard input, which has no limit on its length. */
-  private static List<Path> readPaths(List<String> operands) throws IOException {
+  private static List<String> readLocations(List<String> operands) throws IOException {
     List<String> names = operands;
     if (operands.equals(List.of("-"))) {
       Charset pathCharset = Charset.forName(System.getProperty("sun.jnu.encoding"));
       names = List.of(new String(System.in.readAllBytes(), pathCharset).split("\0", -1));
       names = names.getLast().isEmpty() ? names.subList(0, names.size() - 1) : names;
     }
-    return names.stream().map(Path::of).toList();
+    return names;
   }
 }

@@ -1,5 +1,6 @@
 package io.kelvin.cli.command;
 
+import io.kelvin.sources.LocalFile;
 import io.kelvin.cli.console.Arguments;
 import io.kelvin.cli.console.Flag;
 import io.kelvin.cli.console.Terminal;
@@ -44,7 +45,7 @@ final class InspectCommand implements Command {
       try (TileSource source = opener.openFile(file)) {
         terminal.printResult(toJson(file, source));
       } catch (KelvinException failure) {
-        terminal.printError(failure, InputFiles.getDefaultTileId(file));
+        terminal.printError(failure, new LocalFile(file).getName());
         exitStatus = failure.getCode().getExitStatus();
       }
     }
@@ -54,7 +55,7 @@ final class InspectCommand implements Command {
   private static Map<String, Object> toJson(Path file, TileSource source) {
     FileDescription description = source.getDescription();
     return Json.createObject(
-        "tile_id", InputFiles.getDefaultTileId(file),
+        "tile_id", new LocalFile(file).getName(),
         "format", description.format(),
         "layout", description.layout(),
         "shape", description.shape(),

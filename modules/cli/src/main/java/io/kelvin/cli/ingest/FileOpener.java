@@ -1,5 +1,6 @@
 package io.kelvin.cli.ingest;
 
+import io.kelvin.ingest.FileLabel;
 import io.kelvin.cli.console.Terminal;
 import io.kelvin.ingest.IngestOptions;
 import io.kelvin.ingest.TileReader;
@@ -49,6 +50,21 @@ public record FileOpener(
 
   public TileSource openFile(Path file) {
     return TileReader.open(file, createRequest());
+  }
+
+  TileSource openFile(Path file, FileLabel label) {
+    return TileReader.open(file, label, createRequest());
+  }
+
+  /** Returns this opener with each of {@code defaults} that no flag and no layout file states. */
+  FileOpener withDefaultFlags(IngestOptions defaults) {
+    IngestOptions stated = layoutFile.options();
+    IngestOptions omitted =
+        defaults
+            .selectOmittedPacking(stated, _ -> true)
+            .withTime(stated.time() == null ? defaults.time() : null);
+    Layout merged = flags.withOptions(flags.options().withDefaults(omitted));
+    return new FileOpener(merged, layoutFile, datasetLayouts, savesLayouts, commandWords);
   }
 
   LayoutRequest createRequest() {

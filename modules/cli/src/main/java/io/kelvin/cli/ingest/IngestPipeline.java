@@ -1,5 +1,9 @@
 package io.kelvin.cli.ingest;
 
+import io.kelvin.core.Json;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import io.kelvin.cli.console.ByteSize;
 import io.kelvin.cli.console.Terminal;
 import io.kelvin.client.ConflictOptions;
@@ -34,8 +38,7 @@ public final class IngestPipeline {
    */
   private static final int INITIAL_CORE_COUNT = 2;
 
-  private static final long MAX_HEAP_BYTES_IN_FLIGHT = 2048 * ByteSize.MIB;
-  private static final int KIB = 1024;
+  public static final long DEFAULT_MEMORY_BYTES = 4096 * ByteSize.MIB;
 
   /** Each further attempt follows the discovery of a new name, or of a tile in format 1. */
   private static final int MAX_ATTEMPT_COUNT = 16;
@@ -50,121 +53,113 @@ public final class IngestPipeline {
           ErrorCode.UNAUTHENTICATED,
           ErrorCode.FORBIDDEN);
 
-  /** One tile's share of the heap. A tile that needs more than the whole budget runs alone. */
-  private final class HeapReservation implements AutoCloseable {
-    private int kibibytes;
-
-    void reserve(long bytes) {
-      kibibytes = Math.clamp(bytes / KIB, 1, heapBudgetKibibytes);
-      heapKibibytes.acquireUninterruptibly(kibibytes);
-    }
-
-    void shrink(long bytes) {
-      int keptKibibytes = (int) Math.min(bytes / KIB, kibibytes);
-      heapKibibytes.release(kibibytes - keptKibibytes);
-      kibibytes = keptKibibytes;
-    }
-
-    @Override
-    public void close() {
-      shrink(0);
-    }
-  }
-
   private final TileUploader uploader;
   private final boolean replace;
   private final boolean keepBoth;
-  private final Terminal terminal;
   private final int coreCount = Runtime.getRuntime().availableProcessors();
   private final Semaphore cores = new Semaphore(INITIAL_CORE_COUNT, true);
   private final AtomicLong encodedCount = new AtomicLong();
-  private final int heapBudgetKibibytes =
-      (int) (Math.min(Runtime.getRuntime().maxMemory() / 2, MAX_HEAP_BYTES_IN_FLIGHT) / KIB);
-  private final Semaphore heapKibibytes = new Semaphore(heapBudgetKibibytes, true);
+  private final HeapBudget heapBudget;
+  private final IngestReport report;
+  private final ExecutorService threads = Executors.newCachedThreadPool();
+  private final Semaphore threadSlots = new Semaphore(Math.max(THREAD_COUNT, 2 * coreCount));
   private volatile @Nullable KelvinException fatalFailure;
-  private @Nullable Set<String> inputTileIds;
 
   /** Once set, each tile is looked up before it is encoded, as it always is for a replace. */
   private volatile boolean hasFoundVersionOneTile;
 
   public IngestPipeline(
-      TileUploader uploader, boolean replace, boolean keepBoth, Terminal terminal) {
+      TileUploader uploader, boolean replace, boolean keepBoth, long memoryBytes, Terminal terminal) {
     this.uploader = uploader;
     this.replace = replace;
     this.keepBoth = keepBoth;
-    this.terminal = terminal;
+    heapBudget = new HeapBudget(memoryBytes);
+    report = new IngestReport(terminal);
+    VectorModule.loadModule();
   }
 
   /** Prints the outcome of each of the tiles {@code 0..tileCount-1}; returns the exit status. */
   public int ingestTiles(int tileCount, IntFunction<TileInput> inputs) {
-    VectorModule.loadModule();
-    var report = new IngestReport(terminal, tileCount);
-    var options =
-        new ConflictOptions(
-            replace, keepBoth, tileId -> getInputTileIds(tileCount, inputs).contains(tileId));
-    var nextIndex = new AtomicLong();
-    int threadCount = Math.clamp(tileCount, 1, Math.max(THREAD_COUNT, 2 * coreCount));
-    try (ExecutorService threads = Executors.newFixedThreadPool(threadCount)) {
-      for (int thread = 0; thread < threadCount; thread++) {
-        threads.execute(
-            () -> {
-              for (long index = nextIndex.getAndIncrement();
-                  index < tileCount;
-                  index = nextIndex.getAndIncrement()) {
-                ingestTile(inputs.apply((int) index), options, report);
-              }
-            });
-      }
+    // Only the conflict of a duplicate needs the ids.
+    Predicate<String> isInBatch =
+        tileId ->
+            IntStream.range(0, tileCount)
+                .anyMatch(index -> inputs.apply(index).getTileId().equals(tileId));
+    addExpectedTiles(tileCount);
+    for (int index = 0; index < tileCount; index++) {
+      var _ = submitTile(inputs.apply(index), isInBatch);
     }
+    return finish();
+  }
+
+  /** Extends the progress bar. */
+  void addExpectedTiles(int tileCount) {
+    report.addExpectedTiles(tileCount);
+  }
+
+  /**
+   * Blocks until a thread is free. The future completes once the tile's outcome is printed.
+   *
+   * @param isInBatch see {@link ConflictOptions}
+   */
+  CompletableFuture<?> submitTile(TileInput input, Predicate<String> isInBatch) {
+    var options = new ConflictOptions(replace && input.mayReplace(), keepBoth, isInBatch);
+    threadSlots.acquireUninterruptibly();
+    return CompletableFuture.runAsync(() -> ingestTile(input, options), threads)
+        .whenComplete((_, _) -> threadSlots.release());
+  }
+
+  /** Reports a source that gives no tile. */
+  void reportFailure(String name, KelvinException failure) {
+    report.addExpectedTiles(1);
+    report.addFailure(name, failure);
+  }
+
+  /** Waits for the submitted tiles, prints the totals, and returns the exit status. */
+  int finish() {
+    threads.close();
     return report.finish();
   }
 
-  /** Lists the ids at the first call, since only the conflict of a duplicate needs them. */
-  private synchronized Set<String> getInputTileIds(int tileCount, IntFunction<TileInput> inputs) {
-    if (inputTileIds == null) {
-      inputTileIds =
-          IntStream.range(0, tileCount)
-              .mapToObj(inputs)
-              .map(TileInput::getTileId)
-              .collect(Collectors.toSet());
-    }
-    return inputTileIds;
-  }
-
-  private void ingestTile(TileInput input, ConflictOptions options, IngestReport report) {
+  private void ingestTile(TileInput input, ConflictOptions options) {
     String tileId = input.getTileId();
     try {
+      Optional<Map<String, Object>> unchangedTile = input.findUnchangedTile();
+      if (unchangedTile.isPresent()) {
+        report.addUnchangedTile(unchangedTile.get());
+        return;
+      }
       int attempt = 1;
-      while (!uploadTile(input, options, report, attempt < MAX_ATTEMPT_COUNT)) {
+      while (!uploadTile(input, options, attempt < MAX_ATTEMPT_COUNT)) {
         attempt++;
       }
     } catch (OutOfMemoryError failure) {
       String message =
-          "the file does not fit in the heap of %s; select fewer --variables, or raise -Xmx in KELVIN_JAVA_OPTIONS"
+          "the file does not fit in the heap of %s; select fewer --variables, or raise --memory"
               .formatted(ByteSize.format(Runtime.getRuntime().maxMemory()));
       report.addFailure(tileId, new KelvinException(ErrorCode.TOO_LARGE, message));
     } catch (RuntimeException | Error failure) {
       KelvinException error = KelvinException.from(failure);
-      if (fatalFailure == null && FATAL_CODES.contains(error.getCode())) {
-        fatalFailure = error;
-      }
+      recordFatalFailure(error);
       report.addFailure(tileId, error);
     }
   }
 
   /** Returns false if the tile must be read again, for other variable names or another format. */
   private boolean uploadTile(
-      TileInput input, ConflictOptions options, IngestReport report, boolean canRetry) {
-    try (var reservation = new HeapReservation()) {
+      TileInput input, ConflictOptions options, boolean canRetry) {
+    try (var reservation = heapBudget.createReservation()) {
       checkNoFatalFailure();
       TileFormat format = TileFormat.findLatest(uploader.getTileFormatVersion());
       String storedHash =
           replace || hasFoundVersionOneTile ? findVersionOneHash(input, format) : null;
-      TileUpload upload = encodeTile(input, format, storedHash, reservation, report);
+      TileUpload upload = encodeTile(input, format, storedHash, reservation);
       reservation.shrink(upload.tile().bytes().length);
       checkNoFatalFailure(); // this tile may have waited for the heap of a tile that has failed
       try {
-        report.addAcknowledgement(sendTile(input, upload, options), upload.tile());
+        Map<String, Object> acknowledgement = sendTile(input, upload, options);
+        report.addAcknowledgement(acknowledgement, upload.tile());
+        input.recordVersion(Json.getLong(acknowledgement, "version"));
         return true;
       } catch (KelvinException failure) {
         if (!canRetry || failure.getCode() != ErrorCode.CONFLICT) {
@@ -195,8 +190,8 @@ public final class IngestPipeline {
       TileInput input,
       TileFormat format,
       @Nullable String storedHash,
-      HeapReservation reservation,
-      IngestReport report) {
+      HeapBudget.Reservation reservation) {
+    Runnable releaseData = input.stageData();
     cores.acquireUninterruptibly();
     try {
       TileContent content =
@@ -205,6 +200,7 @@ public final class IngestPipeline {
       return TileUpload.encodeContent(content, input.listOptionsTexts(), format, storedHash);
     } finally {
       cores.release(INITIAL_CORE_COUNT + encodedCount.incrementAndGet() <= coreCount ? 2 : 1);
+      releaseData.run();
     }
   }
 
@@ -217,7 +213,7 @@ public final class IngestPipeline {
     while (true) {
       try {
         return uploader.uploadTile(
-            input.getTileId(), bytes, contentHash, upload.metadata(), options);
+            input.getTileId(), bytes, contentHash, upload.metadata(), input.getLocation(), options);
       } catch (KelvinException failure) {
         if (failure.getCode() != ErrorCode.CONFLICT || !otherTexts.hasNext()) {
           throw failure;
@@ -227,7 +223,18 @@ public final class IngestPipeline {
     }
   }
 
-  private void checkNoFatalFailure() {
+  /** Fails the remaining tiles if they would meet {@code failure} too. */
+  void recordFatalFailure(KelvinException failure) {
+    if (fatalFailure == null && FATAL_CODES.contains(failure.getCode())) {
+      fatalFailure = failure;
+    }
+  }
+
+  boolean hasFatalFailure() {
+    return fatalFailure != null;
+  }
+
+  void checkNoFatalFailure() {
     KelvinException failure = fatalFailure;
     if (failure != null) {
       throw new KelvinException(failure.getCode(), "not attempted: " + failure.getMessage());

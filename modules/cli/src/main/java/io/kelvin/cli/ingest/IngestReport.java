@@ -25,11 +25,12 @@ final class IngestReport {
   }
 
   private final Terminal terminal;
-  private final int tileCount;
   private final long startNanos = System.nanoTime();
   private final Map<String, WarningKind> warningKinds = new LinkedHashMap<>();
   private final Map<String, Long> removedByRangeCounts = new TreeMap<>();
+  private int tileCount;
   private int acknowledgedCount;
+  private int unchangedCount;
   private int failedCount;
   private long readingCount;
   private long invalidCoordinateCount;
@@ -37,9 +38,23 @@ final class IngestReport {
   private long byteCount;
   private int exitStatus;
 
-  IngestReport(Terminal terminal, int tileCount) {
+  IngestReport(Terminal terminal) {
     this.terminal = terminal;
-    this.tileCount = tileCount;
+  }
+
+  synchronized void addExpectedTiles(int count) {
+    tileCount += count;
+  }
+
+  synchronized void addUnchangedTile(Map<String, Object> tile) {
+    unchangedCount++;
+    if (terminal.isJson()) {
+      Map<String, Object> line = new LinkedHashMap<>(tile);
+      line.keySet().retainAll(List.of("tile_id", "version", "reading_count", "replicas"));
+      line.put("skipped", true);
+      terminal.printResult(line);
+    }
+    showProgress();
   }
 
   synchronized void addAcknowledgement(Map<String, Object> acknowledgement, EncodedTile tile) {
@@ -131,6 +146,9 @@ final class IngestReport {
             readingCount,
             ByteSize.format(byteCount),
             (System.nanoTime() - startNanos) / 1e9));
+    if (unchangedCount > 0) {
+      lines.add(String.format(Locale.ROOT, "Skipped %,d unchanged tile(s)", unchangedCount));
+    }
     if (invalidCoordinateCount > 0) {
       lines.add(invalidCoordinateCount + " reading(s) have no valid lat, lon or time");
     }
@@ -144,7 +162,7 @@ final class IngestReport {
   }
 
   private void showProgress() {
-    int finishedCount = acknowledgedCount + failedCount;
+    int finishedCount = acknowledgedCount + unchangedCount + failedCount;
     terminal.showProgress(
         (double) finishedCount / tileCount,
         () -> finishedCount + " of " + tileCount + " tiles, " + ByteSize.format(byteCount));

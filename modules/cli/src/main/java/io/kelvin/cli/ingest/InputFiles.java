@@ -4,11 +4,9 @@ import io.kelvin.cli.console.Arguments;
 import io.kelvin.cli.console.Terminal;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
-import io.kelvin.core.TileMetadata;
-import io.kelvin.format.TileData;
-import io.kelvin.ingest.TileReader;
-import io.kelvin.ingest.TileSource;
 import io.kelvin.ingest.geotiff.Sidecars;
+import io.kelvin.sources.LocalFile;
+import io.kelvin.sources.SourceEntry;
 import java.io.IOException;
 import java.nio.file.FileSystemLoopException;
 import java.nio.file.FileVisitOption;
@@ -20,115 +18,104 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
-import java.util.function.LongConsumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Expands the paths of an ingest command to one input per file. */
+/** Expands local paths to one source per file. */
 public final class InputFiles {
-  /** A file, or the reason why it cannot be ingested. */
-  private record FileInput(
-      String tileId,
-      Path file,
-      FileOpener opener,
-      GroupedNames groupedNames,
-      Terminal terminal,
-      @Nullable KelvinException failure)
-      implements TileInput {
-    @Override
-    public String getTileId() {
-      return tileId;
-    }
+  private final Function<Path, String> labels;
+  private final Terminal terminal;
+  private final List<Path> listedFiles = new ArrayList<>();
+  private final Set<Path> unsupportedFiles = new HashSet<>();
 
-    @Override
-    public List<String> listOptionsTexts() {
-      return opener.listOptionsTexts();
-    }
-
-    @Override
-    public TileContent readData(LongConsumer reserveHeap, Consumer<String> warnings) {
-      if (failure != null) {
-        throw failure;
-      }
-      try (TileSource source = opener.openFile(file)) {
-        source.getDescription().warnings().forEach(warnings);
-        reserveHeap.accept(source.getDescription().estimatedHeapBytes());
-        TileData data = source.read(warnings);
-        opener.saveLayoutIfRequested(source, terminal);
-        return groupedNames.assignNames(
-            new TileContent(data, source.readMetadata(data)),
-            source,
-            opener.createRequest().withFile(file.toString()),
-            warnings);
-      }
-    }
-
-    @Override
-    public boolean refreshNames(TileMetadata rejected) {
-      return groupedNames.refreshNames(rejected.sources());
-    }
-  }
-
-  private InputFiles() {}
-
-  /** Returns the name of {@code file}, decoded as UTF-8 in any locale if it is valid UTF-8. */
-  public static String getDefaultTileId(Path file) {
-    String name = String.valueOf(Objects.requireNonNullElse(file.getFileName(), file));
-    // A file URI holds the path's bytes, and decodes them as UTF-8.
-    String path = file.toUri().getPath();
-    String utf8Name = path.substring(path.lastIndexOf('/') + 1);
-    return utf8Name.isEmpty() || isUndecodable(utf8Name) ? name : utf8Name;
-  }
-
-  private static boolean isUndecodable(String name) {
-    return name.indexOf('\uFFFD') >= 0;
+  /** {@code labels} gives the text for a path in a message. */
+  private InputFiles(Function<Path, String> labels, Terminal terminal) {
+    this.labels = labels;
+    this.terminal = terminal;
   }
 
   /**
-   * Lists files in the order of {@code paths}, and the supported files below each directory by
-   * name. Of several files with one tile id the first counts; a later one is left out if it is a
-   * copy, and is otherwise a conflict.
+   * Lists files in the order of {@code paths}, and the data files below each directory by name. Of
+   * several files with one name the first counts; a later one is left out if it is a copy, and is
+   * otherwise a conflict.
    */
-  public static List<TileInput> listInputs(
-      List<Path> paths,
-      @Nullable String explicitTileId,
-      FileOpener opener,
-      GroupedNames groupedNames,
-      Terminal terminal)
-      throws IOException {
-    List<Path> listedFiles = new ArrayList<>();
+  public static List<Source> listSources(
+      List<Path> paths, @Nullable String explicitTileId, Terminal terminal) throws IOException {
+    var listing = new InputFiles(Path::toString, terminal);
     for (Path path : paths) {
       // Java resolves the empty path to the working directory.
       if (path.toString().isEmpty()) {
         throw Arguments.createError("a path is empty");
       }
-      listedFiles.addAll(Files.isDirectory(path) ? listDirectory(path, terminal) : List.of(path));
+      if (Files.isDirectory(path)) {
+        listing.addDirectory(path);
+      } else {
+        listing.listedFiles.add(path);
+      }
     }
+    return listing.createSources(paths.toString(), explicitTileId);
+  }
+
+  /** Lists the files that were extracted into {@code directory} from an archive. */
+  static List<Source> listMembers(
+      Path directory,
+      String archiveLocation,
+      Optional<String> archiveRevision,
+      @Nullable String explicitTileId,
+      Terminal terminal)
+      throws IOException {
+    var listing =
+        new InputFiles(path -> archiveLocation + "!/" + directory.relativize(path), terminal);
+    listing.addDirectory(directory);
+    List<Source> members = new ArrayList<>();
+    for (Source source : listing.createSources(archiveLocation, explicitTileId)) {
+      Path path = ((LocalFile) source.getFile()).path();
+      var member =
+          new Source.Member(archiveLocation, archiveRevision, directory.relativize(path).toString());
+      KelvinException failure =
+          source.isArchive()
+              ? listing.createError(path, "an archive within an archive is not opened; extract it")
+              : source.failure();
+      members.add(new Source(source.entry(), failure, member));
+    }
+    return members;
+  }
+
+  static KelvinException createEmptyError(String location) {
+    return Arguments.createError("there is no file of a supported format in " + location);
+  }
+
+  private List<Source> createSources(String location, @Nullable String explicitTileId)
+      throws IOException {
     List<Path> files = FileAliases.removeAliases(listedFiles, terminal);
     if (files.isEmpty()) {
-      throw Arguments.createError("there is no NetCDF, HDF5 or GeoTIFF file in " + paths);
+      throw createEmptyError(location);
     }
     if (explicitTileId != null && files.size() > 1) {
       throw Arguments.createError("--tile-id needs a single file, got " + files.size());
     }
     Map<String, Path> firstFiles = new HashMap<>();
-    List<TileInput> inputs = new ArrayList<>();
+    List<Source> sources = new ArrayList<>();
     for (Path file : files) {
-      String tileId = explicitTileId == null ? getDefaultTileId(file) : explicitTileId;
-      Path firstFile = firstFiles.get(tileId);
+      var entry = new SourceEntry(new LocalFile(file), explicitTileId, null, List.of());
+      String name = entry.file().getName();
+      Path firstFile = firstFiles.get(name);
       KelvinException failure = null;
       if (!Files.exists(file)) {
-        failure = Arguments.createError(file + ": no such file");
+        failure = createError(file, "no such file");
       } else if (!Files.isRegularFile(file) || !Files.isReadable(file)) {
-        failure = Arguments.createError(file + ": not a readable file");
-      } else if (explicitTileId == null && isUndecodable(tileId)) {
-        failure = Arguments.createError(file + ": the name is not valid UTF-8; rename the file");
-      } else if (firstFile == null) {
-        firstFiles.put(tileId, file);
+        failure = createError(file, "not a readable file");
+      } else if (unsupportedFiles.contains(file)) {
+        failure = FileKind.createUnsupportedError(labels.apply(file));
+      } else if (explicitTileId == null && LocalFile.isUndecodable(name)) {
+        failure = createError(file, "the name is not valid UTF-8; rename the file");
+      } else if (firstFile == null || Source.ofEntry(entry).isArchive()) {
+        firstFiles.put(name, file);
       } else {
         if (Files.mismatch(firstFile, file) < 0
             && new Sidecars(firstFile).hasSameContent(new Sidecars(file))) {
@@ -138,17 +125,21 @@ public final class InputFiles {
             new KelvinException(
                 ErrorCode.CONFLICT,
                 "%s has the same tile id as %s, but other content or sidecars; ingest it with --tile-id"
-                    .formatted(file, firstFile));
+                    .formatted(labels.apply(file), labels.apply(firstFile)));
       }
-      inputs.add(new FileInput(tileId, file, opener, groupedNames, terminal, failure));
+      sources.add(new Source(entry, failure, null));
     }
-    return inputs;
+    return sources;
+  }
+
+  private KelvinException createError(Path file, String reason) {
+    return Arguments.createError(labels.apply(file) + ": " + reason);
   }
 
   /** An entry that cannot be read is listed, so that it is reported like any other bad file. */
-  private static List<Path> listDirectory(Path directory, Terminal terminal) throws IOException {
+  private void addDirectory(Path directory) throws IOException {
     List<Path> files = new ArrayList<>();
-    List<Path> skippedFiles = new ArrayList<>();
+    var skippedFiles = new SkippedFiles(labels.apply(directory));
     Files.walkFileTree(
         directory,
         Set.of(FileVisitOption.FOLLOW_LINKS),
@@ -165,7 +156,13 @@ public final class InputFiles {
 
           @Override
           public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
-            (TileReader.isSupportedName(file) ? files : skippedFiles).add(file);
+            FileKind kind = skippedFiles.addName(String.valueOf(file.getFileName()));
+            if (kind != FileKind.OTHER) {
+              files.add(file);
+            }
+            if (kind == FileKind.UNSUPPORTED) {
+              unsupportedFiles.add(file);
+            }
             return FileVisitResult.CONTINUE;
           }
 
@@ -177,12 +174,8 @@ public final class InputFiles {
             return FileVisitResult.CONTINUE;
           }
         });
-    if (!skippedFiles.isEmpty()) {
-      terminal.printNote(
-          "skipped %d file(s) of %s whose names are not of a supported format, such as %s"
-              .formatted(skippedFiles.size(), directory, Collections.min(skippedFiles)));
-    }
+    skippedFiles.printNote(terminal);
     Collections.sort(files);
-    return files;
+    listedFiles.addAll(files);
   }
 }

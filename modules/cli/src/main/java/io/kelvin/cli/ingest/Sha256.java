@@ -9,6 +9,11 @@ import java.util.HexFormat;
 final class Sha256 {
   private Sha256() {}
 
+  /** Returns the first 8 bytes of the hash of {@code text} in UTF-8, in big-endian order. */
+  static long computePrefix(String text) {
+    return HexFormat.fromHexDigitsToLong(computeHex(new byte[0], text), 0, 2 * Long.BYTES);
+  }
+
   /** Returns the hash of {@code bytes} followed by {@code text} in UTF-8. */
   static String computeHex(byte[] bytes, String text) {
     try {

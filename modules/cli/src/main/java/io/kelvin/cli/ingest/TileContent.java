@@ -1,5 +1,7 @@
 package io.kelvin.cli.ingest;
 
+import io.kelvin.cli.console.Arguments;
+import java.util.List;
 import io.kelvin.core.TileMetadata;
 import io.kelvin.format.PackedColumn;
 import io.kelvin.format.TileData;
@@ -29,6 +31,13 @@ public record TileContent(TileData data, TileMetadata metadata) {
 
   /** Sets the {@code units} of variables, by name. */
   TileContent relabelVariables(Map<String, String> units) {
+    List<String> names = data.variables().stream().map(PackedColumn::name).toList();
+    for (String name : units.keySet()) {
+      if (!names.contains(name)) {
+        throw Arguments.createError(
+            "--units names '%s', but the variables are %s".formatted(name, names));
+      }
+    }
     return new TileContent(
         mapColumns(UnaryOperator.identity(), units),
         new TileMetadata(

@@ -1,5 +1,7 @@
 package io.kelvin.cli.ingest;
 
+import java.util.Map;
+import java.util.Optional;
 import io.kelvin.core.TileMetadata;
 import java.util.List;
 import java.util.function.Consumer;
@@ -8,6 +10,29 @@ import java.util.function.LongConsumer;
 /** The source of one tile. */
 public interface TileInput {
   String getTileId();
+
+  /** Returns the path or URL that the catalog records, without credentials, or an empty string. */
+  default String getLocation() {
+    return "";
+  }
+
+  /** Returns whether {@code --replace} applies to this input. */
+  default boolean mayReplace() {
+    return true;
+  }
+
+  /** Returns the description of the live tile if this input need not be read. */
+  default Optional<Map<String, Object>> findUnchangedTile() {
+    return Optional.empty();
+  }
+
+  /** Precedes each {@link #readData}, and holds no core. Returns what must follow that call. */
+  default Runnable stageData() {
+    return () -> {};
+  }
+
+  /** Receives the version of the acknowledgement. */
+  default void recordVersion(long version) {}
 
   /**
    * Returns the options that belong to the identity of the tile, as text. A new tile gets the first

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.Objects;
 import io.kelvin.cli.console.Terminal;
 import io.kelvin.core.KelvinException;
 import io.kelvin.ingest.layout.Layout;
@@ -34,17 +35,12 @@ class InputFilesTest {
     return Files.writeString(path, name);
   }
 
-  private List<TileInput> listInputs(Path... paths) throws IOException {
-    return InputFiles.listInputs(
-        List.of(paths),
-        null,
-        new FileOpener(Layout.EMPTY, Layout.EMPTY, null, false, List.of()),
-        GroupedNames.ignoreDataset(),
-        terminal);
+  private List<Source> listInputs(Path... paths) throws IOException {
+    return InputFiles.listSources(List.of(paths), null, terminal);
   }
 
   private List<String> listTileIds(Path... paths) throws IOException {
-    return listInputs(paths).stream().map(TileInput::getTileId).toList();
+    return listInputs(paths).stream().map(Source::getTileId).toList();
   }
 
   @Test
@@ -78,9 +74,9 @@ class InputFilesTest {
     assertEquals(List.of(name, "other" + extension), listTileIds(first, link, other));
 
     Path copy = Files.copy(first, createFile("b/" + name + ".aux.xml").resolveSibling(name));
-    TileInput input = listInputs(first, copy).getLast();
+    Source input = listInputs(first, copy).getLast();
     KelvinException failure =
-        assertThrows(KelvinException.class, () -> input.readData(_ -> {}, _ -> {}));
+        Objects.requireNonNull(input.failure());
     assertTrue(failure.getMessage().contains("or sidecars"), failure.getMessage());
   }
 
@@ -97,15 +93,15 @@ class InputFilesTest {
     Files.createFile(Path.of(URI.create(directory.toUri() + "Z%C3%BCrich.nc")));
     assertEquals(List.of("Zürich.nc"), listTileIds(directory));
     Path undecodable = Files.createFile(Path.of(URI.create(directory.toUri() + "Z%FCrich.nc")));
-    TileInput input = listInputs(undecodable).getFirst();
+    Source input = listInputs(undecodable).getFirst();
     KelvinException failure =
-        assertThrows(KelvinException.class, () -> input.readData(_ -> {}, _ -> {}));
+        Objects.requireNonNull(input.failure());
     assertTrue(failure.getMessage().contains("UTF-8"), failure.getMessage());
   }
 
   @Test
   void printsEveryKindOfWarningAndCountsTheRest() {
-    IngestReport report = new IngestReport(terminal, 101);
+    IngestReport report = new IngestReport(terminal);
     for (int day = 0; day < 100; day++) {
       report.addWarning("scene", "the time is day " + day + " from the file name");
     }

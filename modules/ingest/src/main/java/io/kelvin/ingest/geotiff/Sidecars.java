@@ -22,6 +22,29 @@ import java.util.stream.Stream;
  * The files beside the image at {@code imagePath} in which GDAL keeps what its tags do not hold.
  */
 public record Sidecars(Path imagePath) {
+  private static final String AUXILIARY_SUFFIX = ".aux.xml";
+  private static final String MASK_SUFFIX = ".msk";
+  private static final List<String> WORLD_SUFFIXES = List.of(".tfw", ".tifw", ".tiffw", ".wld");
+
+  /**
+   * Returns the names that the sidecars of {@code imageName} can have.
+   *
+   * @param isExhaustive false for only the usual names of a .tif's sidecars, as each costs a request
+   */
+  public static List<String> listNames(String imageName, boolean isExhaustive) {
+    String stem = removeExtension(imageName);
+    if (!isExhaustive) {
+      return imageName.matches("(?is).*\\.tiff?")
+          ? List.of(
+              imageName + AUXILIARY_SUFFIX, imageName + MASK_SUFFIX, stem + WORLD_SUFFIXES.getFirst())
+          : List.of();
+    }
+    return Stream.concat(
+            expandNames(imageName, List.of(AUXILIARY_SUFFIX, MASK_SUFFIX)),
+            expandNames(stem, WORLD_SUFFIXES))
+        .toList();
+  }
+
   /** Returns whether the image has no sidecar that ingest reads. */
   public boolean isEmpty() {
     return listByKind().stream().allMatch(Optional::isEmpty);
@@ -63,16 +86,20 @@ public record Sidecars(Path imagePath) {
   }
 
   Optional<Path> findAuxiliaryXml() {
-    return findFile(getImageName(), ".aux.xml");
+    return findFile(getImageName(), List.of(AUXILIARY_SUFFIX));
   }
 
   Optional<Path> findMask() {
-    return findFile(getImageName(), ".msk");
+    return findFile(getImageName(), List.of(MASK_SUFFIX));
   }
 
   Optional<Path> findWorldFile() {
-    return findFile(
-        getImageName().replaceFirst("\\.[^.]*$", ""), ".tfw", ".tifw", ".tiffw", ".wld");
+    return findFile(removeExtension(getImageName()), WORLD_SUFFIXES);
+  }
+
+  private static String removeExtension(String name) {
+    int dotIndex = name.lastIndexOf('.');
+    return dotIndex < 0 ? name : name.substring(0, dotIndex);
   }
 
   /** Applies {@code reader} to the file at {@code path}, and names that file in a failure. */
@@ -106,10 +133,14 @@ public record Sidecars(Path imagePath) {
     return String.valueOf(imagePath.getFileName());
   }
 
-  private Optional<Path> findFile(String prefix, String... suffixes) {
-    return Stream.of(suffixes)
-        .flatMap(suffix -> Stream.of(suffix, suffix.toUpperCase(Locale.ROOT)))
-        .map(suffix -> imagePath.resolveSibling(prefix + suffix))
+  private static Stream<String> expandNames(String prefix, List<String> suffixes) {
+    return suffixes.stream()
+        .flatMap(suffix -> Stream.of(prefix + suffix, prefix + suffix.toUpperCase(Locale.ROOT)));
+  }
+
+  private Optional<Path> findFile(String prefix, List<String> suffixes) {
+    return expandNames(prefix, suffixes)
+        .map(imagePath::resolveSibling)
         .filter(Files::isRegularFile)
         .findFirst();
   }

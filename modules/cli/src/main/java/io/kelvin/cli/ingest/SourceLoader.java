@@ -1,0 +1,227 @@
+package io.kelvin.cli.ingest;
+
+import io.kelvin.cli.console.Arguments;
+import io.kelvin.cli.console.Terminal;
+import io.kelvin.client.TileUploader;
+import io.kelvin.core.KelvinException;
+import io.kelvin.sources.Archives;
+import io.kelvin.sources.LocalFile;
+import io.kelvin.sources.ManifestReader;
+import io.kelvin.sources.SourceEntry;
+import io.kelvin.sources.SourceFile;
+import io.kelvin.sources.SourceListener;
+import io.kelvin.sources.SourceStores;
+import io.kelvin.sources.StacReader;
+import io.kelvin.sources.StagingDirectory;
+import io.kelvin.sources.Urls;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Expands the paths, URLs, manifests and catalogs of one command into tiles, and ingests them as
+ * they are listed. A source that fails is reported, and the others go on.
+ */
+public final class SourceLoader implements SourceListener {
+  private static final int MAX_STAGED_FILE_COUNT = 16;
+  private static final int MAX_STAGED_ARCHIVE_COUNT = 4;
+
+  private final IngestPipeline pipeline;
+  private final SourceStores stores;
+  private final SourceOptions options;
+  private final Terminal terminal;
+  private final Fingerprints fingerprints;
+  private final TileSubmitter submitter;
+  private final ExecutorService archiveThreads = Executors.newCachedThreadPool();
+  private final Semaphore archiveSlots = new Semaphore(MAX_STAGED_ARCHIVE_COUNT);
+  private final List<Source> pendingSources = new ArrayList<>();
+
+  public SourceLoader(
+      IngestPipeline pipeline,
+      TileUploader uploader,
+      SourceStores stores,
+      SourceOptions options,
+      Terminal terminal) {
+    this.pipeline = pipeline;
+    this.stores = stores;
+    this.options = options;
+    this.terminal = terminal;
+    fingerprints = new Fingerprints(uploader, terminal);
+    var slots = new Semaphore(MAX_STAGED_FILE_COUNT, true);
+    submitter =
+        new TileSubmitter(
+            pipeline, uploader, new SourceInput.Context(options, fingerprints, slots, terminal));
+  }
+
+  /** Ingests the result of {@link InputFiles#listSources}. */
+  public void loadSources(List<Source> sources) {
+    pendingSources.addAll(sources);
+    flushSources();
+  }
+
+  /** Ingests the file at {@code url}, or the files below it. */
+  public void loadUrl(String url, @Nullable String tileId) {
+    reportFailure(
+        Urls.removeCredentials(url),
+        () -> addEntry(new SourceEntry(stores.getFile(url), tileId, null, List.of())));
+  }
+
+  /** Reads the manifest at {@code location}, or standard input for "-". */
+  public void loadManifest(String location) {
+    String name = Urls.removeCredentials(location);
+    reportFailure(
+        name,
+        () -> {
+          if (location.equals("-")) {
+            ManifestReader.readEntries("standard input", System.in, stores, this);
+            return;
+          }
+          // A server would not keep the connection open for as long as the ingest takes.
+          try (StagingDirectory staging = options.createStaging(name);
+              InputStream stream =
+                  Files.newInputStream(staging.stageFile(stores.getFile(location)).path())) {
+            ManifestReader.readEntries(name, stream, stores, this);
+          }
+        });
+  }
+
+  public void loadStac(String location, @Nullable String assetKey) {
+    reportFailure(
+        Urls.removeCredentials(location),
+        () ->
+            new StacReader(
+                    stores, assetKey, name -> FileKind.classifyName(name) == FileKind.DATA, this)
+                .readEntries(stores.getFile(location)));
+  }
+
+  @Override
+  public void addEntry(SourceEntry entry) {
+    SourceFile file = entry.file();
+    reportFailure(
+        file.getLocation(),
+        () -> {
+          List<Source> sources = List.of(Source.ofEntry(entry));
+          if (file instanceof LocalFile(Path path) && Files.isDirectory(path)) {
+            sources = InputFiles.listSources(List.of(path), entry.tileId(), terminal);
+            sources.forEach(source -> addSource(inheritTime(source, entry)));
+          } else if (entry.tileId() != null
+              || FileKind.classifyName(file.getName()) == FileKind.DATA
+              || !listObjects(entry)) {
+            addSource(sources.getFirst());
+          }
+        });
+  }
+
+  /** Returns whether {@code entry} is a prefix of objects. */
+  private boolean listObjects(SourceEntry entry) {
+    var skippedFiles = new SkippedFiles(entry.file().getLocation());
+    long[] counts = new long[2];
+    stores.listObjects(
+        entry.file(),
+        (relativePath, file) -> {
+          counts[0]++;
+          if (!("/" + relativePath).contains("/.") && !relativePath.matches("(?s)(.*/)?")) {
+            skippedFiles
+                .classifyFile(file)
+                .ifPresent(
+                    source -> {
+                      counts[1]++;
+                      addSource(inheritTime(source, entry));
+                    });
+          }
+        });
+    skippedFiles.printNote(terminal);
+    if (counts[1] == 0 && (counts[0] > 0 || entry.file().getName().isEmpty())) {
+      throw InputFiles.createEmptyError(entry.file().getLocation());
+    }
+    return counts[0] > 0;
+  }
+
+  private static Source inheritTime(Source source, SourceEntry parent) {
+    return new Source(
+        new SourceEntry(source.getFile(), source.entry().tileId(), parent.time(), parent.bands()),
+        source.failure(),
+        source.member());
+  }
+
+  @Override
+  public void addFailure(String name, KelvinException failure) {
+    pipeline.reportFailure(name, failure);
+  }
+
+  private void addSource(Source source) {
+    pendingSources.add(source);
+    if (pendingSources.size() >= TileSubmitter.LOOKUP_SIZE) {
+      flushSources();
+    }
+  }
+
+  private void flushSources() {
+    List<Source> archives = pendingSources.stream().filter(SourceLoader::isOpenedArchive).toList();
+    var _ =
+        submitter.submitSources(
+            pendingSources.stream().filter(source -> !isOpenedArchive(source)).toList());
+    pendingSources.clear();
+    for (Source archive : archives) {
+      archiveSlots.acquireUninterruptibly();
+      archiveThreads.execute(
+          () -> {
+            try {
+              reportFailure(archive.getLocation(), () -> loadArchive(archive));
+            } finally {
+              archiveSlots.release();
+            }
+          });
+    }
+  }
+
+  private static boolean isOpenedArchive(Source source) {
+    return source.isArchive() && source.failure() == null;
+  }
+
+  /** Returns once the members are ingested, since their files are then deleted. */
+  private void loadArchive(Source archive) throws IOException {
+    pipeline.checkNoFatalFailure();
+    String location = archive.getLocation();
+    try (StagingDirectory staging = options.createStaging(location)) {
+      StagingDirectory.StagedFile staged = staging.stageFile(archive.getFile());
+      Path directory = Archives.extractMembers(staged.path(), archive.getFile().getName(), staging);
+      List<Source> members =
+          InputFiles.listMembers(
+              directory, location, staged.revision(), archive.entry().tileId(), terminal);
+      submitter
+          .submitSources(members.stream().map(file -> inheritTime(file, archive.entry())).toList())
+          .join();
+    }
+  }
+
+  private interface Listing {
+    void run() throws IOException;
+  }
+
+  private void reportFailure(String name, Listing listing) {
+    try {
+      listing.run();
+    } catch (IOException failure) {
+      addFailure(name, Arguments.createError(name + ": cannot be read: " + failure));
+    } catch (RuntimeException | Error failure) {
+      addFailure(name, KelvinException.from(failure));
+    }
+  }
+
+  /** Waits for all tiles, prints the totals, and returns the exit status. */
+  public int finish() {
+    flushSources();
+    archiveThreads.close();
+    int exitStatus = pipeline.finish();
+    fingerprints.flushBatch();
+    return exitStatus;
+  }
+}

@@ -1,0 +1,101 @@
+package io.kelvin.sources;
+
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.zip.CRC32;
+import java.util.zip.CheckedInputStream;
+import java.util.zip.ZipException;
+import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
+import org.apache.commons.compress.archivers.tar.TarArchiveInputStream;
+import org.apache.commons.compress.archivers.zip.ZipArchiveEntry;
+import org.apache.commons.compress.archivers.zip.ZipFile;
+import org.apache.commons.io.input.BoundedInputStream;
+
+/** Extracts tar and zip archives. Links are omitted, since their targets are members too. */
+public final class Archives {
+  private static final String MEMBERS_DIRECTORY = "members";
+
+  /** Two empty blocks end a tar archive. */
+  private static final int TAR_END_BYTES = 1024;
+
+  private static final int MAX_TAR_PADDING_BYTES = 64 << 20;
+
+  private Archives() {}
+
+  /** Returns the directory of the members of {@code archive}, whose name is {@code name}. */
+  public static Path extractMembers(Path archive, String name, StagingDirectory staging) {
+    Packaging packaging = Packaging.findByName(name);
+    try {
+      Path directory = Files.createDirectories(staging.resolveName(MEMBERS_DIRECTORY));
+      if (packaging == Packaging.ZIP) {
+        extractZip(archive, staging);
+      } else {
+        extractTar(archive, packaging, staging);
+      }
+      return directory;
+    } catch (IOException | IllegalArgumentException failure) {
+      throw staging.createUnpackError(failure);
+    }
+  }
+
+  private static void extractZip(Path archive, StagingDirectory staging) throws IOException {
+    try (ZipFile zip = ZipFile.builder().setPath(archive).get()) {
+      for (ZipArchiveEntry entry : Collections.list(zip.getEntriesInPhysicalOrder())) {
+        if (!entry.isDirectory() && !entry.isUnixSymlink()) {
+          try (var stream = new CheckedInputStream(zip.getInputStream(entry), new CRC32())) {
+            writeMember(entry.getName(), stream, staging);
+            if (stream.getChecksum().getValue() != entry.getCrc()) {
+              throw new ZipException(entry.getName() + " fails its checksum");
+            }
+          }
+        }
+      }
+    }
+  }
+
+  private static void extractTar(Path archive, Packaging packaging, StagingDirectory staging)
+      throws IOException {
+    try (InputStream file = Files.newInputStream(archive);
+        BoundedInputStream bytes =
+            BoundedInputStream.builder().setInputStream(packaging.decompressStream(file)).get();
+        var tar = new TarArchiveInputStream(bytes, "UTF-8")) {
+      long membersEnd = 0;
+      for (TarArchiveEntry entry; (entry = tar.getNextEntry()) != null; ) {
+        if (!entry.isCheckSumOK()) {
+          throw new IOException("a header fails its checksum");
+        }
+        if (entry.isFile() && !entry.isLink() && !entry.isSymbolicLink()) {
+          writeMember(entry.getName(), tar, staging);
+        } else if (entry.getSize() > 0) {
+          throw new IOException(entry.getName() + " has content, but is no file");
+        }
+        membersEnd = bytes.getCount();
+      }
+      // The library takes a cut between two members for the end. A compressor's checksum follows.
+      BoundedInputStream.builder()
+          .setInputStream(bytes)
+          .setMaxCount(MAX_TAR_PADDING_BYTES)
+          .get()
+          .transferTo(OutputStream.nullOutputStream());
+      if (bytes.getCount() - membersEnd < TAR_END_BYTES) {
+        throw new IOException("it has no end marker");
+      }
+    }
+  }
+
+  private static void writeMember(String name, InputStream stream, StagingDirectory staging)
+      throws IOException {
+    String path = MEMBERS_DIRECTORY + "/" + name;
+    if (!staging.resolveName(path).startsWith(staging.resolveName(MEMBERS_DIRECTORY))) {
+      throw new KelvinException(
+          ErrorCode.INVALID_INPUT, "the member '" + name + "' is outside the archive's directory");
+    }
+    staging.writeFile(path, stream);
+  }
+}
