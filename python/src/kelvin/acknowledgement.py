@@ -17,3 +17,5 @@ class Acknowledgement:
     """The duplicates that this upload ended; a repeated upload ends none."""
     overlaps: dict[str, int] = field(default_factory=dict, compare=False)
     """By id, the live tiles that have some of these readings too, and about how many; empty for a repeated upload."""
+    skipped: bool = field(default=False, compare=False)
+    """Whether the file was unchanged and not read; its two counts are then 0 and empty."""

@@ -62,8 +62,17 @@ class Client:
     def ingest(
         self,
         dataset: str,
-        paths: PathLike | Iterable[PathLike],
+        paths: PathLike | Iterable[PathLike] = (),
         *,
+        manifest: PathLike | None = None,
+        stac: PathLike | None = None,
+        asset: str | None = None,
+        skip_unchanged: bool = False,
+        shard: tuple[int, int] | None = None,
+        time_from_name: str | None = None,
+        memory: str | None = None,
+        staging_directory: PathLike | None = None,
+        max_source_size: str | None = None,
         replace: bool = False,
         keep_both: bool = False,
         assume_same_groups: bool = False,
@@ -84,7 +93,7 @@ class Client:
         save_layout: bool = False,
         progress: bool | None = None,
     ) -> list[Acknowledgement]:
-        """Ingest files and directories; the keywords are the flags of `kelvin ingest`.
+        """Ingest files, directories, archives and URLs; the keywords are the flags of `kelvin ingest`.
 
         Raises:
             IngestError: after all other files are saved, if some file failed.
@@ -92,6 +101,10 @@ class Client:
         variable_list = variables if isinstance(variables, str) else ",".join(variables)
         values = {"lat": lat, "lon": lon, "time": time, "variables": variable_list}
         values |= {"calendar": calendar, "copied-scaling": copied_scaling}
+        values |= {"asset": asset, "time-from-name": time_from_name, "shard": shard and f"{shard[0]}/{shard[1]}"}
+        values |= {"memory": memory, "max-source-size": max_source_size}
+        locations = {"manifest": manifest, "stac": stac, "staging-directory": staging_directory}
+        values |= {name: os.path.expanduser(location) for name, location in locations.items() if location is not None}
         flags = [f"--{name}={value}" for name, value in values.items() if value is not None and str(value)]
         for name, fills in (fill_values or {}).items():
             flags += [f"--fill={name}={fill}" for fill in np.array(fills, object).ravel()]
@@ -108,6 +121,7 @@ class Client:
             "match-by-index": match_by_index,
             "assume-complete": assume_complete,
             "save-layout": save_layout,
+            "skip-unchanged": skip_unchanged,
         }
         flags += [f"--{name}" for name, is_set in switches.items() if is_set]
         path_list = [paths] if isinstance(paths, str | os.PathLike) else paths

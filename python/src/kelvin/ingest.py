@@ -82,6 +82,7 @@ def run_ingest(
                 if "error" in reply:
                     failures.append((reply["tile_id"], parse_error(reply["error"])))
                 else:
+                    reply = {"invalid_coordinate_count": 0, "removed_by_range_counts": {}, "skipped": False} | reply
                     reply.setdefault("superseded_tile_ids", [])
                     reply["overlaps"] = {tile["tile_id"]: tile["reading_count"] for tile in reply.get("overlaps", [])}
                     acknowledgements.append(Acknowledgement(*(reply[f.name] for f in fields(Acknowledgement))))

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Up to {@link #CAPACITY} tiles of one dataset, as columns, in order of version. Rows are only
- * appended, and the mutable columns are copied on write after a {@link #capture}, so a
- * snapshot shares the arrays.
+ * appended, and the mutable columns are copied on write after a {@link #capture}, so a snapshot
+ * shares the arrays.
  */
 final class RowBlock {
   static final int CAPACITY_LOG2 = 14;

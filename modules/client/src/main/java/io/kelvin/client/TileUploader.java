@@ -92,7 +92,8 @@ public final class TileUploader {
   public void recordFingerprints(Map<Long, String> fingerprints) {
     List<Map<String, Object>> tiles =
         fingerprints.entrySet().stream()
-            .map(tile -> Json.createObject("version", tile.getKey(), "fingerprint", tile.getValue()))
+            .map(
+                tile -> Json.createObject("version", tile.getKey(), "fingerprint", tile.getValue()))
             .toList();
     coordinators.sendJson(
         "POST", datasetPath + "/fingerprints", Json.writeBytes(Map.of("tiles", tiles)));

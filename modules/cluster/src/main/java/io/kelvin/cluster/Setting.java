@@ -7,7 +7,7 @@ import java.util.Locale;
 public enum Setting {
   REPLICA_COUNT(2, 2, 16),
   /** The cluster's feature level does not rise above the least value among the coordinators. */
-  MAX_FEATURE_LEVEL(2, FeatureLevels.INITIAL, FeatureLevels.SEGMENTS),
+  MAX_FEATURE_LEVEL(FeatureLevels.LATEST, FeatureLevels.INITIAL, FeatureLevels.LATEST),
   RESULT_RETENTION_SECONDS(24 * 3600, 1, Integer.MAX_VALUE),
   SNAPSHOT_RETENTION_SECONDS(7 * 24 * 3600, 0, Integer.MAX_VALUE),
   /** The longest time between two snapshots of the catalog on the storage nodes. */

@@ -15,9 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A body that starts with the JSON of a {@link TileMetadata}; reads yield the rest.
- */
+/** A body that starts with the JSON of a {@link TileMetadata}; reads yield the rest. */
 final class MetadataBody implements PayloadSource {
   private final PayloadSource body;
   private final int metadataLength;

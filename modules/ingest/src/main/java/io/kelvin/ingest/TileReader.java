@@ -17,8 +17,8 @@ public final class TileReader {
   private TileReader() {}
 
   /**
-   * Returns whether a directory walk should ingest {@code fileName}: it has a known extension and is
-   * not hidden. Reading itself recognizes a format by content alone.
+   * Returns whether a directory walk should ingest {@code fileName}: it has a known extension and
+   * is not hidden. Reading itself recognizes a format by content alone.
    */
   public static boolean isSupportedName(String fileName) {
     return SUPPORTED_NAME.matcher(fileName.toLowerCase(Locale.ROOT)).matches();

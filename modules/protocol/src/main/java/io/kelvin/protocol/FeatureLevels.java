@@ -21,8 +21,13 @@ public final class FeatureLevels {
   /** Tiles are compacted into segments, and catalog snapshots have format version 6. */
   public static final int SEGMENTS = 3;
 
+  /** The catalog has tiles' sources and fingerprints, and its snapshots have format version 7. */
+  public static final int TILE_SOURCES = 4;
+
+  public static final int LATEST = 4;
+
   /** The levels of this build. */
-  public static final FeatureRange SUPPORTED = createRange(INITIAL, SEGMENTS);
+  public static final FeatureRange SUPPORTED = createRange(INITIAL, LATEST);
 
   private FeatureLevels() {}
 

@@ -12,7 +12,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.apache.hc.client5.http.auth.AuthScope;
 import org.apache.hc.client5.http.auth.Credentials;
 import org.apache.hc.client5.http.auth.UsernamePasswordCredentials;
 import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
@@ -146,7 +145,9 @@ final class HttpStore implements AutoCloseable {
                 .map(Long::parseLong)
                 .orElse(0L);
         String detail =
-            status == 401 ? "from %s; put its login in ~/.netrc".formatted(reply.uri().getHost()) : "";
+            status == 401
+                ? "from %s; put its login in ~/.netrc".formatted(reply.uri().getHost())
+                : "";
         throw Retries.classifyStatus(getLocation(), status, detail, 1000 * retryAfterSeconds);
       }
     }
@@ -186,8 +187,7 @@ final class HttpStore implements AutoCloseable {
       HttpClientContext context = HttpClientContext.create();
       Credentials credentials = findCredentials(target);
       context.setCredentialsProvider(
-          (AuthScope scope, _) ->
-              target.getHost().equalsIgnoreCase(scope.getHost()) ? credentials : null);
+          (scope, _) -> target.getHost().equalsIgnoreCase(scope.getHost()) ? credentials : null);
       return new Reply(request, client.executeOpen(null, request, context), target);
     }
 
@@ -199,8 +199,11 @@ final class HttpStore implements AutoCloseable {
             parts[0], (parts.length == 2 ? parts[1] : "").toCharArray());
       }
       boolean isConfidential =
-          target.getScheme().equals("https") || target.getHost().matches("localhost|127\\.0\\.0\\.1");
-      return isConfidential ? netrcCredentials.get(target.getHost().toLowerCase(Locale.ROOT)) : null;
+          target.getScheme().equals("https")
+              || target.getHost().matches("localhost|127\\.0\\.0\\.1");
+      return isConfidential
+          ? netrcCredentials.get(target.getHost().toLowerCase(Locale.ROOT))
+          : null;
     }
   }
 

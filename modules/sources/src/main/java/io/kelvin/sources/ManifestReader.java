@@ -8,7 +8,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.Reader;
-import java.nio.charset.StandardCharsets;
+import java.nio.charset.Charset;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -33,8 +33,8 @@ public final class ManifestReader {
             .setInputStream(stream)
             .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
             .get();
-    String charset =
-        Objects.requireNonNullElse(bytes.getBOMCharsetName(), StandardCharsets.UTF_8.name());
+    Charset charset =
+        Charset.forName(Objects.requireNonNullElse(bytes.getBOMCharsetName(), "UTF-8"));
     Reader reader = new BufferedReader(new InputStreamReader(bytes, charset));
     long lineNumber = 0;
     for (String line; (line = readLine(name, reader)) != null; ) {

@@ -12,7 +12,9 @@ import java.util.Map;
 import java.util.regex.Pattern;
 import org.apache.hc.client5.http.auth.UsernamePasswordCredentials;
 
-/** Reads the logins of a netrc file. Its {@code default} entry would suit any host, so is unused. */
+/**
+ * Reads the logins of a netrc file. Its {@code default} entry would suit any host, so is unused.
+ */
 final class Netrc {
   private static final Pattern TOKEN =
       Pattern.compile("(?m)^\\h*#.*$|\"((?:[^\"\\\\]|\\\\.)*)\"|([^\\s\\uFEFF]+)");

@@ -59,7 +59,9 @@ public final class Retries {
     }
   }
 
-  /** Returns the failure for an HTTP {@code status} that no retry would change; throws any other. */
+  /**
+   * Returns the failure for an HTTP {@code status} that no retry would change; throws any other.
+   */
   static KelvinException classifyStatus(
       String location, int status, String detail, long retryAfterMillis) throws IOException {
     String message = ("HTTP status " + status + " " + detail).strip();

@@ -167,7 +167,8 @@ final class S3Store implements AutoCloseable {
             .credentialsProvider(credentials)
             .forcePathStyle(hasEndpoint)
             .crossRegionAccessEnabled(!hasEndpoint)
-            .overrideConfiguration(settings -> settings.retryStrategy(AwsRetryStrategy.doNotRetry()))
+            .overrideConfiguration(
+                settings -> settings.retryStrategy(AwsRetryStrategy.doNotRetry()))
             .httpClientBuilder(
                 Apache5HttpClient.builder()
                     .connectionTimeout(Retries.IO_TIMEOUT)

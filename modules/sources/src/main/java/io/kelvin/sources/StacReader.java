@@ -99,7 +99,8 @@ public final class StacReader {
             });
     if (bytes.length > MAX_DOCUMENT_BYTES) {
       throw new KelvinException(
-          ErrorCode.TOO_LARGE, "it exceeds " + MAX_DOCUMENT_BYTES + " bytes; request smaller pages");
+          ErrorCode.TOO_LARGE,
+          "it exceeds " + MAX_DOCUMENT_BYTES + " bytes; request smaller pages");
     }
     return Json.parseObject(Json.decodeText(bytes));
   }
@@ -132,7 +133,8 @@ public final class StacReader {
     try {
       entry = assets.selectEntry(document, item);
     } catch (KelvinException failure) {
-      listener.addFailure(item.get("id") instanceof String id ? id : document.getLocation(), failure);
+      listener.addFailure(
+          item.get("id") instanceof String id ? id : document.getLocation(), failure);
       return;
     }
     listener.addEntry(entry);

@@ -101,7 +101,9 @@ public final class StagingDirectory implements AutoCloseable {
             .formatted(location, name));
   }
 
-  /** Throws an {@link IOException} only for a failure of {@code stream}, and then leaves no file. */
+  /**
+   * Throws an {@link IOException} only for a failure of {@code stream}, and then leaves no file.
+   */
   Path writeFile(String name, InputStream stream) throws IOException {
     Path path = resolveName(name);
     long initialBytes = usedBytes;

@@ -1,11 +1,5 @@
 package io.kelvin.cli.command;
 
-import io.kelvin.cli.ingest.Source;
-import io.kelvin.cli.ingest.SourceLoader;
-import io.kelvin.cli.ingest.SourceOptions;
-import io.kelvin.cli.ingest.StagingRoot;
-import io.kelvin.sources.SourceStores;
-import io.kelvin.sources.Urls;
 import io.kelvin.cli.console.Arguments;
 import io.kelvin.cli.console.Flag;
 import io.kelvin.cli.console.Terminal;
@@ -14,10 +8,14 @@ import io.kelvin.cli.ingest.FileOpener;
 import io.kelvin.cli.ingest.GroupedNames;
 import io.kelvin.cli.ingest.IngestPipeline;
 import io.kelvin.cli.ingest.InputFiles;
-import io.kelvin.cli.ingest.RelabelledInput;
-import io.kelvin.cli.ingest.TileInput;
+import io.kelvin.cli.ingest.Source;
+import io.kelvin.cli.ingest.SourceLoader;
+import io.kelvin.cli.ingest.SourceOptions;
+import io.kelvin.cli.ingest.StagingRoot;
 import io.kelvin.client.KelvinClient;
 import io.kelvin.client.TileUploader;
+import io.kelvin.sources.SourceStores;
+import io.kelvin.sources.Urls;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
@@ -72,11 +70,13 @@ final class IngestCommand implements Command {
     List<Path> paths =
         locations.stream().filter(text -> !Urls.hasScheme(text)).map(Path::of).toList();
     String tileId = arguments.getOptional(TILE_ID);
-    if (tileId != null && (SourceFlags.hasLists(arguments) || (!urls.isEmpty() && locations.size() > 1))) {
+    if (tileId != null
+        && (SourceFlags.hasLists(arguments) || (!urls.isEmpty() && locations.size() > 1))) {
       throw Arguments.createError(TILE_ID + " needs a single file");
     }
     if (locations.isEmpty() && !SourceFlags.hasLists(arguments)) {
-      throw Arguments.createError("there is nothing to ingest; give a path, a URL, --manifest or --stac");
+      throw Arguments.createError(
+          "there is nothing to ingest; give a path, a URL, --manifest or --stac");
     }
     List<Source> localSources =
         paths.isEmpty() ? List.of() : InputFiles.listSources(paths, tileId, terminal);
@@ -86,7 +86,7 @@ final class IngestCommand implements Command {
             : GroupedNames.forDataset(client, dataset);
     TileUploader uploader = client.createUploader(dataset);
     try (var stores = new SourceStores(System.getenv());
-        var staging = new StagingRoot(SourceFlags.getStagingParent(arguments))) {
+        var staging = new StagingRoot(SourceFlags.getStagingParent(arguments), terminal)) {
       SourceOptions options = SourceFlags.createOptions(arguments, opener, names, units, staging);
       var pipeline =
           new IngestPipeline(

@@ -1,17 +1,16 @@
 package io.kelvin.cli.command;
 
-import io.kelvin.sources.LocalFile;
 import io.kelvin.cli.console.Arguments;
 import io.kelvin.cli.console.Flag;
 import io.kelvin.cli.console.Terminal;
 import io.kelvin.cli.ingest.DatasetLayouts;
 import io.kelvin.cli.ingest.FileOpener;
-import io.kelvin.cli.ingest.InputFiles;
 import io.kelvin.cli.ingest.VectorModule;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
 import io.kelvin.ingest.FileDescription;
 import io.kelvin.ingest.TileSource;
+import io.kelvin.sources.LocalFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -32,6 +32,7 @@ enum FileKind {
 
   static KelvinException createUnsupportedError(String location) {
     return Arguments.createError(
-        location + ": its format is not supported; convert it to NetCDF or GeoTIFF, or move it away");
+        location
+            + ": its format is not supported; convert it to NetCDF or GeoTIFF, or move it away");
   }
 }

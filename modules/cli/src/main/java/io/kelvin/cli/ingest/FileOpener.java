@@ -1,7 +1,7 @@
 package io.kelvin.cli.ingest;
 
-import io.kelvin.ingest.FileLabel;
 import io.kelvin.cli.console.Terminal;
+import io.kelvin.ingest.FileLabel;
 import io.kelvin.ingest.IngestOptions;
 import io.kelvin.ingest.TileReader;
 import io.kelvin.ingest.TileSource;

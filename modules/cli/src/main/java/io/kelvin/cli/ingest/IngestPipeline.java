@@ -1,25 +1,24 @@
 package io.kelvin.cli.ingest;
 
-import io.kelvin.core.Json;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import io.kelvin.cli.console.ByteSize;
 import io.kelvin.cli.console.Terminal;
 import io.kelvin.client.ConflictOptions;
 import io.kelvin.client.TileUploader;
 import io.kelvin.core.ErrorCode;
+import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
 import io.kelvin.format.TileFormat;
 import java.util.Iterator;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
-import java.util.stream.Collectors;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -69,7 +68,11 @@ public final class IngestPipeline {
   private volatile boolean hasFoundVersionOneTile;
 
   public IngestPipeline(
-      TileUploader uploader, boolean replace, boolean keepBoth, long memoryBytes, Terminal terminal) {
+      TileUploader uploader,
+      boolean replace,
+      boolean keepBoth,
+      long memoryBytes,
+      Terminal terminal) {
     this.uploader = uploader;
     this.replace = replace;
     this.keepBoth = keepBoth;
@@ -146,8 +149,7 @@ public final class IngestPipeline {
   }
 
   /** Returns false if the tile must be read again, for other variable names or another format. */
-  private boolean uploadTile(
-      TileInput input, ConflictOptions options, boolean canRetry) {
+  private boolean uploadTile(TileInput input, ConflictOptions options, boolean canRetry) {
     try (var reservation = heapBudget.createReservation()) {
       checkNoFatalFailure();
       TileFormat format = TileFormat.findLatest(uploader.getTileFormatVersion());

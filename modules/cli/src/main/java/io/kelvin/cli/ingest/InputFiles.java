@@ -76,7 +76,8 @@ public final class InputFiles {
     for (Source source : listing.createSources(archiveLocation, explicitTileId)) {
       Path path = ((LocalFile) source.getFile()).path();
       var member =
-          new Source.Member(archiveLocation, archiveRevision, directory.relativize(path).toString());
+          new Source.Member(
+              archiveLocation, archiveRevision, directory.relativize(path).toString());
       KelvinException failure =
           source.isArchive()
               ? listing.createError(path, "an archive within an archive is not opened; extract it")

@@ -64,7 +64,8 @@ public final class NameTimePattern {
       throw createError("matches no valid time in " + fileName);
     }
     if (times.size() > 1) {
-      throw createError("matches %s in %s; add the text beside the right one".formatted(times, fileName));
+      throw createError(
+          "matches %s in %s; add the text beside the right one".formatted(times, fileName));
     }
     return times.getFirst();
   }

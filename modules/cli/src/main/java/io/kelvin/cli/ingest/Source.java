@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param failure why it cannot be ingested, if its listing has shown that
  * @param member set if the file was extracted from an archive
  */
-public record Source(SourceEntry entry, @Nullable KelvinException failure, @Nullable Member member) {
+public record Source(
+    SourceEntry entry, @Nullable KelvinException failure, @Nullable Member member) {
   /** The position of a file in the archive at {@code archiveLocation}. */
   record Member(String archiveLocation, Optional<String> archiveRevision, String path) {}
 

@@ -26,7 +26,10 @@ import org.jspecify.annotations.Nullable;
 final class SourceInput implements TileInput {
   /** What the inputs of one command share. {@code stagingSlots} bounds the staged sources. */
   record Context(
-      SourceOptions options, Fingerprints fingerprints, Semaphore stagingSlots, Terminal terminal) {}
+      SourceOptions options,
+      Fingerprints fingerprints,
+      Semaphore stagingSlots,
+      Terminal terminal) {}
 
   private final Source source;
   private final Context context;
@@ -43,7 +46,10 @@ final class SourceInput implements TileInput {
    * @param liveTile the stored tile with its fingerprint, if an unchanged source is to be skipped
    */
   SourceInput(
-      Source source, Context context, boolean isRepeatedId, @Nullable Map<String, Object> liveTile) {
+      Source source,
+      Context context,
+      boolean isRepeatedId,
+      @Nullable Map<String, Object> liveTile) {
     this.source = source;
     this.context = context;
     this.isRepeatedId = isRepeatedId;
@@ -153,7 +159,8 @@ final class SourceInput implements TileInput {
     if (member != null) {
       return new FileLabel(getLocation(), member.archiveLocation());
     }
-    String text = source.getFile() instanceof LocalFile(Path file) ? file.toString() : getLocation();
+    String text =
+        source.getFile() instanceof LocalFile(Path file) ? file.toString() : getLocation();
     return new FileLabel(text, text);
   }
 

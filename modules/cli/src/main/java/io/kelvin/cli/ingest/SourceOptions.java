@@ -1,11 +1,10 @@
 package io.kelvin.cli.ingest;
 
-import io.kelvin.sources.StagingDirectory;
 import io.kelvin.cli.console.Arguments;
 import io.kelvin.ingest.IngestOptions;
 import io.kelvin.ingest.source.Instants;
 import io.kelvin.sources.SourceEntry;
-import java.nio.file.Path;
+import io.kelvin.sources.StagingDirectory;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +33,9 @@ public record SourceOptions(
   /** Returns the opener for {@code entry}, whose statements count where no flag overrides them. */
   FileOpener createOpener(SourceEntry entry) {
     String time =
-        timePattern == null ? entry.time() : timePattern.findTime(entry.file().getName()).toString();
+        timePattern == null
+            ? entry.time()
+            : timePattern.findTime(entry.file().getName()).toString();
     if (time != null && Instants.parse(time).isEmpty()) {
       throw Arguments.createError("the time '" + time + "' is no ISO 8601 instant");
     }

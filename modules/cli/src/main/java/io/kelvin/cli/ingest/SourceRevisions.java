@@ -19,14 +19,19 @@ final class SourceRevisions {
     Source.Member member = source.member();
     return member != null
         ? member.archiveRevision().map(revision -> revision + " " + member.path())
-        : addSidecars(source.getFile(), fetchOwnRevision(source.getFile()), SourceRevisions::fetchOwnRevision);
+        : addSidecars(
+            source.getFile(),
+            fetchOwnRevision(source.getFile()),
+            SourceRevisions::fetchOwnRevision);
   }
 
   private static Optional<String> fetchOwnRevision(SourceFile file) {
     return Retries.runTransfer(file.getLocation(), file::fetchRevision);
   }
 
-  /** Passes each possible sidecar of {@code file} to {@code visitor}, which returns its revision. */
+  /**
+   * Passes each possible sidecar of {@code file} to {@code visitor}, which returns its revision.
+   */
   static Optional<String> addSidecars(
       SourceFile file, Optional<String> revision, Function<SourceFile, Optional<String>> visitor) {
     String name = Packaging.getUncompressedName(file.getName());
@@ -35,7 +40,8 @@ final class SourceRevisions {
         file.resolveSiblings(Sidecars.listNames(name, file instanceof LocalFile))) {
       try {
         Optional<String> own = visitor.apply(sidecar);
-        combined = combined.flatMap(text -> own.map(added -> text + " " + sidecar.getName() + added));
+        combined =
+            combined.flatMap(text -> own.map(added -> text + " " + sidecar.getName() + added));
       } catch (KelvinException failure) {
         // A bucket that forbids listing answers 403 for an absent key.
         if (failure.getCode() != ErrorCode.NOT_FOUND

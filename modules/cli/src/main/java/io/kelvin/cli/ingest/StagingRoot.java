@@ -2,6 +2,7 @@ package io.kelvin.cli.ingest;
 
 import io.kelvin.cli.console.Arguments;
 import io.kelvin.cli.console.ShutdownHook;
+import io.kelvin.cli.console.Terminal;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,11 +15,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StagingRoot implements AutoCloseable {
   private final Path parent;
-  private final ShutdownHook hook = new ShutdownHook(this::deleteDirectory);
+  private final ShutdownHook hook;
   private @Nullable Path directory;
 
-  public StagingRoot(Path parent) {
+  public StagingRoot(Path parent, Terminal terminal) {
     this.parent = parent;
+    hook = new ShutdownHook(this::deleteDirectory, terminal);
   }
 
   synchronized Path getDirectory() {

@@ -1,11 +1,11 @@
 package io.kelvin.cli.ingest;
 
 import io.kelvin.cli.console.Arguments;
-import java.util.List;
 import io.kelvin.core.TileMetadata;
 import io.kelvin.format.PackedColumn;
 import io.kelvin.format.TileData;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;

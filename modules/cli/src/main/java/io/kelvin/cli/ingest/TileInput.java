@@ -1,9 +1,9 @@
 package io.kelvin.cli.ingest;
 
-import java.util.Map;
-import java.util.Optional;
 import io.kelvin.core.TileMetadata;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 

@@ -43,7 +43,8 @@ final class TileSubmitter {
             .toList();
     synchronized (submittedByHash) {
       selected.forEach(
-          source -> submittedByHash.putIfAbsent(Sha256.computePrefix(source.getTileId()), false));
+          source ->
+              submittedByHash.putIfAbsent(Sha256.computePrefix(source.getTileId()), Boolean.FALSE));
     }
     pipeline.addExpectedTiles(selected.size());
     return selected;
@@ -93,7 +94,8 @@ final class TileSubmitter {
     boolean isRepeatedId = false;
     if (source.failure() == null) {
       synchronized (submittedByHash) {
-        isRepeatedId = Boolean.TRUE.equals(submittedByHash.put(Sha256.computePrefix(tileId), true));
+        isRepeatedId =
+            Boolean.TRUE.equals(submittedByHash.put(Sha256.computePrefix(tileId), Boolean.TRUE));
       }
       runningById.getOrDefault(tileId, CompletableFuture.completedFuture(null)).join();
     }

@@ -48,7 +48,11 @@ public final class TemporaryCluster implements AutoCloseable {
   public void ingestTiles(String name, SyntheticDataset dataset) throws IOException {
     int exitStatus =
         new IngestPipeline(
-                createClient().createUploader(name), false, false, IngestPipeline.DEFAULT_MEMORY_BYTES, terminal.withoutResults())
+                createClient().createUploader(name),
+                false,
+                false,
+                IngestPipeline.DEFAULT_MEMORY_BYTES,
+                terminal.withoutResults())
             .ingestTiles(dataset.getTileCount(), index -> new SyntheticInput(dataset, index));
     if (exitStatus != 0) {
       throw new KelvinException(ErrorCode.INTERNAL, "not every synthetic tile was ingested");

@@ -1,13 +1,10 @@
 package io.kelvin.cli.ingest;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.util.Objects;
 import io.kelvin.cli.console.Terminal;
 import io.kelvin.core.KelvinException;
-import io.kelvin.ingest.layout.Layout;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -16,6 +13,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -75,8 +73,7 @@ class InputFilesTest {
 
     Path copy = Files.copy(first, createFile("b/" + name + ".aux.xml").resolveSibling(name));
     Source input = listInputs(first, copy).getLast();
-    KelvinException failure =
-        Objects.requireNonNull(input.failure());
+    KelvinException failure = Objects.requireNonNull(input.failure());
     assertTrue(failure.getMessage().contains("or sidecars"), failure.getMessage());
   }
 
@@ -94,8 +91,7 @@ class InputFilesTest {
     assertEquals(List.of("Zürich.nc"), listTileIds(directory));
     Path undecodable = Files.createFile(Path.of(URI.create(directory.toUri() + "Z%FCrich.nc")));
     Source input = listInputs(undecodable).getFirst();
-    KelvinException failure =
-        Objects.requireNonNull(input.failure());
+    KelvinException failure = Objects.requireNonNull(input.failure());
     assertTrue(failure.getMessage().contains("UTF-8"), failure.getMessage());
   }
 

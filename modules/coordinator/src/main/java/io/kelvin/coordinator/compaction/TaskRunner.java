@@ -1,6 +1,7 @@
 package io.kelvin.coordinator.compaction;
 
 import io.kelvin.coordinator.term.LeaderTerm;
+import io.kelvin.core.Backoff;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.proto.CompactionTaskResult;

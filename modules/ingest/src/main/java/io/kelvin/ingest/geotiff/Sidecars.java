@@ -29,14 +29,17 @@ public record Sidecars(Path imagePath) {
   /**
    * Returns the names that the sidecars of {@code imageName} can have.
    *
-   * @param isExhaustive false for only the usual names of a .tif's sidecars, as each costs a request
+   * @param isExhaustive false for only the usual names of a .tif's sidecars, as each costs a
+   *     request
    */
   public static List<String> listNames(String imageName, boolean isExhaustive) {
     String stem = removeExtension(imageName);
     if (!isExhaustive) {
       return imageName.matches("(?is).*\\.tiff?")
           ? List.of(
-              imageName + AUXILIARY_SUFFIX, imageName + MASK_SUFFIX, stem + WORLD_SUFFIXES.getFirst())
+              imageName + AUXILIARY_SUFFIX,
+              imageName + MASK_SUFFIX,
+              stem + WORLD_SUFFIXES.getFirst())
           : List.of();
     }
     return Stream.concat(

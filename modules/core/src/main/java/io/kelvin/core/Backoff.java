@@ -1,13 +1,13 @@
-package io.kelvin.coordinator.compaction;
+package io.kelvin.core;
 
 import java.util.random.RandomGenerator;
 
 /** An exponential retry schedule with a limit and jitter. */
-record Backoff(long initialMillis, long maxMillis) {
+public record Backoff(long initialMillis, long maxMillis) {
   private static final int MAX_SHIFT = 30;
 
   /** Returns the delay after {@code failureCount} consecutive failures, from 1. */
-  long getDelayMillis(int failureCount, RandomGenerator random) {
+  public long getDelayMillis(int failureCount, RandomGenerator random) {
     long millis = Math.min(maxMillis, initialMillis << Math.min(failureCount - 1, MAX_SHIFT));
     return millis - random.nextLong(millis / 4 + 1);
   }

@@ -1,0 +1,136 @@
+"""Reruns, shards, manifests and archives."""
+
+import bz2
+import gzip
+import io
+import json
+import os
+import tarfile
+import zipfile
+from pathlib import Path
+
+import pytest
+from clusters.local import LocalCluster
+
+import kelvin
+from sources.granules import PIXEL_COUNT, sum_by_day, write_granule, write_raster
+
+
+def list_errors(lines: list[dict]) -> dict[str, str]:
+    return {line["tile_id"]: line["error"]["message"] for line in lines if "error" in line}
+
+
+def test_skips_only_unchanged_files(cluster: LocalCluster, client: kelvin.Client, tmp_path: Path) -> None:
+    paths = [write_granule(tmp_path / f"in/{day}.nc", day) for day in range(4)]
+
+    def list_read_ids(**options: object) -> list[str]:
+        tiles = client.ingest("daily", tmp_path / "in", skip_unchanged=True, **options)
+        assert len(tiles) == len(paths)
+        return sorted(tile.tile_id for tile in tiles if not tile.skipped)
+
+    client.ingest("daily", tmp_path / "in")
+    cluster.run_command("cluster", "stop")
+    cluster.run_command("cluster", "start")
+    status = paths[0].stat()
+    paths[0].write_bytes(bytes(status.st_size))  # would fail if it were read
+    os.utime(paths[0], ns=(status.st_atime_ns, status.st_mtime_ns))
+    assert list_read_ids() == []
+    write_granule(paths[0], 0)
+    write_granule(paths[1], 1, value=5)
+    client.delete_tile("daily", "2.nc")
+    assert list_read_ids(replace=True) == ["0.nc", "1.nc", "2.nc"]
+    assert list_read_ids() == []
+    assert sum_by_day(client, "daily") == {0: 12, 1: 60, 2: 12, 3: 12}
+    assert len(list_read_ids(replace=True, scales={"sst": (2, 0)})) == 4
+    assert sum_by_day(client, "daily")[1] == 120
+    assert {tile["source"] for tile in cluster.run_command("dataset", "tiles", "daily")} == set(map(str, paths))
+
+
+def test_reads_raster_again_when_its_sidecar_changes(client: kelvin.Client, tmp_path: Path) -> None:
+    path = write_raster(tmp_path / "ndvi_2026_032.tif", 3)
+    options = {"time_from_name": "_%Y_%j", "skip_unchanged": True, "replace": True}
+    client.ingest("sidecars", path, **options)
+    assert sum_by_day(client, "sidecars", "band_1") == {31: 33}
+    Path(f"{path}.aux.xml").write_text(
+        '<PAMDataset><PAMRasterBand band="1"><Scale>2</Scale></PAMRasterBand></PAMDataset>'
+    )
+    assert [client.ingest("sidecars", path, **options)[0].skipped for _ in range(2)] == [False, True]
+    assert sum_by_day(client, "sidecars", "band_1") == {31: 66}
+
+
+def test_shards_divide_a_manifest(client: kelvin.Client, tmp_path: Path) -> None:
+    paths = [write_granule(tmp_path / f"día {day}.nc", day) for day in range(12)]
+    manifest = tmp_path / "list.txt"
+    manifest.write_text("# granules\r\n\r\n" + "\r\n".join(map(str, paths)), encoding="utf-16")
+    shards = [client.ingest("shards", manifest=manifest, shard=(index, 3)) for index in range(3)]
+    assert all(shards)
+    assert sorted(tile.tile_id for shard in shards for tile in shard) == sorted(path.name for path in paths)
+
+
+def test_manifest_names_each_failure_and_never_replaces_its_own_tile(
+    cluster: LocalCluster, client: kelvin.Client, tmp_path: Path
+) -> None:
+    first, second = (write_granule(tmp_path / f"{day}/sst.nc", day) for day in (1, 2))
+    renamed = json.dumps({"source": str(second), "tile_id": "second"})
+    lines = [first, second, tmp_path / "absent.nc", '{"source": 1', renamed]
+    text = "\n".join(map(str, lines))
+    replies = cluster.run_command("ingest", "lines", "--manifest", "-", "--replace", standard_input=text, status=2)
+    assert list_errors(replies).keys() == {"sst.nc", "absent.nc", "standard input, line 4"}
+    assert sum_by_day(client, "lines") == {1: PIXEL_COUNT, 2: PIXEL_COUNT}
+
+
+def test_unpacks_compressed_files_and_archives(cluster: LocalCluster, client: kelvin.Client, tmp_path: Path) -> None:
+    granules = [write_granule(tmp_path / f"{day}.nc", day).read_bytes() for day in range(6)]
+    (directory := tmp_path / "in").mkdir()
+    (directory / "0.nc.gz").write_bytes(gzip.compress(granules[0][:99]) + gzip.compress(granules[0][99:]))
+    (directory / "1.nc.bz2").write_bytes(bz2.compress(granules[1]))
+    for day, suffix in ((2, "tar"), (3, "tar.gz"), (4, "tar.bz2")):
+        with tarfile.open(directory / f"{day}.{suffix}", "w:" + suffix[4:]) as archive:
+            archive.add(tmp_path / f"{day}.nc", f"./month/{day}.nc")
+    with zipfile.ZipFile(directory / "5.zip", "w", zipfile.ZIP_DEFLATED) as archive:
+        archive.writestr("month/5.nc.gz", gzip.compress(granules[5]))
+        archive.writestr("__MACOSX/month/._5.nc.gz", "resource fork")
+    tiles = client.ingest("packed", directory)
+    assert sum_by_day(client, "packed") == dict.fromkeys(range(6), PIXEL_COUNT)
+    plain_tiles = client.ingest("packed", [tmp_path / f"{day}.nc" for day in range(6)])
+    assert {tile.tile_id: tile.version for tile in tiles} == {tile.tile_id: tile.version for tile in plain_tiles}
+    assert f"{directory}/2.tar!/month/2.nc" in [
+        tile["source"] for tile in cluster.run_command("dataset", "tiles", "packed")
+    ]
+    client.ingest("packed", directory)
+    assert all(tile.skipped for tile in client.ingest("packed", directory, skip_unchanged=True))
+
+
+def test_refuses_bad_archives_and_unsupported_files(
+    cluster: LocalCluster, client: kelvin.Client, tmp_path: Path, staging_directory: Path
+) -> None:
+    directory = write_granule(tmp_path / "in/good.nc", 0).parent
+    granule = write_granule(tmp_path / "other.nc", 1).read_bytes()
+    (directory / "cut.nc.gz").write_bytes(gzip.compress(granule)[:-6])
+    (directory / "large.nc.bz2").write_bytes(bz2.compress(bytes(8 << 20)))
+    (directory / "forecast.grib2").write_bytes(b"GRIB")
+    (directory / "README.txt").write_text("no data")
+    with zipfile.ZipFile(directory / "escape.zip", "w") as archive:
+        archive.writestr("../../../escaped.nc", granule)
+    with zipfile.ZipFile(buffer := io.BytesIO(), "w") as archive:
+        archive.writestr("flipped.nc", granule)
+    (directory / "flipped.zip").write_bytes(buffer.getvalue().replace(granule, granule[:-1] + b"\7"))
+    with tarfile.open(directory / "cut.tar", "w", format=tarfile.USTAR_FORMAT) as archive:
+        archive.add(tmp_path / "other.nc", "other.nc")
+    os.truncate(directory / "cut.tar", 512 + -(-len(granule) // 512) * 512)
+    errors = list_errors(cluster.run_command("ingest", "bad", directory, "--max-source-size", "4MiB", status=2))
+    expected = {"cut.nc": "truncated", "large.nc": "--max-source-size", "forecast.grib2": "not supported"}
+    expected |= {"escape.zip": "within its directory", "flipped.zip": "checksum", "cut.tar": "end marker"}
+    assert {Path(name).name for name in errors} == expected.keys()
+    assert all(expected[Path(name).name] in message for name, message in errors.items()), errors
+    assert sum_by_day(client, "bad") == {0: PIXEL_COUNT}
+    assert not list(staging_directory.iterdir())
+    assert not (tmp_path / "escaped.nc").exists()
+
+
+@pytest.mark.parametrize(
+    ("flag", "value"), [("--shard", "3/3"), ("--time-from-name", "%m%d"), ("--memory", "1.5GiB"), ("--memory", "8MiB")]
+)
+def test_refuses_invalid_flags(cluster: LocalCluster, tmp_path: Path, flag: str, value: str) -> None:
+    (reply,) = cluster.run_command("ingest", "flags", write_granule(tmp_path / "a.nc", 0), flag, value, status=2)
+    assert flag in reply["error"]["message"]
