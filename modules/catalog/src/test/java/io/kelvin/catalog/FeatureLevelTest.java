@@ -66,7 +66,7 @@ class FeatureLevelTest {
 
   private static void assertNamesLevels(RuntimeException failure) {
     assertTrue(
-        failure.getMessage().contains("feature level 4, and this build supports levels 1 to 3"),
+        failure.getMessage().contains("feature level 5, and this build supports levels 1 to 4"),
         failure.getMessage());
   }
 
