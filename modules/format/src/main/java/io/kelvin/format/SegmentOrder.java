@@ -6,12 +6,14 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * Orders the chunks of a segment along a Hilbert curve, and cuts them into sections. Within a
- * section, those of one schema are adjacent, so that a scan rarely changes its view.
+ * Orders the chunks of a segment by UTC day and then along a Hilbert curve, and cuts them into
+ * sections. A time range is then one run of each column; see journal/full-reads.md. Within a
+ * section and a day, the chunks of one schema are adjacent, so that a scan rarely changes its view.
  */
 final class SegmentOrder {
   private static final int SECTION_READING_COUNT = 1 << 20;
   private static final int AXIS_BITS = 16;
+  private static final long DAY_MILLIS = 86_400_000;
 
   /** One chunk of an input. */
   record Source(SegmentInput input, int chunk, int schema) {
@@ -20,7 +22,7 @@ final class SegmentOrder {
     }
   }
 
-  private record SortKey(Source source, long position, long timeMillis) {}
+  private record SortKey(Source source, long day, long position, long timeMillis) {}
 
   final List<Source> chunks = new ArrayList<>();
   final List<Integer> sectionEnds = new ArrayList<>();
@@ -28,7 +30,10 @@ final class SegmentOrder {
   SegmentOrder(List<Source> sources) {
     sources.stream()
         .map(SegmentOrder::createSortKey)
-        .sorted(Comparator.comparingLong(SortKey::position).thenComparingLong(SortKey::timeMillis))
+        .sorted(
+            Comparator.comparingLong(SortKey::day)
+                .thenComparingLong(SortKey::position)
+                .thenComparingLong(SortKey::timeMillis))
         .forEachOrdered(key -> chunks.add(key.source()));
     long totalCount = sources.stream().mapToLong(SegmentOrder::getReadingCount).sum();
     int sectionCount =
@@ -41,7 +46,9 @@ final class SegmentOrder {
       long section = readingCount * sectionCount / totalCount;
       readingCount += getReadingCount(chunks.get(end - 1));
       if (readingCount * sectionCount / totalCount > section) {
-        chunks.subList(start, end).sort(Comparator.comparingInt(Source::schema));
+        chunks
+            .subList(start, end)
+            .sort(Comparator.comparingLong(SegmentOrder::getDay).thenComparingInt(Source::schema));
         sectionEnds.add(end);
         start = end;
       }
@@ -52,12 +59,16 @@ final class SegmentOrder {
     return source.getIndex().getReadingCount(source.chunk());
   }
 
+  private static long getDay(Source source) {
+    return Math.floorDiv(source.getIndex().getBounds(source.chunk()).minTimeMillis(), DAY_MILLIS);
+  }
+
   private static SortKey createSortKey(Source source) {
     Bounds bounds = source.getIndex().getBounds(source.chunk());
     double lon = LongitudeRange.wrapLongitude((bounds.west() + bounds.east()) / 2);
     double lat = (bounds.south() + bounds.north()) / 2;
     long position = HilbertCurve.getPosition(toCell(lon + 180), toCell(lat + 90), AXIS_BITS);
-    return new SortKey(source, position, bounds.minTimeMillis());
+    return new SortKey(source, getDay(source), position, bounds.minTimeMillis());
   }
 
   private static int toCell(double degrees) {

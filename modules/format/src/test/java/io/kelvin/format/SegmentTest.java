@@ -174,6 +174,24 @@ class SegmentTest {
   }
 
   @Test
+  void chunksOfOneDayAreAdjacentWhateverTheirPacking() {
+    long dayMillis = 86_400_000;
+    long[] timesMillis = {dayMillis, -1, dayMillis - 1, 0};
+    List<SegmentInput> inputs = new ArrayList<>();
+    for (int tile = 0; tile < timesMillis.length; tile++) {
+      byte[] bytes = encodeGrid(640, timesMillis[tile], 1 + tile % 2, TileFormat.VERSION_2);
+      inputs.add(selectChunks(bytes, tile + 1, _ -> true));
+    }
+    TileIndex index = parseIndex(writeSegment(inputs));
+    List<Long> days =
+        IntStream.range(0, index.getChunkCount())
+            .mapToObj(chunk -> Math.floorDiv(index.getBounds(chunk).minTimeMillis(), dayMillis))
+            .toList();
+    assertEquals(days.stream().sorted().toList(), days);
+    assertEquals(Set.of(-1L, 0L, 1L), Set.copyOf(days));
+  }
+
+  @Test
   void descriptionNamesTheOriginAndOnlyTheMembersWithChunks() {
     byte[] tile = encodeGrid(256, 0, 1, TileFormat.VERSION_1);
     byte[] segment =

@@ -28,6 +28,9 @@ import io.kelvin.transport.Method;
 
 /** Methods of a blob store, which storage nodes and compute nodes both have. */
 public final class BlobMethods {
+  /** The longest read of a storage node: the largest that Linux sends to a SATA disk by default. */
+  public static final int MAX_DISK_READ_LENGTH = 1280 << 10;
+
   public static final Method<ReadBlobsRequest, ReadBlobsResponse> READ_BLOBS =
       new Method<>(100, "read_blobs", ReadBlobsRequest.parser(), ReadBlobsResponse.parser())
           .asBulk();

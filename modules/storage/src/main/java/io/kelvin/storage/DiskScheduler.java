@@ -77,6 +77,7 @@ final class DiskScheduler<T> {
    *
    * @param client who is to receive the bytes; null for the node's own job, which never expires
    * @param file the blob that has most of the bytes, if any
+   * @param fileReads the reads of {@code file} that the request would take by itself
    * @param readCount the estimated number of disk reads
    */
   record Demand(
@@ -84,12 +85,24 @@ final class DiskScheduler<T> {
       long deadlineMillis,
       InboundCall.@Nullable Client client,
       @Nullable BlobKey file,
+      List<Extent> fileReads,
       long byteCount,
       int readCount,
       int rangeCount) {
 
     static Demand forJob(IoClass ioClass, long nowMillis) {
-      return new Demand(ioClass, nowMillis, null, null, 0, 0, 0);
+      return new Demand(ioClass, nowMillis, null, null, List.of(), 0, 0, 0);
+    }
+
+    boolean isNear(Demand other) {
+      for (Extent read : fileReads) {
+        for (Extent otherRead : other.fileReads) {
+          if (read.isNear(otherRead)) {
+            return true;
+          }
+        }
+      }
+      return false;
     }
   }
 
@@ -336,26 +349,38 @@ final class DiskScheduler<T> {
     return null;
   }
 
-  /** Adds the other requests for the same file, whatever their deadlines, to spare their seeks. */
   private Batch startBatch(Lane lane, Request first) {
     Batch batch = new Batch(lane);
     startRequest(batch, first);
-    TreeSet<Request> others = byFile.get(first.demand.file());
-    long byteCount = first.getHeldBytes();
-    for (Request request : others == null ? List.<Request>of() : List.copyOf(others)) {
-      InboundCall.Client client = request.demand.client();
-      if (request.demand.ioClass() == lane.ioClass
-          && byteCount + request.getHeldBytes() <= MAX_BATCH_BYTES
-          && client != null
-          && readAhead.hasRoom(client)
-          && readAhead.hasRoom()) {
-        byteCount += request.getHeldBytes();
-        startRequest(batch, request);
-      }
-    }
+    addNearRequests(batch);
     batches.add(batch);
     statistics.recordStart(nanoClock.getAsLong());
     return batch;
+  }
+
+  /**
+   * Adds the requests that overlap or continue the batch's reads, whatever their deadlines. The
+   * file's others stay in the queue, where their own neighbours can join them.
+   */
+  private void addNearRequests(Batch batch) {
+    Request first = batch.requests.getFirst();
+    TreeSet<Request> others = byFile.get(first.demand.file());
+    long byteCount = first.getHeldBytes();
+    for (int index = 0; others != null && index < batch.requests.size(); index++) {
+      Demand member = batch.requests.get(index).demand;
+      for (Request request : List.copyOf(others)) {
+        InboundCall.Client client = request.demand.client();
+        if (request.demand.ioClass() == batch.lane.ioClass
+            && byteCount + request.getHeldBytes() <= MAX_BATCH_BYTES
+            && request.demand.isNear(member)
+            && client != null
+            && readAhead.hasRoom(client)
+            && readAhead.hasRoom()) {
+          byteCount += request.getHeldBytes();
+          startRequest(batch, request);
+        }
+      }
+    }
   }
 
   private void startRequest(Batch batch, Request request) {

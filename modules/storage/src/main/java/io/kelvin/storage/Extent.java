@@ -1,18 +1,23 @@
 package io.kelvin.storage;
 
+import io.kelvin.protocol.BlobMethods;
 import java.util.ArrayList;
 import java.util.List;
 
 /** The bytes of a file from offset {@code start} to before {@code end}. */
 record Extent(long start, long end) {
-  /** The largest request that Linux sends to a SATA disk by default. */
-  static final int MAX_READ_LENGTH = 1280 << 10;
+  static final int MAX_READ_LENGTH = BlobMethods.MAX_DISK_READ_LENGTH;
 
   /** A hard disk passes over this many bytes in about the time of a seek. */
   static final int MAX_GAP_LENGTH = 1 << 20;
 
   int getLength() {
     return (int) (end - start);
+  }
+
+  /** Returns whether one read could cover the end of one extent and the start of the other. */
+  boolean isNear(Extent other) {
+    return Math.max(start, other.start) - Math.min(end, other.end) <= MAX_GAP_LENGTH;
   }
 
   /**

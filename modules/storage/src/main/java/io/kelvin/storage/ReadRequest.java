@@ -103,6 +103,7 @@ final class ReadRequest {
     int count = message.getIdsCount();
     int readCount = 0;
     BlobKey mainFile = null;
+    List<Extent> mainReads = List.of();
     for (int index = 0; index < count; ) {
       BlobKey key = getKey(index);
       List<Extent> extents = new ArrayList<>();
@@ -112,11 +113,15 @@ final class ReadRequest {
         extents.add(new Extent(start, start + message.getLengths(index)));
         fileBytes += message.getLengths(index);
       }
-      readCount += Extent.planReads(extents).size();
-      mainFile = 2 * fileBytes > byteCount ? key : mainFile;
+      List<Extent> reads = Extent.planReads(extents);
+      readCount += reads.size();
+      if (2 * fileBytes > byteCount) {
+        mainFile = key;
+        mainReads = reads;
+      }
     }
     return new DiskScheduler.Demand(
-        getIoClass(), deadlineMillis, client, mainFile, byteCount, readCount, count);
+        getIoClass(), deadlineMillis, client, mainFile, mainReads, byteCount, readCount, count);
   }
 
   private void addRanges(Selection selection, boolean isFiltered, Predicate<BlobKey> isUsable) {

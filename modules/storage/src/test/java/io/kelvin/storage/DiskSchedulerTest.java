@@ -60,6 +60,23 @@ class DiskSchedulerTest {
   }
 
   @Test
+  void batchTakesAChainOfAdjacentRequestsAndLeavesDistantOnes() {
+    int[] startMebibytes = {10, 30, 14, 12, 8};
+    for (int index = 0; index < startMebibytes.length; index++) {
+      long start = (long) startMebibytes[index] * MIB;
+      addRequest(
+          "at" + startMebibytes[index],
+          IoClass.QUERY,
+          index,
+          new Client(),
+          0,
+          new Extent(start, start + MIB));
+    }
+    assertEquals(List.of("at10", "at12", "at8", "at14"), getNames(serveBatch()));
+    assertEquals(List.of("at30"), getNames(serveBatch()));
+  }
+
+  @Test
   void earlierDeadlinesStarveNoRequest() {
     IntStream.range(0, 20).forEach(_ -> addQuery("late", 1_000_000));
     int servedCount = 0;
@@ -172,7 +189,8 @@ class DiskSchedulerTest {
     for (int deadline : new int[] {1, 3, 2, 0}) {
       int rangeCount = DiskScheduler.MAX_WAITING_RANGES / 3;
       scheduler.addRequest(
-          new DiskScheduler.Demand(IoClass.QUERY, deadline, new Client(), null, 1, 1, rangeCount),
+          new DiskScheduler.Demand(
+              IoClass.QUERY, deadline, new Client(), null, List.of(), 1, 1, rangeCount),
           "deadline" + deadline);
       scheduler.removeExcessRequests().forEach(request -> dropped.add(request.attachment));
     }
@@ -256,9 +274,16 @@ class DiskSchedulerTest {
 
   private DiskScheduler<String>.Request addRequest(
       String name, IoClass ioClass, long deadlineMillis, Client client, long file, int byteCount) {
+    return addRequest(name, ioClass, deadlineMillis, client, file, new Extent(0, byteCount));
+  }
+
+  private DiskScheduler<String>.Request addRequest(
+      String name, IoClass ioClass, long deadlineMillis, Client client, long file, Extent read) {
     BlobKey key = new BlobKey(BLOB_KIND_TILE, file, 0);
     return scheduler.addRequest(
-        new DiskScheduler.Demand(ioClass, deadlineMillis, client, key, byteCount, 1, 1), name);
+        new DiskScheduler.Demand(
+            ioClass, deadlineMillis, client, key, List.of(read), read.getLength(), 1, 1),
+        name);
   }
 
   private void startBatches() {

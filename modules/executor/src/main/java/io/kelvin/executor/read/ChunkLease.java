@@ -1,6 +1,8 @@
 package io.kelvin.executor.read;
 
 import io.kelvin.core.BucketFilter;
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
 import io.kelvin.executor.cache.Extent;
 import io.kelvin.format.TileIndex;
 import io.kelvin.protocol.BlobHeader;
@@ -40,6 +42,8 @@ public final class ChunkLease implements AutoCloseable {
 
   private Map<Long, List<TileRange.Columns>> columnRanges = Map.of();
   private long closedStorageBytes;
+  private boolean expectsSparseBuckets;
+  private boolean isCancelled;
   private Supplier<UpcomingReads> upcomingReads = () -> (_, _, _, _) -> false;
   private CompletableFuture<?> cacheWrites = CompletableFuture.completedFuture(null);
 
@@ -144,9 +148,30 @@ public final class ChunkLease implements AutoCloseable {
     }
   }
 
-  /** Returns the buffer space that {@link #readColumns} is expected to need. */
+  /**
+   * Makes {@link #estimateBytes} count only the expected share of a column chunk's buckets. {@link
+   * #readColumns} then fails with {@link DenseBucketsException} if they take far more.
+   */
+  public void expectSparseBuckets() {
+    expectsSparseBuckets = true;
+  }
+
+  /** Withdraws the pending requests from the storage nodes. Their reads and all later ones fail. */
+  public void cancelReads() {
+    isCancelled = true;
+    List.copyOf(storageReads).forEach(reads -> reads.abortReads(createCancelledError()));
+  }
+
+  private static KelvinException createCancelledError() {
+    return new KelvinException(ErrorCode.FENCED, "the sessions of the job's reads are closed");
+  }
+
+  /** Returns the buffer space that {@link #readColumns} needs. */
   public long estimateBytes(ColumnSelection selection) {
     long byteCount = selection.countBytes();
+    if (!expectsSparseBuckets) {
+      return byteCount;
+    }
     for (ColumnSelection.Tile tile : selection.tiles) {
       for (Map.Entry<Integer, BucketFilter> filter : tile.filters().entrySet()) {
         int start = tile.index().getEntryStart(filter.getKey());
@@ -184,6 +209,7 @@ public final class ChunkLease implements AutoCloseable {
     List<TileRange.Columns> unreadableRanges =
         rangesByTile.stream().flatMap(List::stream).filter(TileRange::isUnreadable).toList();
     if (unreadableRanges.isEmpty()
+        || failure.getCause() instanceof DenseBucketsException
         || !unreadableRanges.stream().allMatch(TileRange.Columns::canSplit)) {
       return CompletableFuture.failedFuture(failure);
     }
@@ -253,11 +279,12 @@ public final class ChunkLease implements AutoCloseable {
     return replicas;
   }
 
-  /** Cuts a tile's selection into ranges, each within one column and within one extent or none. */
+  /** Cuts a tile's selection into ranges, each within one column and one extent or disk read. */
   private List<TileRange.Columns> createRanges(ColumnSelection.Tile tile) {
     TileReplicas replicas = Objects.requireNonNull(tiles.get(tile.blobId()));
     TileIndex index = tile.index();
     List<TileRange.Columns> ranges = new ArrayList<>();
+    int readEnd = 0;
     for (int entry = tile.entries().nextSetBit(0);
         entry >= 0;
         entry = tile.entries().nextSetBit(entry + 1)) {
@@ -272,6 +299,8 @@ public final class ChunkLease implements AutoCloseable {
               ? last.extent
               : findExtent(tile.blobId(), start, end - start);
       BucketFilter filter = tile.getFilter(entry);
+      boolean startsRead = extent == null && end > readEnd;
+      readEnd = startsRead ? start + DiskReads.MAX_LENGTH : readEnd;
       // A cached column chunk has all buckets.
       if (extent == null && !filter.isAll()) {
         ranges.add(new TileRange.Buckets(replicas, index, entry, filter));
@@ -283,7 +312,7 @@ public final class ChunkLease implements AutoCloseable {
               && last.offset + last.length == start
               && Objects.equals(last.extent, extent)
               && last.getColumnPosition() == entry / index.getChunkCount()
-              && end - last.offset <= ReplicaReader.MAX_REQUEST_BYTES;
+              && !startsRead;
       int firstEntry = extendsLast ? ranges.removeLast().firstEntry : entry;
       ranges.add(new TileRange.Columns(replicas, index, firstEntry, entry + 1));
       ranges.getLast().extent = extent;
@@ -329,7 +358,13 @@ public final class ChunkLease implements AutoCloseable {
     if (ranges.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
+    if (isCancelled) {
+      return CompletableFuture.failedFuture(createCancelledError());
+    }
     ReplicaReader.Reads reads = source.reader.new Reads(deadlineMillis, probeTimeoutMillis);
+    if (expectsSparseBuckets) {
+      reads.limitToEstimates(ranges);
+    }
     storageReads.add(reads);
     return reads
         .readRanges(ranges)

@@ -21,32 +21,39 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads and verifies ranges of tiles, in one request per storage node and megabyte. The storage
- * nodes order the requests by deadline. A range goes to the {@link Replica} with the least backlog,
- * and fails over to the others. An overdue range is hedged at another replica, and the first intact
+ * Reads and verifies ranges of tiles, in requests of whole {@link DiskReads}. The storage nodes
+ * order the requests by deadline. A range goes to the {@link Replica} with the least backlog, and
+ * fails over to the others. An overdue range is hedged at another replica, and the first intact
  * bytes count. Confined to the event loop.
  */
 final class ReplicaReader {
   /**
-   * A response that has started delays all more urgent ones, and longer requests save no seeks; see
-   * journal/storage-priority.md. A range of buckets counts with at least a quarter of its length,
-   * so a request stays within the 4 MiB that a storage node filters.
+   * In stored bytes. A response that has started delays all more urgent ones, and longer requests
+   * save no seeks; see journal/storage-priority.md.
    */
-  static final int MAX_REQUEST_BYTES = 1 << 20;
+  private static final int MAX_REQUEST_BYTES = DiskReads.MAX_LENGTH;
 
   /** A job's further ranges stay free to go to whichever replica turns out to be faster. */
   private static final int MAX_JOB_BYTES_PER_REPLICA = 4 << 20;
 
-  /** A replica whose request has room is preferred, unless its wait is this many times as long. */
-  private static final double BATCHING_WAIT_RATIO = 2;
+  /** A disk with a backlog gets all of a job's ranges, to join them with those of other jobs. */
+  private static final int MAX_JOB_BYTES_PER_BUSY_DISK = 16 << 20;
+
+  /**
+   * A tile's preferred replica, or one whose request has room, is chosen unless its wait is this
+   * many times as long.
+   */
+  private static final double PREFERENCE_WAIT_RATIO = 2;
 
   private static final int MAX_REQUEST_RANGES = 1024;
   private static final long VERIFY_TIMEOUT_MILLIS = 10_000;
@@ -108,9 +115,11 @@ final class ReplicaReader {
     private final Map<Replica, Integer> pendingBytesByReplica = new HashMap<>();
     private final CompletableFuture<Void> completion = new CompletableFuture<>();
     private final long deadlineMillis;
-    private int pendingRequestCount;
+    private final Set<Request> pendingRequests = new LinkedHashSet<>();
+    private long freeBytes = Long.MAX_VALUE;
     private int unreadRangeCount;
     private boolean hasUnreadableTile;
+    private boolean isAborted;
     private long byteCount;
 
     Reads(long deadlineMillis, long probeTimeoutMillis) {
@@ -125,10 +134,25 @@ final class ReplicaReader {
 
     /** Reads the ranges, or fails with {@link UnreadableTilesException}. Called once. */
     CompletableFuture<Void> readRanges(List<? extends TileRange> ranges) {
+      DiskReads.groupRanges(ranges);
       unsentRanges.addAll(ranges);
       unreadRangeCount = ranges.size();
       sendRanges();
       return completion;
+    }
+
+    /** Makes the reads fail if {@code ranges} exceed their estimates by more than a response. */
+    void limitToEstimates(List<? extends TileRange> ranges) {
+      freeBytes = MAX_REQUEST_BYTES + ranges.stream().mapToLong(TileRange::estimateLength).sum();
+    }
+
+    /** Withdraws the pending requests, and fails the reads unless they are complete. */
+    void abortReads(RuntimeException failure) {
+      if (!completion.isDone()) {
+        isAborted = true;
+        List.copyOf(pendingRequests).forEach(Request::cancel);
+        completion.completeExceptionally(failure);
+      }
     }
 
     @Override
@@ -138,6 +162,13 @@ final class ReplicaReader {
     }
 
     private void sendRanges() {
+      if (isAborted) {
+        return;
+      }
+      if (freeBytes < 0) {
+        abortReads(new DenseBucketsException());
+        return;
+      }
       Map<Replica, Request> requests = new LinkedHashMap<>();
       List<TileRange> ranges = unsentRanges;
       unsentRanges = new ArrayList<>();
@@ -203,9 +234,13 @@ final class ReplicaReader {
         Replica replica = candidates.get((start + index) % candidates.size());
         int rank = peers.isSuspected(replica.address) ? 2 : replica.isOverdue(nowMillis) ? 1 : 0;
         Request request = openRequests.get(replica);
+        // A disk without a measurement gets reads too, since a slow one is found by comparison.
+        boolean isPreferred =
+            replica == range.tile.preferredReplica
+                || replica.getDiskReadMicros() == 0
+                || (request != null && request.hasCapacity(range));
         double millis =
-            replica.estimateWaitMillis(nowMillis)
-                / (request != null && request.hasCapacity(range) ? BATCHING_WAIT_RATIO : 1);
+            replica.estimateWaitMillis(nowMillis) / (isPreferred ? PREFERENCE_WAIT_RATIO : 1);
         if (replica != range.overdueReplica
             && (rank < bestRank || (rank == bestRank && millis < bestMillis))) {
           best = replica;
@@ -213,9 +248,13 @@ final class ReplicaReader {
           bestMillis = millis;
         }
       }
-      return best != null && pendingBytesByReplica.getOrDefault(best, 0) < MAX_JOB_BYTES_PER_REPLICA
-          ? best
-          : null;
+      return best != null && acceptsRequest(best) ? best : null;
+    }
+
+    private boolean acceptsRequest(Replica replica) {
+      boolean isDiskBound = replica.getDiskBacklogMillis() > replica.getLinkBacklogMillis();
+      return pendingBytesByReplica.getOrDefault(replica, 0)
+          < (isDiskBound ? MAX_JOB_BYTES_PER_BUSY_DISK : MAX_JOB_BYTES_PER_REPLICA);
     }
 
     private void completeIfDone() {
@@ -224,7 +263,7 @@ final class ReplicaReader {
         while (!slowRequests.isEmpty()) {
           slowRequests.removeLast().cancel();
         }
-      } else if (hasUnreadableTile && pendingRequestCount == 0) {
+      } else if (hasUnreadableTile && pendingRequests.isEmpty()) {
         completion.completeExceptionally(
             new UnreadableTilesException(
                 unsentRanges.stream()
@@ -243,6 +282,7 @@ final class ReplicaReader {
     private final long sendMillis = loop.getMillis();
     private final List<TileRange> ranges = new ArrayList<>();
     private int byteCount;
+    private int storedBytes;
 
     /** The part of {@link #byteCount} that counts as pending at the replica. */
     private int pendingBytes;
@@ -278,13 +318,14 @@ final class ReplicaReader {
 
     boolean hasCapacity(TileRange range) {
       return ranges.size() < MAX_REQUEST_RANGES
-          && byteCount + range.estimateLength() <= MAX_REQUEST_BYTES;
+          && storedBytes + range.remainingReadBytes <= MAX_REQUEST_BYTES;
     }
 
     void addRange(TileRange range) {
       ranges.add(range);
       int length = range.estimateLength();
       byteCount += length;
+      storedBytes += range.length;
       addPendingBytes(length);
     }
 
@@ -311,7 +352,7 @@ final class ReplicaReader {
       if (ranges.stream().anyMatch(range -> !range.getFilter().isAll())) {
         ranges.forEach(range -> message.addBucketFilters(encodeFilter(range.getFilter())));
       }
-      reads.pendingRequestCount++;
+      reads.pendingRequests.add(this);
       reads.byteCount += byteCount;
       watcher.addRequest(this);
       call =
@@ -375,7 +416,7 @@ final class ReplicaReader {
     private void acceptResponse(@Nullable Envelope<ReadBlobsResponse> response, Throwable failure) {
       call = null;
       replica.hasPendingResend &= !isResend;
-      reads.pendingRequestCount--;
+      reads.pendingRequests.remove(this);
       reads.byteCount -= byteCount;
       watcher.removeRequest(this);
       if (response == null) {
@@ -426,6 +467,7 @@ final class ReplicaReader {
       if (!range.isRead()) {
         reads.unreadRangeCount--;
         store.run();
+        reads.freeBytes -= range.getContents().limit();
       }
     }
 

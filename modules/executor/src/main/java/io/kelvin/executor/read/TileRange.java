@@ -25,6 +25,9 @@ abstract sealed class TileRange {
   /** The extent of the disk cache that serves the range, or null if a replica does. */
   @Nullable Extent extent;
 
+  /** The stored bytes of this range and of the later ones in its {@link DiskReads disk read}. */
+  int remainingReadBytes;
+
   /** How often this node has needed the range lately. */
   float frequency;
 

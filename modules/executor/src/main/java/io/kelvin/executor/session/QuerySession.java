@@ -16,6 +16,7 @@ import io.kelvin.transport.Method;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -45,8 +46,12 @@ public final class QuerySession {
   /** The {@code scan_key} of the task that started last. */
   public long scanKey;
 
+  /** Whether the buckets that a job selected were far longer than its estimate. */
+  public boolean hasDenseBuckets;
+
   private final Map<Long, PeerCall> peerCalls = new LinkedHashMap<>();
   private final Set<String> abandonedAddresses = new HashSet<>();
+  private final Set<Runnable> closeActions = new LinkedHashSet<>();
   private final long startMillis;
   private long callCount;
 
@@ -78,6 +83,14 @@ public final class QuerySession {
   /** Stops the session's work. The partials remain. */
   public void close() {
     isClosed = true;
+    closeActions.forEach(resources.context().loop()::execute);
+    closeActions.clear();
+  }
+
+  /** Runs {@code action} soon after {@link #close}, unless {@code work} has completed before. */
+  public void runIfClosedDuring(CompletableFuture<?> work, Runnable action) {
+    closeActions.add(action);
+    work.whenComplete((_, _) -> closeActions.remove(action));
   }
 
   public boolean isOpen() {

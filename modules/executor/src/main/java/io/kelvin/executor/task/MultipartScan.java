@@ -82,6 +82,7 @@ final class MultipartScan {
   }
 
   private CompletableFuture<Void> scanTask() {
+    session.runIfClosedDuring(scan.getOutcome(), () -> lease.cancelReads());
     scheduleStep();
     return run.finishAfter(scan.getOutcome())
         .whenComplete((_, _) -> session.partials.getAccount().release(borrowedBytes));

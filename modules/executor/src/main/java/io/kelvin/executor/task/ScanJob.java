@@ -4,6 +4,7 @@ import io.kelvin.executor.read.ChunkLease;
 import io.kelvin.executor.read.ChunkSource;
 import io.kelvin.executor.read.ColumnChunks;
 import io.kelvin.executor.read.ColumnSelection;
+import io.kelvin.executor.read.DenseBucketsException;
 import io.kelvin.executor.read.UpcomingReads;
 import io.kelvin.executor.schedule.TaskScheduler;
 import io.kelvin.executor.session.ExecutorResources;
@@ -67,6 +68,7 @@ public final class ScanJob implements TaskScheduler.Job<TaskRun> {
     this.onCached = onCached;
     lease.setUpcomingReads(() -> describeReads(followers.get()));
     runs.forEach(TaskRun::recordStart);
+    runs.forEach(run -> run.session.runIfClosedDuring(slot, this::cancelUnneededReads));
     CompletableFuture.completedFuture(runs)
         .thenCompose(_ -> readIndexes())
         .thenCompose(isScanned -> isScanned ? CompletableFuture.completedFuture(null) : divideJob())
@@ -120,6 +122,9 @@ public final class ScanJob implements TaskScheduler.Job<TaskRun> {
     }
     ColumnSelection selection =
         ColumnSelection.computeUnion(inputs.stream().map(TaskInput::getSelection).toList());
+    if (runs.stream().noneMatch(run -> run.session.hasDenseBuckets)) {
+      lease.expectSparseBuckets();
+    }
     long bufferBytes = lease.estimateBytes(selection) + TaskInput.estimateScanBytes(inputs);
     if (bufferBytes > resources.taskPool().getCapacityBytes()) {
       return CompletableFuture.completedFuture(false);
@@ -149,6 +154,12 @@ public final class ScanJob implements TaskScheduler.Job<TaskRun> {
     lease = firstRun.openLease(cacheAccess);
     onCached.run();
     return new MultipartScan(firstRun).run();
+  }
+
+  private void cancelUnneededReads() {
+    if (runs.stream().noneMatch(run -> run.session.isOpen())) {
+      lease.cancelReads();
+    }
   }
 
   private void checkAnyOpen() {
@@ -244,7 +255,10 @@ public final class ScanJob implements TaskScheduler.Job<TaskRun> {
 
   /** The failure of a shared job may concern only some of its tasks, so each is tried alone. */
   private void failRuns(Throwable failure) {
-    if (runs.size() == 1) {
+    if (failure.getCause() instanceof DenseBucketsException) {
+      runs.forEach(run -> run.session.hasDenseBuckets = true);
+      enqueueSeparately();
+    } else if (runs.size() == 1) {
       recordReads();
       runs.getFirst().fail(failure);
     } else {

@@ -89,6 +89,18 @@ class DiskLoadTest {
   }
 
   @Test
+  void readsOfATileGoToOneOfTwoEquallyBusyDisks() {
+    CompletableFuture<?> firstReads = CompletableFuture.allOf(readTile(0), readTile(1));
+    clock.runFor(READ_MILLIS / 2);
+    nodes.forEach(node -> queueReads(node, 100));
+    clock.runUntil(firstReads::isDone, 2_000);
+    nodes.forEach(node -> node.servedBytes = 0);
+    clock.runUntil(startReadsOfEveryReplica()::isDone, 2_000);
+    assertEquals(8, countTileReads());
+    assertEquals(1, nodes.stream().filter(node -> node.servedBytes > 0).count());
+  }
+
+  @Test
   void readsAvoidTheDeeperQueue() {
     queueReads(nodes.getFirst(), 500);
     readTile(0);

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.kelvin.core.BucketFilter;
 import io.kelvin.executor.cache.CacheDisk;
 import io.kelvin.executor.cache.LocalCacheFile;
 import io.kelvin.executor.peer.Peers;
@@ -17,8 +18,10 @@ import io.kelvin.format.TileIndex;
 import io.kelvin.protocol.BlobMethods;
 import io.kelvin.protocol.proto.ReadBlobsRequest;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -46,6 +49,36 @@ class ReplicaReaderTest {
     read.join();
     long idealMillis = (fast.servedBytes + slow.servedBytes) / 50_000;
     assertTrue(millis < idealMillis * 1.1, millis + " ms, ideally " + idealMillis);
+  }
+
+  @Test
+  void rangesOfOneDiskReadShareARequest() {
+    reader.chunkStride = 3;
+    List<Long> requestedIds = new ArrayList<>();
+    network.addObserver(
+        new FakeNetwork.Observer() {
+          @Override
+          public void onRequest(FakeNetwork.Call call) {
+            if (call.request() instanceof ReadBlobsRequest request) {
+              requestedIds.addAll(Set.copyOf(request.getIdsList()));
+            }
+          }
+        });
+    CompletableFuture<?> read = readColumns(30);
+    clock.runUntil(read::isDone, 60_000);
+    read.resultNow();
+    assertEquals(30, requestedIds.size());
+  }
+
+  @Test
+  void bucketsFarOverTheirEstimateEndTheReads() {
+    // The term has every bucket, and a selectivity near 0.
+    reader.lonFilter = new BucketFilter(List.of(new BucketFilter.Term(0, 0, 1)));
+    CompletableFuture<?> read = readColumns(20);
+    clock.runUntil(read::isDone, 60_000);
+    assertInstanceOf(DenseBucketsException.class, read.exceptionNow());
+    assertEquals(0, reader.source.reader.getReplica(fast.address).pendingBytes);
+    assertEquals(0, reader.source.reader.getReplica(slow.address).pendingBytes);
   }
 
   @Test

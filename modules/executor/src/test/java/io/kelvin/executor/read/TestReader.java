@@ -71,6 +71,7 @@ final class TestReader {
     ColumnSelection selection = columns.build();
     ChunkLease lease =
         source.openLease(clock.getMillis() + deferralMillis, PROBE_TIMEOUT_MILLIS, access);
+    lease.expectSparseBuckets();
     return lease
         .readIndexes(List.of(task.build()))
         .thenCompose(_ -> lease.readColumns(selection))

@@ -1,6 +1,7 @@
 package io.kelvin.executor.task;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -141,6 +142,23 @@ class ScanJobTest {
     runs.forEach(run -> assertEquals(FakeStorage.READING_COUNT, run.stats.getReadingsScanned()));
     assertEquals(
         storage.servedBytes, runs.stream().mapToLong(run -> run.stats.getBytesRead()).sum());
+  }
+
+  @Test
+  void readsAreCancelledWhenTheJobsLastSessionCloses() {
+    network.responseDelayMillis = _ -> 100;
+    List<TaskRun> runs = List.of(createRun(1, ""), createRun(2, ""));
+    CompletableFuture<?> slot = new ScanJob(runs).run(List::of, () -> {});
+    runs.getFirst().session.close();
+    clock.runFor(150);
+    assertFalse(slot.isDone());
+    assertTrue(resources.taskPool().getFreeBytes() < resources.taskPool().getCapacityBytes());
+
+    runs.getLast().session.close();
+    clock.runFor(1);
+    assertTrue(slot.isDone());
+    assertEquals(resources.taskPool().getCapacityBytes(), resources.taskPool().getFreeBytes());
+    clock.runFor(1_000);
   }
 
   @Test
