@@ -145,6 +145,22 @@ def build_grid(box: Box, cell_bytes: int, target_bytes: float, is_round: bool, s
     return grid, width * height * cell_bytes
 
 
+def build_box_queries() -> dict[str, dict[str, Any]]:
+    """Return, by name, each dataset's first product for 2-degree boxes over all times, at a busy and a quiet site."""
+    queries = {}
+    for dataset in DATASETS:
+        where, *definitions = next(iter(PRODUCTS[dataset].values()))
+        for site_name, (west, south) in {"busy": SITES[0], "quiet": SITES[3]}.items():
+            queries[f"{dataset}-{site_name}"] = {
+                "dataset": dataset,
+                "bbox": [round(west), round(south), round(west) + 2, round(south) + 2],
+                "grid": {"resolution": 0.05},
+                **({"where": where} if where else {}),
+                "aggregates": {definition[0]: build_aggregate(*definition) for definition in definitions},
+            }
+    return queries
+
+
 def build_schedule(seed: int, scale: float) -> list[Submission]:
     """Return all queries in submission order. No two have the same product, box and time range."""
     random = np.random.default_rng([seed, 0, 1])

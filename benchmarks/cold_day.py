@@ -22,7 +22,6 @@ from pathlib import Path
 from hard_disks import Disk, mount_disk, run_command, throttle_disks
 from harness import Cluster, JsonObject, compute_percentile, hash_result, read_cpu_seconds, read_peak_memory_mib
 
-IN_FLIGHT_COUNT = 12
 RELEASE_SECONDS = 10
 HASH_PROCESS_COUNT = 6
 BYTE_STATISTICS = {"sent": "bytes_read", "cached": "bytes_cached", "shared": "bytes_shared", "merged": "bytes_merged"}
@@ -89,14 +88,19 @@ def limit_links(nodes: list[JsonObject], rate: str) -> None:
     subprocess.run(["tc", "-batch", "-"], input="\n".join(commands), text=True, check=True)
 
 
-def time_query(cluster: Cluster, query_path: Path, output_path: Path) -> JsonObject:
-    """Return the command's reply with its wait, which is infinite if the query failed."""
-    start = time.monotonic()
+def count_disk_requests(disks: list[Disk]) -> int:
+    return sum(disk.read_counters().read_count for disk in disks)
+
+
+def time_query(cluster: Cluster, disks: list[Disk], query_path: Path, output_path: Path) -> JsonObject:
+    """Return the command's reply, its wait, which is infinite if it failed, and all disk requests during that wait."""
+    initial_request_count, start = count_disk_requests(disks), time.monotonic()
     command = cluster.create_command("query", query_path, "--output", output_path)
     process = subprocess.run(command, capture_output=True, text=True)
     wait = math.inf if process.returncode else time.monotonic() - start
     reply = json.loads(process.stdout) if process.stdout.strip() else {"error": process.stderr[-200:]}
-    return reply | {"name": query_path.stem, "start": start, "wait": wait}
+    request_count = count_disk_requests(disks) - initial_request_count
+    return reply | {"name": query_path.stem, "start": start, "wait": wait, "disk_request_count": request_count}
 
 
 def compute_digest(output_path: Path) -> str:
@@ -118,9 +122,13 @@ def summarize_records(records: list[JsonObject]) -> JsonObject:
     }
 
 
+def list_scheduled_queries(workload_directory: Path) -> list[Path]:
+    schedule = json.loads((workload_directory / "schedule.json").read_text())
+    return [workload_directory / entry["query_file"] for entry in schedule]
+
+
 def replay_day(cluster: Cluster, options: argparse.Namespace, disks: list[Disk]) -> JsonObject:
-    schedule = json.loads((options.workload_directory / "schedule.json").read_text())[: options.query_count]
-    query_paths = [options.workload_directory / entry["query_file"] for entry in schedule]
+    query_paths = (options.queries or list_scheduled_queries(options.workload_directory))[: options.query_count]
     output_directory = options.work_directory / "results"
     shutil.rmtree(output_directory, ignore_errors=True)
     output_directory.mkdir()
@@ -128,12 +136,12 @@ def replay_day(cluster: Cluster, options: argparse.Namespace, disks: list[Disk])
     nodes = cluster.list_nodes()
     if options.link_rate:
         limit_links([node for node in nodes if node["role"] == "storage"], options.link_rate)
-    with ExitStack() as stack, ThreadPoolExecutor(IN_FLIGHT_COUNT) as threads:
+    with ExitStack() as stack, ThreadPoolExecutor(options.in_flight_count) as threads:
         if not options.warm:
             stack.enter_context(throttle_disks(disks))
         initial_counters = [disk.read_counters() for disk in disks]
         initial_cpu_seconds, start = read_cpu_seconds(nodes), time.monotonic()
-        records = list(threads.map(partial(time_query, cluster), query_paths, output_paths))
+        records = list(threads.map(partial(time_query, cluster, disks), query_paths, output_paths))
         seconds = time.monotonic() - start
         counters = [disk.read_counters().subtract(first) for disk, first in zip(disks, initial_counters, strict=True)]
     cpu_seconds = read_cpu_seconds(nodes) - initial_cpu_seconds
@@ -161,6 +169,8 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--compute", type=int, default=40, help="compute nodes")
     parser.add_argument("--memory", default="256MiB", help="each compute node's budget")
     parser.add_argument("--query-count", type=int, help="run only the first queries; 0 only ingests")
+    parser.add_argument("--queries", type=Path, nargs="+", help="query files to run in place of the schedule")
+    parser.add_argument("--in-flight-count", type=int, default=12, help="queries that run at once")
     parser.add_argument("--cache-share", type=float, help="sets node.cache_bytes: all caches over the input's bytes")
     parser.add_argument("--compact", action="store_true", help="compact the work directory's tiles first, for good")
     parser.add_argument("--warm", action="store_true", help="leave the disks and their page cache unlimited")

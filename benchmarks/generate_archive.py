@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Write the mixed-archive workload: tiles/DATASET/*.nc, queries/NNN-DATASET-NAME.json and schedule.json."""
+"""Write the mixed-archive workload: tiles/DATASET/*.nc, queries/NNN-DATASET-NAME.json, schedule.json and boxes/*.json."""
 
 import argparse
 import json
@@ -11,7 +11,7 @@ from pathlib import Path
 
 import netCDF4
 from archive_datasets import DATASETS, build_tile, get_tile_count
-from archive_queries import build_schedule
+from archive_queries import build_box_queries, build_schedule
 
 
 def write_tile(tile_directory: Path, seed: int, dataset: str, scale: float, tile_factor: float, index: int) -> int:
@@ -40,6 +40,9 @@ def write_queries(output_directory: Path, seed: int, scale: float) -> None:
         (output_directory / query_file).write_text(json.dumps(query, indent=2) + "\n")
         entries.append({"query_file": query_file, "user_index": user_index, "dense_output_bytes": dense_output_bytes})
     (output_directory / "schedule.json").write_text(json.dumps(entries, indent=2) + "\n")
+    (output_directory / "boxes").mkdir(exist_ok=True)
+    for name, query in build_box_queries().items():
+        (output_directory / "boxes" / f"{name}.json").write_text(json.dumps(query, indent=2) + "\n")
 
 
 def main() -> None:
