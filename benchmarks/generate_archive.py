@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Write the mixed-archive workload: tiles/DATASET/*.nc, queries/NNN-DATASET-NAME.json, schedule.json and boxes/*.json."""
+"""Write the mixed-archive workload: tiles/DATASET/*.nc, queries/NNN-DATASET-NAME.json, schedule.json and boxes/."""
 
 import argparse
 import json

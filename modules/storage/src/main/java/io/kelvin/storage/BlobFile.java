@@ -43,6 +43,8 @@ final class BlobFile {
   /** Set by {@link #readHeader}, before other threads get the file. */
   private @Nullable PageCache pageCache;
 
+  private long fileLength;
+
   BlobFile(Path path, FileChannel channel) {
     this.path = path;
     this.channel = channel;
@@ -60,7 +62,7 @@ final class BlobFile {
    */
   BlobStore.@Nullable Info readHeader(BlobKey key, int prefixLength, DiskMeter meter)
       throws IOException {
-    long fileLength = channel.size();
+    fileLength = channel.size();
     pageCache = new PageCache(channel, fileLength);
     boolean isCached = isCached(0, HEADER_LENGTH);
     if (!isCached) {
@@ -80,6 +82,19 @@ final class BlobFile {
   /** Returns true only if the page cache has the bytes. Never blocks. */
   boolean isCached(long fileOffset, long length) {
     return pageCache != null && pageCache.containsRange(fileOffset, length);
+  }
+
+  /** Returns the start of the first page of {@code extent} that is not cached, or of its last. */
+  long findUncachedOffset(Extent extent) {
+    long start = extent.start();
+    for (int step = Integer.highestOneBit(extent.getLength()); step >= PAGE_LENGTH; step /= 2) {
+      start += start + step < extent.end() && isCached(start, step) ? step : 0;
+    }
+    return start;
+  }
+
+  long getFileLength() {
+    return fileLength;
   }
 
   void startLoading(Extent extent) {

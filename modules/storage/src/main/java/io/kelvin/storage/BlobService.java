@@ -8,6 +8,8 @@ import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.BlobMethods;
 import io.kelvin.protocol.PeerProber;
+import io.kelvin.protocol.proto.AdmitBlobRequest;
+import io.kelvin.protocol.proto.AdmitBlobResponse;
 import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.BlobId;
 import io.kelvin.protocol.proto.BlobKind;
@@ -63,7 +65,7 @@ public final class BlobService {
     context.transport().register(BlobMethods.PUT_BLOB, this::put);
     register(BlobMethods.PING, _ -> CompletableFuture.completedFuture(empty));
     register(BlobMethods.ECHO, CompletableFuture::completedFuture);
-    register(BlobMethods.ADMIT_BLOB, admission::admitBlob);
+    register(BlobMethods.ADMIT_BLOB, this::admitBlob);
     register(BlobMethods.PING_BACK, request -> PeerProber.pingCaller(context.transport(), request));
     register(BlobMethods.COPY_BLOB, this::copy);
     register(BlobMethods.CONFIRM_BLOB, this::confirmBlob);
@@ -84,8 +86,14 @@ public final class BlobService {
         BlobMethods.LIST_DAMAGED_BLOBS,
         _ -> BlobKind.BLOB_KIND_TILE,
         _ -> salvages.listDamagedBlobs());
-    registerBlocking(
-        BlobMethods.READ_BLOB_FILE, _ -> BlobKind.BLOB_KIND_TILE, salvages::readBlobFile);
+    register(
+        BlobMethods.READ_BLOB_FILE,
+        request ->
+            context
+                .diskQueue()
+                .awaitShare(
+                    IoClass.REPAIR, Math.clamp(request.getLength(), 0, SalvageSource.BUFFER_LENGTH))
+                .thenApplyAsync(_ -> salvages.readBlobFile(request), context.tileExecutor()));
     register(
         BlobMethods.SALVAGE_BLOB,
         request ->
@@ -203,6 +211,14 @@ public final class BlobService {
 
   void setDiskFault(boolean hasDiskFault) {
     this.hasDiskFault = hasDiskFault;
+  }
+
+  /** The sender waits, since waiting pieces would delay the reads that share their connection. */
+  private CompletableFuture<AdmitBlobResponse> admitBlob(AdmitBlobRequest request) {
+    return context
+        .diskQueue()
+        .awaitShare(IoClass.UPLOAD, Math.clamp(request.getTotalLength(), 0, Integer.MAX_VALUE))
+        .thenCompose(_ -> admission.admitBlob(request));
   }
 
   private CompletableFuture<Envelope<PutBlobResponse>> put(Envelope<PutBlobRequest> request) {

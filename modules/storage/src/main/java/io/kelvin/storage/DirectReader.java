@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DirectReader implements AutoCloseable {
   /** The page cache reads a shorter extent in one request too, and keeps it for other readers. */
-  static final int MIN_LENGTH = 256 << 10;
+  static final int MIN_LENGTH = 512 << 10;
 
   private static final @Nullable OpenOption DIRECT = findDirectOption();
   private static final Queue<ByteBuffer> FREE_BUFFERS = new ConcurrentLinkedQueue<>();

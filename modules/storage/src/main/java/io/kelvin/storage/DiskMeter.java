@@ -10,4 +10,9 @@ public interface DiskMeter {
    * @param isSeek false if it continues the job's previous read
    */
   void recordRead(int byteCount, boolean isSeek);
+
+  /** Returns whether so many reads wait that the disk's throughput decides their latency. */
+  default boolean hasBacklog() {
+    return false;
+  }
 }

@@ -20,6 +20,11 @@ public final class DiskQueue {
   /** Also the delay of a refusal by a full queue, whose caller repeats the request at once. */
   private static final long CHECK_INTERVAL_MILLIS = 100;
 
+  /** Far below the timeouts of uploads and of block repair, whatever holds the disk's threads. */
+  static final long MAX_SHARE_WAIT_MILLIS = 1_000;
+
+  private static final long MIN_BACKLOG_MILLIS = 50;
+
   private sealed interface Work {
     CompletableFuture<?> result();
   }
@@ -72,6 +77,23 @@ public final class DiskQueue {
   /** Completes when a write of {@code byteCount} bytes is within the share of {@code ioClass}. */
   CompletableFuture<?> admitWrite(IoClass ioClass, int byteCount) {
     return submitJob(ioClass, new Job<>(_ -> true, byteCount, new CompletableFuture<>()));
+  }
+
+  /**
+   * Completes when an access that another thread makes is within the share of {@code ioClass}, or
+   * after {@link #MAX_SHARE_WAIT_MILLIS}, and at once if no query needs the disk. It never fails.
+   */
+  CompletableFuture<?> awaitShare(IoClass ioClass, int byteCount) {
+    if (getStatus().queryBytes() == 0) {
+      return CompletableFuture.completedFuture(null);
+    }
+    CompletableFuture<?> admission = admitWrite(ioClass, byteCount);
+    EventLoop.Timer timer = loop.schedule(MAX_SHARE_WAIT_MILLIS, () -> admission.cancel(false));
+    return admission.handle(
+        (_, _) -> {
+          timer.cancel();
+          return null;
+        });
   }
 
   synchronized DiskScheduler.Status getStatus() {
@@ -148,9 +170,17 @@ public final class DiskQueue {
 
   private void runBatch(DiskScheduler<Work>.Batch batch) {
     DiskMeter meter =
-        (byteCount, isSeek) -> {
-          synchronized (this) {
-            scheduler.recordRead(batch, byteCount, isSeek);
+        new DiskMeter() {
+          @Override
+          public void recordRead(int byteCount, boolean isSeek) {
+            synchronized (DiskQueue.this) {
+              scheduler.recordRead(batch, byteCount, isSeek);
+            }
+          }
+
+          @Override
+          public boolean hasBacklog() {
+            return getStatus().backlogMillis() >= MIN_BACKLOG_MILLIS;
           }
         };
     Runnable delivery;

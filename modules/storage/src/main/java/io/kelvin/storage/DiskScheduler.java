@@ -58,6 +58,7 @@ final class DiskScheduler<T> {
     REPAIR(IoClass.REPAIR, 20),
     SCRUB(IoClass.SCRUB, 20),
     COMPACTION(IoClass.COMPACTION, 10),
+    UPLOAD(IoClass.UPLOAD, 10),
     /** Queries' requests in order of arrival, so that earlier deadlines starve none. */
     AGE(IoClass.QUERY, 10),
     /** Has all the time that the other lanes do not take. */

@@ -229,7 +229,7 @@ public final class FileBlobStore implements BlobStore, AutoCloseable {
         files.forEach(FileRanges::close);
         throw failure;
       }
-      return loader.loadRequests(files, progressMeter);
+      return loader.loadRequests(files, progressMeter, meter.hasBacklog());
     }
   }
 

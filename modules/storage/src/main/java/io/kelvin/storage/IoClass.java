@@ -6,5 +6,8 @@ enum IoClass {
   /** Copies and confirmations of replicas, and other reads that have no deadline. */
   REPAIR,
   SCRUB,
-  COMPACTION
+  COMPACTION,
+
+  /** The writes of new tiles and segments. */
+  UPLOAD
 }

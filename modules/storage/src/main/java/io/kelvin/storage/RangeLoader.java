@@ -26,6 +26,9 @@ final class RangeLoader {
 
   private static final int SCRATCH_LENGTH = 256 << 10;
 
+  /** Several tasks read a file of this length, and one task's short run precedes another's. */
+  private static final long MIN_READ_AHEAD_FILE_LENGTH = 8 << 20;
+
   /** A range of a request, in file offsets. Without a destination it stays in the page cache. */
   private record Target(
       FileRanges request, int index, Extent extent, @Nullable ByteBuffer destination) {}
@@ -34,6 +37,23 @@ final class RangeLoader {
     boolean isDirect() {
       return extent.getLength() >= DirectReader.MIN_LENGTH
           && targets.stream().allMatch(target -> target.destination() != null);
+    }
+
+    /**
+     * Returns what to load into the page cache. While large reads bypass that, it has room for the
+     * bytes after a short read, which cost no further disk request; see journal/full-reads.md.
+     */
+    Extent findLoadedExtent() {
+      if (extent.getLength() >= DirectReader.MIN_LENGTH
+          || targets.getFirst().destination() == null
+          || file.getFileLength() < MIN_READ_AHEAD_FILE_LENGTH) {
+        return extent;
+      }
+      long start = file.findUncachedOffset(extent);
+      if (file.isCached(extent.end() - 1, 1)) {
+        return new Extent(start, extent.end());
+      }
+      return new Extent(start, Math.min(file.getFileLength(), start + DirectReader.MIN_LENGTH));
     }
   }
 
@@ -47,12 +67,13 @@ final class RangeLoader {
   }
 
   /** Takes over {@code requests}, and returns each one's ranges. An I/O error makes one missing. */
-  List<OpenRanges> loadRequests(List<FileRanges> requests, DiskMeter meter) {
+  List<OpenRanges> loadRequests(List<FileRanges> requests, DiskMeter meter, boolean hasBacklog) {
+    boolean bypassesCache = bypass.isActive(hasBacklog);
     List<OpenRanges> results = new ArrayList<>();
     try {
       Map<BlobFile, List<Target>> targetsByFile = new LinkedHashMap<>();
       for (FileRanges request : requests) {
-        BufferedRanges buffered = tryAllocateBuffer(request);
+        BufferedRanges buffered = bypassesCache ? tryAllocateBuffer(request) : null;
         results.add(buffered == null ? request : buffered);
         addTargets(request, buffered, targetsByFile);
       }
@@ -75,7 +96,7 @@ final class RangeLoader {
 
   private @Nullable BufferedRanges tryAllocateBuffer(FileRanges request) {
     List<BlobStore.Range> ranges = request.getRanges();
-    if (!bypass.isActive() || ranges.isEmpty() || !ranges.getFirst().key().isTile()) {
+    if (ranges.isEmpty() || !ranges.getFirst().key().isTile()) {
       return null;
     }
     int length = ranges.stream().mapToInt(BlobStore.Range::length).sum();
@@ -135,25 +156,30 @@ final class RangeLoader {
     }
     try (DirectReader directReader = new DirectReader();
         Payload scratch = pool.allocate(SCRATCH_LENGTH)) {
-      int startedCount = 0;
+      List<Extent> loadedExtents = new ArrayList<>();
       for (int index = 0; index < reads.size(); index++) {
-        for (; startedCount < Math.min(reads.size(), index + MAX_PENDING_READS); startedCount++) {
-          Read next = reads.get(startedCount);
+        while (loadedExtents.size() < Math.min(reads.size(), index + MAX_PENDING_READS)) {
+          Read next = reads.get(loadedExtents.size());
+          loadedExtents.add(next.findLoadedExtent());
           if (!next.isDirect()) {
-            next.file().startLoading(next.extent());
+            next.file().startLoading(loadedExtents.getLast());
           }
         }
         Read read = reads.get(index);
         executeRead(read, directReader, scratch.getBuffer());
         Read previous = index == 0 ? null : reads.get(index - 1);
+        int byteCount = loadedExtents.get(index).getLength();
         meter.recordRead(
-            read.extent().getLength(),
+            byteCount,
             previous == null
                 || !previous.file().equals(read.file())
                 || previous.extent().end() != read.extent().start());
-        Target sample = read.targets().getFirst();
-        bypass.recordRead(
-            sample.request().getRanges().get(sample.index()), read.extent().getLength());
+        if (read.isDirect()) {
+          bypass.recordDirectRead(byteCount);
+        } else {
+          Target sample = read.targets().getFirst();
+          bypass.recordCachedRead(sample.request().getRanges().get(sample.index()), byteCount);
+        }
       }
     }
   }

@@ -12,6 +12,7 @@ class CacheBypassTest {
   private static final int READ_COUNT = 100_000;
 
   private long cachedReadCount;
+  private boolean hasBacklog;
 
   @Test
   void smallCacheIsBypassedAndMeasuredAgain() {
@@ -24,13 +25,25 @@ class CacheBypassTest {
     assertEquals(0, measureBypassShare(4096 / 3));
   }
 
+  @Test
+  void backlogDelaysTheUseOfAnAmpleCacheOnlyOnce() {
+    hasBacklog = true;
+    assertEquals(
+        CacheBypass.INITIAL_BACKLOG_BYPASS_BYTES / (double) MIB,
+        READ_COUNT * measureBypassShare(4096),
+        0.5);
+  }
+
   private double measureBypassShare(int cacheMib) {
     CacheBypass bypass =
         new CacheBypass(() -> 4096L * MIB, range -> cachedReadCount - range.offset() > cacheMib);
     for (int index = 0; index < READ_COUNT; index++) {
-      cachedReadCount += bypass.isActive() ? 0 : 1;
-      bypass.recordRead(
-          new BlobStore.Range(new BlobKey(BLOB_KIND_TILE, 1, 0), cachedReadCount, MIB), MIB);
+      if (bypass.isActive(hasBacklog)) {
+        bypass.recordDirectRead(MIB);
+      } else {
+        bypass.recordCachedRead(
+            new BlobStore.Range(new BlobKey(BLOB_KIND_TILE, 1, 0), ++cachedReadCount, MIB), MIB);
+      }
     }
     return 1 - (double) cachedReadCount / READ_COUNT;
   }

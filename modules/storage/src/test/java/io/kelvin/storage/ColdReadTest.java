@@ -10,7 +10,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kelvin.protocol.BlobMethods;
+import io.kelvin.protocol.proto.AdmitBlobRequest;
 import io.kelvin.protocol.proto.CopyBlobRequest;
+import io.kelvin.protocol.proto.ReadBlobFileRequest;
 import io.kelvin.protocol.proto.ReadBlobsRequest;
 import io.kelvin.protocol.proto.ReadBlobsResponse;
 import io.kelvin.transport.Envelope;
@@ -156,6 +158,23 @@ class ColdReadTest {
   }
 
   @Test
+  void shortReadBesideDirectOnesLoadsTheBytesAfterIt() throws Exception {
+    BlobKey key = addTile(1);
+    activateBypass();
+    node.store
+        .load(List.of(List.of(new BlobStore.Range(key, MIB, 10_000))), DiskMeter.NONE)
+        .forEach(OpenRanges::close);
+    List<BlobStore.Range> nextRanges = List.of(new BlobStore.Range(key, MIB + 10_000, 400_000));
+    OpenRanges cached;
+    while ((cached = node.store.openCached(nextRanges)) == null) {
+      Thread.sleep(5);
+    }
+    assertContents(nextRanges, cached);
+    cached.close();
+    assertNull(node.store.openCached(List.of(new BlobStore.Range(key, 2 * MIB, 1))));
+  }
+
+  @Test
   void scrubReadsPastThePageCacheAndFindsDamage() throws Exception {
     BlobKey key = addTile(1);
     BlobVerifier verifier = new BlobVerifier(node.service.getContext());
@@ -271,6 +290,28 @@ class ColdReadTest {
     waitUntil(response -> response.getDiskWaitingBytes() == hungBytes + 1_000);
     reader.transport.resetConnections(List.of());
     waitUntil(response -> response.getDiskWaitingBytes() == hungBytes);
+  }
+
+  @Test
+  void uploadsAndBlockRepairWaitInTheQueueButNotForAHungDisk() throws Exception {
+    BlobKey key = addTile(100);
+    hangDiskThreads();
+    AdmitBlobRequest upload =
+        AdmitBlobRequest.newBuilder()
+            .setBlob(createKey(101).toMessage())
+            .setTotalLength(MIB)
+            .build();
+    ReadBlobFileRequest repair =
+        ReadBlobFileRequest.newBuilder().setBlob(key.toMessage()).setLength(100).build();
+    long startedCount = getStatus().startedCount();
+    long startNanos = System.nanoTime();
+    var admission = reader.call(node, BlobMethods.ADMIT_BLOB, upload);
+    var block = reader.call(node, BlobMethods.READ_BLOB_FILE, repair);
+    CompletableFuture.anyOf(admission, block).join();
+    assertTrue((System.nanoTime() - startNanos) / 1_000_000 >= DiskQueue.MAX_SHARE_WAIT_MILLIS - 1);
+    assertTrue(admission.join().getIsAdmitted());
+    assertEquals(ByteBuffer.wrap(BYTES, 0, 100), block.join().getContent().asReadOnlyByteBuffer());
+    assertEquals(startedCount, getStatus().startedCount());
   }
 
   /** Opening a FIFO for reading blocks until it has a writer. */

@@ -96,6 +96,7 @@ class DiskSchedulerTest {
     Map<IoClass, Double> shares = measureShares(queryBytes, IoClass.values());
     assertEquals(0.2, shares.get(IoClass.REPAIR), 0.01);
     assertEquals(0.2, shares.get(IoClass.SCRUB), 0.01);
+    assertEquals(0.1, shares.get(IoClass.UPLOAD), 0.01);
     assertEquals(0.1, shares.get(IoClass.COMPACTION), 0.01);
   }
 
@@ -247,6 +248,8 @@ class DiskSchedulerTest {
             MIB,
             IoClass.SCRUB,
             5 * MIB,
+            IoClass.UPLOAD,
+            8 * MIB,
             IoClass.COMPACTION,
             4 * MIB);
     for (IoClass ioClass : classes) {

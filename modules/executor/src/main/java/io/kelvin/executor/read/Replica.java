@@ -72,6 +72,10 @@ final class Replica {
     return report.getDiskBacklogMillis();
   }
 
+  boolean isDiskBound() {
+    return getDiskBacklogMillis() > getLinkBacklogMillis();
+  }
+
   /** The disk and the link work at the same time. */
   long getBacklogMillis() {
     return Math.max(getLinkBacklogMillis(), getDiskBacklogMillis());

@@ -55,6 +55,9 @@ final class ReplicaReader {
    */
   private static final double PREFERENCE_WAIT_RATIO = 2;
 
+  /** At a busy disk, a read of its preferred tiles can also be joined or have been read ahead. */
+  private static final double DISK_PREFERENCE_WAIT_RATIO = 4;
+
   private static final int MAX_REQUEST_RANGES = 1024;
   private static final long VERIFY_TIMEOUT_MILLIS = 10_000;
 
@@ -233,14 +236,9 @@ final class ReplicaReader {
       for (int index = 0; index < candidates.size(); index++) {
         Replica replica = candidates.get((start + index) % candidates.size());
         int rank = peers.isSuspected(replica.address) ? 2 : replica.isOverdue(nowMillis) ? 1 : 0;
-        Request request = openRequests.get(replica);
-        // A disk without a measurement gets reads too, since a slow one is found by comparison.
-        boolean isPreferred =
-            replica == range.tile.preferredReplica
-                || replica.getDiskReadMicros() == 0
-                || (request != null && request.hasCapacity(range));
         double millis =
-            replica.estimateWaitMillis(nowMillis) / (isPreferred ? PREFERENCE_WAIT_RATIO : 1);
+            replica.estimateWaitMillis(nowMillis)
+                / getWaitRatio(range, replica, openRequests.get(replica));
         if (replica != range.overdueReplica
             && (rank < bestRank || (rank == bestRank && millis < bestMillis))) {
           best = replica;
@@ -251,10 +249,21 @@ final class ReplicaReader {
       return best != null && acceptsRequest(best) ? best : null;
     }
 
+    private static double getWaitRatio(
+        TileRange range, Replica replica, @Nullable Request openRequest) {
+      if (replica == range.tile.preferredReplica) {
+        return replica.isDiskBound() ? DISK_PREFERENCE_WAIT_RATIO : PREFERENCE_WAIT_RATIO;
+      }
+      // A disk without a measurement gets reads too, since a slow one is found by comparison.
+      return replica.getDiskReadMicros() == 0
+              || (openRequest != null && openRequest.hasCapacity(range))
+          ? PREFERENCE_WAIT_RATIO
+          : 1;
+    }
+
     private boolean acceptsRequest(Replica replica) {
-      boolean isDiskBound = replica.getDiskBacklogMillis() > replica.getLinkBacklogMillis();
       return pendingBytesByReplica.getOrDefault(replica, 0)
-          < (isDiskBound ? MAX_JOB_BYTES_PER_BUSY_DISK : MAX_JOB_BYTES_PER_REPLICA);
+          < (replica.isDiskBound() ? MAX_JOB_BYTES_PER_BUSY_DISK : MAX_JOB_BYTES_PER_REPLICA);
     }
 
     private void completeIfDone() {
