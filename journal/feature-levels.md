@@ -37,10 +37,18 @@ These were weighed by reasoning; the choice has no cost on the path of a query o
 
 Result packs have no new format, so nothing there depends on the level. A restore brings back the backup's level, which then rises again.
 
+## Rolling upgrades
+
+| Question | Option | Verdict |
+|---|---|---|
+| The wire version | Derive it from the feature level | A node needs a connection to learn the level |
+| | **Each side states its range in the handshake, under the HMAC** | Chosen. The server answers even without a common version, so that the client can name both ranges |
+| A node's `max_feature_level` | Lower its supported range | Lowering the key after a rise would lock the node out |
+| | **A separate cap in its registration** | Chosen. It delays a rise, and is ignored at admission to the cluster |
+
 ## Not done
 
-- Releases 0.4.0 and 0.5.0 still cannot run together, since their handshakes differ. So the mixed case is tested only with fake nodes and a fake coordinator
-  that state a lower range (`FeatureLevelTest`). The wire protocol needs its own negotiation before a rolling upgrade works.
+- Releases before 0.6.0 cannot run with any other. No two real builds have run together yet: the rolling upgrade is tested with one build and two caps.
 - `raft/log-identity` is rewritten at the first start, whatever the level, so there is no downgrade even at level 1.
 - At level 1, drivers still write kept states, which no record describes.
 - If all old nodes are down for longer than their timeout, the level rises without them.

@@ -14,6 +14,7 @@ import io.kelvin.transport.NettyTransport;
 import io.kelvin.transport.PayloadPool;
 import io.kelvin.transport.ThreadEventLoop;
 import io.kelvin.transport.Transport;
+import io.kelvin.transport.WireVersions;
 import io.kelvin.transport.http.HttpHandler;
 import io.kelvin.transport.http.HttpServer;
 import java.security.SecureRandom;
@@ -136,6 +137,9 @@ public final class NodeRuntime implements AutoCloseable {
         .setMaxStateBytes(isCompute ? config.stateBytes() : 0)
         .setCoreCount(config.coreCount())
         .setFeatureRange(FeatureLevels.SUPPORTED)
+        .setFeatureLevelCap((int) config.cluster().get(Setting.MAX_FEATURE_LEVEL))
+        .setMinWireVersion(WireVersions.SUPPORTED.minVersion())
+        .setMaxWireVersion(WireVersions.SUPPORTED.maxVersion())
         .setProcessId(ProcessHandle.current().pid())
         .build();
   }

@@ -39,6 +39,14 @@ public final class FeatureLevels {
     return node.hasFeatureRange() ? node.getFeatureRange() : createRange(INITIAL, INITIAL);
   }
 
+  /** Returns the highest level that {@code node} supports and lets the cluster rise to. */
+  public static int getMaxAllowedLevel(NodeInfo node) {
+    int maxLevel = getRange(node).getMaxLevel();
+    return node.getFeatureLevelCap() == 0
+        ? maxLevel
+        : Math.min(maxLevel, node.getFeatureLevelCap());
+  }
+
   public static boolean containsLevel(FeatureRange range, int level) {
     return range.getMinLevel() <= level && level <= range.getMaxLevel();
   }

@@ -8,6 +8,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.util.AttributeKey;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
@@ -20,23 +21,30 @@ import org.jspecify.annotations.Nullable;
  * Mutual challenge-response authentication, which removes itself from the pipeline on success.
  *
  * <pre>
- * client: hello = "KLVN", u8 version, u8 is_bulk, 16-byte nonce
- * server: 16-byte nonce, HMAC("server", hello, server nonce)
- * client: HMAC("client", hello, server nonce), then frames
+ * client: hello = "KLVN", u8 max_version, u8 is_bulk, u8 min_version, 16-byte nonce
+ * server: offer = u8 min_version, u8 max_version, 16-byte nonce; HMAC("server", hello, offer)
+ * client: HMAC("client", hello, offer), then frames of the highest common version
  * </pre>
  */
 abstract sealed class Handshake extends ByteToMessageDecoder {
   private static final int MAGIC = 0x4B4C564E;
 
-  /** Raised whenever a release cannot run in one cluster with its predecessor. */
-  private static final byte VERSION = 6;
+  /** The version of an authenticated channel's frames. */
+  static final AttributeKey<Integer> WIRE_VERSION = AttributeKey.valueOf("kelvin.wire_version");
 
   private static final int NONCE_LENGTH = 16;
-  private static final int HELLO_LENGTH = 6 + NONCE_LENGTH;
+  private static final int PREFIX_LENGTH = 5;
+  private static final int HELLO_LENGTH = 7 + NONCE_LENGTH;
+  private static final int OFFER_LENGTH = 2 + NONCE_LENGTH;
   private static final int TIMEOUT_SECONDS = 30;
   private static final SecureRandom RANDOM = new SecureRandom();
 
+  final WireVersions versions;
   private @Nullable Future<?> timer;
+
+  private Handshake(WireVersions versions) {
+    this.versions = versions;
+  }
 
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
@@ -61,6 +69,27 @@ abstract sealed class Handshake extends ByteToMessageDecoder {
     if (timer != null) {
       timer.cancel(false);
     }
+  }
+
+  void selectVersion(Channel channel, ByteBuf input, WireVersions peerVersions) {
+    int version =
+        versions
+            .findCommonVersion(peerVersions)
+            .orElseThrow(
+                () ->
+                    reject(
+                        input,
+                        "the peer supports versions %d to %d of the wire protocol, and this process %d to %d; upgrade one release at a time"
+                            .formatted(
+                                peerVersions.minVersion(),
+                                peerVersions.maxVersion(),
+                                versions.minVersion(),
+                                versions.maxVersion())));
+    channel.attr(WIRE_VERSION).set(version);
+  }
+
+  private static WireVersions decodeVersions(byte minVersion, byte maxVersion) {
+    return new WireVersions(Byte.toUnsignedInt(minVersion), Byte.toUnsignedInt(maxVersion));
   }
 
   private static byte[] createNonce() {
@@ -92,14 +121,16 @@ abstract sealed class Handshake extends ByteToMessageDecoder {
     private final byte[] hello;
     private final Runnable onAuthenticated;
 
-    Client(Secret secret, boolean isBulk, Runnable onAuthenticated) {
+    Client(Secret secret, WireVersions versions, boolean isBulk, Runnable onAuthenticated) {
+      super(versions);
       this.secret = secret;
       this.onAuthenticated = onAuthenticated;
       hello =
           ByteBuffer.allocate(HELLO_LENGTH)
               .putInt(MAGIC)
-              .put(VERSION)
+              .put((byte) versions.maxVersion())
               .put((byte) (isBulk ? 1 : 0))
+              .put((byte) versions.minVersion())
               .put(createNonce())
               .array();
     }
@@ -112,10 +143,11 @@ abstract sealed class Handshake extends ByteToMessageDecoder {
 
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
-      if (input.readableBytes() >= NONCE_LENGTH + Secret.SIGNATURE_LENGTH) {
-        byte[] nonce = readBytes(input, NONCE_LENGTH);
-        verifyProof(input, secret.sign("server", hello, nonce));
-        context.writeAndFlush(Unpooled.wrappedBuffer(secret.sign("client", hello, nonce)));
+      if (input.readableBytes() >= OFFER_LENGTH + Secret.SIGNATURE_LENGTH) {
+        byte[] offer = readBytes(input, OFFER_LENGTH);
+        verifyProof(input, secret.sign("server", hello, offer));
+        selectVersion(context.channel(), input, decodeVersions(offer[0], offer[1]));
+        context.writeAndFlush(Unpooled.wrappedBuffer(secret.sign("client", hello, offer)));
         context.pipeline().remove(this);
         onAuthenticated.run();
       }
@@ -128,8 +160,11 @@ abstract sealed class Handshake extends ByteToMessageDecoder {
     private final EventLoopGroup bulkGroup;
     private final Runnable onAuthenticated;
     private byte @Nullable [] expectedProof;
+    private WireVersions clientVersions = new WireVersions(0, 0);
 
-    Server(Secret secret, EventLoopGroup bulkGroup, Runnable onAuthenticated) {
+    Server(
+        Secret secret, WireVersions versions, EventLoopGroup bulkGroup, Runnable onAuthenticated) {
+      super(versions);
       this.secret = secret;
       this.bulkGroup = bulkGroup;
       this.onAuthenticated = onAuthenticated;
@@ -138,29 +173,45 @@ abstract sealed class Handshake extends ByteToMessageDecoder {
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
       if (expectedProof == null) {
+        if (input.readableBytes() >= PREFIX_LENGTH) {
+          checkPrefix(input);
+        }
         if (input.readableBytes() >= HELLO_LENGTH) {
           answerHello(context.channel(), input);
         }
       } else if (input.readableBytes() >= Secret.SIGNATURE_LENGTH) {
         verifyProof(input, expectedProof);
+        selectVersion(context.channel(), input, clientVersions);
         onAuthenticated.run();
         context.pipeline().remove(this);
       }
     }
 
-    private void answerHello(Channel channel, ByteBuf input) {
-      byte[] hello = readBytes(input, HELLO_LENGTH);
-      if (ByteBuffer.wrap(hello).getInt() != MAGIC || hello[4] != VERSION) {
+    /** A peer of an earlier release never completes this hello, so its prefix is checked first. */
+    private static void checkPrefix(ByteBuf input) {
+      if (input.getInt(input.readerIndex()) != MAGIC
+          || input.getUnsignedByte(input.readerIndex() + 4)
+              < WireVersions.FIRST_NEGOTIATED_VERSION) {
         throw reject(
             input,
-            "the peer does not use version "
-                + VERSION
-                + " of the wire protocol; all nodes must run the same release");
+            "the peer does not use version %d or later of the wire protocol; a release before 0.6.0 cannot run with this one"
+                .formatted(WireVersions.FIRST_NEGOTIATED_VERSION));
       }
-      byte[] nonce = createNonce();
-      expectedProof = secret.sign("client", hello, nonce);
-      byte[] proof = secret.sign("server", hello, nonce);
-      Runnable reply = () -> channel.writeAndFlush(Unpooled.wrappedBuffer(nonce, proof));
+    }
+
+    /** Answers even without a common version, so that the client can report both ranges. */
+    private void answerHello(Channel channel, ByteBuf input) {
+      byte[] hello = readBytes(input, HELLO_LENGTH);
+      clientVersions = decodeVersions(hello[6], hello[4]);
+      byte[] offer =
+          ByteBuffer.allocate(OFFER_LENGTH)
+              .put((byte) versions.minVersion())
+              .put((byte) versions.maxVersion())
+              .put(createNonce())
+              .array();
+      expectedProof = secret.sign("client", hello, offer);
+      byte[] proof = secret.sign("server", hello, offer);
+      Runnable reply = () -> channel.writeAndFlush(Unpooled.wrappedBuffer(offer, proof));
       if (hello[5] == 0) {
         reply.run();
       } else {

@@ -260,7 +260,8 @@ public final class NettyTransport implements Transport, AutoCloseable {
         new ClientConnection(
             peer.address(), loop, pool, decoder, retired -> connections.remove(peer, retired));
     Handshake handshake =
-        new Handshake.Client(options.secret(), peer.isBulk(), connection::markAuthenticated);
+        new Handshake.Client(
+            options.secret(), WireVersions.SUPPORTED, peer.isBulk(), connection::markAuthenticated);
     // Deferred, because a failure removes the connection from the map that is being updated.
     loop.execute(
         () ->
@@ -298,6 +299,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
         serverTls == null ? null : serverTls.newHandler(channel.alloc()),
         new Handshake.Server(
             options.secret(),
+            WireVersions.SUPPORTED,
             threads.getGroup(true),
             () -> unauthenticatedConnections.removeConnection(channel)),
         decoder,

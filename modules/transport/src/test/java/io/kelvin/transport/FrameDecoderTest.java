@@ -61,13 +61,14 @@ class FrameDecoderTest {
   @Test
   void passesNothingFromAPeerWithoutTheSecret() {
     Secret secret = new Secret("the secret of the test cluster");
-    byte[] validPrefix = "KLVN\6\0".getBytes(StandardCharsets.UTF_8);
+    byte[] validPrefix = "KLVN\7\0\7".getBytes(StandardCharsets.UTF_8);
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       SplittableRandom random = new SplittableRandom(seed);
-      byte[] bytes = new byte[random.nextInt(54, 70)];
+      byte[] bytes = new byte[random.nextInt(55, 71)];
       random.nextBytes(bytes);
       System.arraycopy(validPrefix, 0, bytes, 0, seed % 2 * validPrefix.length);
-      EmbeddedChannel channel = new EmbeddedChannel(new Handshake.Server(secret, null, () -> {}));
+      EmbeddedChannel channel =
+          new EmbeddedChannel(new Handshake.Server(secret, WireVersions.SUPPORTED, null, () -> {}));
       assertThrows(
           DecoderException.class, () -> channel.writeInbound(Unpooled.wrappedBuffer(bytes)));
       assertNull(channel.readInbound());

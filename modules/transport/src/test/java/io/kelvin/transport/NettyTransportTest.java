@@ -191,10 +191,10 @@ class NettyTransportTest {
   void closesAConnectionThatReturnsTheServersOwnProof() throws Exception {
     HostPort address = HostPort.parse(start(SECRET, null, 0).getAddress());
     try (Socket socket = new Socket(address.host(), address.port())) {
-      socket.getOutputStream().write("KLVN\6\0sixteen bytes...".getBytes(StandardCharsets.UTF_8));
-      byte[] challenge = socket.getInputStream().readNBytes(48);
+      socket.getOutputStream().write("KLVN\7\0\7sixteen bytes...".getBytes(StandardCharsets.UTF_8));
+      byte[] challenge = socket.getInputStream().readNBytes(50);
       assertFalse(new String(challenge, StandardCharsets.ISO_8859_1).contains(SECRET));
-      socket.getOutputStream().write(challenge, 16, 32);
+      socket.getOutputStream().write(challenge, 18, 32);
       assertEquals(-1, socket.getInputStream().read());
     }
   }
@@ -203,7 +203,7 @@ class NettyTransportTest {
   void closesAConnectionFromAnEarlierRelease() throws Exception {
     HostPort address = HostPort.parse(start(SECRET, null, 0).getAddress());
     try (Socket socket = new Socket(address.host(), address.port())) {
-      socket.getOutputStream().write("KLVN\1\0sixteen bytes...".getBytes(StandardCharsets.UTF_8));
+      socket.getOutputStream().write("KLVN\6\0sixteen bytes...".getBytes(StandardCharsets.UTF_8));
       assertEquals(-1, socket.getInputStream().read());
     }
   }

@@ -153,7 +153,9 @@ final class ClusterRoutes {
             "free_disk_bytes",
             node.getHeartbeat().getFreeDiskBytes());
     json.put("rack", node.getRack().isEmpty() ? null : node.getRack());
-    json.put("max_feature_level", FeatureLevels.getRange(node.getInfo()).getMaxLevel());
+    json.put("max_feature_level", FeatureLevels.getMaxAllowedLevel(node.getInfo()));
+    json.put("min_wire_version", node.getInfo().getMinWireVersion());
+    json.put("max_wire_version", node.getInfo().getMaxWireVersion());
     json.put("drain_obstacle", leader.replication().findDrainObstacle(node).orElse(null));
     if (node.isStorage()) {
       json.put("tile_count", leader.term().getCatalog().getReplicaCount(node.getNumber()));

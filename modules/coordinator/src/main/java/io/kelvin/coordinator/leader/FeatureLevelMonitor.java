@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -105,12 +106,11 @@ final class FeatureLevelMonitor {
     if (memberRanges.size() < requiredCount) {
       return 0;
     }
-    Stream<FeatureRange> nodeRanges =
+    IntStream nodeLevels =
         term.getCatalog().getNodes().stream()
             .filter(node -> !node.getIsDropped())
-            .map(node -> FeatureLevels.getRange(node.getInfo()));
-    return Stream.concat(memberRanges.stream(), nodeRanges)
-        .mapToInt(FeatureRange::getMaxLevel)
+            .mapToInt(node -> FeatureLevels.getMaxAllowedLevel(node.getInfo()));
+    return IntStream.concat(memberRanges.stream().mapToInt(FeatureRange::getMaxLevel), nodeLevels)
         .reduce(term.getOptions().maxFeatureLevel(), Math::min);
   }
 

@@ -795,6 +795,8 @@ components:
         host: {type: string}
         rack: {type: [string, "null"]}
         max_feature_level: {type: integer, description: Of a storage or compute node}
+        min_wire_version: {type: integer, description: Of a storage or compute node}
+        max_wire_version: {type: integer, description: Of a storage or compute node}
         is_drained: {type: boolean}
         stored_bytes: {type: integer}
         free_disk_bytes: {type: integer}
