@@ -69,6 +69,8 @@ its deletion had not destroyed the segment, and its last correction has not been
 
 ## Not checked, or open
 
+This was the state of release 0.5.0. [Compaction by default](compaction-by-default.md) continues it.
+
 - Restores under random faults, and with several datasets. Nor that a release waits for the catalog's backup, which the simulated leader lacks.
 - Segments above 2 MiB, batches at their limits, the limit of 10% on spare space, and tiles that an earlier release wrote.
 - Background compaction on real processes: its quiet time is an hour.

@@ -75,4 +75,4 @@ version, and so need no field in the catalog. A new leader takes everything befo
 One bug was found by a test before it ran anywhere: the check of the copies before the swap ignored incarnations. The catalog fenced the swap, as it should, but a restart
 of one storage node then cost the whole batch instead of its own tasks.
 
-`background_compaction` is off until an independent fault test has failed to break the job.
+[Compaction by default](compaction-by-default.md) has the later changes to the release and to the share of memory.

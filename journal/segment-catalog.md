@@ -62,7 +62,6 @@ would read it hundreds of times. The leader therefore remembers a segment's conf
 ## Not done
 
 - A file that is quarantined on every node is not searched after a restore, although parity might repair it.
-- If a segment is lost while its inputs are still retired, they are released anyway. No command undoes a swap.
 - An upload's comparison pins no layout. If a release overtakes it, the client retries.
 - A selection still visits the rows of compacted tiles, for that hash. Its cost follows the tiles, and only the pages follow the segments.
 - Each end of a member copies the end versions of its segments, so deleting all n members of a segment takes n² steps.

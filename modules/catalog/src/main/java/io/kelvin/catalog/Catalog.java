@@ -17,6 +17,7 @@ import io.kelvin.protocol.proto.Retention;
 import io.kelvin.protocol.proto.SegmentRecord;
 import io.kelvin.protocol.proto.TilePage;
 import io.kelvin.protocol.proto.TileRecord;
+import io.kelvin.protocol.proto.TileSection;
 import io.kelvin.protocol.proto.UserRecord;
 import java.util.List;
 import java.util.Map;
@@ -154,6 +155,12 @@ public interface Catalog {
 
   /** Returns the names of the datasets with retired files. */
   List<String> findDatasetsWithRetiredFiles();
+
+  /** Returns the swaps that have retired files, in order of version. */
+  List<UnreleasedSwap> listUnreleasedSwaps(String dataset);
+
+  /** Returns the sections of a retained tile, and none for any other blob id. */
+  List<TileSection> listSections(long tileBlobId);
 
   /** Returns whether ReleaseFiles with these arguments would release a file. */
   boolean hasFilesRetiredBy(String dataset, long layoutVersion);

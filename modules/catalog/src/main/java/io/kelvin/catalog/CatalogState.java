@@ -27,6 +27,7 @@ import io.kelvin.protocol.proto.Retention;
 import io.kelvin.protocol.proto.SegmentRecord;
 import io.kelvin.protocol.proto.TilePage;
 import io.kelvin.protocol.proto.TileRecord;
+import io.kelvin.protocol.proto.TileSection;
 import io.kelvin.protocol.proto.UserRecord;
 import java.io.IOException;
 import java.io.InputStream;
@@ -392,6 +393,19 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
     return tables.tiles.getDatasets().keySet().stream()
         .filter(name -> hasFilesRetiredBy(name, Long.MAX_VALUE))
         .toList();
+  }
+
+  @Override
+  public List<UnreleasedSwap> listUnreleasedSwaps(String dataset) {
+    return lookUpDataset(dataset)
+        .map(found -> found.files().listUnreleasedSwaps())
+        .orElse(List.of());
+  }
+
+  @Override
+  public List<TileSection> listSections(long tileBlobId) {
+    Tile tile = tables.tiles.findByBlobId(tileBlobId);
+    return tile == null ? List.of() : tile.listSections();
   }
 
   @Override

@@ -175,6 +175,23 @@ final class DatasetFiles {
     return blobIds;
   }
 
+  List<UnreleasedSwap> listUnreleasedSwaps() {
+    List<UnreleasedSwap> swaps = new ArrayList<>();
+    for (RetiredFile file : retiredFiles) {
+      if (swaps.isEmpty() || swaps.getLast().version() != file.version()) {
+        Batch batch = batchesByVersion.get(file.version());
+        swaps.add(
+            new UnreleasedSwap(
+                file.version(),
+                file.version() > oldestVersion,
+                new ArrayList<>(),
+                batch == null ? List.of() : List.copyOf(batch.segments.keySet())));
+      }
+      swaps.getLast().inputBlobIds().add(file.blobId());
+    }
+    return swaps;
+  }
+
   boolean hasFilesRetiredBy(long layoutVersion) {
     return !retiredFiles.isEmpty() && retiredFiles.getFirst().version() <= layoutVersion;
   }

@@ -89,7 +89,7 @@ public record ClusterConfig(
         isTlsBetweenNodes,
         isTlsExplicit && !isTlsBetweenNodes,
         values.getBoolean("http.allow_insecure"),
-        values.getBoolean("background_compaction"),
+        values.find("background_compaction") == null || values.getBoolean("background_compaction"),
         settings);
   }
 

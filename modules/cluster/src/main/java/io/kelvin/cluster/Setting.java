@@ -6,7 +6,7 @@ import java.util.Locale;
 /** The numeric settings of a cluster. Each one's key is its name in lower case. */
 public enum Setting {
   REPLICA_COUNT(2, 2, 16),
-  /** The cluster's feature level does not rise above the least value among the coordinators. */
+  /** The cluster's feature level does not rise above the least value among the nodes. */
   MAX_FEATURE_LEVEL(FeatureLevels.LATEST, FeatureLevels.INITIAL, FeatureLevels.LATEST),
   RESULT_RETENTION_SECONDS(24 * 3600, 1, Integer.MAX_VALUE),
   SNAPSHOT_RETENTION_SECONDS(7 * 24 * 3600, 0, Integer.MAX_VALUE),
@@ -29,6 +29,8 @@ public enum Setting {
    * space. Larger batches give segments of longer periods.
    */
   COMPACTION_SPARE_BYTES(64L << 30, 0, Long.MAX_VALUE),
+  /** A period is compacted in the background once it has had no new tile for this long. */
+  COMPACTION_QUIET_SECONDS(3600, 1, Integer.MAX_VALUE),
   /** The size that the segments of a compaction approach. */
   SEGMENT_BYTES(64 << 20, 1 << 16, 1 << 28),
   /** The width and height of the query that compaction keeps on few segments. */

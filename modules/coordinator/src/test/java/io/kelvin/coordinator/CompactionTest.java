@@ -6,17 +6,20 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.kelvin.coordinator.admission.Admission;
 import io.kelvin.coordinator.compaction.CompactionStatus;
 import io.kelvin.coordinator.term.CompactionOptions;
 import io.kelvin.coordinator.term.LayoutPins;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.protocol.FeatureLevels;
 import io.kelvin.protocol.LeaderMethods;
+import io.kelvin.protocol.MemoryBudget;
 import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.CommitUploadRequest;
 import io.kelvin.protocol.proto.CompactionTaskResult;
 import io.kelvin.protocol.proto.DeleteTile;
 import io.kelvin.protocol.proto.FileLayout;
+import io.kelvin.protocol.proto.ReserveMemoryRequest;
 import io.kelvin.protocol.proto.SegmentRecord;
 import io.kelvin.protocol.proto.TileUpload;
 import java.util.ArrayList;
@@ -86,6 +89,93 @@ final class CompactionTest {
     }
     assertEquals(0, compactDataset().uncompactedTileCount());
     assertOnlyRecordedFilesAreStored();
+  }
+
+  @Test
+  void keepsTheInputsUntilTheirSegmentsAreRepaired() {
+    startCluster(false, AMPLE_SPACE_BYTES, 4);
+    try (LayoutPins.Pin _ = cluster.getLeader().term().getLayoutPins().pinLayout(DATASET)) {
+      compactDataset();
+      cluster.storageNodes.forEach(node -> node.isCopyFailing = true);
+      loseCopies(listSegmentIds().getFirst(), 1);
+    }
+    cluster.loop.runFor(30_000);
+    assertEquals(4, getLayout().getRetiredFileCount());
+
+    cluster.storageNodes.forEach(node -> node.isCopyFailing = false);
+    cluster.loop.runUntil(() -> getLayout().getRetiredFileCount() == 0, 120_000);
+    assertEquals(2, compactor.countBuildRequests());
+    assertOnlyRecordedFilesAreStored();
+  }
+
+  @Test
+  void rebuildsALostSegmentFromItsInputs() {
+    startCluster(false, AMPLE_SPACE_BYTES, 4);
+    long lostId;
+    try (LayoutPins.Pin _ = cluster.getLeader().term().getLayoutPins().pinLayout(DATASET)) {
+      compactDataset();
+      lostId = listSegmentIds().getFirst();
+      compactor.buildMillis = 20_000;
+      loseCopies(lostId, 2);
+    }
+    cluster.loop.runFor(5_000);
+    assertEquals(4, getLayout().getRetiredFileCount());
+
+    cluster.loop.runUntil(() -> getLayout().getRetiredFileCount() == 0, 60_000);
+    assertFalse(listSegmentIds().contains(lostId));
+    assertOnlyRecordedFilesAreStored();
+  }
+
+  @Test
+  void rebuildsFromTheTilesIfARewriteAndItsInputAreLost() {
+    startCluster(false, AMPLE_SPACE_BYTES, 2);
+    try (LayoutPins.Pin _ = cluster.getLeader().term().getLayoutPins().pinLayout(DATASET)) {
+      compactDataset();
+      long rewrittenId = listSegmentIds().getFirst();
+      ingestTiles(2);
+      compactDataset();
+      assertFalse(listSegmentIds().contains(rewrittenId));
+      cluster.storageNodes.forEach(node -> node.tiles.remove(rewrittenId));
+      loseCopies(listSegmentIds().getFirst(), 2);
+    }
+    cluster.loop.runUntil(() -> getLayout().getRetiredFileCount() == 0, 60_000);
+    assertEquals(4 * 50, getLayout().getSegmentReadingCount());
+    assertOnlyRecordedFilesAreStored();
+  }
+
+  @Test
+  void keepsTheOtherInputsOfALostSegmentIfOneIsLostToo() {
+    startCluster(false, AMPLE_SPACE_BYTES, 4);
+    long tileId = cluster.getLiveTiles().getFirst().getBlobId();
+    try (LayoutPins.Pin _ = cluster.getLeader().term().getLayoutPins().pinLayout(DATASET)) {
+      compactDataset();
+      cluster.storageNodes.forEach(node -> node.tiles.remove(tileId));
+      loseCopies(listSegmentIds().getFirst(), 2);
+    }
+    cluster.loop.runFor(60_000);
+    assertEquals(4, getLayout().getRetiredFileCount());
+  }
+
+  @Test
+  void continuesWhileAQueryWaitsForMemory() {
+    startCluster(false, AMPLE_SPACE_BYTES, 40);
+    Admission admission = cluster.getLeader().admission();
+    long capacityBytes = new MemoryBudget(FakeNode.MEMORY_BYTES).getAccumulatorBytes();
+    CompletableFuture<CompactionStatus> status = requestCompaction(Long.MAX_VALUE, 30_000);
+    for (int step = 0; !status.isDone(); step++) {
+      // The first of each pair takes all memory, so that the second waits.
+      for (long queryId = 2L * step + 1; queryId <= 2L * step + 2; queryId++) {
+        ReserveMemoryRequest request =
+            ReserveMemoryRequest.newBuilder()
+                .setQueryId(queryId)
+                .setBytesPerNode(capacityBytes)
+                .build();
+        var _ = admission.reserveMemory(request, "user", "", 0);
+      }
+      assertTrue(admission.hasWaitingQueries());
+      cluster.loop.runFor(100);
+    }
+    assertTrue(status.join().isFinished(), status.join().toString());
   }
 
   @Test
@@ -293,6 +383,16 @@ final class CompactionTest {
           cluster.callLeader(
               LeaderMethods.COMMIT_UPLOAD, commit.toBuilder().setPositionHash(tileCount).build()));
     }
+  }
+
+  /** The restarts make the leader compare the disks with the catalog. */
+  private void loseCopies(long blobId, int copyCount) {
+    cluster.storageNodes.stream()
+        .filter(node -> node.tiles.contains(blobId))
+        .limit(copyCount)
+        .forEach(node -> node.tiles.remove(blobId));
+    cluster.storageNodes.forEach(FakeNode::start);
+    cluster.loop.runFor(1_000);
   }
 
   /** Returns while the first build tasks run, which have written their files. */

@@ -58,11 +58,11 @@ public final class CompactionService {
     return service;
   }
 
-  /** Adds the memory that tasks have borrowed, which the leader must not grant to queries. */
+  /**
+   * Adds the memory that tasks have borrowed or await, which the leader must not grant to queries.
+   */
   public PlanUsage addBorrowedBytes(PlanUsage usage) {
-    return usage.toBuilder()
-        .setBorrowedBytes(usage.getBorrowedBytes() + memory.getBorrowedBytes())
-        .build();
+    return memory.addUsage(usage);
   }
 
   private CompletableFuture<Empty> startTask(StartCompactionTaskRequest request) {
@@ -79,12 +79,14 @@ public final class CompactionService {
       tasksById.put(request.getTaskId(), task);
       renewLease(request.getTaskId(), task);
       runningCount++;
+      memory.beginTask();
       Failures.capture(() -> runTask(request, task.state))
           .exceptionally(
               failure -> task.state.createFailedResult(Failures.report("compaction", failure)))
           .thenAcceptAsync(
               result -> {
                 runningCount--;
+                memory.endTask();
                 task.result.complete(result);
               },
               blobs.loop());

@@ -61,6 +61,10 @@ final class BatchRun {
   private final LeaderTerm term;
   private final String dataset;
   private final List<InputFile> files;
+
+  /** The segments that a rebuild swaps out instead of its files, which are already retired. */
+  private final Set<Long> replacedBlobIds;
+
   private final TaskRunner tasks;
   private final List<CompactionInput> inputs = new ArrayList<>();
   private final List<Group> groups = new ArrayList<>();
@@ -68,7 +72,9 @@ final class BatchRun {
   private int segmentCount;
   private boolean isSwapSubmitted;
 
-  BatchRun(CompactionContext context, String dataset, List<InputFile> files) {
+  BatchRun(
+      CompactionContext context, String dataset, List<InputFile> files, Set<Long> replacedBlobIds) {
+    this.replacedBlobIds = replacedBlobIds;
     this.context = context;
     term = context.term();
     this.dataset = dataset;
@@ -270,7 +276,9 @@ final class BatchRun {
   }
 
   private List<Long> listInputBlobIds() {
-    return inputs.stream().map(CompactionInput::getBlobId).toList();
+    return replacedBlobIds.isEmpty()
+        ? inputs.stream().map(CompactionInput::getBlobId).toList()
+        : List.copyOf(replacedBlobIds);
   }
 
   private CompletableFuture<Void> submitSwap() {

@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 /** The compactions of one term. A new leader starts afresh, from the catalog's files. */
 public final class Compaction {
   private static final long TICK_MILLIS = 100;
+  private static final long REBUILD_INTERVAL_MILLIS = 1_000;
 
   /** A finished request waits this long for the release of its inputs, which queries can delay. */
   private static final long MAX_RELEASE_WAIT_MILLIS = 3_000;
@@ -44,6 +45,7 @@ public final class Compaction {
             new SpaceBudget(term, replication.getSegmentPlacement()),
             new VersionClock(term));
     term.schedulePeriodic(TICK_MILLIS, this::advanceCompactors);
+    term.schedulePeriodic(REBUILD_INTERVAL_MILLIS, this::rebuildLostSegments);
   }
 
   /**
@@ -114,6 +116,20 @@ public final class Compaction {
   private DatasetCompactor getCompactor(String dataset) {
     return compactorsByDataset.computeIfAbsent(
         dataset, _ -> new DatasetCompactor(context, dataset));
+  }
+
+  private void rebuildLostSegments() {
+    List<String> datasets = term.getCatalog().findDatasetsWithRetiredFiles();
+    if (!datasets.isEmpty()
+        && findObstacle().isEmpty()
+        && context.replicaSets().hasUnreadableTiles()) {
+      term.logFailure(
+          context
+              .rollbackCheck()
+              .awaitClearance(ErrorCode.UNAVAILABLE)
+              .thenRun(() -> datasets.forEach(name -> getCompactor(name).rebuildLostSegments())),
+          "rebuilding lost segments");
+    }
   }
 
   private void advanceCompactors() {

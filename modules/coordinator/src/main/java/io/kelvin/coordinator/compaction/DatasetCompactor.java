@@ -48,7 +48,9 @@ final class DatasetCompactor {
   private boolean isScanning;
   private boolean hasPassFailed;
   private int failureCount;
-  private long nextScanMillis = Long.MIN_VALUE;
+  private long nextScanMillis;
+  private int rebuildCount;
+  private long nextRebuildMillis = Long.MIN_VALUE;
 
   /** Halves after a batch that was too large for a node or a command, and recovers slowly. */
   private double maxBatchBytes = Double.POSITIVE_INFINITY;
@@ -57,6 +59,8 @@ final class DatasetCompactor {
     this.context = context;
     term = context.term();
     this.dataset = dataset;
+    // After an election or a restart, repair and the resumed queries go first.
+    delayNextScan();
   }
 
   /** Completes once no file up to {@code maxVersion} needs compaction. Requests are merged. */
@@ -73,7 +77,37 @@ final class DatasetCompactor {
   }
 
   boolean isIdle() {
-    return request == null && !isPassRunning();
+    return request == null
+        && !isPassRunning()
+        && !term.getCatalog().hasFilesRetiredBy(dataset, Long.MAX_VALUE);
+  }
+
+  /**
+   * Builds lost segments again from the unreleased inputs of their swaps. This precedes the pending
+   * batches and ignores the space budget, since both can be waiting for the release of those
+   * inputs.
+   */
+  void rebuildLostSegments() {
+    if (isScanning || !runningBatches.isEmpty() || term.getMillis() < nextRebuildMillis) {
+      return;
+    }
+    Optional<SwapHealth.Rebuild> rebuild =
+        new SwapHealth(term, context.replicaSets(), dataset).findRebuild();
+    if (rebuild.isPresent()) {
+      List<InputFile> sources =
+          rebuild.get().sourceBlobIds().stream()
+              .map(blobId -> InputFile.findFile(term.getCatalog(), blobId))
+              .toList();
+      LOG.warn(
+          "a new segment of dataset {} has no live replica; compacting its {} inputs again",
+          dataset,
+          sources.size());
+      pendingBatches.clear();
+      hasPassFailed = false;
+      nextRebuildMillis =
+          term.getMillis() + BACKOFF.getDelayMillis(++rebuildCount, term.getRandom());
+      startBatch(new BatchRun(context, dataset, sources, rebuild.get().replacedBlobIds()));
+    }
   }
 
   /** Starts what can start now. */
@@ -82,7 +116,7 @@ final class DatasetCompactor {
       long batchBytes = InputFile.sumLengths(pendingBatches.getFirst());
       waitingReason = context.space().findObstacle(batchBytes).orElse(null);
       if (waitingReason == null) {
-        startBatch(pendingBatches.removeFirst());
+        startBatch(new BatchRun(context, dataset, pendingBatches.removeFirst(), Set.of()));
       } else if (context.space().exceedsFreeSpace(batchBytes)) {
         pendingBatches.clear();
         nextScanMillis = term.getMillis() + FULL_DISK_DELAY_MILLIS;
@@ -119,6 +153,10 @@ final class DatasetCompactor {
 
   private boolean isPassRunning() {
     return isScanning || !pendingBatches.isEmpty() || !runningBatches.isEmpty();
+  }
+
+  private void delayNextScan() {
+    nextScanMillis = term.getMillis() + context.getOptions().quietMillis() / SCANS_PER_QUIET_TIME;
   }
 
   private void startPass() {
@@ -174,7 +212,7 @@ final class DatasetCompactor {
     waitingReason = null;
     Request current = request;
     if (current == null || current.equals(served)) {
-      nextScanMillis = term.getMillis() + context.getOptions().quietMillis() / SCANS_PER_QUIET_TIME;
+      delayNextScan();
       request = null;
       if (current != null) {
         current.completion().complete(null);
@@ -182,8 +220,7 @@ final class DatasetCompactor {
     }
   }
 
-  private void startBatch(List<InputFile> files) {
-    BatchRun batch = new BatchRun(context, dataset, files);
+  private void startBatch(BatchRun batch) {
     runningBatches.add(batch);
     long startMillis = term.getMillis();
     batch
@@ -197,11 +234,12 @@ final class DatasetCompactor {
               if (failure == null) {
                 LOG.info(
                     "compacted {} files of dataset {} with {} bytes in {} ms",
-                    files.size(),
+                    batch.getFiles().size(),
                     dataset,
                     batch.getInputBytes(),
                     term.getMillis() - startMillis);
                 failureCount = 0;
+                rebuildCount = 0;
                 maxBatchBytes *= 1.125;
               } else {
                 handleBatchFailure(batch, KelvinException.from(failure));

@@ -1,5 +1,6 @@
 package io.kelvin.coordinator.compaction;
 
+import io.kelvin.catalog.Catalog;
 import io.kelvin.protocol.proto.SegmentRecord;
 import io.kelvin.protocol.proto.TileRecord;
 import io.kelvin.protocol.proto.TileSection;
@@ -45,6 +46,19 @@ record InputFile(
         getMinTimeMillis(segment.getContent().getSectionsList()),
         segment.getCompactionId(),
         segment.getMemberEndVersionsList().contains(PURGED_END_VERSION));
+  }
+
+  /** Describes a file that the catalog has, even a retired one. */
+  static InputFile findFile(Catalog catalog, long blobId) {
+    return catalog
+        .findSegment(blobId)
+        .map(InputFile::of)
+        .orElseGet(
+            () ->
+                of(
+                    catalog.findTile(blobId).orElseThrow().toBuilder()
+                        .addAllSections(catalog.listSections(blobId))
+                        .build()));
   }
 
   static long sumLengths(List<InputFile> files) {

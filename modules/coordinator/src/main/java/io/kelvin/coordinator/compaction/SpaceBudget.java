@@ -60,7 +60,7 @@ final class SpaceBudget {
     return Optional.of(
         runningBytes > 0
             ? "another compaction is running"
-            : "the previous batch's inputs are kept for running queries and the catalog's backup");
+            : "the previous batch's inputs are kept for running queries, the catalog's backup or the repair of its segments");
   }
 
   void addRunningBytes(long byteCount) {

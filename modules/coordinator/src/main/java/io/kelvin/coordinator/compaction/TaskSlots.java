@@ -20,8 +20,14 @@ final class TaskSlots {
   private static final int CORES_PER_SLOT = 2;
   private static final long BUDGET_BYTES_PER_SLOT = 128 << 20;
 
-  /** While queries wait for memory, one task runs at a time, after a pause of this length. */
-  private static final long OVERLOAD_PAUSE_MILLIS = 10_000;
+  /** While queries wait for memory, tasks run on one in this many nodes, and on at least one. */
+  private static final int OVERLOAD_NODE_DIVISOR = 4;
+
+  /**
+   * While queries wait for memory, a node gets no task for this long after its last one. Its
+   * heartbeat meanwhile offers them that task's memory.
+   */
+  private static final long OVERLOAD_PAUSE_MILLIS = 1_000;
 
   /** For this long after a task has failed on a node, it gets one only if no other node exists. */
   private static final long FAILURE_PENALTY_MILLIS = 30_000;
@@ -32,13 +38,12 @@ final class TaskSlots {
   private final Deque<CompletableFuture<NodeInfo>> waiters = new ArrayDeque<>();
   private final Map<String, Integer> taskCountsByNodeId = new HashMap<>();
   private final Map<String, Long> penaltyEndsByNodeId = new HashMap<>();
-  private long lastReleaseMillis;
+  private final Map<String, Long> pauseEndsByNodeId = new HashMap<>();
 
   TaskSlots(LeaderTerm term, Membership membership, Admission admission) {
     this.term = term;
     this.membership = membership;
     this.admission = admission;
-    lastReleaseMillis = term.getMillis();
   }
 
   /** Completes with a node that the caller must release. Failing the future ends the wait. */
@@ -52,7 +57,7 @@ final class TaskSlots {
   void releaseSlot(NodeInfo node) {
     taskCountsByNodeId.computeIfPresent(
         node.getNodeId(), (_, count) -> count == 1 ? null : count - 1);
-    lastReleaseMillis = term.getMillis();
+    pauseEndsByNodeId.put(node.getNodeId(), term.getMillis() + OVERLOAD_PAUSE_MILLIS);
     assignSlots();
   }
 
@@ -72,8 +77,9 @@ final class TaskSlots {
   /** Call this periodically too, since nodes and queries come and go. */
   void assignSlots() {
     penaltyEndsByNodeId.values().removeIf(endMillis -> endMillis <= term.getMillis());
+    pauseEndsByNodeId.values().removeIf(endMillis -> endMillis <= term.getMillis());
     waiters.removeIf(CompletableFuture::isDone);
-    while (!waiters.isEmpty() && !isPausedForQueries()) {
+    while (!waiters.isEmpty()) {
       Optional<Node> node = chooseNode();
       if (node.isEmpty()) {
         return;
@@ -86,14 +92,12 @@ final class TaskSlots {
     }
   }
 
-  private boolean isPausedForQueries() {
-    return admission.hasWaitingQueries()
-        && (!taskCountsByNodeId.isEmpty()
-            || term.getMillis() - lastReleaseMillis < OVERLOAD_PAUSE_MILLIS);
-  }
-
   private Optional<Node> chooseNode() {
     List<Node> nodes = membership.getNodes(node -> !node.isStorage() && node.isSchedulable());
+    if (admission.hasWaitingQueries()
+        && taskCountsByNodeId.size() >= Math.ceilDiv(nodes.size(), OVERLOAD_NODE_DIVISOR)) {
+      return Optional.empty();
+    }
     List<String> degradedIds = membership.getDegradedNodeIds();
     List<Node> healthyNodes =
         nodes.stream()
@@ -118,6 +122,9 @@ final class TaskSlots {
   }
 
   private int getSlotCount(Node node) {
+    if (admission.hasWaitingQueries()) {
+      return pauseEndsByNodeId.containsKey(node.getId()) ? 0 : 1;
+    }
     if (admission.getQueryCount(node.getId()) > 0) {
       return 1;
     }

@@ -1,6 +1,7 @@
 package io.kelvin.coordinator.leader;
 
 import io.kelvin.catalog.Catalog;
+import io.kelvin.coordinator.compaction.SwapHealth;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.protocol.proto.Command;
@@ -11,8 +12,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Releases and deletes the files that compactions have retired, once nothing reads them and a
- * restore of the catalog's backups would have the swap.
+ * Releases and deletes the files that compactions have retired, once nothing reads them, their
+ * segments have all replicas, and a restore of the catalog's backups would have the swap.
  */
 final class FileReleaser {
   private static final long INTERVAL_MILLIS = 500;
@@ -62,7 +63,18 @@ final class FileReleaser {
                     : CompletableFuture.completedFuture(null));
   }
 
-  private CompletableFuture<Void> releaseFiles(ReleaseFiles command) {
+  /** The replicas are counted in the same step of the event loop as the submission. */
+  private CompletableFuture<Void> releaseFiles(ReleaseFiles unpinned) {
+    String dataset = unpinned.getDataset();
+    long layoutVersion =
+        Math.min(
+            unpinned.getLayoutVersion(),
+            new SwapHealth(term, leader.replication().getReplicaSets(), dataset)
+                .getMaxReleasableVersion());
+    if (!term.getCatalog().hasFilesRetiredBy(dataset, layoutVersion)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    ReleaseFiles command = unpinned.toBuilder().setLayoutVersion(layoutVersion).build();
     return term.submit(Command.newBuilder().setReleaseFiles(command))
         .thenCompose(
             result -> {

@@ -42,7 +42,7 @@ public final class ReplicaSets {
   }
 
   /** Returns whether any retained tile, even a deleted or replaced one, has no live replica. */
-  boolean hasUnreadableTiles() {
+  public boolean hasUnreadableTiles() {
     return takeCensus().getTileCount(ReplicaHealth.UNRECOVERABLE) > 0;
   }
 

@@ -26,9 +26,11 @@ public record CompactionOptions(
   public static final CompactionOptions DEFAULT = fromSettings(false, Setting::getDefaultValue);
 
   private static final long TASK_BYTES = 512 << 20;
+  private static final int MAX_DELAY_PER_QUIET_TIME = 24;
 
   public static CompactionOptions fromSettings(
       boolean isBackground, ToLongFunction<Setting> getValue) {
+    long quietMillis = 1_000 * getValue.applyAsLong(Setting.COMPACTION_QUIET_SECONDS);
     return new CompactionOptions(
         isBackground,
         SegmentShape.newBuilder()
@@ -38,8 +40,8 @@ public record CompactionOptions(
             .setQueryMillis(1_000 * getValue.applyAsLong(Setting.TYPICAL_QUERY_SECONDS))
             .build(),
         Duration.ofDays(32).toMillis(),
-        Duration.ofHours(1).toMillis(),
-        Duration.ofDays(1).toMillis(),
+        quietMillis,
+        MAX_DELAY_PER_QUIET_TIME * quietMillis,
         getValue.applyAsLong(Setting.COMPACTION_SPARE_BYTES));
   }
 }

@@ -2,7 +2,6 @@ package io.kelvin.testing.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import io.kelvin.fakes.KnownBugs;
 import java.nio.file.Path;
 import java.util.EnumSet;
 import java.util.List;
@@ -12,13 +11,10 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.opentest4j.AssertionFailedError;
 
 /** Runs the random seeds with continuous compaction; docs/testing.md describes their checks. */
 class CompactionSimulationTest {
-  private static final long SLOW_OWNER_SEED = 467;
-  private static final SeedRange SEEDS =
-      SeedRange.readProperties(1_000).excludeSeed(SLOW_OWNER_SEED);
+  private static final SeedRange SEEDS = SeedRange.readProperties(1_000);
 
   /** With fewer seeds than this, an event can be missed by chance. */
   private static final int MIN_SEED_COUNT_FOR_EVENTS = 200;
@@ -46,20 +42,6 @@ class CompactionSimulationTest {
     if (SEEDS.seedCount() >= MIN_SEED_COUNT_FOR_EVENTS) {
       assertEquals(EnumSet.allOf(CompactionEvent.class), eventCounts.keySet());
     }
-  }
-
-  @Test
-  void queriesLeaveASlowOwnerOfSlices() {
-    boolean hasTimedOut = false;
-    try {
-      createSimulation(SLOW_OWNER_SEED, false).run();
-    } catch (AssertionFailedError failure) {
-      if (!String.valueOf(failure.getMessage()).startsWith("P4: a query or its download")) {
-        throw failure;
-      }
-      hasTimedOut = true;
-    }
-    KnownBugs.expectFailure("K535", hasTimedOut, "a slow node keeps its slices for over 600 s");
   }
 
   @Test

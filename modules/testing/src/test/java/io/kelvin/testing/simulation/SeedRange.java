@@ -3,23 +3,13 @@ package io.kelvin.testing.simulation;
 import static org.junit.jupiter.api.Assertions.fail;
 
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.LongFunction;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.LongStream;
 
 /** Consecutive seeds. The core count affects only how many of them run at a time. */
-record SeedRange(long firstSeed, int seedCount, Set<Long> excludedSeeds) {
-  SeedRange(long firstSeed, int seedCount) {
-    this(firstSeed, seedCount, Set.of());
-  }
-
-  /** Returns this range without a seed that has a test of its own, unless it is the only one. */
-  SeedRange excludeSeed(long seed) {
-    return isTraced() ? this : new SeedRange(firstSeed, seedCount, Set.of(seed));
-  }
-
+record SeedRange(long firstSeed, int seedCount) {
   static SeedRange readProperties(int defaultSeedCount) {
     return new SeedRange(
         Long.getLong("kelvin.first_seed", 0),
@@ -35,7 +25,6 @@ record SeedRange(long firstSeed, int seedCount, Set<Long> excludedSeeds) {
       String description, LongFunction<Simulation> factory, ObjLongConsumer<Simulation> onEnd) {
     NavigableMap<Long, Throwable> failures = new ConcurrentSkipListMap<>();
     LongStream.range(firstSeed, firstSeed + seedCount)
-        .filter(seed -> !excludedSeeds.contains(seed))
         .parallel()
         .forEach(
             seed -> {

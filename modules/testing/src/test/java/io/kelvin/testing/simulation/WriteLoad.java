@@ -4,8 +4,11 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
+import io.kelvin.fakes.FakeNetwork;
 import io.kelvin.fakes.PayloadTracker;
 import io.kelvin.format.TileFormat;
+import io.kelvin.protocol.BlobMethods;
+import io.kelvin.protocol.proto.BlobId;
 import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.CommandResult;
 import io.kelvin.protocol.proto.DeleteTile;
@@ -30,7 +33,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /** Clients that ingest, replace and delete tiles, and the history of their acknowledgements. */
-final class WriteLoad {
+final class WriteLoad implements FakeNetwork.Observer {
   /** What one version did; a deletion has a null tile. */
   private record Change(String tileId, TestTile tile) {}
 
@@ -70,6 +73,17 @@ final class WriteLoad {
     cluster.raft.addCommitListener(this::trackDeletions);
     cluster.raft.addCommitListener(this::trackSwaps);
     cluster.raft.addCommitListener((_, _) -> recordHolders());
+    cluster.network.addObserver(this);
+  }
+
+  /** A late duplicate of an earlier upload also starts a segment's period of confirmation. */
+  @Override
+  public void onRequest(FakeNetwork.Call call) {
+    if (call.method().equals(BlobMethods.CONFIRM_BLOB)
+        && call.request() instanceof BlobId blob
+        && cluster.catalog.findSegment(blob.getId()).isPresent()) {
+      addHolders(blob.getId(), getRecentHolders(blob.getId()));
+    }
   }
 
   boolean isIdle() {
@@ -161,21 +175,25 @@ final class WriteLoad {
     TileRecord tile = cluster.catalog.findLiveTile(TestQuery.DATASET, tileId).orElseThrow();
     boolean hasTwoCopies = true;
     for (long blobId : cluster.listBlobIdsOf(tile)) {
-      BlobKey key = SimulatedCluster.getKey(blobId);
       Set<SimulatedDataNode> holders =
           tile.getIsCompacted() ? getRecentHolders(blobId) : upload.holders;
-      cluster.storageNodes.stream()
-          .filter(
-              node ->
-                  node.disk.copyDurableBlobs().verify(key) == BlobStore.Condition.INTACT
-                      || faults.isLossUnknown(node))
-          .forEach(holders::add);
+      addHolders(blobId, holders);
       hasTwoCopies &= holders.size() >= 2;
     }
     upload.hasHadTwoCopies |= hasTwoCopies;
   }
 
-  /** Returns the nodes that have had a segment intact during recent repeated uploads. */
+  private void addHolders(long blobId, Set<SimulatedDataNode> holders) {
+    BlobKey key = SimulatedCluster.getKey(blobId);
+    cluster.storageNodes.stream()
+        .filter(
+            node ->
+                node.disk.copyDurableBlobs().verify(key) == BlobStore.Condition.INTACT
+                    || faults.isLossUnknown(node))
+        .forEach(holders::add);
+  }
+
+  /** Returns the nodes that have had a segment intact during its recent confirmations. */
   private Set<SimulatedDataNode> getRecentHolders(long blobId) {
     if (holdersBySegment.putIfAbsent(blobId, new HashSet<>()) == null) {
       cluster.clock.schedule(SEGMENT_CONFIRMATION_MILLIS, () -> holdersBySegment.remove(blobId));
