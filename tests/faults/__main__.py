@@ -54,6 +54,7 @@ def create_parser() -> argparse.ArgumentParser:
     random_parser.add_argument("--replicas", type=int, choices=(2, 3), default=2, help="the replicas of a tile")
     random_parser.add_argument("--tls", action="store_true", help="use TLS for HTTP and between the nodes")
     random_parser.add_argument("--no-cache", action="store_true", help="disable the disk caches and the kept states")
+    random_parser.add_argument("--no-compact", action="store_true", help="do not compact the dataset continuously")
     random_parser.add_argument(
         "--fault-seconds", type=float, nargs="+", default=SHORT_DURATIONS_SECONDS, help="the fault durations to draw"
     )
@@ -161,6 +162,7 @@ def run_command(arguments: argparse.Namespace) -> bool:
             replica_count=arguments.replicas,
             uses_tls=arguments.tls,
             uses_cache=not arguments.no_cache,
+            is_compacted=not arguments.no_compact,
         )
         run_random_faults(
             directory, arguments.seconds, arguments.seed, arguments.dataset, options, arguments.fault_seconds

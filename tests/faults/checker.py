@@ -66,6 +66,7 @@ class Checker:
             *self._check_outcomes(),
             *self._check_replies(),
             *self._check_reuse(),
+            *self._check_compactions(),
         ]
 
     def count_events(self) -> Event:
@@ -125,6 +126,7 @@ class Checker:
             "query_errors": Counter(
                 event["error"]["code"] for event in self._events["submit"] + self._events["outcome"] if "error" in event
             ),
+            "compactions": sum("error" not in compaction for compaction in self._events["compaction"]),
             "faults": len(faults),
             "faults_during_query": sum(
                 any(end_times.get(query_id, 0) > fault["start"] for query_id in fault.get("running_query_ids", ()))
@@ -181,7 +183,9 @@ class Checker:
                 if code != "not_found" and not (commits and version == commits[-1].version):
                     yield Violation("idempotency", "expected not_found for the delete of an absent tile", write)
             elif live is not None and live.content == content:
-                if version != live.version:
+                if version is not None and version > live.version and self._is_segment_lost(write):
+                    commits.append(Commit(version, content, write))
+                elif version != live.version:
                     yield Violation("idempotency", f"expected the live version {live.version}", write)
             elif live is not None and content is not None and not write["replace"]:
                 if code != "conflict":
@@ -190,6 +194,27 @@ class Checker:
                 yield Violation("idempotency", "expected a new version", write)
             else:
                 commits.append(Commit(version, content, write))
+
+    def _is_segment_lost(self, write: Event) -> bool:
+        """Return whether write can have found a segment without a replica, which gives its tile a new version."""
+        return any(
+            outage["kind"] == "lost_segment" and outage["start"] < write["start"] < outage["end"]
+            for outage in self._outages
+        )
+
+    def _check_compactions(self) -> Iterator[Violation]:
+        """A compaction succeeds under tolerated faults, and leaves no more tiles uncompacted than were added since."""
+        writes = [commit for commits in self._commits.values() for commit in commits if commit.content is not None]
+        for compaction in self._events["compaction"]:
+            if "error" in compaction:
+                yield from self._check_error(compaction)
+                continue
+            later_count = sum(
+                commit.version > compaction["max_version"] and commit.write["start"] < compaction["end"]
+                for commit in writes
+            )
+            if not compaction["segment_count"] or compaction["uncompacted_tile_count"] > later_count:
+                yield Violation("compaction", f"expected segments, and at most {later_count} other tiles", compaction)
 
     def _check_linearizability(self) -> Iterator[Violation]:
         """A commit exceeds, and a read is at least, every version that was returned before it was requested."""
@@ -238,15 +263,17 @@ class Checker:
     def _can_be_expired(self, submit: Event) -> bool:
         """Return whether the requested snapshot can have been superseded for longer than the retention."""
         retention_seconds = self._events["setup"][0]["snapshot_retention_seconds"]
-        return (
-            submit["requested_version"] is not None
-            and retention_seconds is not None
-            and any(
-                commit.version > submit["requested_version"]
-                and commit.write["start"] + retention_seconds < submit["end"]
-                for commit in itertools.chain.from_iterable(self._commits.values())
+        version = submit["requested_version"]
+        if version is None or retention_seconds is None:
+            return False
+        commits = list(itertools.chain.from_iterable(self._commits.values()))
+        start_times = [commit.write["start"] for commit in commits if commit.version > version]
+        if self._events["compaction"] and all(commit.version != version + 1 for commit in commits):
+            # A swap can have taken the next version, at any time after the earlier writes.
+            start_times.append(
+                max((commit.write["start"] for commit in commits if commit.version <= version), default=0)
             )
-        )
+        return any(start + retention_seconds < submit["end"] for start in start_times)
 
     def _check_submits(self) -> Iterator[Violation]:
         first_replies: dict[str, tuple[str, int]] = {}

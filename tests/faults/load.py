@@ -86,7 +86,14 @@ def run_load(
     functions: list[Callable[[threading.Event], None]] = [reader.run_queries for reader in readers]
     if dataset_name == "large":
         functions.append(functools.partial(_run_bursts, Session(target, Random(f"{seed} burst"))))
+    if target.is_compacted:
+        functions.append(functools.partial(_run_compactions, Session(target, Random(f"{seed} compaction"))))
     return run_threads(target.history, functions + [writer.run_writes for writer in writers])
+
+
+def _run_compactions(session: Session, stop: threading.Event) -> None:
+    while not stop.wait(_WRITE_INTERVAL_SECONDS):
+        session.compact_dataset()
 
 
 def _run_bursts(session: Session, stop: threading.Event) -> None:

@@ -19,8 +19,8 @@ def download_backup(testbed: Testbed) -> bytes:
     return testbed.cluster.transport.request("GET", "/v1/cluster/backup").data
 
 
-def restore_backup(testbed: Testbed, backup: bytes, lost_tile_count: int = 0) -> None:
-    """Save the coordinators' disks, and restart them from backup, which lacks lost_tile_count tiles."""
+def restart_from_backup(testbed: Testbed, backup: bytes) -> None:
+    """Save the coordinators' disks, and restart them from backup."""
     cluster = testbed.cluster
     backup_file = cluster.disk_directory / "backup"
     backup_file.write_bytes(backup)
@@ -30,8 +30,17 @@ def restore_backup(testbed: Testbed, backup: bytes, lost_tile_count: int = 0) ->
             node.save_disk()
             node.wipe_disk()
             run_tool(find_command(), "cluster", "restore", str(backup_file), str(node.data_directory))
+
+
+def enable_collection(testbed: Testbed, lost_tile_count: int) -> None:
     path = f"/v1/cluster/collection?delete_tile_count={lost_tile_count}"
-    cluster.transport.request("PUT", path, retry=Retry(RECOVERY_TIMEOUT_SECONDS))
+    testbed.cluster.transport.request("PUT", path, retry=Retry(RECOVERY_TIMEOUT_SECONDS))
+
+
+def restore_backup(testbed: Testbed, backup: bytes, lost_tile_count: int = 0) -> None:
+    """Restart the coordinators from backup, which lacks lost_tile_count tiles, and enable collection."""
+    restart_from_backup(testbed, backup)
+    enable_collection(testbed, lost_tile_count)
 
 
 def _restore_catalog(testbed: Testbed) -> None:

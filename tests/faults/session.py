@@ -58,6 +58,8 @@ class Target:
     history: History
     scratch_directory: Path
     ca_file: Path | None = None
+    is_compacted: bool = False
+    """Whether the load compacts the dataset continuously."""
 
 
 class RecordingTransport(Transport):
@@ -217,6 +219,21 @@ class Session:
         except KelvinError as error:
             fields["error"] = describe_error(error)
         return self._end_operation("write", start, fields)
+
+    def compact_dataset(self) -> Event:
+        """Compact the present tiles, with the requests of `kelvin dataset compact`."""
+        start = self._begin_operation()
+        path = f"{self._dataset_path}/compaction?wait_millis=1000"
+        try:
+            reply = self.transport.request_json("POST", path, b"")
+            while not reply["is_finished"]:
+                reply = self.transport.request_json("POST", f"{path}&max_version={reply['max_version']}", b"")
+            fields = {name: reply[name] for name in ("max_version", "segment_count", "uncompacted_tile_count")}
+            if "error" in reply:
+                fields["error"] = describe_error(parse_error(reply["error"]))
+        except KelvinError as error:
+            fields = {"error": describe_error(error)}
+        return self._end_operation("compaction", start, fields)
 
     def record_listing(self) -> Event:
         start = get_time()

@@ -70,6 +70,7 @@ def create_events() -> Events:
         "failing_submit": create_submit("q4", 4),
         "failure": create_outcome("q4", error=UNAVAILABLE, has_output=False),
         "refusal": create_outcome("q5", shape="oversized", has_output=False),
+        "compaction": {"type": "compaction", "max_version": 4, "segment_count": 1, "uncompacted_tile_count": 0},
         "release": {"type": "release", "held": []},
         "listing": {"type": "listing", "tiles": [listed_tile]},
     }
@@ -98,6 +99,14 @@ def test_snapshot_may_include_a_concurrent_write() -> None:
         events[name]["reply"]["snapshot_version"] = 3
     for name in ("result", "reread"):
         events[name] |= describe_result(3, SECOND, OTHER)
+    assert find_rules(events) == set()
+
+
+def test_repeated_put_takes_a_version_only_while_a_segment_is_lost() -> None:
+    events = create_events()
+    events["new_version"] = create_put("a", SECOND, version=5, start=1000, end=1001)
+    assert find_rules(events) == {"idempotency"}
+    events["loss"] = {"type": "fault", "kind": "lost_segment", "is_tolerated": False, "start": 999, "end": 1002}
     assert find_rules(events) == set()
 
 
@@ -151,6 +160,9 @@ DOCTORED_EVENTS: dict[str, tuple[str, Event, str]] = {
         {"is_cancelled": True, "error": {"code": "conflict", "message": "released"}, "has_output": True},
         "release",
     ),
+    "compaction left a tile": ("compaction", {"uncompacted_tile_count": 1}, "compaction"),
+    "compaction without segments": ("compaction", {"segment_count": 0}, "compaction"),
+    "compaction failed": ("compaction", {"error": UNAVAILABLE}, "availability"),
     "query without outcome": ("failure", {"query_id": "q9"}, "completeness"),
     "truncated history": ("release", {"type": "unknown"}, "completeness"),
 }

@@ -1,6 +1,7 @@
 """A private cluster that holds the base tiles, with the history of its clients."""
 
 import contextlib
+from collections import Counter
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -20,6 +21,9 @@ _SETTINGS = {
     "snapshot_retention_seconds": SNAPSHOT_RETENTION_SECONDS,
     "upload_timeout_seconds": 15,
 }
+
+# Small segments split the tiles, and spread them over all storage nodes.
+_COMPACTION_SETTINGS = {"segment_bytes": 256 << 10}
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -41,6 +45,9 @@ class Options:
     memory_bytes: int = 16 << 20
     workload: str = "default"
     """The tiles: "default" for those of model, or "reuse" for those of reuse_model."""
+    is_compacted: bool = False
+    """The cluster has segments, and the load compacts the dataset continuously."""
+    max_feature_level: int | None = None
 
 
 class Testbed:
@@ -51,6 +58,10 @@ class Testbed:
     def __init__(self, directory: Path, options: Options) -> None:
         self.history = History(directory / "history.jsonl")
         settings = _SETTINGS | {"replica_count": options.replica_count, "node.memory": options.memory_bytes}
+        if options.is_compacted:
+            settings |= _COMPACTION_SETTINGS
+        if options.max_feature_level:
+            settings["max_feature_level"] = options.max_feature_level
         if not options.uses_cache:
             settings["node.cache_bytes"] = 0
         if not (options.uses_cache and options.keeps_states):
@@ -71,6 +82,7 @@ class Testbed:
             self.history,
             cluster.disk_directory,
             cluster.ca_file,
+            options.is_compacted,
         )
         self.session = Session(self.target, Random(0))
         load.ingest_base_tiles(self.session, SNAPSHOT_RETENTION_SECONDS, options.workload)
@@ -86,6 +98,8 @@ class Testbed:
     def record_final_state(self, find_corrupt_files: Callable[[], list[str]] = list) -> None:
         for node in self.cluster.nodes.values():
             node.check_process()
+        if self.target.is_compacted:
+            self.session.compact_dataset()
         load.record_final_state(self.session, lambda: self._find_surplus_files() + find_corrupt_files())
 
     def _find_surplus_files(self) -> list[str]:
@@ -95,8 +109,17 @@ class Testbed:
         for node in self.cluster.get_nodes("storage") + self.cluster.get_nodes("compute"):
             tile_files = node.list_files("tiles")
             replica_count = sum(node.id in tile["replicas"] for tile in tiles)
-            if len(tile_files) != replica_count:
+            if len(tile_files) != replica_count and not self.target.is_compacted:
                 surplus_files.append(f"{node.id} has {len(tile_files)} tile files for {replica_count} replicas")
             if result_files := node.list_files("results"):
                 surplus_files.append(f"{node.id} has {len(result_files)} result files, such as {result_files[0]}")
-        return surplus_files
+        return surplus_files + (self._find_surplus_segments() if self.target.is_compacted else [])
+
+    def _find_surplus_segments(self) -> list[str]:
+        """After a last compaction, the storage nodes have replica_count copies of each segment, and no other tile."""
+        status = self.cluster.get_status()
+        nodes = self.cluster.get_nodes("storage") + self.cluster.get_nodes("compute")
+        copy_counts = Counter(path.name for node in nodes for path in node.list_files("tiles"))
+        if list(copy_counts.values()) == [status["replica_count"]] * status["segment_count"]:
+            return []
+        return [f"{status['segment_count']} segments have the files {dict(copy_counts)}"]

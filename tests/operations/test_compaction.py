@@ -5,6 +5,7 @@ import xarray as xr
 from clusters.base import create_query
 from clusters.local import LocalCluster
 from clusters.waiting import wait_for
+from upgrade.test_tile_formats import write_granule
 
 TILE_COUNT = 64
 
@@ -13,7 +14,7 @@ def test_compaction_survives_its_leader_and_changes_no_result(distribution: Path
     cluster = LocalCluster(distribution / "bin/kelvin", tmp_path)
     query = create_query() | {"cache": False}
     # Without spare bytes there are ten batches or more, between which the leader is killed.
-    settings = ["max_feature_level=3", "compaction_spare_bytes=0", "segment_bytes=64KiB"]
+    settings = ["compaction_spare_bytes=0", "segment_bytes=64KiB"]
     options = [word for setting in settings for word in ("--set", setting)]
     with cluster.run_nodes("--storage", "3", "--compute-memory", "64MiB", *options) as client:
         cluster.generate_tiles("swath", f"0:{TILE_COUNT}")
@@ -40,6 +41,50 @@ def test_compaction_survives_its_leader_and_changes_no_result(distribution: Path
         assert cluster.get_status()["segment_count"] == outcome["segment_count"]
         xr.testing.assert_equal(client.query(query, progress=False), expected)
         wait_for(lambda: count_replicas(cluster) == 2 * outcome["segment_count"], "the inputs are released")
+
+
+def test_background_compaction_keeps_results_and_duplicate_checks(distribution: Path, tmp_path: Path) -> None:
+    cluster = LocalCluster(distribution / "bin/kelvin", tmp_path / "cluster")
+    paths = [write_granule(tmp_path, "raster", day) for day in (1, 2, 3)]
+    query = {
+        "dataset": "granules",
+        "bbox": [0, 0, 5, 5],
+        "grid": {"width": 64, "height": 64},
+        "aggregates": {"count": {"op": "count"}, "sum": {"op": "sum", "value": "sst"}},
+        "cache": False,
+    }
+
+    def wait_for_compaction() -> None:
+        def has_only_segments() -> bool:
+            status = cluster.get_status()
+            return bool(
+                status["uncompacted_tile_count"] == 0 and count_replicas(cluster) == 2 * status["segment_count"]
+            )
+
+        wait_for(has_only_segments, "the tiles are compacted and released")
+
+    settings = ["compaction_quiet_seconds=1", "segment_bytes=256KiB"]
+    with cluster.run_nodes(*(word for setting in settings for word in ("--set", setting))) as client:
+        cluster.run_command("ingest", "granules", *paths)
+        expected = client.query(query, progress=False).load()
+        wait_for_compaction()
+        xr.testing.assert_equal(client.query(query, progress=False), expected)
+
+        versions = [tile["version"] for tile in client.list_tiles("granules")]
+        cluster.run_command("ingest", "granules", *paths)
+        with xr.open_dataset(paths[0]) as granule:
+            granule.to_netcdf(tmp_path / "copy.nc")
+            granule.isel(y=slice(0, 250)).to_netcdf(tmp_path / "subset.nc")
+        for name in ("copy.nc", "subset.nc"):
+            lines = cluster.run_command("ingest", "granules", tmp_path / name, status=2)
+            assert "conflict" in str(lines), lines
+            assert paths[0].name in str(lines), lines
+        assert [tile["version"] for tile in client.list_tiles("granules")] == versions
+
+        cluster.run_command("ingest", "granules", tmp_path / "copy.nc", "--replace")
+        wait_for_compaction()
+        assert paths[0].name not in [tile["tile_id"] for tile in client.list_tiles("granules")]
+        xr.testing.assert_equal(client.query(query, progress=False), expected)
 
 
 def count_replicas(cluster: LocalCluster) -> int:

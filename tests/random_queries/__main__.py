@@ -20,6 +20,8 @@ from kelvin.query import RemoteQuery
 from random_queries import expected, queries, tiles
 
 _QUERY_TIMEOUT_SECONDS = 180
+_DELETION_STRIDE = 11
+_COMPACTION_OPTIONS = ("--set", "segment_bytes=2MiB")
 
 
 def create_parser() -> argparse.ArgumentParser:
@@ -32,17 +34,21 @@ def create_parser() -> argparse.ArgumentParser:
     parser.add_argument("--compute", default="3", help="the number of compute nodes")
     parser.add_argument("--compute-memory", default="256MiB")
     parser.add_argument("--kill-share", type=float, default=0, help="the share of bursts in which a node is killed")
+    parser.add_argument("--compact", action="store_true", help="query segments, and not the tiles' own files")
     return parser
 
 
 class Comparison:
     """A cluster, its tiles' readings, and the counts of what has been compared."""
 
-    def __init__(self, cluster: LocalCluster, client: kelvin.Client, paths: list[Path]) -> None:
+    def __init__(self, cluster: LocalCluster, client: kelvin.Client, paths: list[Path], is_compacted: bool) -> None:
         self.counts = Counter[str](violations=0)
         self._cluster = cluster
         self._client = client
-        self._client.ingest(queries.DATASET, paths, keep_both=True)
+        if is_compacted:
+            paths = self._ingest_and_compact(paths)
+        else:
+            self._client.ingest(queries.DATASET, paths, keep_both=True)
         self._readings = expected.read_tiles(paths)
 
     def run_burst(self, seed: int, burst_index: int, kill_share: float) -> None:
@@ -73,6 +79,19 @@ class Comparison:
             if node["state"] != "live":
                 self.counts["violations"] += 1
                 print(f"VIOLATION: {node['id']} is {node['state']}")
+
+    def _ingest_and_compact(self, paths: list[Path]) -> list[Path]:
+        """Compact twice, so that segments are rewritten, and then delete some members. Return the live tiles' paths."""
+        for part in (paths[::3], paths[1::3] + paths[2::3]):
+            self._client.ingest(queries.DATASET, part, keep_both=True)
+            self._cluster.run_command("dataset", "compact", queries.DATASET)
+        for path in paths[::_DELETION_STRIDE]:
+            self._client.delete_tile(queries.DATASET, path.name)
+        status = self._client.get_cluster_status()
+        assert status["segment_count"] > 1, status
+        assert status["uncompacted_tile_count"] == 0, status
+        self.counts["segments"] = status["segment_count"]
+        return [path for index, path in enumerate(paths) if index % _DELETION_STRIDE]
 
     def _submit_query(self, burst_index: int, query: queries.Query) -> RemoteQuery | None:
         try:
@@ -130,8 +149,8 @@ def compare_queries(arguments: argparse.Namespace) -> bool:
     paths = tiles.write_tiles(arguments.output / "tiles", arguments.tiles, arguments.seed)
     cluster = LocalCluster(select_distribution(), arguments.output / "cluster")
     sizes = ("--storage", "3", "--compute", arguments.compute, "--compute-memory", arguments.compute_memory)
-    with cluster.run_nodes(*sizes) as client:
-        comparison = Comparison(cluster, client, paths)
+    with cluster.run_nodes(*sizes, *(_COMPACTION_OPTIONS if arguments.compact else ())) as client:
+        comparison = Comparison(cluster, client, paths, arguments.compact)
         deadline, burst_index = time.monotonic() + arguments.seconds, arguments.first_burst
         while time.monotonic() < deadline:
             comparison.run_burst(arguments.seed, burst_index, arguments.kill_share)

@@ -10,7 +10,7 @@ from clusters.base import select_distribution
 from clusters.local import LocalCluster
 
 from kelvin.ingest import find_command
-from upgrade.release_data import RELEASE_COMMITS, ReleaseData, write_release_data
+from upgrade.release_data import RELEASE_COMMITS, SEGMENT_COMMITS, ReleaseData, write_release_data
 
 
 def extract_sources(commit: str, directory: Path) -> Path:
@@ -21,7 +21,7 @@ def extract_sources(commit: str, directory: Path) -> Path:
     return directory
 
 
-@pytest.fixture(scope="session", params=RELEASE_COMMITS[:3])
+@pytest.fixture(scope="session", params=SEGMENT_COMMITS + RELEASE_COMMITS[:3])
 def release_sources(request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory) -> Path:
     """The files of a recent release."""
     return extract_sources(request.param, tmp_path_factory.mktemp("sources"))
@@ -47,7 +47,7 @@ def release_data(get_release_data: Callable[[str], ReleaseData], release_commit:
 
 def create_release_data(commit: str, tmp_path_factory: pytest.TempPathFactory) -> ReleaseData:
     sources = extract_sources(commit, tmp_path_factory.mktemp("release"))
-    data = write_release_data(sources / "kelvin", tmp_path_factory.mktemp("release-data"))
+    data = write_release_data(sources / "kelvin", tmp_path_factory.mktemp("release-data"), commit in SEGMENT_COMMITS)
     shutil.copytree(data.cluster.directory, data.cluster.directory.with_name("original"))
     return data
 

@@ -5,10 +5,10 @@ import subprocess
 import pytest
 import xarray as xr
 from clusters.local import LocalCluster
-from clusters.waiting import wait_until
+from clusters.waiting import wait_for, wait_until
 
 import kelvin
-from upgrade.release_data import ReleaseData, StoredResult
+from upgrade.release_data import DATASETS, ReleaseData, StoredResult
 
 _TILE_FIELDS = ("tile_id", "version", "reading_count", "stored_bytes")
 _REPAIR_TIMEOUT_SECONDS = 90
@@ -55,6 +55,17 @@ def test_catalog_and_tiles_open(cluster: LocalCluster, release_data: ReleaseData
         cluster.run_command("generate", "swath", "--tiles", "1", "--size", "96", "--start", "2026-02-01T00:00:00Z")
     with cluster.run_nodes() as client:
         assert len(list(client.list_tiles("swath"))) == len(release_data.tiles["swath"]) + 1
+
+
+def test_tiles_are_compacted(cluster: LocalCluster, release_data: ReleaseData) -> None:
+    tile_files = list(cluster.directory.glob("data/storage-*/tiles/*/*"))
+    with cluster.run_nodes() as client:
+        wait_for(lambda: cluster.get_status()["feature_level"] >= 3, "the feature level enables segments")
+        for dataset in DATASETS:
+            assert cluster.run_command("dataset", "compact", dataset)[-1]["uncompacted_tile_count"] == 0
+        # The deleted tile is retained in its own file.
+        wait_for(lambda: sum(path.exists() for path in tile_files) <= 2, "the live tiles' files are deleted")
+        assert_tiles(client, release_data)
 
 
 def test_slice_packs_open(cluster: LocalCluster, release_data: ReleaseData) -> None:

@@ -1,0 +1,46 @@
+"""The segments of format 3 that release 0.5.0 wrote. Its other formats are those of test_upgrade."""
+
+import shutil
+
+import pytest
+from clusters.local import LocalCluster
+from clusters.tile_files import get_format_version
+from clusters.waiting import wait_for
+
+from upgrade.release_data import DATASETS, SEGMENT_COMMITS, ReleaseData
+from upgrade.test_upgrade import assert_stored_results, assert_tiles
+
+TESTED_COMMITS = SEGMENT_COMMITS
+
+_LATEST_LEVEL = 4
+
+
+@pytest.mark.parametrize("catalog_source", ["raft_log", "backup"])
+def test_segments_are_read_repaired_and_rewritten(
+    cluster: LocalCluster, release_data: ReleaseData, catalog_source: str
+) -> None:
+    tile_directory = cluster.directory / "data/storage-1/tiles"
+    contents = {path: path.read_bytes() for path in tile_directory.glob("*/*")}
+    assert 3 in map(get_format_version, contents.values())
+    shutil.rmtree(tile_directory)
+    if catalog_source == "backup":
+        cluster.restore_backup(release_data.backup_file)
+    with cluster.run_nodes("--set", f"max_feature_level={_LATEST_LEVEL}") as client:
+        wait_for(lambda: cluster.get_status()["feature_level"] == _LATEST_LEVEL, "the feature level has risen")
+        assert_stored_results(client, release_data)
+        assert_tiles(client, release_data)
+        if catalog_source == "backup":
+            cluster.run_command("cluster", "enable-collection")
+        wait_for(lambda: all(path.exists() for path in contents), "the lost replicas are restored")
+
+        # Larger tiles of the same period absorb the segments of swath. They are deleted, and stay as members.
+        old_ids = {tile["tile_id"] for tile in release_data.tiles["swath"]}
+        cluster.run_command("generate", "swath", "--tiles", "3", "--size", "256", "--start", "2026-01-02T00:00:00Z")
+        for dataset in DATASETS:
+            assert cluster.run_command("dataset", "compact", dataset)[-1]["uncompacted_tile_count"] == 0
+        for tile in list(client.list_tiles("swath")):
+            if tile["tile_id"] not in old_ids:
+                client.delete_tile("swath", tile["tile_id"])
+        rewritten_paths = [path for path, content in contents.items() if get_format_version(content) == 3]
+        wait_for(lambda: not all(path.exists() for path in rewritten_paths), "a segment of format 3 is rewritten")
+        assert_tiles(client, release_data)
