@@ -52,6 +52,9 @@ final class CoverageTable {
   /** Whether a runner holds replicas without reserved memory. */
   private boolean overcommits;
 
+  /** Whether partials without reserved memory have caused no failure and little spilling. */
+  private boolean mayBorrow = true;
+
   private long pendingBytes;
   private int finishedCount;
   private long finishedPairCount;
@@ -128,12 +131,15 @@ final class CoverageTable {
   }
 
   void recordSpill(Participant holder, long spilledBytes) {
-    overcommits &= spilledBytes <= MAX_SPILL_RATIO * holder.denseBytes;
+    if (spilledBytes > MAX_SPILL_RATIO * holder.denseBytes) {
+      stopOvercommitting();
+    }
   }
 
   /** From now on, tasks send their readings to holders that have reserved memory for them. */
   void stopOvercommitting() {
     overcommits = false;
+    mayBorrow = false;
   }
 
   long getPendingBytes() {
@@ -249,7 +255,27 @@ final class CoverageTable {
       return reserveMemory(own != null ? own : addPartial(slice, scope.createId(), runner));
     }
     Partial remote = slice.partials.get(task % slice.partials.size());
-    return remote.reservedBytes > 0 ? remote : slice.partials.getFirst();
+    Partial chosen = remote.reservedBytes > 0 ? remote : slice.partials.getFirst();
+    return chosen.holder.isSlow() && !runner.isSlow() && mayBorrow
+        ? chooseSubstitute(slice, runner)
+        : chosen;
+  }
+
+  /** Returns a partial that stands in for one on a slow node. A new one has no reserved memory. */
+  private Partial chooseSubstitute(SliceState slice, Participant runner) {
+    return slice.partials.stream()
+        .filter(partial -> !partial.holder.isSlow())
+        .findFirst()
+        .orElseGet(() -> addPartial(slice, scope.createId(), runner));
+  }
+
+  /** Returns an estimate of the readings that the holder's eviction would lose. */
+  double countHeldReadings(Participant holder) {
+    return slices.stream()
+        .map(holder.partials::get)
+        .filter(Objects::nonNull)
+        .mapToDouble(partial -> partial.readingCount)
+        .sum();
   }
 
   /** Records that the partial contains the task, unless the partial has been dropped since. */

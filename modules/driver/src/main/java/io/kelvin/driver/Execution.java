@@ -31,6 +31,9 @@ final class Execution implements SessionManager.Listener {
     /** The node has opened a session, possibly without a grant of the leader. */
     void onReplacementJoined(String nodeId);
 
+    /** Raises the memory of the driver's plan to {@code totalBytes}, or returns false. */
+    boolean tryReservePlanBytes(long totalBytes);
+
     void onQueryFinished();
   }
 
@@ -47,6 +50,8 @@ final class Execution implements SessionManager.Listener {
   private final TaskOutcomes taskOutcomes;
   private final SliceCompletion completion;
   private final LinkFaults linkFaults;
+  private final SlowNodes slowNodes;
+  private final NodeGrowth growth;
   private final StorageFaults storageFaults = new StorageFaults();
   private long tickCount;
   private long lastTickMillis;
@@ -108,6 +113,8 @@ final class Execution implements SessionManager.Listener {
             stats,
             listener::onSliceFinished);
     linkFaults = new LinkFaults(members);
+    slowNodes = new SlowNodes(scope, members, planner.getModel().query(), sessions, coverageTable);
+    growth = new NodeGrowth(scope, planner, sessions, listener::tryReservePlanBytes);
   }
 
   /** Starts from the slices that earlier drivers finished, without a silent node, if any. */
@@ -173,6 +180,7 @@ final class Execution implements SessionManager.Listener {
   public void onJoined(Participant participant, OpenQueryResponse response) {
     stats.endQueueing();
     dispatcher.addParticipant(participant, response);
+    slowNodes.recordSlowdown(participant, response.getSlowdown());
     coverageTable.adoptPartials(participant, response);
     if (sessions.hasInitialSessions()) {
       listener.onReplacementJoined(participant.node.getNodeId());
@@ -181,6 +189,7 @@ final class Execution implements SessionManager.Listener {
 
   @Override
   public void onSessionsOpened() {
+    slowNodes.updateSlowdowns();
     resumeOpenSlices();
     openPassIfDue();
   }
@@ -189,6 +198,7 @@ final class Execution implements SessionManager.Listener {
   public void onReports(Participant runner, List<AttemptReport> reports, SyncResponse response) {
     stats.updateTotals(runner.node.getNodeId(), response);
     dispatcher.recordLoad(runner, response);
+    slowNodes.recordSlowdown(runner, response.getSlowdown());
     coverageTable.recordSpill(runner, response.getSpilledBytes());
     if (storageFaults.recordState(
         runner, response.getReadState(), scope.getMillis(), members.getStorageLatenessMillis())) {
@@ -198,6 +208,7 @@ final class Execution implements SessionManager.Listener {
     List<LinkFaults.Failure> linkFailures = new ArrayList<>();
     for (AttemptReport report : reports) {
       stats.addWork(runner.node.getNodeId(), report.getStats());
+      slowNodes.recordWork(runner, report.getStats());
       Attempt ended = Objects.requireNonNull(runner.attempts.remove(report.getAttemptId()));
       linkFailures.addAll(LinkFaults.findFailures(ended, report));
       switch (ended) {
@@ -229,6 +240,7 @@ final class Execution implements SessionManager.Listener {
     stats.lostNodeCount++;
     limits.recordEviction(participant.node, reason);
     linkFaults.removeLinks(participant);
+    slowNodes.removeParticipant(participant);
     storageFaults.removeParticipant(participant);
     dispatcher.reclaimTasks(participant);
     List<Partial> dropped = coverageTable.dropPartials(participant);
@@ -238,7 +250,7 @@ final class Execution implements SessionManager.Listener {
     completion.removeOwner(participant);
     sessions.openMissingSessions();
     if (sessions.hasInitialSessions()) {
-      coverageTable.openSlices(sessions.getParticipants());
+      coverageTable.openSlices(listFastParticipants());
       onSessionsOpened();
     }
   }
@@ -274,6 +286,9 @@ final class Execution implements SessionManager.Listener {
         hasLostState = false;
         resumeOpenSlices();
       }
+      slowNodes.checkParticipants(TICK_MILLIS);
+      completion.replaceSlowOwners();
+      growth.addNodesIfDue(getProgress(), dispatcher.getQueuedCount());
       dispatcher.dispatchTasks();
       dispatcher.recallTasks();
       dispatcher.duplicateStragglers();
@@ -294,7 +309,7 @@ final class Execution implements SessionManager.Listener {
         || !sessions.hasInitialSessions()) {
       return;
     }
-    List<Participant> participants = sessions.getParticipants();
+    List<Participant> participants = listFastParticipants();
     long freeBytes = participants.stream().mapToLong(node -> node.freeBytes).sum();
     long capacityBytes = participants.stream().mapToLong(node -> node.denseBytes).sum();
     if (coverageTable.getOpenCount() == 0
@@ -303,6 +318,10 @@ final class Execution implements SessionManager.Listener {
       stats.passCount += opened.isEmpty() ? 0 : 1;
       resumeSlices(opened);
     }
+  }
+
+  private List<Participant> listFastParticipants() {
+    return sessions.getParticipants().stream().filter(node -> !node.isSlow()).toList();
   }
 
   private void resumeOpenSlices() {

@@ -35,11 +35,18 @@ final class Participant {
   /** The slices that it has been told to finish. Changed only by {@link SliceCompletion}. */
   int ownedSliceCount;
 
+  /** Its time per task as a multiple of the others', or 0. Changed only by {@link SlowNodes}. */
+  double slowdown;
+
   Participant(NodeInfo node, int group, ExecutorChannel channel, long denseBytes) {
     this.node = node;
     this.group = group;
     this.channel = channel;
     this.denseBytes = denseBytes;
     freeBytes = denseBytes;
+  }
+
+  boolean isSlow() {
+    return slowdown > 0;
   }
 }

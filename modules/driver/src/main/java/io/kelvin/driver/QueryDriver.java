@@ -135,6 +135,11 @@ final class QueryDriver implements Execution.Listener {
   }
 
   @Override
+  public boolean tryReservePlanBytes(long totalBytes) {
+    return planning.tryReserveBytes(totalBytes);
+  }
+
+  @Override
   public void onQueryFinished() {
     finishQuery(null);
   }

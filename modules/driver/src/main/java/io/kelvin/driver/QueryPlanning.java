@@ -152,6 +152,11 @@ final class QueryPlanning {
     return claim != null && claim.isGranted() ? claim.getBytes() : 0;
   }
 
+  /** Raises the plan's memory to {@code totalBytes}, if that is possible without waiting. */
+  boolean tryReserveBytes(long totalBytes) {
+    return totalBytes <= getBudget().getMaxPlanBytes() && getClaim().tryGrow(totalBytes);
+  }
+
   /** For a query that holds accumulators, which other plans may wait for. */
   void expediteClaim() {
     if (claim != null) {

@@ -8,6 +8,7 @@ import io.kelvin.planner.Plan;
 import io.kelvin.planner.Planner;
 import io.kelvin.protocol.ExecutorMethods;
 import io.kelvin.protocol.LeaderMethods;
+import io.kelvin.protocol.MemoryBudget;
 import io.kelvin.protocol.proto.AttemptReport;
 import io.kelvin.protocol.proto.ExecutorCommand;
 import io.kelvin.protocol.proto.Member;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +41,7 @@ final class SessionManager {
   private static final long REFUSAL_RETRY_MILLIS = 25;
   private static final int MAX_REFUSAL_RETRIES = 12;
   private static final long EXCLUSION_MILLIS = 2_000;
+  private static final long SLOW_NODE_EXCLUSION_MILLIS = 60_000;
   private static final int POLL_MILLIS = 300;
   private static final int POLL_MILLIS_PER_MEMBER = 2;
   private static final int SILENCE_MILLIS = 1_200;
@@ -85,6 +88,7 @@ final class SessionManager {
     int readFaultCount;
 
     long excludedUntilMillis;
+    long slowUntilMillis = Long.MIN_VALUE;
     boolean isSuspected;
   }
 
@@ -198,11 +202,40 @@ final class SessionManager {
     targetCount = Math.max(targetCount, nodeCount);
   }
 
+  /** Returns the healthy nodes outside the query that seem to have memory for a session. */
+  Stream<Member> streamUnusedNodes() {
+    return members.getAvailable(NodeRole.NODE_ROLE_COMPUTE).stream()
+        .filter(member -> isEligible(member.getInfo()) && !member.getIsDegraded())
+        .filter(
+            member ->
+                member.getReservedBytes() + openRequest.getReservationBytes()
+                    <= new MemoryBudget(member.getInfo().getMemoryBudgetBytes())
+                        .getAccumulatorBytes());
+  }
+
+  /** Opens sessions beyond the plan's node count. */
+  void addNodes(List<Member> nodes) {
+    for (Member member : nodes) {
+      scope.logInfo("adding " + member.getInfo().getNodeId() + " to the running query");
+      openSession(member.getInfo(), findSmallestGroup());
+    }
+  }
+
+  /** Evicts a node that has not failed, so the slice packs that it stores still count. */
+  void evictSlowNode(Participant participant, String reason) {
+    getHistory(participant.node).slowUntilMillis = scope.getMillis() + SLOW_NODE_EXCLUSION_MILLIS;
+    removeParticipant(participant, reason, /* isSuspected= */ false);
+  }
+
   void evict(Participant participant, String reason) {
+    removeParticipant(participant, reason, /* isSuspected= */ true);
+  }
+
+  private void removeParticipant(Participant participant, String reason, boolean isSuspected) {
     if (participants.remove(participant)) {
       participant.channel.close();
       needsSecondNode &= !participants.isEmpty();
-      excludeNode(participant.node, true);
+      excludeNode(participant.node, isSuspected);
       ExecutorCommand command =
           ExecutorCommand.newBuilder().setAbandonedAddress(participant.node.getAddress()).build();
       participants.forEach(other -> other.channel.send(command));
@@ -336,6 +369,7 @@ final class SessionManager {
   /** Each return of such a node would only get more work lost. */
   private boolean isKeptOut(String nodeId) {
     return (hasLastingFault(nodeId) && hasUsableNode(nodeId))
+        || isExcludedAsSlow(nodeId)
         || linkFaultCounts.entrySet().stream()
             .anyMatch(
                 link ->
@@ -348,6 +382,13 @@ final class SessionManager {
     History history = histories.get(nodeId);
     return history != null
         && Math.max(history.diskFaultCount, history.readFaultCount) >= LASTING_FAULT_COUNT;
+  }
+
+  private boolean isExcludedAsSlow(String nodeId) {
+    History history = histories.get(nodeId);
+    return history != null
+        && scope.getMillis() < history.slowUntilMillis
+        && !participants.isEmpty();
   }
 
   private boolean isExcludedAsSuspect(String nodeId) {

@@ -114,6 +114,21 @@ final class SliceCompletion {
     restoreCopies(true);
   }
 
+  /** Has other nodes finish the slices that slow ones have yet to. The first result is kept. */
+  void replaceSlowOwners() {
+    for (Participant owner : sessions.getParticipants()) {
+      if (owner.isSlow()) {
+        for (Attempt attempt : List.copyOf(owner.attempts.values())) {
+          // After a failure, the owners take turns whatever their speed.
+          if (attempt instanceof Attempt.OfSlice ofSlice
+              && ofSlice.slice().finishFailureCount == 0) {
+            retrySlice(ofSlice);
+          }
+        }
+      }
+    }
+  }
+
   void finishIfComplete(SliceState slice) {
     if (!slice.isOpen() || !slice.missingTasks.isEmpty() || slice.finishAttempt != null) {
       return;
@@ -211,7 +226,7 @@ final class SliceCompletion {
 
   /**
    * Returns the holder with the most readings that has not finished far more than its share, and
-   * after failures the other nodes in turn.
+   * after failures the other nodes in turn. A slow node is chosen only after failures.
    */
   private Participant chooseOwner(SliceState slice) {
     List<Participant> participants = sessions.getParticipants();
@@ -226,6 +241,13 @@ final class SliceCompletion {
                         partial -> Math.min(0, maxOwnedCount - partial.holder.ownedSliceCount))
                     .thenComparingDouble(partial -> partial.readingCount))
             .holder;
+    if (holder.isSlow() && slice.finishFailureCount == 0) {
+      return Collections.min(
+          participants,
+          Comparator.comparing(Participant::isSlow)
+              .thenComparing(node -> !node.partials.containsKey(slice))
+              .thenComparingInt(node -> node.ownedSliceCount));
+    }
     int offset = slice.finishFailureCount / ATTEMPTS_PER_OWNER;
     return offset == 0
         ? holder

@@ -52,6 +52,9 @@ final class TaskDispatcher {
   /** A node that is this many times slower than the mean still ends its batch before the query. */
   private static final int QUEUED_TASKS_PER_BATCHED = 4;
 
+  /** A slow node gets tasks while the queues last this many times as long as a task takes there. */
+  private static final int SLOW_NODE_QUEUE_FACTOR = 3;
+
   private static final long MIN_STRAGGLER_MILLIS = 500;
   private static final double STRAGGLER_LATENCY_RATIO = 4;
 
@@ -228,8 +231,13 @@ final class TaskDispatcher {
   }
 
   void recallTasks() {
+    for (Participant runner : participants) {
+      if (runner.isSlow()) {
+        TaskRecall.requestExcessTasks(runner, getSentTaskLimit(runner));
+      }
+    }
     if (queuedCount == 0) {
-      TaskRecall.requestTasks(participants, this::maySteal);
+      TaskRecall.requestTasks(participants, thief -> !thief.isSlow() && maySteal(thief));
     }
   }
 
@@ -262,7 +270,10 @@ final class TaskDispatcher {
     double overdueMillis =
         Math.max(MIN_STRAGGLER_MILLIS, STRAGGLER_LATENCY_RATIO * meanLatencyMillis);
     List<Participant> idle =
-        new ArrayList<>(participants.stream().filter(node -> node.attempts.isEmpty()).toList());
+        new ArrayList<>(
+            participants.stream()
+                .filter(node -> !node.isSlow() && node.attempts.isEmpty())
+                .toList());
     for (Participant runner : participants) {
       for (Attempt attempt : runner.attempts.values()) {
         if (!idle.isEmpty()
@@ -282,6 +293,11 @@ final class TaskDispatcher {
 
   private int getSentTaskLimit(Participant runner) {
     int coreCount = runner.node.getCoreCount();
+    if (runner.isSlow()) {
+      double minQueuedCount =
+          SLOW_NODE_QUEUE_FACTOR * runner.slowdown * coreCount * participants.size();
+      return queuedCount >= minQueuedCount ? coreCount + 1 : 0;
+    }
     boolean isEnding = queuedCount < FINAL_SENT_TASKS_PER_CORE * coreCount * participants.size();
     int queuedShare =
         Math.min(runner.workList.queuedTasks.size(), queuedCount / participants.size());

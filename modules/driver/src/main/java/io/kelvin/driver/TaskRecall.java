@@ -15,6 +15,17 @@ final class TaskRecall {
 
   private TaskRecall() {}
 
+  /** Asks {@code victim} for the tasks that it has beyond {@code maxTaskCount}. */
+  static void requestExcessTasks(Participant victim, int maxTaskCount) {
+    WorkList workList = victim.workList;
+    int count = Math.min(workList.recallableTaskCount, workList.sentTaskCount - maxTaskCount);
+    if (count > 0) {
+      workList.thief = null;
+      workList.recallableTaskCount = 0;
+      victim.channel.send(ExecutorCommand.newBuilder().setRecalledTaskCount(count).build());
+    }
+  }
+
   /** Asks the busiest nodes for half of their recallable tasks, each for one of the least busy. */
   static void requestTasks(List<Participant> participants, Predicate<Participant> maySteal) {
     List<Participant> byBacklog =

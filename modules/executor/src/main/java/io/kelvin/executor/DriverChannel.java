@@ -73,6 +73,7 @@ final class DriverChannel {
     openResponse =
         session.partials.beginSession(session.getId()).toBuilder()
             .setScanKey(scanKey)
+            .setSlowdown(getSlowdown())
             .setOtherQueryCount(otherQueryCount.getAsInt())
             .build();
   }
@@ -144,6 +145,11 @@ final class DriverChannel {
         deadlines.recordLoss();
       }
       case RECALLED_TASK_COUNT -> recallTasks(command.getRecalledTaskCount());
+      case SCAN_COMPARISON ->
+          session
+              .resources
+              .slowdownMeter()
+              .recordComparison(command.getScanComparison(), loop.getMillis());
       case KIND_NOT_SET -> throw new IllegalArgumentException("command has no kind");
     }
   }
@@ -203,6 +209,10 @@ final class DriverChannel {
     }
   }
 
+  private float getSlowdown() {
+    return session.resources.slowdownMeter().getSlowdown(loop.getMillis());
+  }
+
   private SyncResponse createResponse() {
     return SyncResponse.newBuilder()
         .setNextCommandIndex(nextCommandIndex)
@@ -212,6 +222,7 @@ final class DriverChannel {
         .setReadState(session.resources.chunkSource().getReadState())
         .setOtherQueryCount(otherQueryCount.getAsInt())
         .setIsWaitingForDisks(session.resources.chunkSource().getDiskLoad().isWaiting())
+        .setSlowdown(getSlowdown())
         .setWaitingTaskCount(scheduler.getWaitingCount())
         .setRecallableTaskCount((int) streamRecallableTasks().count())
         .setSpilledBytes(session.partials.getSpilledBytes())

@@ -69,6 +69,22 @@ public record Plan(
         prediction);
   }
 
+  Plan withNodeCount(int newNodeCount) {
+    return new Plan(
+        strategy,
+        newNodeCount,
+        groupCount,
+        hotSliceReadingCount,
+        denseBytes,
+        growthBytes,
+        sessionBytes,
+        scanExcessBytes,
+        minBytes,
+        placement,
+        preferredNodeIds,
+        prediction);
+  }
+
   /** Returns the reservation in which a node holds one slice of {@code sliceBytes}. */
   public long getFloorBytes(long sliceBytes) {
     return getReservationBytes() - growthBytes - Math.max(0, denseBytes - sliceBytes);

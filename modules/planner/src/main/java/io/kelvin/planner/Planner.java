@@ -110,6 +110,16 @@ public final class Planner {
     return driverBytes;
   }
 
+  /** Returns what {@link #getDriverBytes} becomes if the query grows to {@code nodeCount} nodes. */
+  public long estimateDriverBytes(int nodeCount) {
+    return driverBytes - best.estimateDriverBytes() + best.estimateDriverBytes(nodeCount);
+  }
+
+  /** Returns whether the plan has all the compute nodes that were available. */
+  public boolean usesEveryNode() {
+    return getPlan().nodeCount() >= cluster.computeNodeCount;
+  }
+
   /** Returns the tasks of one window. It reserves the bytes of the whole driver meanwhile. */
   public List<Task> cutWindow(SectionTable window, PlanningControl control) {
     long otherBytes = driverBytes - PlanSize.estimateCuttingBytes(best.decomposition);

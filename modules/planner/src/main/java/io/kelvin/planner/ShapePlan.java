@@ -78,7 +78,12 @@ final class ShapePlan {
 
   /** Returns the peak while a driver runs it, without the bytes that every shape takes. */
   long estimateDriverBytes() {
-    return PlanSize.estimateDriverBytes(model, decomposition, chosen.plan(), cluster)
+    return estimateDriverBytes(chosen.plan().nodeCount());
+  }
+
+  long estimateDriverBytes(int nodeCount) {
+    return PlanSize.estimateDriverBytes(
+            model, decomposition, chosen.plan().withNodeCount(nodeCount), cluster)
         + remainingTaskBytes;
   }
 }

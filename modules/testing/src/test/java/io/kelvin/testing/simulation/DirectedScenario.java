@@ -22,6 +22,7 @@ record DirectedScenario(
             BlockScenarios.ALL,
             CacheScenarios.ALL,
             ComputeScenarios.ALL,
+            ElasticityScenarios.ALL,
             MemoryScenarios.ALL,
             RecallScenarios.ALL,
             ResultScenarios.ALL,

@@ -139,10 +139,25 @@ final class ScenarioContext implements FakeNetwork.Observer {
 
   /** Makes a query take minutes, with jobs that are too short to count as stalls. */
   void slowComputeNodes() {
-    for (SimulatedComputeNode node : cluster.computeNodes) {
-      node.slowdown = SLOW_JOB_MILLIS / cluster.configuration.maxJobMillis();
-      addFault(() -> node.slowdown = 1);
-    }
+    cluster.computeNodes.forEach(this::slowComputeNode);
+  }
+
+  void slowComputeNode(SimulatedComputeNode node) {
+    node.slowdown = SLOW_JOB_MILLIS / cluster.configuration.maxJobMillis();
+    addFault(() -> node.slowdown = 1);
+  }
+
+  /** Fails the seed if a request that matches {@code filter} is sent from now on. */
+  void forbidRequests(String description, Predicate<Call> filter) {
+    cluster.network.addObserver(
+        new FakeNetwork.Observer() {
+          @Override
+          public void onRequest(Call call) {
+            if (filter.test(call)) {
+              cluster.reportFailure("unexpected request: " + description);
+            }
+          }
+        });
   }
 
   SimulatedComputeNode getComputeNode(String nodeId) {
@@ -167,6 +182,15 @@ final class ScenarioContext implements FakeNetwork.Observer {
   Call waitForRemoteTask() {
     return waitForRequest(
         "a task for another node", call -> hasTask(call) && !call.from().equals(call.to()));
+  }
+
+  /** Returns once the leader counts exactly {@code nodeCount} compute nodes as live. */
+  void waitForLiveComputeNodes(int nodeCount) {
+    waitUntil(
+        nodeCount + " live compute nodes",
+        () ->
+            cluster.getLeader().coordinator.getServices().membership().getLiveComputeNodes().size()
+                == nodeCount);
   }
 
   void waitForPath(RecoveryPath path) {

@@ -128,12 +128,13 @@ final class SimulatedComputeNode extends SimulatedDataNode {
             () -> spillsAllBlocks,
             () -> cluster.hasWholeUnits);
     Executor planningThreads = createThreads(info.getCoreCount(), jobMillis);
-    Executor workers = createThreads(info.getCoreCount(), jobMillis, () -> areWorkersStalled);
+    SimulatedThreads workers =
+        createThreads(info.getCoreCount(), jobMillis, () -> areWorkersStalled);
     executor =
         new QueryExecutor(
             new ExecutorContext(
                 info,
-                process,
+                workers.createTimedLoop(),
                 shrinking,
                 job -> workers.execute(() -> runJob(job)),
                 random,
@@ -187,7 +188,9 @@ final class SimulatedComputeNode extends SimulatedDataNode {
         .createHeartbeat(info)
         .addAllReservations(executor.getReservations())
         .setPlanUsage(compactionLender.addBorrowedBytes(drivers.getPlanUsage()))
-        .setSpeed(executor.getSpeed())
+        // A job's virtual time does not depend on its size, so it is no input for the cost model.
+        .setSpeed(
+            executor.getSpeed().toBuilder().clearNanosPerCostUnit().clearNanosPerEncodedByte())
         .setIsStorageUnreachable(storageProbe.isStorageUnreachable())
         .setIsStorageLinkSlow(bandwidthProbe.isLinkSlow())
         .build();

@@ -110,7 +110,8 @@ sealed class SimulatedDataNode extends SimulatedNode permits SimulatedComputeNod
     return createThreads(threadCount, maxJobMillis, () -> false);
   }
 
-  final Executor createThreads(int threadCount, int maxJobMillis, BooleanSupplier isPoolStalled) {
+  final SimulatedThreads createThreads(
+      int threadCount, int maxJobMillis, BooleanSupplier isPoolStalled) {
     return new SimulatedThreads(
         process,
         threadCount,

@@ -15,6 +15,9 @@ final class SimulatedThreads implements Executor {
   private final Queue<Runnable> jobs = new ArrayDeque<>();
   private int idleThreadCount;
 
+  /** The duration of the running job, until that job has read the clock. */
+  private long unreadJobMillis;
+
   SimulatedThreads(
       EventLoop loop, int threadCount, LongSupplier jobMillis, BooleanSupplier isStalled) {
     this.loop = loop;
@@ -27,6 +30,33 @@ final class SimulatedThreads implements Executor {
   public void execute(Runnable job) {
     jobs.add(job);
     startJob();
+  }
+
+  /** Returns a view of the loop in which a job's first reading of the clock is the job's start. */
+  EventLoop createTimedLoop() {
+    return new EventLoop() {
+      @Override
+      public long getNanos() {
+        long nanos = loop.getNanos() - 1_000_000 * unreadJobMillis;
+        unreadJobMillis = 0;
+        return nanos;
+      }
+
+      @Override
+      public long getEpochMillis() {
+        return loop.getEpochMillis();
+      }
+
+      @Override
+      public Timer schedule(long delayMillis, Runnable action) {
+        return loop.schedule(delayMillis, action);
+      }
+
+      @Override
+      public void execute(Runnable action) {
+        loop.execute(action);
+      }
+    };
   }
 
   private void startJob() {
@@ -44,7 +74,9 @@ final class SimulatedThreads implements Executor {
       loop.schedule(100, () -> runJob(job, remainingMillis));
       return;
     }
+    unreadJobMillis = 2 * remainingMillis;
     job.run();
+    unreadJobMillis = 0;
     loop.schedule(
         remainingMillis,
         () -> {

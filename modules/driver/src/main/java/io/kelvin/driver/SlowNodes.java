@@ -1,0 +1,203 @@
+package io.kelvin.driver;
+
+import io.kelvin.core.Optimization;
+import io.kelvin.core.Query;
+import io.kelvin.protocol.proto.ExecutorCommand;
+import io.kelvin.protocol.proto.Member;
+import io.kelvin.protocol.proto.ScanComparison;
+import io.kelvin.protocol.proto.WorkStats;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToDoubleFunction;
+
+/**
+ * Marks the participants that are far slower than the others. Such a node gets tasks only while
+ * many are queued, and gets no slices to hold or finish. It is evicted once waiting for it has cost
+ * as much as redoing its partials. See journal/slow-nodes.md.
+ */
+final class SlowNodes {
+  /** A node is sent a comparison for this much scan time, so a short query sends none. */
+  private static final long MIN_COMPARED_NANOS = 100_000_000;
+
+  private static final int MIN_MEASURED_TASK_COUNT = 6;
+  private static final double WEIGHT_DECAY_PER_TASK = 0.9;
+
+  /** Assumed for a node whose link to storage is slow, which its scan times do not show. */
+  private static final double DEGRADED_SLOWDOWN = 8;
+
+  private static final long MIN_BLOCKING_MILLIS = 2_000;
+
+  /** The measurements of one participant. */
+  private static final class Load {
+    double recentNanos;
+    double recentReadingCount;
+    double recentTaskCount;
+    long uncomparedNanos;
+    int uncomparedTaskCount;
+    long uncomparedReadingCount;
+    double reportedSlowdown;
+
+    /** The time for which the query has waited for slow nodes only, while this one was slow. */
+    long blockingMillis;
+  }
+
+  private final QueryScope scope;
+  private final Members members;
+  private final SessionManager sessions;
+  private final CoverageTable coverageTable;
+  private final boolean isEnabled;
+  private final Map<Participant, Load> loads = new LinkedHashMap<>();
+  private long measuredTaskCount;
+
+  SlowNodes(
+      QueryScope scope,
+      Members members,
+      Query query,
+      SessionManager sessions,
+      CoverageTable coverageTable) {
+    this.scope = scope;
+    this.members = members;
+    this.sessions = sessions;
+    this.coverageTable = coverageTable;
+    // The queue of a slow node is emptied by stealing.
+    isEnabled = query.isEnabled(Optimization.WORK_STEALING);
+  }
+
+  void recordWork(Participant runner, WorkStats work) {
+    if (work.getReadingsScanned() > 0 && work.getScanNanos() > 0) {
+      Load load = getLoad(runner);
+      load.recentNanos = WEIGHT_DECAY_PER_TASK * load.recentNanos + (double) work.getScanNanos();
+      load.recentReadingCount =
+          WEIGHT_DECAY_PER_TASK * load.recentReadingCount + (double) work.getReadingsScanned();
+      load.recentTaskCount = WEIGHT_DECAY_PER_TASK * load.recentTaskCount + 1;
+      measuredTaskCount++;
+      load.uncomparedTaskCount++;
+      load.uncomparedNanos += work.getScanNanos();
+      load.uncomparedReadingCount += work.getReadingsScanned();
+    }
+  }
+
+  /** Takes the {@code slowdown} field of the participant's latest response. */
+  void recordSlowdown(Participant participant, double slowdown) {
+    getLoad(participant).reportedSlowdown = slowdown;
+  }
+
+  void removeParticipant(Participant participant) {
+    loads.remove(participant);
+    updateSlowdowns();
+  }
+
+  /**
+   * Sets {@link Participant#slowdown}. At least half of the participants are left to do the work.
+   */
+  void updateSlowdowns() {
+    List<Participant> participants = sessions.getParticipants();
+    long fastCount =
+        participants.stream()
+            .filter(node -> findSlowdown(node) == 0 && node.unreadableTasks.isEmpty())
+            .count();
+    for (Participant participant : participants) {
+      double slowdown =
+          isEnabled && 2 * fastCount >= participants.size() ? findSlowdown(participant) : 0;
+      if (slowdown > 0 && !participant.isSlow()) {
+        scope.logInfo(
+            "avoiding %s: it is %d times slower than other nodes"
+                .formatted(participant.node.getNodeId(), Math.round(slowdown)));
+      }
+      participant.slowdown = slowdown;
+    }
+  }
+
+  /** Runs once per tick, {@code elapsedMillis} after the previous one. */
+  void checkParticipants(long elapsedMillis) {
+    updateSlowdowns();
+    List<Load> measured = loads.values().stream().filter(load -> load.recentTaskCount > 0).toList();
+    double nanosPerReading =
+        findMedian(measured, load -> load.recentNanos / load.recentReadingCount);
+    if (measured.size() > 1 && measuredTaskCount >= MIN_MEASURED_TASK_COUNT) {
+      double nanosPerTask = findMedian(measured, load -> load.recentNanos / load.recentTaskCount);
+      loads.forEach((node, load) -> sendComparison(node, load, nanosPerReading, nanosPerTask));
+    }
+    if (isWaitingOnlyForSlowNodes()) {
+      for (Participant participant : List.copyOf(sessions.getParticipants())) {
+        if (participant.isSlow()) {
+          evictIfCheaper(participant, elapsedMillis, nanosPerReading);
+        }
+      }
+    }
+  }
+
+  /** Returns the lower median, so that the faster of two nodes is the reference; 0 for none. */
+  private static double findMedian(List<Load> measured, ToDoubleFunction<Load> value) {
+    double[] values = measured.stream().mapToDouble(value).sorted().toArray();
+    return values.length == 0 ? 0 : values[(values.length - 1) / 2];
+  }
+
+  private static void sendComparison(
+      Participant node, Load load, double nanosPerReading, double nanosPerTask) {
+    if (load.uncomparedNanos < MIN_COMPARED_NANOS) {
+      return;
+    }
+    long nanosByReadings = (long) (nanosPerReading * (double) load.uncomparedReadingCount);
+    long nanosByTasks = (long) (nanosPerTask * load.uncomparedTaskCount);
+    node.channel.deferCommand(
+        ExecutorCommand.newBuilder()
+            .setScanComparison(
+                ScanComparison.newBuilder()
+                    .setActualNanos(load.uncomparedNanos)
+                    .setMinExpectedNanos(Math.min(nanosByReadings, nanosByTasks))
+                    .setMaxExpectedNanos(Math.max(nanosByReadings, nanosByTasks)))
+            .build());
+    load.uncomparedNanos = 0;
+    load.uncomparedReadingCount = 0;
+    load.uncomparedTaskCount = 0;
+  }
+
+  private boolean isWaitingOnlyForSlowNodes() {
+    List<Participant> participants = sessions.getParticipants();
+    return participants.stream().anyMatch(Participant::isSlow)
+        && participants.stream().anyMatch(node -> !node.attempts.isEmpty())
+        && participants.stream()
+            .filter(node -> !node.isSlow())
+            .flatMap(node -> node.attempts.values().stream())
+            .allMatch(SlowNodes::needsSlowNode);
+  }
+
+  private static boolean needsSlowNode(Attempt attempt) {
+    List<Partial> partials =
+        switch (attempt) {
+          case Attempt.OfTask ofTask -> ofTask.bindings();
+          case Attempt.OfSlice ofSlice -> ofSlice.slice().partials;
+        };
+    return partials.stream().anyMatch(partial -> partial.holder.isSlow());
+  }
+
+  private void evictIfCheaper(Participant slowNode, long elapsedMillis, double nanosPerReading) {
+    Load load = getLoad(slowNode);
+    load.blockingMillis += elapsedMillis;
+    double fastCoreCount =
+        sessions.getParticipants().stream()
+            .filter(node -> !node.isSlow())
+            .mapToDouble(node -> node.node.getCoreCount() / (1.0 + node.workList.otherQueryCount))
+            .sum();
+    double redoMillis =
+        coverageTable.countHeldReadings(slowNode) * nanosPerReading / 1e6 / fastCoreCount;
+    if ((double) load.blockingMillis > Math.max(MIN_BLOCKING_MILLIS, redoMillis)) {
+      sessions.evictSlowNode(
+          slowNode,
+          "it is slow, and the query has waited %d ms for it".formatted(load.blockingMillis));
+    }
+  }
+
+  private double findSlowdown(Participant participant) {
+    Member member = members.findById(participant.node.getNodeId());
+    return Math.max(
+        getLoad(participant).reportedSlowdown,
+        member != null && member.getIsDegraded() ? DEGRADED_SLOWDOWN : 0);
+  }
+
+  private Load getLoad(Participant participant) {
+    return loads.computeIfAbsent(participant, _ -> new Load());
+  }
+}
