@@ -39,6 +39,35 @@ public enum DataType {
     return this == FLOAT32 || this == FLOAT64;
   }
 
+  /** Like {@link #getElement} for {@code count} elements, and faster without an optimizer. */
+  public void getElements(
+      ByteBuffer elements, int index, double[] target, int targetIndex, int count) {
+    switch (this) {
+      case UINT32 -> {
+        int[] values = new int[count];
+        elements.asIntBuffer().get(index, values);
+        for (int offset = 0; offset < count; offset++) {
+          target[targetIndex + offset] = (double) Integer.toUnsignedLong(values[offset]);
+        }
+      }
+      case UINT64 -> {
+        long[] values = new long[count];
+        elements.asLongBuffer().get(index, values);
+        for (int offset = 0; offset < count; offset++) {
+          target[targetIndex + offset] = (double) values[offset];
+        }
+      }
+      case FLOAT32 -> {
+        float[] values = new float[count];
+        elements.asFloatBuffer().get(index, values);
+        for (int offset = 0; offset < count; offset++) {
+          target[targetIndex + offset] = values[offset];
+        }
+      }
+      case FLOAT64 -> elements.asDoubleBuffer().get(index, target, targetIndex, count);
+    }
+  }
+
   /** Returns element {@code index} of {@code elements}, whose byte order must be set. */
   public double getElement(ByteBuffer elements, int index) {
     int offset = index * byteCount;

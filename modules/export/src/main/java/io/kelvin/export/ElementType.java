@@ -33,6 +33,38 @@ enum ElementType {
     return this == other ? this : FLOAT64;
   }
 
+  /**
+   * Returns big-endian elements, with {@code fillValue} for NaN. The command line has no optimizing
+   * compiler, so a buffer's bulk operations are several times as fast as {@link #putElement}.
+   */
+  ByteBuffer encodeElements(double[] values, double fillValue) {
+    ByteBuffer bytes = ByteBuffer.allocate(values.length * byteCount);
+    switch (this) {
+      case UINT32 -> {
+        int[] elements = new int[values.length];
+        for (int index = 0; index < values.length; index++) {
+          elements[index] = (int) (long) values[index];
+        }
+        bytes.asIntBuffer().put(elements);
+      }
+      case FLOAT32 -> {
+        float[] elements = new float[values.length];
+        for (int index = 0; index < values.length; index++) {
+          elements[index] = (float) (Double.isNaN(values[index]) ? fillValue : values[index]);
+        }
+        bytes.asFloatBuffer().put(elements);
+      }
+      case FLOAT64 -> {
+        double[] elements = new double[values.length];
+        for (int index = 0; index < values.length; index++) {
+          elements[index] = Double.isNaN(values[index]) ? fillValue : values[index];
+        }
+        bytes.asDoubleBuffer().put(elements);
+      }
+    }
+    return bytes;
+  }
+
   void putElement(ByteBuffer buffer, double value) {
     switch (this) {
       case UINT32 -> buffer.putInt((int) (long) value);

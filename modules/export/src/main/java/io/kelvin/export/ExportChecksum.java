@@ -46,7 +46,7 @@ final class ExportChecksum {
 
   private static int computeChecksum(FileChannel file, long length) throws IOException {
     CRC32C checksum = new CRC32C();
-    ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
+    ByteBuffer buffer = ByteBuffer.allocateDirect(BUFFER_BYTES);
     for (long offset = 0; offset < length; offset += BUFFER_BYTES) {
       buffer.clear().limit((int) Math.min(BUFFER_BYTES, length - offset));
       checksum.update(readBytes(file, offset, buffer));

@@ -12,7 +12,6 @@ import io.kelvin.result.ZarrReader;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
@@ -100,12 +99,6 @@ final class GridArray {
   /** Returns the bins' centres; requires {@link #hasBins}. */
   ZarrArray getBinCoordinate() {
     return reader.getArray(bins.name());
-  }
-
-  boolean containsValue(double value) {
-    return listWindows(new Range(0, steps.length())).stream()
-        .anyMatch(
-            window -> Arrays.stream(readWindow(window)).anyMatch(element -> element == value));
   }
 
   /** Reads and converts several windows at a time, and consumes them in order on this thread. */

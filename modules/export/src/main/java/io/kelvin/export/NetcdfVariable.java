@@ -20,17 +20,13 @@ record NetcdfVariable(
   /** NetCDF's default for both float and double, about 9.96921e36. */
   private static final double DEFAULT_FILL_VALUE = 0x1.ep122;
 
-  /** NCO finds no empty cell by a fill value of NaN, so that serves only if the default occurs. */
+  /** NCO finds no empty cell by a fill value of NaN, so the default replaces that. */
   static NetcdfVariable describeGridArray(GridArray array, Grid grid) {
     NetcdfVariable variable = describeArray(array.getZarrArray());
     variable.attributes.keySet().removeAll(GridMapping.describeTransform(grid).keySet());
-    if (Double.isNaN(array.getZarrArray().getFillValue())) {
-      double fillValue = array.containsValue(DEFAULT_FILL_VALUE) ? Double.NaN : DEFAULT_FILL_VALUE;
-      variable.attributes.put(
-          FILL_VALUE_ATTRIBUTE,
-          variable.type == ElementType.FLOAT32 ? (Object) (float) fillValue : (Object) fillValue);
-    }
-    return variable;
+    return Double.isNaN(array.getZarrArray().getFillValue())
+        ? variable.withFillValue(DEFAULT_FILL_VALUE)
+        : variable;
   }
 
   static NetcdfVariable describeArray(ZarrArray array) {
@@ -57,15 +53,34 @@ record NetcdfVariable(
     return getByteCount() / (isRecordVariable() ? dimensions.getFirst().length() : 1);
   }
 
-  ByteBuffer encodeElements(double... elements) {
-    ByteBuffer bytes = ByteBuffer.allocate(elements.length * type.getByteCount());
-    double fillValue =
-        attributes.get(FILL_VALUE_ATTRIBUTE) instanceof Number number
-            ? number.doubleValue()
-            : Double.NaN;
-    for (double element : elements) {
-      type.putElement(bytes, Double.isNaN(element) ? fillValue : element);
+  NetcdfVariable withFillValue(double fillValue) {
+    Map<String, Object> newAttributes = new LinkedHashMap<>(attributes);
+    newAttributes.put(
+        FILL_VALUE_ATTRIBUTE,
+        type == ElementType.FLOAT32 ? (Object) (float) fillValue : (Object) fillValue);
+    return new NetcdfVariable(name, dimensions, type, newAttributes);
+  }
+
+  /** Returns whether a reader would take one of {@code elements} for an empty cell. */
+  boolean containsFillValue(double[] elements) {
+    double fillValue = getFillValue();
+    if (!Double.isNaN(fillValue)) {
+      for (double element : elements) {
+        if (element == fillValue) {
+          return true;
+        }
+      }
     }
-    return bytes.flip();
+    return false;
+  }
+
+  ByteBuffer encodeElements(double... elements) {
+    return type.encodeElements(elements, getFillValue());
+  }
+
+  private double getFillValue() {
+    return attributes.get(FILL_VALUE_ATTRIBUTE) instanceof Number number
+        ? number.doubleValue()
+        : Double.NaN;
   }
 }

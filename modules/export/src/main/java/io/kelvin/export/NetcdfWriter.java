@@ -9,12 +9,14 @@ import io.kelvin.result.ResultSchema;
 import io.kelvin.result.ZarrReader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -55,7 +57,8 @@ final class NetcdfWriter {
             .map(array -> NetcdfVariable.describeGridArray(array, grid))
             .toList();
     List<NetcdfVariable> variables =
-        Stream.of(coordinates, timeAndBounds, arrays).flatMap(List::stream).toList();
+        new ArrayList<>(
+            Stream.of(coordinates, timeAndBounds, arrays).flatMap(List::stream).toList());
     Map<String, Object> attributes = Json.createObject("history", Exporter.PRODUCER);
     attributes.putAll(reader.getAttributes());
     if (grid.hasTimeStep()) {
@@ -84,8 +87,17 @@ final class NetcdfWriter {
       offset += timeAndBounds.stream().mapToLong(NetcdfVariable::getSlabBytes).sum();
     }
     for (int index = 0; index < arrays.size(); index++) {
-      writer.writeArray(result.arrays().get(index), arrays.get(index), offset);
-      offset += arrays.get(index).getSlabBytes();
+      GridArray array = result.arrays().get(index);
+      NetcdfVariable variable = arrays.get(index);
+      // Looking for the fill value beforehand would decode every array twice.
+      if (!writer.writeArray(array, variable, offset)) {
+        variable = variable.withFillValue(Double.NaN);
+        writer.writeArray(array, variable, offset);
+        variables.set(variables.size() - arrays.size() + index, variable);
+        output.writeBytes(
+            0, ByteBuffer.wrap(NetcdfHeader.encodeHeader(attributes, variables, isCdf5)));
+      }
+      offset += variable.getSlabBytes();
     }
   }
 
@@ -168,12 +180,20 @@ final class NetcdfWriter {
     return (double) (grid.getStepStartMillis(step) - getEpochMillis(grid)) / MILLIS_PER_SECOND;
   }
 
-  private void writeArray(GridArray array, NetcdfVariable variable, long offset)
+  /** Returns false if a cell that is not empty has the variable's fill value. */
+  private boolean writeArray(GridArray array, NetcdfVariable variable, long offset)
       throws IOException {
+    AtomicBoolean hasFillValue = new AtomicBoolean();
     array.convertWindows(
         array.listWindows(new Range(0, array.getStepCount())),
-        (_, elements) -> variable.encodeElements(elements),
+        (_, elements) -> {
+          if (variable.containsFillValue(elements)) {
+            hasFillValue.set(true);
+          }
+          return variable.encodeElements(elements);
+        },
         (window, bytes) -> writeWindow(window, bytes, offset));
+    return !hasFillValue.get();
   }
 
   /** Writes the window's rows: one at a time, or a step at a time if they are whole. */

@@ -85,7 +85,9 @@ public final class ZarrArray {
       endChunk[axis] = Math.ceilDiv(start[axis] + shape[axis], chunkShape[axis]);
     }
     double[] region = new double[Arrays.stream(shape).reduce(1, Math::multiplyExact)];
-    Arrays.fill(region, getFillValue());
+    if (getFillValue() != 0) {
+      Arrays.fill(region, getFillValue());
+    }
     int[] chunk = firstChunk.clone();
     do {
       ByteBuffer elements = readChunk(chunk);
@@ -105,6 +107,15 @@ public final class ZarrArray {
       low[axis] = Math.max(start[axis], chunk[axis] * chunkShape[axis]);
       high[axis] = Math.min(start[axis] + shape[axis], (chunk[axis] + 1) * chunkShape[axis]);
     }
+    // The last axes are one run for as long as both the chunk and the region have all of them.
+    int runAxis = rank - 1;
+    int runLength = high[runAxis] - low[runAxis];
+    while (runAxis > 0
+        && high[runAxis] - low[runAxis] == chunkShape[runAxis]
+        && chunkShape[runAxis] == shape[runAxis]) {
+      runAxis--;
+      runLength *= high[runAxis] - low[runAxis];
+    }
     int[] position = low.clone();
     do {
       int source = 0;
@@ -113,10 +124,8 @@ public final class ZarrArray {
         source = source * chunkShape[axis] + position[axis] % chunkShape[axis];
         target = target * shape[axis] + position[axis] - start[axis];
       }
-      for (int offset = 0; offset < high[rank - 1] - low[rank - 1]; offset++) {
-        region[target + offset] = dataType.getElement(elements, source + offset);
-      }
-    } while (advancePosition(position, low, high, rank - 1));
+      dataType.getElements(elements, source, region, target, runLength);
+    } while (advancePosition(position, low, high, runAxis));
   }
 
   /** Steps the first {@code axisCount} axes in row-major order; returns false past the end. */
