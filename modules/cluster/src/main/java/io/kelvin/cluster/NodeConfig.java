@@ -27,8 +27,8 @@ import java.util.regex.Pattern;
  * @param cacheBytes the limit on the tile data that a compute node keeps for later queries
  * @param stateBytes the limit on the kept states of earlier queries on its disk
  * @param loopCoreNumber which of the process's cores, from 1, runs its event loops; 0 for any
- * @param warmupTimeout the longest time that a compute process spends compiling its kernels before
- *     it joins the cluster
+ * @param warmupTimeout the longest time that a compute process spends compiling its code before it
+ *     joins the cluster
  * @param isMissingMembersAllowed lets a restarted coordinator vote although a peer is absent, which
  *     can lose commits if its disk is older than it was
  */
@@ -54,7 +54,7 @@ public record NodeConfig(
   private static final long MIN_MEMORY_BYTES = 8 << 20;
   private static final long DEFAULT_MEMORY_BYTES = 256 << 20;
   private static final int MAX_PORT = 65_535;
-  private static final long DEFAULT_WARMUP_SECONDS = 30;
+  private static final long DEFAULT_WARMUP_SECONDS = 60;
 
   /**
    * Smaller nodes exist to run by the hundred on one machine, whose start a warm-up would delay.

@@ -22,21 +22,18 @@ import io.kelvin.storage.BlobService;
 import io.kelvin.transport.EventLoop;
 import io.kelvin.transport.http.HttpResponse;
 import io.kelvin.transport.http.HttpRouter;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.function.BooleanSupplier;
 
 /** Wires the parts of a compute node. */
 public final class ComputeNode {
   /** Uploads and relayed downloads each get this share of the budget's size, in addition to it. */
   private static final int RELAY_MEMORY_DIVISOR = 8;
 
-  private static final Logger LOG = LoggerFactory.getLogger(ComputeNode.class);
   private static final long MAX_RELAY_BYTES = 16 << 20;
 
   /** Free space that the cache leaves for the writes before its next resize. */
@@ -47,6 +44,18 @@ public final class ComputeNode {
   /** Starts the node and warms it up. It runs until the returned runtime is closed. */
   public static NodeRuntime start(NodeConfig config) {
     NodeRuntime runtime = new NodeRuntime(config);
+    AtomicBoolean isWarmingUp = new AtomicBoolean(config.warmupTimeout().isPositive());
+    startServices(runtime, isWarmingUp::get);
+    if (isWarmingUp.get()) {
+      NodeWarmup.warmUpNode(config.dataDirectory(), config.warmupTimeout());
+    }
+    isWarmingUp.set(false);
+    return runtime;
+  }
+
+  /** The leader gives the node no work while {@code isWarmingUp} returns true. */
+  static void startServices(NodeRuntime runtime, BooleanSupplier isWarmingUp) {
+    NodeConfig config = runtime.getConfig();
     BlobService blobs = BlobService.start(runtime);
     HttpRouter router = createDataRouter(runtime, blobs);
     runtime.startHttpServer(router);
@@ -69,7 +78,6 @@ public final class ComputeNode {
             new MemoryBudget(config.memoryBudgetBytes()),
             executor.getMemoryLender(),
             runtime.createThreadPool("compaction", config.coreCount()));
-    AtomicBoolean isWarmingUp = new AtomicBoolean(config.warmupTimeout().isPositive());
     StorageProbe storageProbe = new StorageProbe(runtime.getTransport(), loop);
     BandwidthProbe bandwidthProbe = new BandwidthProbe(runtime.getTransport(), loop);
     HeartbeatSender heartbeats =
@@ -84,7 +92,7 @@ public final class ComputeNode {
                     .addAllReservations(executor.getReservations())
                     .setPlanUsage(compaction.addBorrowedBytes(drivers.getPlanUsage()))
                     .setSpeed(executor.getSpeed())
-                    .setIsWarmingUp(isWarmingUp.get())
+                    .setIsWarmingUp(isWarmingUp.getAsBoolean())
                     .setIsStorageUnreachable(storageProbe.isStorageUnreachable())
                     .setIsStorageLinkSlow(bandwidthProbe.isLinkSlow())
                     .build(),
@@ -95,17 +103,6 @@ public final class ComputeNode {
             });
     router.add("GET", "/health", _ -> CompletableFuture.completedFuture(checkHealth(heartbeats)));
     runtime.startHeartbeats(heartbeats);
-    warmUpKernels(config.warmupTimeout());
-    isWarmingUp.set(false);
-    return runtime;
-  }
-
-  /** A node that joined with unoptimized kernels would delay every query that gave it tasks. */
-  private static void warmUpKernels(Duration timeout) {
-    if (timeout.isPositive() && !KernelWarmup.warmUpKernels(timeout)) {
-      LOG.info(
-          "the kernels are not all compiled after node.warmup_seconds={}", timeout.toSeconds());
-    }
   }
 
   private static QueryExecutor startExecutor(

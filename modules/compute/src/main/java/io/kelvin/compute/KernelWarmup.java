@@ -30,15 +30,19 @@ public final class KernelWarmup {
 
   private KernelWarmup() {}
 
+  /** For benchmarks of the kernels alone; returns whether all rounds ran within the timeout. */
+  public static boolean warmUpKernels(Duration timeout) {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    return warmUpKernels(WarmupTiles.createTiles(), deadlineNanos);
+  }
+
   /**
-   * Runs on the calling thread, for at most about {@code timeout}.
+   * Runs on the calling thread, until about {@code deadlineNanos} at the latest.
    *
    * @return whether all rounds ran
    */
-  public static boolean warmUpKernels(Duration timeout) {
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+  static boolean warmUpKernels(List<WarmupTiles.Tile> tiles, long deadlineNanos) {
     loadBufferClasses();
-    List<WarmupTiles.Tile> tiles = WarmupTiles.createTiles();
     List<WarmupQuery> queries = WarmupQueries.createQueries(tiles);
     CompilationMXBean compilers = ManagementFactory.getCompilationMXBean();
     for (int round = 0; round < ROUND_COUNT; round++) {
@@ -60,10 +64,15 @@ public final class KernelWarmup {
           awaitCompilers(deadlineNanos);
         }
       }
-      // The validator of uploads has vector kernels of its own; see journal/ingest-speed.md.
-      TileValidator.validate(tiles.get(round % tiles.size()).bytes());
     }
     return true;
+  }
+
+  /** The validator of uploads has vector kernels of its own; see journal/ingest-speed.md. */
+  static void warmUpValidator(List<WarmupTiles.Tile> tiles, long deadlineNanos) {
+    for (int round = 0; round < ROUND_COUNT && System.nanoTime() - deadlineNanos < 0; round++) {
+      TileValidator.validate(tiles.get(round % tiles.size()).bytes());
+    }
   }
 
   /** Sleeps while other threads run. Unoptimized kernels would take the compilers' CPU time. */

@@ -16,6 +16,7 @@ import java.util.StringJoiner;
 /** The resources that this process may use, within its CPU affinity and its control group. */
 public record Machine(int coreCount, long memoryBytes, long maxThreadCount) {
   private static final int MAX_COMPUTE_NODES_PER_CORE = 4;
+  private static final int MAX_WARMED_NODES_PER_CORE = 2;
   private static final int MAX_CORES_PER_LOOP_CORE = 3;
   private static final long MIN_OPTIMIZED_MEMORY_BYTES = 64 * ByteSize.MIB;
 
@@ -95,8 +96,8 @@ public record Machine(int coreCount, long memoryBytes, long maxThreadCount) {
       int index = layout.getNodes(Role.COMPUTE).indexOf(node);
       return List.of("node.loop_core=" + (index * nodeCoreCount + 1));
     }
-    // Nodes that share cores could not finish their warm-up anyway.
-    return layout.getNodes(Role.COMPUTE).size() > coreCount
+    // Nodes with less of a core could not finish their warm-up anyway.
+    return layout.getNodes(Role.COMPUTE).size() > MAX_WARMED_NODES_PER_CORE * coreCount
             && layout.computeMemoryBytes() >= MIN_OPTIMIZED_MEMORY_BYTES
             && !layout.settings().containsKey("node.warmup_seconds")
         ? List.of("node.warmup_seconds=8")

@@ -38,9 +38,9 @@ class MachineTest {
   }
 
   @Test
-  void shortensTheWarmupOnlyOfNodesThatShareCoresAndHaveOne() {
-    assertEquals(List.of("node.warmup_seconds=8"), getComputeSettings(17, GIB));
-    assertEquals(List.of(), getComputeSettings(16, GIB));
+  void shortensTheWarmupOnlyOfNodesWithUnderHalfACoreThatHaveOne() {
+    assertEquals(List.of("node.warmup_seconds=8"), getComputeSettings(33, GIB));
+    assertEquals(List.of(), getComputeSettings(32, GIB));
     assertEquals(List.of(), getComputeSettings(200, 16 * ByteSize.MIB));
   }
 
