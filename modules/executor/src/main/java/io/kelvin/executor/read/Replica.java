@@ -76,6 +76,10 @@ final class Replica {
     return getDiskBacklogMillis() > getLinkBacklogMillis();
   }
 
+  boolean isLinkBound() {
+    return !isDiskBound() && getLinkBacklogMillis() > BASE_LATENCY_MILLIS;
+  }
+
   /** The disk and the link work at the same time. */
   long getBacklogMillis() {
     return Math.max(getLinkBacklogMillis(), getDiskBacklogMillis());

@@ -251,7 +251,8 @@ final class ReplicaReader {
 
     private static double getWaitRatio(
         TileRange range, Replica replica, @Nullable Request openRequest) {
-      if (replica == range.tile.preferredReplica) {
+      // Where the links are the limit, unequal queues only leave one idle.
+      if (replica == range.tile.preferredReplica && !replica.isLinkBound()) {
         return replica.isDiskBound() ? DISK_PREFERENCE_WAIT_RATIO : PREFERENCE_WAIT_RATIO;
       }
       // A disk without a measurement gets reads too, since a slow one is found by comparison.
