@@ -298,6 +298,7 @@ final class CostModel {
       case NODE_MERGED_BYTE -> traffic.peakMergedBytes;
       case STORED_RESULT_BYTE -> resultBytes / Math.min(nodeCount, cluster.storageNodeCount);
       case LOAD -> cluster.load;
+      case QUEUED_DISK_READ -> getBytesRead(traffic) > 0 ? cluster.secondsPerDiskRead : 0;
       case SHARED_CORE, SCALE -> 0;
     };
   }

@@ -49,6 +49,9 @@ enum CostTerm {
   /** The slowdown per other query on a node. */
   LOAD(Basis.NONE, 0.6),
 
+  /** The reads of one disk that each other query on a node has queued ahead of this one's. */
+  QUEUED_DISK_READ(Basis.NONE, 20),
+
   /** A factor on the whole time, which absorbs what slows every kind of work alike. */
   SCALE(Basis.NONE, 1);
 
@@ -75,7 +78,7 @@ enum CostTerm {
   /** Returns the standard deviation of the logarithm of the true rate over the initial one. */
   double getUncertainty() {
     return switch (this) {
-      case SHARED_CORE, BUSIEST_STORAGE_BYTE, BUSIEST_STORAGE_RANGE -> 1.5;
+      case SHARED_CORE, BUSIEST_STORAGE_BYTE, BUSIEST_STORAGE_RANGE, QUEUED_DISK_READ -> 1.5;
       case LOAD -> 0.4;
       default -> 0.8;
     };

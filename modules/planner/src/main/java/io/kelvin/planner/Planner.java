@@ -206,12 +206,16 @@ public final class Planner {
 
   /**
    * Returns what {@link Calibrator} learns from an undisturbed run of this plan. It is empty if the
-   * nodes had yet to run any query, or if the time model does not cover the plan.
+   * nodes had yet to run any query or to read from storage, or if the time model does not cover the
+   * plan.
    *
    * @param meanQueriesPerNode the cluster's load during the run, this query included
    */
   public QueryObservation createObservation(double seconds, double meanQueriesPerNode) {
-    if (!cluster.isMeasured || base != null || !model.query().disabledOptimizations().isEmpty()) {
+    if (!cluster.isMeasured
+        || cluster.secondsPerDiskRead == 0
+        || base != null
+        || !model.query().disabledOptimizations().isEmpty()) {
       return QueryObservation.getDefaultInstance();
     }
     Workload workload = best.chosen.workload();

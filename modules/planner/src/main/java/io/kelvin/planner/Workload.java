@@ -14,6 +14,7 @@ import static io.kelvin.planner.CostTerm.NODE_MERGED_BYTE;
 import static io.kelvin.planner.CostTerm.NODE_READ_BYTE;
 import static io.kelvin.planner.CostTerm.NODE_SHUFFLED_BYTE;
 import static io.kelvin.planner.CostTerm.QUERY;
+import static io.kelvin.planner.CostTerm.QUEUED_DISK_READ;
 import static io.kelvin.planner.CostTerm.ROUND_TRIP;
 import static io.kelvin.planner.CostTerm.SCALE;
 import static io.kelvin.planner.CostTerm.SHARED_CORE;
@@ -51,8 +52,9 @@ record Workload(double[] amounts, double scanCoreCount, double finishCoreCount) 
                 * computeSmoothMaximum(1 / finishCoreCount, sharedRate),
             sumSeconds(NODE_MERGED_BYTE, STORED_RESULT_BYTE, rates));
     return (sumSeconds(QUERY, ROUND_TRIP, rates) + scanSeconds + finishSeconds)
-        * (1 + getSeconds(LOAD, rates))
-        * rates[SCALE.getIndex()];
+            * (1 + getSeconds(LOAD, rates))
+            * rates[SCALE.getIndex()]
+        + amounts[LOAD.getIndex()] * getSeconds(QUEUED_DISK_READ, rates);
   }
 
   /** Returns the time without the work that grows with the replicas of slices. */

@@ -17,7 +17,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class CalibratorTest {
-  private static final ClusterProfile CLUSTER = createCluster(16, 256 * MIB);
+  private static final ClusterProfile CLUSTER = createDiskCluster(20e-6);
 
   private final SplittableRandom random = new SplittableRandom(5);
   private final Calibrator calibrator = new Calibrator();
@@ -76,6 +76,44 @@ class CalibratorTest {
 
     double[] rates = Calibrator.toArray(calibrator.getRates());
     assertEquals(1, predictSeconds(planner.createObservation(1, 0), rates) / idleSeconds, 0.2);
+  }
+
+  @Test
+  void learnsNothingFromAPlanThatKnewNoDisk() {
+    assertEquals(
+        QueryObservation.getDefaultInstance(),
+        planTiles(64, createDiskCluster(0)).createObservation(3, 12));
+  }
+
+  @Test
+  void doesNotScaleALargeQueryByTheWaitOfSmallOnesInDiskQueues() {
+    ClusterProfile cluster = createDiskCluster(0.008);
+    double queueSeconds = 3;
+    Planner small = planTiles(16, cluster);
+    for (int index = 0; index < 12; index++) {
+      double seconds = small.getPlan().prediction().seconds() + queueSeconds;
+      calibrator.addObservation(small.createObservation(seconds, 12), 0);
+      calibrator.fitRates();
+    }
+
+    double[] rates = Calibrator.toArray(calibrator.getRates());
+    Planner large = planTiles(4096, cluster);
+    double idleSeconds = large.getPlan().prediction().seconds();
+    assertEquals(1, predictSeconds(large.createObservation(1, 0), rates) / idleSeconds, 0.2);
+    assertEquals(queueSeconds, predictSeconds(small.createObservation(1, 12), rates), 0.5);
+  }
+
+  private static Planner planTiles(int sectionCount, ClusterProfile cluster) {
+    return planQuery(
+        createGlobalSpec(2, ""), createSections(sectionCount, drawUniformBoxes()), cluster);
+  }
+
+  private static ClusterProfile createDiskCluster(double secondsPerDiskRead) {
+    return createCluster(
+        16,
+        256 * MIB,
+        SPEED.toBuilder().setSecondsPerDiskRead(secondsPerDiskRead).build(),
+        ClusterState.getDefaultInstance());
   }
 
   @Test
