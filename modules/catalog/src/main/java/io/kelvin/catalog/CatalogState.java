@@ -100,6 +100,7 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
           result.addAllChangedBlobIds(tiles.removeReplicas(command.getRemoveReplicas()));
       case REGISTER_NODE -> result.setNode(nodes.registerNode(command.getRegisterNode().getInfo()));
       case DROP_NODE -> result.setNode(nodes.dropNode(command.getDropNode()));
+      case SET_MAINTENANCE -> result.setNode(nodes.setMaintenance(command.getSetMaintenance()));
       case SET_DRAINING -> result.setNode(nodes.setDraining(command.getSetDraining()));
       case REMOVE_NODE ->
           nodes.removeNode(command.getRemoveNode().getNodeId(), tables.tiles.getReplicaSets());

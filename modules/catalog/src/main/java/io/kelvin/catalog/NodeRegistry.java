@@ -1,5 +1,6 @@
 package io.kelvin.catalog;
 
+import io.kelvin.protocol.proto.SetMaintenance;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
@@ -139,6 +140,11 @@ final class NodeRegistry {
 
   NodeRecord setDraining(SetDraining command) {
     return putNode(getNode(command.getNodeId()).toBuilder().setIsDraining(command.getIsDraining()));
+  }
+
+  NodeRecord setMaintenance(SetMaintenance command) {
+    return putNode(
+        getNode(command.getNodeId()).toBuilder().setMaintenanceEndMillis(command.getEndMillis()));
   }
 
   void removeNode(String nodeId, ReplicaSets replicaSets) {

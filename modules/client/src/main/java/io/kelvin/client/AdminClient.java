@@ -44,6 +44,14 @@ public final class AdminClient {
         isDraining ? "PUT" : "DELETE", getNodePath(nodeId) + "/drain", null);
   }
 
+  /** Starts or extends the maintenance of a node, or ends it with 0; returns the node. */
+  public Map<String, Object> setMaintenance(String nodeId, long seconds) {
+    String path = getNodePath(nodeId) + "/maintenance";
+    return seconds == 0
+        ? coordinators.sendJson("DELETE", path, null)
+        : coordinators.sendJson("PUT", path + "?seconds=" + seconds, null);
+  }
+
   public Map<String, Object> removeNode(String nodeId, boolean force) {
     return coordinators.sendJson("DELETE", getNodePath(nodeId) + "?force=" + force, null);
   }

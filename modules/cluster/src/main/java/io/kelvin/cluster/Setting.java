@@ -16,6 +16,8 @@ public enum Setting {
   MAX_RESULT_BYTES(256L << 30, 1, Long.MAX_VALUE),
   /** How long a dead storage node may stay away before its tiles are copied elsewhere. */
   REPAIR_GRACE_SECONDS(5, 0, Integer.MAX_VALUE),
+  /** How long queries wait for absent nodes, and repair for those of an outage of half or more. */
+  OUTAGE_TIMEOUT_SECONDS(600, 0, Integer.MAX_VALUE),
   /** How long an upload may take; after that its uncommitted copies are collected. */
   UPLOAD_TIMEOUT_SECONDS(30 * 60, 1, Integer.MAX_VALUE),
   /** The most queries that are queued or running. */

@@ -1,5 +1,6 @@
 package io.kelvin.coordinator;
 
+import io.kelvin.coordinator.term.AbsenceTimeouts;
 import io.kelvin.catalog.CatalogState;
 import io.kelvin.cluster.ClusterConfig;
 import io.kelvin.cluster.NodeConfig;
@@ -106,7 +107,7 @@ public final class CoordinatorNode implements AutoCloseable {
         1_000 * cluster.get(Setting.SNAPSHOT_RETENTION_SECONDS),
         1_000 * cluster.get(Setting.RESULT_RETENTION_SECONDS),
         1_000 * cluster.get(Setting.UPLOAD_TIMEOUT_SECONDS),
-        1_000 * cluster.get(Setting.REPAIR_GRACE_SECONDS),
+        new AbsenceTimeouts(1_000 * cluster.get(Setting.REPAIR_GRACE_SECONDS), 1_000 * cluster.get(Setting.OUTAGE_TIMEOUT_SECONDS)),
         (int) cluster.get(Setting.MAX_FEATURE_LEVEL),
         Runtime.getRuntime().maxMemory(),
         CompactionOptions.fromSettings(cluster.isBackgroundCompactionEnabled(), cluster::get));

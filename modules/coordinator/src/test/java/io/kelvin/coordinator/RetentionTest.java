@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.kelvin.coordinator.term.AbsenceTimeouts;
 import io.kelvin.catalog.CatalogState;
 import io.kelvin.coordinator.term.CompactionOptions;
 import io.kelvin.coordinator.term.LeaderOptions;
@@ -103,7 +104,7 @@ class RetentionTest {
             retentionMillis,
             retentionMillis,
             TestCluster.UPLOAD_TIMEOUT_MILLIS,
-            TestCluster.REPAIR_GRACE_MILLIS,
+            new AbsenceTimeouts(TestCluster.REPAIR_GRACE_MILLIS, 0),
             TestCluster.DEFAULT_FEATURE_LEVEL,
             TestCluster.HEAP_BYTES,
             CompactionOptions.DEFAULT);

@@ -3,6 +3,7 @@ package io.kelvin.coordinator;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import io.kelvin.coordinator.term.AbsenceTimeouts;
 import com.google.protobuf.MessageLite;
 import io.kelvin.catalog.CatalogBackup;
 import io.kelvin.catalog.CatalogState;
@@ -125,6 +126,17 @@ final class TestCluster {
       long repairGraceMillis,
       int maxFeatureLevel,
       CompactionOptions compaction) {
+    this(storageCount, computeCount, replicaCount, seed, new AbsenceTimeouts(repairGraceMillis, 0), maxFeatureLevel, compaction);
+  }
+
+  TestCluster(
+      int storageCount,
+      int computeCount,
+      int replicaCount,
+      long seed,
+      AbsenceTimeouts absenceTimeouts,
+      int maxFeatureLevel,
+      CompactionOptions compaction) {
     random = new SplittableRandom(seed);
     List<RaftMember> members =
         IntStream.range(0, 3).mapToObj(i -> new RaftMember("c" + i, "c" + i + ":1")).toList();
@@ -148,7 +160,7 @@ final class TestCluster {
             RETENTION_MILLIS,
             RETENTION_MILLIS,
             UPLOAD_TIMEOUT_MILLIS,
-            repairGraceMillis,
+            absenceTimeouts,
             maxFeatureLevel,
             HEAP_BYTES,
             compaction);

@@ -24,6 +24,7 @@ record TaskOutcomes(
     Set<Integer> unreadableTasks,
     Set<Integer> recoveredTasks) {
   private static final long RETRY_DELAY_MILLIS = 250;
+  private static final int CHECKS_PER_RELOCATION = 10;
 
   void acceptReport(Participant runner, Attempt.OfTask attempt, AttemptReport report) {
     int task = attempt.task();
@@ -93,11 +94,17 @@ record TaskOutcomes(
     unreadableTasks.add(task);
     dispatcher.holdTask(task);
     // The task can have waited for a slot, or for its reads, during most of an outage.
-    limits.backdateFailures("task " + task, storageFaults.getOutageStartMillis());
+    limits.backdateFailures("task " + task, Math.max(storageFaults.getOutageStartMillis(), locations.getLastWaitMillis()));
     locations.relocateTiles(
         blobIds,
         () -> {
           locations.checkLostBlocks(report.getDamagedBlobIdsList(), attempt.startMillis());
+          if (locations.checkAwaited(blobIds)) {
+            runner.unreadableTasks.remove(task);
+            limits.forgetFailures("task " + task);
+            waitForNodes(task, blobIds, 1);
+            return;
+          }
           // A read from outdated replicas does not count, or it could end the query.
           if (locations.isAnyUnchangedSince(blobIds, attempt.startMillis())) {
             recordReadFailure(attempt, runner, blobIds);
@@ -107,6 +114,24 @@ record TaskOutcomes(
           dispatcher.releaseTask(task);
           retryLater(task, runner);
         });
+  }
+
+  /** Holds the task without any read, which would count against its runner. */
+  private void waitForNodes(int task, List<Long> blobIds, int checkCount) {
+    Runnable check =
+        () -> {
+          if (locations.checkAwaited(blobIds)) {
+            waitForNodes(task, blobIds, checkCount + 1);
+          } else {
+            dispatcher.releaseTask(task);
+            dispatcher.retryTask(task, null);
+          }
+        };
+    // A repeated ingest can restore a tile on other nodes.
+    boolean relocates = checkCount % CHECKS_PER_RELOCATION == 0;
+    scope.schedule(
+        TileLocations.WAIT_CHECK_MILLIS,
+        relocates ? () -> locations.relocateTiles(blobIds, check) : check);
   }
 
   /**

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Where a query's tiles are, as repair and rebalancing move them. */
 final class TileLocations {
+  /** The interval at which a waiting task calls {@link #checkAwaited}. */
+  static final long WAIT_CHECK_MILLIS = 1_000;
+
   private static final long LEADER_TIMEOUT_MILLIS = 5_000;
   private static final int MAX_NAMED_TILE_COUNT = 5;
 
@@ -31,6 +34,11 @@ final class TileLocations {
   private final TaskTable tasks;
   private final Map<Long, TileLocation> relocatedTiles = new HashMap<>();
   private final Map<Long, Long> changeMillisByBlob = new HashMap<>();
+
+  /** What the latest check found, and when, if it was a wait for absent nodes. */
+  private String waitReason = "";
+
+  private long lastWaitMillis = Long.MIN_VALUE;
 
   TileLocations(QueryScope scope, Members members, TaskTable tasks) {
     this.scope = scope;
@@ -132,6 +140,41 @@ final class TileLocations {
         .allMatch(
             tile ->
                 findMembers(tile.getReplicaNodeNumbersList()).stream().anyMatch(Member::getIsLive));
+  }
+
+  /**
+   * Returns whether some of the located tiles are only on nodes that are expected back, and none is
+   * known to be lost.
+   */
+  boolean checkAwaited(List<Long> blobIds) {
+    List<List<Member>> absentReplicas =
+        blobIds.stream()
+            .map(relocatedTiles::get)
+            .filter(Objects::nonNull)
+            .map(tile -> findMembers(tile.getReplicaNodeNumbersList()))
+            .filter(replicas -> replicas.stream().noneMatch(Member::getIsLive))
+            .toList();
+    if (absentReplicas.isEmpty()
+        || absentReplicas.stream()
+            .anyMatch(replicas -> replicas.stream().noneMatch(Member::getIsAwaited))) {
+      return false;
+    }
+    lastWaitMillis = scope.getMillis();
+    waitReason =
+        "waiting for one of the storage nodes %s, which have the only replicas of a needed tile"
+            .formatted(
+                absentReplicas.getFirst().stream().map(node -> node.getInfo().getNodeId()).toList());
+    return true;
+  }
+
+  /** Returns the last time at which {@link #checkAwaited} was true, or {@link Long#MIN_VALUE}. */
+  long getLastWaitMillis() {
+    return lastWaitMillis;
+  }
+
+  /** Returns why tasks are waiting for storage nodes, or an empty string. */
+  String getWaitReason() {
+    return lastWaitMillis > scope.getMillis() - 2 * WAIT_CHECK_MILLIS ? waitReason : "";
   }
 
   /**

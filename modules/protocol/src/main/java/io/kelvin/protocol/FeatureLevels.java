@@ -24,6 +24,9 @@ public final class FeatureLevels {
   /** The catalog has tiles' sources and fingerprints, and its snapshots have format version 7. */
   public static final int TILE_SOURCES = 4;
 
+  /** Node records have the end of a maintenance. */
+  public static final int MAINTENANCE = 4;
+
   public static final int LATEST = 4;
 
   /** The levels of this build. */

@@ -2,6 +2,7 @@ package io.kelvin.testing;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.kelvin.coordinator.term.AbsenceTimeouts;
 import io.kelvin.catalog.CatalogState;
 import io.kelvin.cluster.LeaderClient;
 import io.kelvin.consensus.RaftMember;
@@ -93,7 +94,7 @@ public final class LargeCatalogBenchmark {
             DAY_MILLIS,
             DAY_MILLIS,
             DAY_MILLIS,
-            5_000,
+new AbsenceTimeouts(5_000, 0),
             FeatureLevels.SEGMENTS,
             1L << 30,
             CompactionOptions.DEFAULT);

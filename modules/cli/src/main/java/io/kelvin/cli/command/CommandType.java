@@ -29,6 +29,7 @@ public enum CommandType {
   CLUSTER_ADD_NODE("cluster add-node", "ROLE", "Add a storage or compute node to a local cluster"),
   CLUSTER_STOP("cluster stop", "", "Stop every node of a local cluster"),
   CLUSTER_DRAIN("cluster drain", "NODE_ID", "Move tiles and queries off a node, and wait"),
+  CLUSTER_MAINTENANCE("cluster maintenance", "NODE_ID", "Let a node be away without repair"),
   CLUSTER_REMOVE_NODE("cluster remove-node", "NODE_ID", "Remove a drained node from the cluster"),
   CLUSTER_SET_COORDINATORS(
       "cluster set-coordinators", "ID=HOST:PORT...", "Change the coordinators"),
@@ -108,6 +109,7 @@ public enum CommandType {
       case CLUSTER_START_NODE -> new ClusterCommands.StartNode();
       case CLUSTER_ADD_NODE -> new ClusterCommands.AddNode();
       case CLUSTER_STOP -> new ClusterCommands.Stop();
+      case CLUSTER_MAINTENANCE -> new MaintenanceCommand();
       case CLUSTER_DRAIN -> new AdminCommands.Drain();
       case CLUSTER_REMOVE_NODE -> new AdminCommands.RemoveNode();
       case CLUSTER_SET_COORDINATORS -> RequestCommand.of(AdminCommands::setCoordinators);

@@ -27,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 final class ClusterRoutes {
   private static final int MAX_DAMAGED_TILE_COUNT = 100;
   static final String COORDINATORS_PATH = "/v1/cluster/coordinators";
+  private static final long MAX_MAINTENANCE_SECONDS = 7 * 24 * 3600;
 
   private final String selfId;
   private final List<ClusterConfig.Coordinator> coordinators;
@@ -49,6 +50,8 @@ final class ClusterRoutes {
     String nodePath = "/v1/cluster/nodes/{id}";
     router.addAdminRoute("PUT", nodePath + "/drain", call -> setDraining(call, true));
     router.addAdminRoute("DELETE", nodePath + "/drain", call -> setDraining(call, false));
+    router.addAdminRoute("PUT", nodePath + "/maintenance", ClusterRoutes::startMaintenance);
+    router.addAdminRoute("DELETE", nodePath + "/maintenance", call -> setMaintenance(call, 0));
     router.addAdminRoute("DELETE", nodePath, ClusterRoutes::removeNode);
     router.addAdminRoute("PUT", COORDINATORS_PATH, this::setCoordinators);
     router.addAdminRoute("PUT", "/v1/cluster/collection", ClusterRoutes::enableCollection);
@@ -135,7 +138,7 @@ final class ClusterRoutes {
             "role",
             node.isStorage() ? "storage" : "compute",
             "state",
-            getStateName(node),
+            node.getStatus().getStateName(),
             "is_drained",
             leader.isDrained(node),
             "incarnation",
@@ -156,6 +159,7 @@ final class ClusterRoutes {
     json.put("max_feature_level", FeatureLevels.getMaxAllowedLevel(node.getInfo()));
     json.put("min_wire_version", node.getInfo().getMinWireVersion());
     json.put("max_wire_version", node.getInfo().getMaxWireVersion());
+    json.put("maintenance_seconds", Math.ceilDiv(leader.membership().getMaintenanceMillis(node), 1000));
     json.put("drain_obstacle", leader.replication().findDrainObstacle(node).orElse(null));
     if (node.isStorage()) {
       json.put("tile_count", leader.term().getCatalog().getReplicaCount(node.getNumber()));
@@ -168,15 +172,32 @@ final class ClusterRoutes {
     return json;
   }
 
-  private static String getStateName(Node node) {
-    if (node.isLive() && node.hasCertificateFault()) {
-      return CoordinatorProbe.CERTIFICATE_FAULT_STATE;
+  private static CompletableFuture<HttpResponse> startMaintenance(ApiCall call) {
+    long seconds = call.request().getLongParameter("seconds", 0);
+    if (seconds < 1 || seconds > MAX_MAINTENANCE_SECONDS) {
+      throw new KelvinException(
+          ErrorCode.INVALID_INPUT,
+          "a maintenance must last 1 to %d seconds, got %d"
+              .formatted(MAX_MAINTENANCE_SECONDS, seconds));
     }
-    return switch (node.getState()) {
-      case LIVE -> node.hasDiskFault() ? "disk_fault" : node.isDraining() ? "draining" : "live";
-      case PRESUMED_LIVE, STARTING -> "starting";
-      case DEAD -> "dead";
-    };
+    call.leader().replication().checkMaintainable(getNode(call));
+    return setMaintenance(call, 1000 * seconds);
+  }
+
+  private static CompletableFuture<HttpResponse> setMaintenance(ApiCall call, long millis) {
+    LeaderServices leader = call.leader();
+    int level = leader.term().getCatalog().getFeatureLevel();
+    if (level < FeatureLevels.MAINTENANCE) {
+      throw new KelvinException(
+          ErrorCode.REFUSED,
+          "maintenance needs feature level %d, and the cluster has %d"
+              .formatted(FeatureLevels.MAINTENANCE, level));
+    }
+    Node node = getNode(call);
+    return leader
+        .membership()
+        .setMaintenance(node, millis)
+        .thenApply(_ -> HttpResponse.json(200, describeNode(leader, node)));
   }
 
   private static CompletableFuture<HttpResponse> setDraining(ApiCall call, boolean isDraining) {

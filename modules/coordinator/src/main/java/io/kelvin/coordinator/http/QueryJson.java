@@ -71,7 +71,12 @@ final class QueryJson {
   private static @Nullable String getReason(QueryStatus status) {
     Admission.QueueStatus queue = status.queue();
     return switch (status.state()) {
-      case QUEUED -> queue == null ? "the query is being planned" : queue.reason();
+      case QUEUED -> {
+        if (!status.waitReason().isEmpty()) {
+          yield status.waitReason();
+        }
+        yield queue == null ? "the query is being planned" : queue.reason();
+      }
       case FAILED -> status.record().getErrorMessage();
       case RUNNING, SUCCEEDED -> status.waitReason().isEmpty() ? null : status.waitReason();
       case CANCELLED -> null;

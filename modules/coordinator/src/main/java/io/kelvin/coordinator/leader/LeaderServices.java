@@ -183,6 +183,7 @@ public record LeaderServices(
             Member.newBuilder()
                 .setInfo(node.getInfo())
                 .setIsLive(node.isLiveOrPresumed())
+                .setIsAwaited(membership.isAwaited(node))
                 .setIsDraining(membership.isExcludedByDrain(node))
                 .setIsDegraded(degradedNodeIds.contains(node.getId()))
                 .setNodeNumber(node.getNumber())

@@ -1,5 +1,7 @@
 package io.kelvin.coordinator.membership;
 
+import io.kelvin.coordinator.term.AbsenceTimeouts;
+import io.kelvin.protocol.proto.SetMaintenance;
 import io.kelvin.coordinator.admission.Admission;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.ErrorCode;
@@ -42,12 +44,6 @@ public final class Membership implements Admission.ComputeNodes {
   private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
   private static final long PROBE_TIMEOUT_MILLIS = 10_000;
   private static final long STARTING_HOLD_MILLIS = 500;
-
-  /** For how long clients are told to retry a request that needs a dead node. */
-  public static final long RESTART_ALLOWANCE_MILLIS = 15_000;
-
-  /** For how much longer repair waits for a starting node whose inventory has not failed. */
-  private static final long INVENTORY_GRACE_MILLIS = 600_000;
 
   private static final int MAX_NAMED_NODE_COUNT = 20;
 
@@ -154,33 +150,51 @@ public final class Membership implements Admission.ComputeNodes {
   /** Returns whether a node that is not live may still return before its replicas are restored. */
   public boolean isInRepairGrace(Node node) {
     long unavailableMillis = term.getMillis() - node.unavailableSinceMillis;
-    long graceMillis = term.getOptions().repairGraceMillis();
+    AbsenceTimeouts timeouts = term.getOptions().absenceTimeouts();
+    long graceMillis =
+        Math.max(timeouts.repairGraceMillis(), node.isInOutage ? timeouts.outageMillis() : 0);
+    if (node.isInMaintenance && !node.isLive()) {
+      return true;
+    }
     return switch (node.state) {
       case PRESUMED_LIVE -> true;
       case STARTING ->
-          unavailableMillis < graceMillis + (node.hasFailedInventory ? 0 : INVENTORY_GRACE_MILLIS);
+          unavailableMillis < graceMillis + (node.hasFailedInventory ? 0 : AbsenceTimeouts.INVENTORY_MILLIS);
       case DEAD -> unavailableMillis < graceMillis;
       case LIVE -> false;
     };
   }
 
+  /** Returns whether queries that cannot do without the node wait for its return. */
+  public boolean isAwaited(Node node) {
+    long outageMillis = term.getOptions().absenceTimeouts().outageMillis();
+    return !node.permits(Permission.READ)
+        && (node.isInMaintenance || term.getMillis() - node.unavailableSinceMillis < outageMillis);
+  }
+
+  /** Returns the rest of the node's maintenance, or 0. */
+  public long getMaintenanceMillis(Node node) {
+    return Math.max(0, node.record.getMaintenanceEndMillis() - term.getRunningTimeMillis());
+  }
+
   /** Returns whether a node is in its repair grace, and for no longer than a restart takes. */
   public boolean isBrieflyUnavailable(Node node) {
     return isInRepairGrace(node)
-        && term.getMillis() - node.unavailableSinceMillis < RESTART_ALLOWANCE_MILLIS;
+        && term.getMillis() - node.unavailableSinceMillis < AbsenceTimeouts.RESTART_MILLIS;
   }
 
   /**
-   * Returns whether a drain keeps queries off the node. Draining compute nodes take queries while
-   * no other compute node is live or presumed live.
+   * Returns whether a drain, or a compute node's maintenance, keeps queries off the node. Such
+   * compute nodes take queries while no other compute node is live or presumed live.
    */
   public boolean isExcludedByDrain(Node node) {
-    return node.isDraining()
-        && (node.isStorage()
-            || nodesById.values().stream()
-                .anyMatch(
-                    other ->
-                        !other.isStorage() && other.isLiveOrPresumed() && !other.isDraining()));
+    if (node.isStorage()) {
+      return node.isDraining();
+    }
+    Predicate<Node> isLeaving = other -> other.isDraining() || other.isInMaintenance;
+    return isLeaving.test(node)
+        && nodesById.values().stream()
+            .anyMatch(isLeaving.negate().and(Permission.READ).and(other -> !other.isStorage()));
   }
 
   /** Returns whether the node is a compute node that may be chosen for a new query or driver. */
@@ -214,7 +228,7 @@ public final class Membership implements Admission.ComputeNodes {
   public boolean isLastinglyUnavailable(Node node) {
     return node.isDraining()
         || (node.state == Node.State.DEAD
-            && term.getMillis() - node.unavailableSinceMillis >= RESTART_ALLOWANCE_MILLIS);
+            && term.getMillis() - node.unavailableSinceMillis >= AbsenceTimeouts.RESTART_MILLIS);
   }
 
   /**
@@ -384,6 +398,21 @@ public final class Membership implements Admission.ComputeNodes {
             });
   }
 
+  /** Starts or extends the node's maintenance; a duration of 0 ends it. */
+  public CompletableFuture<Void> setMaintenance(Node node, long durationMillis) {
+    long endMillis = durationMillis == 0 ? 0 : term.getRunningTimeMillis() + durationMillis;
+    SetMaintenance.Builder command =
+        SetMaintenance.newBuilder().setNodeId(node.getId()).setEndMillis(endMillis);
+    node.pendingMaintenanceCount++;
+    return term.submit(Command.newBuilder().setSetMaintenance(command))
+        .thenAccept(
+            result -> {
+              node.record = result.getNode();
+              updateAbsences();
+            })
+        .whenComplete((_, _) -> node.pendingMaintenanceCount--);
+  }
+
   public CompletableFuture<Void> removeNode(Node node) {
     return term.submit(
             Command.newBuilder().setRemoveNode(RemoveNode.newBuilder().setNodeId(node.getId())))
@@ -497,6 +526,27 @@ public final class Membership implements Admission.ComputeNodes {
             term.submit(Command.newBuilder().setDropNode(command)), "dropping node " + nodeId);
       }
     }
+    updateAbsences();
+  }
+
+  /** Applies the timeouts that have expired, and detects an outage of the storage nodes. */
+  private void updateAbsences() {
+    for (Node node : List.copyOf(nodesById.values())) {
+      boolean wasInMaintenance = node.isInMaintenance;
+      boolean wasAwaited = node.isAwaited;
+      node.isInMaintenance = getMaintenanceMillis(node) > 0;
+      node.isAwaited = isAwaited(node);
+      version += node.isInMaintenance == wasInMaintenance && node.isAwaited == wasAwaited ? 0 : 1;
+    }
+    // Nodes that an operator has announced, or that are long gone, are no sign of a power cut.
+    List<Node> absentNodes =
+        getNodes(
+            node ->
+                node.isStorage() && node.isAwaited && !node.isInMaintenance && !node.isDraining());
+    int presentCount = getNodes(Permission.READ.and(Node::isStorage)).size();
+    if (absentNodes.size() >= Math.max(2, presentCount)) {
+      absentNodes.forEach(node -> node.isInOutage = true);
+    }
   }
 
   private void setState(Node node, Node.State state) {
@@ -510,6 +560,7 @@ public final class Membership implements Admission.ComputeNodes {
         state != Node.State.LIVE && (node.hasFailedInventory || node.state == Node.State.STARTING);
     if (state == Node.State.LIVE) {
       node.interruptedStartCount = 0;
+      node.isInOutage = false;
     } else if (state == Node.State.DEAD && node.state == Node.State.STARTING) {
       node.interruptedStartCount++;
     }
@@ -529,6 +580,7 @@ public final class Membership implements Admission.ComputeNodes {
 
   private Node addNode(NodeRecord record, Node.State state) {
     Node node = new Node(record, state, term.getMillis());
+    node.isInMaintenance = getMaintenanceMillis(node) > 0;
     nodesById.put(node.getId(), node);
     while (nodesByNumber.size() <= node.getNumber()) {
       nodesByNumber.add(null);

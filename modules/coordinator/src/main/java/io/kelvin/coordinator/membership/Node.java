@@ -41,6 +41,18 @@ public final class Node {
   /** The number of commands that start a drain of the node, and have yet to be applied. */
   int pendingDrainCount;
 
+  /** The same for its maintenance. */
+  int pendingMaintenanceCount;
+
+  /** Whether the record's maintenance had yet to end at the last check. */
+  boolean isInMaintenance;
+
+  /** Whether queries waited for the node at the last check. */
+  boolean isAwaited;
+
+  /** Whether half of the storage nodes have been absent at once since the node was live. */
+  boolean isInOutage;
+
   /** The incarnation that has reported its shutdown, or 0. */
   long stoppedIncarnation;
 
@@ -84,6 +96,19 @@ public final class Node {
 
   public State getState() {
     return state;
+  }
+
+  public NodeStatus getStatus() {
+    return new NodeStatus(
+        state,
+        record.getIsDraining(),
+        isInMaintenance || pendingMaintenanceCount > 0,
+        heartbeat.getHasDiskFault(),
+        heartbeat.getHasCertificateFault());
+  }
+
+  public boolean permits(Permission permission) {
+    return permission.test(this);
   }
 
   /** Returns the latest heartbeat, or an empty one. */

@@ -1,5 +1,6 @@
 package io.kelvin.coordinator.placement;
 
+import io.kelvin.coordinator.membership.Permission;
 import io.kelvin.coordinator.membership.Membership;
 import io.kelvin.coordinator.membership.Node;
 import java.util.Arrays;
@@ -44,7 +45,7 @@ public final class ReplicaClassifier {
 
   /** Returns whether the deletion of another copy can rely on the node's, once it is verified. */
   public static boolean isVerifiable(Membership membership, Node node) {
-    return isStaying(node) && !membership.isLate(node);
+    return node.permits(Permission.REPLACE_OTHER_COPY) && !membership.isLate(node);
   }
 
   /** A draining node is emptied in any state, so that its death does not stop its drain. */

@@ -381,10 +381,20 @@ final class DriverSupervisor {
   /** Fails the query at its timeout. Returns the next {@code sinceMillis}, which is -1 at first. */
   private long waitForNode(ActiveQuery query, long sinceMillis) {
     long nowMillis = membership.getDetector().getObservedMillis();
+    boolean isNodeAwaited =
+        membership.getNodes().stream()
+            .anyMatch(
+                node ->
+                    !node.isStorage()
+                        && membership.isAwaited(node)
+                        && node.getInfo().getMemoryBudgetBytes() > query.insufficientBudgetBytes);
+    if (isNodeAwaited && query.insufficientBudgetBytes < 0) {
+      query.waitReason = "waiting for a compute node; " + membership.describeUnavailableNodes(false);
+    }
     if (sinceMillis < 0 || membership.hasWarmingComputeNode()) {
       return nowMillis;
     }
-    if (nowMillis - sinceMillis > NO_NODE_TIMEOUT_MILLIS) {
+    if (nowMillis - sinceMillis > NO_NODE_TIMEOUT_MILLIS && !isNodeAwaited) {
       boolean needsLargerNode =
           query.insufficientBudgetBytes >= 0 || query.withoutExecutorSinceMillis >= 0;
       failureHandler.accept(

@@ -1,5 +1,6 @@
 package io.kelvin.coordinator.replication;
 
+import io.kelvin.coordinator.term.AbsenceTimeouts;
 import io.kelvin.coordinator.membership.Membership;
 import io.kelvin.coordinator.membership.Node;
 import io.kelvin.coordinator.placement.PlacementPolicy;
@@ -89,7 +90,7 @@ public final class Placement {
     boolean mayBeRestarting = false;
     for (Node node : nodes) {
       long firstMillis = firstWriteFailureMillis.computeIfAbsent(node.toCopy(), _ -> nowMillis);
-      mayBeRestarting |= nowMillis - firstMillis < Membership.RESTART_ALLOWANCE_MILLIS;
+      mayBeRestarting |= nowMillis - firstMillis < AbsenceTimeouts.RESTART_MILLIS;
     }
     return mayBeRestarting;
   }

@@ -2,6 +2,7 @@ package io.kelvin.coordinator.replication;
 
 import static io.kelvin.coordinator.term.LeaderOptions.MIN_REPLICA_COUNT;
 
+import io.kelvin.coordinator.membership.Permission;
 import io.kelvin.coordinator.membership.Membership;
 import io.kelvin.coordinator.membership.Node;
 import io.kelvin.coordinator.placement.NodeSet;
@@ -184,6 +185,11 @@ public final class Replication {
                       .setTileId(describeFile(tile))
                       .addAllReplicaNodeNumbers(tile.getReplicaNodeNumbersList()));
       blockRepair.describeDamage(location);
+      if (location.getReplicaNodeNumbersList().stream()
+          .map(membership::findNode)
+          .anyMatch(node -> node != null && membership.isAwaited(node))) {
+        location.clearIsLossConfirmed();
+      }
       response.addTiles(location);
     }
     return response.build();
@@ -285,6 +291,26 @@ public final class Replication {
           ErrorCode.REFUSED,
           "draining node %s would leave %d live nodes of its role, and %d are required"
               .formatted(node.getId(), remainingCount, requiredCount));
+    }
+  }
+
+  /** Fails if a tile would have no reachable copy while {@code node} is away. */
+  public void checkMaintainable(Node node) {
+    Predicate<Node> isOtherCopy = Permission.REPLACE_OTHER_COPY.and(other -> !other.equals(node));
+    long tileCount = countTilesWithFewerReplicas(node, 1, isOtherCopy);
+    if (tileCount > 0) {
+      membership.checkStatesKnown(true);
+      List<String> otherIds =
+          membership
+              .getNodes(other -> other.isStorage() && !other.equals(node) && !isOtherCopy.test(other))
+              .stream()
+              .map(Node::getId)
+              .limit(MAX_NAMED_MEMBER_COUNT)
+              .toList();
+      throw new KelvinException(
+          ErrorCode.REFUSED,
+          "without node %s, %d of its tiles would have no reachable copy; wait for repair, or for the nodes that are absent, draining, faulty or in maintenance, such as %s"
+              .formatted(node.getId(), tileCount, otherIds));
     }
   }
 

@@ -8,7 +8,6 @@ package io.kelvin.coordinator.term;
  * @param snapshotRetentionMillis how long a superseded snapshot stays queryable
  * @param resultRetentionMillis how long a result stays readable after its query succeeded
  * @param uploadTimeoutMillis how long an upload can take from placement to commit
- * @param repairGraceMillis how long a dead node's replicas wait before they are restored elsewhere
  * @param maxFeatureLevel the highest feature level that this coordinator lets the cluster rise to
  * @param heapBytes the largest heap of this coordinator, of which query records get a share
  */
@@ -19,7 +18,7 @@ public record LeaderOptions(
     long snapshotRetentionMillis,
     long resultRetentionMillis,
     long uploadTimeoutMillis,
-    long repairGraceMillis,
+    AbsenceTimeouts absenceTimeouts,
     int maxFeatureLevel,
     long heapBytes,
     CompactionOptions compaction) {

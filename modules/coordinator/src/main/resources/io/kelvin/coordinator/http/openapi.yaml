@@ -443,6 +443,22 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Node"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/cluster/nodes/{id}/maintenance:
+    parameters: [$ref: "#/components/parameters/NodeId"]
+    put:
+      summary: Announce that a node will be away, so that its tiles are not copied meanwhile
+      x-role: admin
+      parameters:
+        - {name: seconds, in: query, required: true, schema: {type: integer, minimum: 1, maximum: 604800}}
+      responses:
+        "200": {$ref: "#/components/responses/Node"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      summary: End a node's maintenance
+      x-role: admin
+      responses:
+        "200": {$ref: "#/components/responses/Node"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/cluster/coordinators:
     put:
       summary: Set the voting coordinators; new ones must be running
@@ -794,6 +810,7 @@ components:
         address: {type: string}
         host: {type: string}
         rack: {type: [string, "null"]}
+        maintenance_seconds: {type: integer, description: "The rest of its maintenance, or 0"}
         max_feature_level: {type: integer, description: Of a storage or compute node}
         min_wire_version: {type: integer, description: Of a storage or compute node}
         max_wire_version: {type: integer, description: Of a storage or compute node}

@@ -1,5 +1,6 @@
 package io.kelvin.testing.simulation;
 
+import io.kelvin.coordinator.term.AbsenceTimeouts;
 import io.kelvin.catalog.CatalogState;
 import io.kelvin.consensus.RaftMember;
 import io.kelvin.consensus.ReplicatedLog;
@@ -36,7 +37,7 @@ final class SimulatedCoordinator extends SimulatedNode {
             SNAPSHOT_RETENTION_MILLIS,
             RESULT_RETENTION_MILLIS,
             UPLOAD_TIMEOUT_MILLIS,
-            REPAIR_GRACE_MILLIS,
+new AbsenceTimeouts(REPAIR_GRACE_MILLIS, 0),
             FeatureLevels.SEGMENTS,
             1L << 30,
             cluster.compactionOptions);
