@@ -20,6 +20,8 @@ SNAPSHOT_RETENTION_SECONDS = 10
 _SETTINGS = {
     "snapshot_retention_seconds": SNAPSHOT_RETENTION_SECONDS,
     "upload_timeout_seconds": 15,
+    # The scenarios expect errors after the least waits; operations/test_late_nodes.py has the default.
+    "outage_timeout_seconds": 0,
 }
 
 # Small segments split the tiles, and spread them over all storage nodes.

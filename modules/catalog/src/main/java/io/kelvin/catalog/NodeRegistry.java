@@ -1,6 +1,5 @@
 package io.kelvin.catalog;
 
-import io.kelvin.protocol.proto.SetMaintenance;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
@@ -11,6 +10,7 @@ import io.kelvin.protocol.proto.NodeInfo;
 import io.kelvin.protocol.proto.NodeRecord;
 import io.kelvin.protocol.proto.NodeRole;
 import io.kelvin.protocol.proto.SetDraining;
+import io.kelvin.protocol.proto.SetMaintenance;
 import io.kelvin.protocol.proto.StoredCatalog;
 import java.util.HashMap;
 import java.util.List;

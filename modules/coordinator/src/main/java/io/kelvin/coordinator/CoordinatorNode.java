@@ -1,6 +1,5 @@
 package io.kelvin.coordinator;
 
-import io.kelvin.coordinator.term.AbsenceTimeouts;
 import io.kelvin.catalog.CatalogState;
 import io.kelvin.cluster.ClusterConfig;
 import io.kelvin.cluster.NodeConfig;
@@ -15,6 +14,7 @@ import io.kelvin.coordinator.backup.BackupOptions;
 import io.kelvin.coordinator.backup.CommandBuffer;
 import io.kelvin.coordinator.http.HttpApi;
 import io.kelvin.coordinator.leader.Coordinator;
+import io.kelvin.coordinator.term.AbsenceTimeouts;
 import io.kelvin.coordinator.term.CompactionOptions;
 import io.kelvin.coordinator.term.LeaderOptions;
 import io.kelvin.coordinator.term.LeaderTerm;
@@ -107,7 +107,9 @@ public final class CoordinatorNode implements AutoCloseable {
         1_000 * cluster.get(Setting.SNAPSHOT_RETENTION_SECONDS),
         1_000 * cluster.get(Setting.RESULT_RETENTION_SECONDS),
         1_000 * cluster.get(Setting.UPLOAD_TIMEOUT_SECONDS),
-        new AbsenceTimeouts(1_000 * cluster.get(Setting.REPAIR_GRACE_SECONDS), 1_000 * cluster.get(Setting.OUTAGE_TIMEOUT_SECONDS)),
+        new AbsenceTimeouts(
+            1_000 * cluster.get(Setting.REPAIR_GRACE_SECONDS),
+            1_000 * cluster.get(Setting.OUTAGE_TIMEOUT_SECONDS)),
         (int) cluster.get(Setting.MAX_FEATURE_LEVEL),
         Runtime.getRuntime().maxMemory(),
         CompactionOptions.fromSettings(cluster.isBackgroundCompactionEnabled(), cluster::get));

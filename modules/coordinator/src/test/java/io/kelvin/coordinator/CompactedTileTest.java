@@ -3,7 +3,7 @@ package io.kelvin.coordinator;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.kelvin.coordinator.membership.Membership;
+import io.kelvin.coordinator.term.AbsenceTimeouts;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.protocol.BlobMethods;
 import io.kelvin.protocol.LeaderMethods;
@@ -75,7 +75,7 @@ class CompactedTileTest {
     replicas.forEach(FakeNode::kill);
     cluster.loop.runFor(3_000);
     cluster.awaitFailure(ErrorCode.UNAVAILABLE, placeAgain("tile-1"));
-    cluster.loop.runFor(Membership.RESTART_ALLOWANCE_MILLIS);
+    cluster.loop.runFor(AbsenceTimeouts.RESTART_MILLIS);
     assertRestoredAsNewVersion("tile-1");
   }
 

@@ -2,6 +2,7 @@ package io.kelvin.coordinator;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
+import io.kelvin.coordinator.membership.Node;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.BlobMethods;
@@ -108,6 +109,9 @@ final class FakeNode {
   private Fence fence;
   private boolean isRunning;
   private boolean hasBeenLive;
+
+  /** The tiles that it has read whole while the leader did not count it as live. */
+  int startupReadCount;
 
   FakeNode(TestCluster cluster, String id, NodeRole role, String host) {
     this.cluster = cluster;
@@ -358,6 +362,9 @@ final class FakeNode {
   private ConfirmBlobResponse confirmBlob(BlobId blob) {
     if (results.contains(blob)) {
       return ConfirmBlobResponse.newBuilder().setCopy(toCopy()).build();
+    }
+    if (cluster.getState(this) == Node.State.STARTING) {
+      startupReadCount++;
     }
     if (corruptTiles.contains(blob.getId())) {
       deleteTile(blob.getId());

@@ -4,8 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.kelvin.coordinator.term.AbsenceTimeouts;
 import io.kelvin.catalog.CatalogState;
+import io.kelvin.coordinator.term.AbsenceTimeouts;
 import io.kelvin.coordinator.term.CompactionOptions;
 import io.kelvin.coordinator.term.LeaderOptions;
 import io.kelvin.protocol.proto.Command;

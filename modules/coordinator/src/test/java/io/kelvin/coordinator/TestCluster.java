@@ -3,7 +3,6 @@ package io.kelvin.coordinator;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
-import io.kelvin.coordinator.term.AbsenceTimeouts;
 import com.google.protobuf.MessageLite;
 import io.kelvin.catalog.CatalogBackup;
 import io.kelvin.catalog.CatalogState;
@@ -13,6 +12,7 @@ import io.kelvin.coordinator.backup.BackupOptions;
 import io.kelvin.coordinator.leader.Coordinator;
 import io.kelvin.coordinator.leader.LeaderServices;
 import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.term.AbsenceTimeouts;
 import io.kelvin.coordinator.term.CompactionOptions;
 import io.kelvin.coordinator.term.LeaderOptions;
 import io.kelvin.coordinator.term.LeaderTerm;
@@ -126,7 +126,14 @@ final class TestCluster {
       long repairGraceMillis,
       int maxFeatureLevel,
       CompactionOptions compaction) {
-    this(storageCount, computeCount, replicaCount, seed, new AbsenceTimeouts(repairGraceMillis, 0), maxFeatureLevel, compaction);
+    this(
+        storageCount,
+        computeCount,
+        replicaCount,
+        seed,
+        new AbsenceTimeouts(repairGraceMillis, 0),
+        maxFeatureLevel,
+        compaction);
   }
 
   TestCluster(

@@ -49,6 +49,7 @@ final class Execution implements SessionManager.Listener {
   private final FailureLimits limits;
   private final TaskOutcomes taskOutcomes;
   private final SliceCompletion completion;
+  private final TileLocations locations;
   private final LinkFaults linkFaults;
   private final SlowNodes slowNodes;
   private final NodeGrowth growth;
@@ -70,7 +71,7 @@ final class Execution implements SessionManager.Listener {
 
     tasks = new TaskTable(decomposition);
     coverageTable = new CoverageTable(scope, planner, tasks);
-    TileLocations locations = new TileLocations(scope, members, tasks);
+    locations = new TileLocations(scope, members, tasks);
     dispatcher =
         new TaskDispatcher(
             scope,
@@ -144,7 +145,8 @@ final class Execution implements SessionManager.Listener {
   }
 
   String getWaitReason() {
-    return completion.getWaitReason();
+    String storageReason = locations.getWaitReason();
+    return storageReason.isEmpty() ? completion.getWaitReason() : storageReason;
   }
 
   int getUnfinishedSliceCount() {

@@ -94,7 +94,9 @@ record TaskOutcomes(
     unreadableTasks.add(task);
     dispatcher.holdTask(task);
     // The task can have waited for a slot, or for its reads, during most of an outage.
-    limits.backdateFailures("task " + task, Math.max(storageFaults.getOutageStartMillis(), locations.getLastWaitMillis()));
+    limits.backdateFailures(
+        "task " + task,
+        Math.max(storageFaults.getOutageStartMillis(), locations.getLastWaitMillis()));
     locations.relocateTiles(
         blobIds,
         () -> {

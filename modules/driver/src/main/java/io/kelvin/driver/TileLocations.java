@@ -163,7 +163,9 @@ final class TileLocations {
     waitReason =
         "waiting for one of the storage nodes %s, which have the only replicas of a needed tile"
             .formatted(
-                absentReplicas.getFirst().stream().map(node -> node.getInfo().getNodeId()).toList());
+                absentReplicas.getFirst().stream()
+                    .map(node -> node.getInfo().getNodeId())
+                    .toList());
     return true;
   }
 

@@ -2,12 +2,12 @@ package io.kelvin.testing;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.kelvin.coordinator.term.AbsenceTimeouts;
 import io.kelvin.catalog.CatalogState;
 import io.kelvin.cluster.LeaderClient;
 import io.kelvin.consensus.RaftMember;
 import io.kelvin.consensus.ReplicatedLog;
 import io.kelvin.coordinator.leader.Coordinator;
+import io.kelvin.coordinator.term.AbsenceTimeouts;
 import io.kelvin.coordinator.term.CompactionOptions;
 import io.kelvin.coordinator.term.LeaderOptions;
 import io.kelvin.coordinator.term.LeaderTerm;
@@ -94,7 +94,7 @@ public final class LargeCatalogBenchmark {
             DAY_MILLIS,
             DAY_MILLIS,
             DAY_MILLIS,
-new AbsenceTimeouts(5_000, 0),
+            new AbsenceTimeouts(5_000, 0),
             FeatureLevels.SEGMENTS,
             1L << 30,
             CompactionOptions.DEFAULT);

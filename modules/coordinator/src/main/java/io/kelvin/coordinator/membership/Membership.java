@@ -1,8 +1,7 @@
 package io.kelvin.coordinator.membership;
 
-import io.kelvin.coordinator.term.AbsenceTimeouts;
-import io.kelvin.protocol.proto.SetMaintenance;
 import io.kelvin.coordinator.admission.Admission;
+import io.kelvin.coordinator.term.AbsenceTimeouts;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
@@ -20,6 +19,7 @@ import io.kelvin.protocol.proto.NodeRecord;
 import io.kelvin.protocol.proto.RegisterNode;
 import io.kelvin.protocol.proto.RemoveNode;
 import io.kelvin.protocol.proto.SetDraining;
+import io.kelvin.protocol.proto.SetMaintenance;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -159,7 +159,8 @@ public final class Membership implements Admission.ComputeNodes {
     return switch (node.state) {
       case PRESUMED_LIVE -> true;
       case STARTING ->
-          unavailableMillis < graceMillis + (node.hasFailedInventory ? 0 : AbsenceTimeouts.INVENTORY_MILLIS);
+          unavailableMillis
+              < graceMillis + (node.hasFailedInventory ? 0 : AbsenceTimeouts.INVENTORY_MILLIS);
       case DEAD -> unavailableMillis < graceMillis;
       case LIVE -> false;
     };

@@ -1,8 +1,8 @@
 package io.kelvin.coordinator.placement;
 
-import io.kelvin.coordinator.membership.Permission;
 import io.kelvin.coordinator.membership.Membership;
 import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.membership.Permission;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;

@@ -389,7 +389,8 @@ final class DriverSupervisor {
                         && membership.isAwaited(node)
                         && node.getInfo().getMemoryBudgetBytes() > query.insufficientBudgetBytes);
     if (isNodeAwaited && query.insufficientBudgetBytes < 0) {
-      query.waitReason = "waiting for a compute node; " + membership.describeUnavailableNodes(false);
+      query.waitReason =
+          "waiting for a compute node; " + membership.describeUnavailableNodes(false);
     }
     if (sinceMillis < 0 || membership.hasWarmingComputeNode()) {
       return nowMillis;

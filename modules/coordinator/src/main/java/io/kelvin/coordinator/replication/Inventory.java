@@ -169,6 +169,10 @@ final class Inventory {
               damagedIdsByNode.put(node, reconciliation.damagedIds);
             }
             membership.markReconciled(node, reconciliation.info.getIncarnation());
+            unrecordedCopies.readCopies(
+                node,
+                reconciliation.readBudget.unreadIds.iterator(),
+                () -> requestReconciliation(node.getId()));
             changeListener.run();
           } else {
             lastFailureMillis.put(node, term.getMillis());
@@ -191,6 +195,7 @@ final class Inventory {
     private final BitSet foundIndices = new BitSet();
     private final List<Long> damagedIds = new ArrayList<>();
     private final List<Long> trimmedIds = new ArrayList<>();
+    private final UnrecordedCopies.ReadBudget readBudget = new UnrecordedCopies.ReadBudget();
     private long[] expectedIds = {};
 
     /** The start of the wait for a page of the listing, or Long.MAX_VALUE outside such a wait. */
@@ -251,7 +256,7 @@ final class Inventory {
       }
       blobs.deleteBlobs(info, BlobKind.BLOB_KIND_TILE, garbageIds);
       return unrecordedCopies
-          .verifyCopies(node, unrecordedIds, this::recordVerdicts)
+          .verifyCopies(node, unrecordedIds, readBudget, this::recordVerdicts)
           .thenRun(() -> pageRequestMillis = term.getMillis());
     }
 

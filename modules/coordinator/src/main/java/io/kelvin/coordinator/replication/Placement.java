@@ -1,9 +1,9 @@
 package io.kelvin.coordinator.replication;
 
-import io.kelvin.coordinator.term.AbsenceTimeouts;
 import io.kelvin.coordinator.membership.Membership;
 import io.kelvin.coordinator.membership.Node;
 import io.kelvin.coordinator.placement.PlacementPolicy;
+import io.kelvin.coordinator.term.AbsenceTimeouts;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.protocol.proto.BlobCopy;
 import java.util.Comparator;

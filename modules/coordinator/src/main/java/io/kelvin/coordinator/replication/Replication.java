@@ -2,9 +2,9 @@ package io.kelvin.coordinator.replication;
 
 import static io.kelvin.coordinator.term.LeaderOptions.MIN_REPLICA_COUNT;
 
-import io.kelvin.coordinator.membership.Permission;
 import io.kelvin.coordinator.membership.Membership;
 import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.membership.Permission;
 import io.kelvin.coordinator.placement.NodeSet;
 import io.kelvin.coordinator.placement.ReplicaClassifier;
 import io.kelvin.coordinator.placement.ReplicaHealth;
@@ -302,7 +302,8 @@ public final class Replication {
       membership.checkStatesKnown(true);
       List<String> otherIds =
           membership
-              .getNodes(other -> other.isStorage() && !other.equals(node) && !isOtherCopy.test(other))
+              .getNodes(
+                  other -> other.isStorage() && !other.equals(node) && !isOtherCopy.test(other))
               .stream()
               .map(Node::getId)
               .limit(MAX_NAMED_MEMBER_COUNT)

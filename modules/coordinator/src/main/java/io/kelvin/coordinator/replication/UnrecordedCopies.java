@@ -3,9 +3,12 @@ package io.kelvin.coordinator.replication;
 import io.kelvin.coordinator.membership.Node;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.protocol.proto.ConfirmBlobResponse;
+import io.kelvin.protocol.proto.StatBlobResponse;
 import io.kelvin.protocol.proto.TileRecord;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
@@ -25,27 +28,70 @@ final class UnrecordedCopies {
     this.blobs = blobs;
   }
 
-  /** Has {@code node} read the files, a batch at a time, until {@code verdictHandler} fails. */
+  /**
+   * How much one inventory may still read whole before it records the files. A returning disk has
+   * days of reading, so the rest is recorded by its headers: readers verify each block, and a copy
+   * is read whole before another one is deleted for it.
+   */
+  static final class ReadBudget {
+    private long remainingBytes = 1L << 30;
+    private int remainingCount = 256;
+
+    /** The recorded files that have yet to be read whole. */
+    final List<Long> unreadIds = new ArrayList<>();
+
+    private boolean tryTake(TileRecord tile) {
+      boolean isAvailable = remainingBytes > 0 && remainingCount > 0;
+      remainingBytes -= tile.getLength();
+      remainingCount -= isAvailable ? 1 : 0;
+      return isAvailable;
+    }
+  }
+
+  /** Has {@code node} check the files, a batch at a time, until {@code verdictHandler} fails. */
   CompletableFuture<?> verifyCopies(
-      Node node, List<Long> blobIds, Function<Verdicts, CompletableFuture<?>> verdictHandler) {
+      Node node,
+      List<Long> blobIds,
+      ReadBudget budget,
+      Function<Verdicts, CompletableFuture<?>> verdictHandler) {
     CompletableFuture<?> completion = CompletableFuture.completedFuture(null);
     for (List<Long> batch :
         blobIds.stream().gather(Gatherers.windowFixed(CopyPass.IDLE_TRANSFER_COUNT)).toList()) {
       completion =
           completion
-              .thenCompose(_ -> verifyBatch(node, batch))
+              .thenCompose(_ -> verifyBatch(node, batch, budget))
               .thenCompose(verdicts -> verdictHandler.apply(verdicts));
     }
     return completion;
   }
 
-  private CompletableFuture<Verdicts> verifyBatch(Node node, List<Long> blobIds) {
+  /**
+   * Has {@code node} read the files, one at a time, while it is live, and calls {@code onLoss} for
+   * each corrupt one. The scrub covers those that remain.
+   */
+  void readCopies(Node node, Iterator<Long> blobIds, Runnable onLoss) {
+    if (blobIds.hasNext() && node.isLive() && !term.hasEnded()) {
+      term.getCatalog()
+          .findTile(blobIds.next())
+          .filter(tile -> ReplicaSets.isRecorded(tile, node))
+          .<CompletableFuture<?>>map(
+              tile ->
+                  blobs
+                      .confirmCopy(tile, node, false)
+                      .thenAccept(copy -> copy.ifPresentOrElse(_ -> {}, onLoss)))
+          .orElseGet(() -> CompletableFuture.completedFuture(null))
+          .whenCompleteAsync((_, _) -> readCopies(node, blobIds, onLoss), term.getLoop());
+    }
+  }
+
+  private CompletableFuture<Verdicts> verifyBatch(
+      Node node, List<Long> blobIds, ReadBudget budget) {
     Verdicts verdicts = new Verdicts(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     return CompletableFuture.allOf(
             blobIds.stream()
                 .flatMap(blobId -> term.getCatalog().findTile(blobId).stream())
                 .filter(tile -> isUseful(tile, node))
-                .map(tile -> verifyCopy(tile, node, verdicts))
+                .map(tile -> verifyCopy(tile, node, budget, verdicts))
                 .toArray(CompletableFuture<?>[]::new))
         .thenApply(_ -> verdicts);
   }
@@ -57,9 +103,23 @@ final class UnrecordedCopies {
             < term.getOptions().replicaCount();
   }
 
-  private CompletableFuture<?> verifyCopy(TileRecord tile, Node node, Verdicts verdicts) {
-    return blobs
-        .confirmCopy(tile, node, false)
+  private CompletableFuture<?> verifyCopy(
+      TileRecord tile, Node node, ReadBudget budget, Verdicts verdicts) {
+    CompletableFuture<Optional<StatBlobResponse>> header;
+    if (budget.tryTake(tile)) {
+      header =
+          blobs
+              .confirmCopy(tile, node, false)
+              .thenApply(copy -> copy.map(ConfirmBlobResponse::getInfo));
+    } else {
+      budget.unreadIds.add(tile.getBlobId());
+      header =
+          blobs
+              .statCopy(tile, node)
+              .thenApply(
+                  info -> Optional.of(info).filter(_ -> info.getLength() == tile.getLength()));
+    }
+    return header
         .thenCompose(
             copy ->
                 copy.map(found -> matchesRecordedReplica(tile, found))
@@ -74,12 +134,12 @@ final class UnrecordedCopies {
    * tile, which an earlier catalog gave the same id.
    */
   private CompletableFuture<Boolean> matchesRecordedReplica(
-      TileRecord tile, ConfirmBlobResponse copy) {
+      TileRecord tile, StatBlobResponse header) {
     List<Node> replicas = replicaSets.getReplicas(tile, Node::isLive);
     return replicas.isEmpty()
         ? CompletableFuture.completedFuture(true)
         : blobs
             .statCopy(tile, replicas.getFirst())
-            .handle((info, failure) -> failure != null || info.equals(copy.getInfo()));
+            .handle((info, failure) -> failure != null || info.equals(header));
   }
 }

@@ -1,10 +1,10 @@
 package io.kelvin.testing.simulation;
 
-import io.kelvin.coordinator.term.AbsenceTimeouts;
 import io.kelvin.catalog.CatalogState;
 import io.kelvin.consensus.RaftMember;
 import io.kelvin.consensus.ReplicatedLog;
 import io.kelvin.coordinator.leader.Coordinator;
+import io.kelvin.coordinator.term.AbsenceTimeouts;
 import io.kelvin.coordinator.term.LeaderOptions;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.protocol.FeatureLevels;
@@ -37,7 +37,7 @@ final class SimulatedCoordinator extends SimulatedNode {
             SNAPSHOT_RETENTION_MILLIS,
             RESULT_RETENTION_MILLIS,
             UPLOAD_TIMEOUT_MILLIS,
-new AbsenceTimeouts(REPAIR_GRACE_MILLIS, 0),
+            new AbsenceTimeouts(REPAIR_GRACE_MILLIS, 0),
             FeatureLevels.SEGMENTS,
             1L << 30,
             cluster.compactionOptions);

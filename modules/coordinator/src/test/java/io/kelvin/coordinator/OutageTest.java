@@ -1,0 +1,124 @@
+package io.kelvin.coordinator;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.term.AbsenceTimeouts;
+import io.kelvin.coordinator.term.CompactionOptions;
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.FeatureLevels;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** Absences that the leader waits out: power cuts, maintenance, and an unmounted disk. */
+class OutageTest {
+  private static final long OUTAGE_MILLIS = 600_000;
+  private static final int TILE_COUNT = 60;
+
+  private final TestCluster cluster = createCluster(6);
+
+  private static TestCluster createCluster(int storageCount) {
+    return new TestCluster(
+        storageCount,
+        0,
+        2,
+        1,
+        new AbsenceTimeouts(TestCluster.REPAIR_GRACE_MILLIS, OUTAGE_MILLIS),
+        FeatureLevels.LATEST,
+        CompactionOptions.DEFAULT);
+  }
+
+  private int countFiles() {
+    return cluster.storageNodes.stream().mapToInt(node -> node.tiles.size()).sum();
+  }
+
+  private void startMaintenance(FakeNode node, long millis) {
+    cluster.getLeader().replication().checkMaintainable(cluster.getMember(node));
+    cluster.await(cluster.getLeader().membership().setMaintenance(cluster.getMember(node), millis));
+  }
+
+  @Test
+  void repairWaitsForEveryLateNodeOfAPowerCutUntilTheTimeout() {
+    cluster.ingestTiles(TILE_COUNT);
+    List<FakeNode> lateNodes = cluster.storageNodes.subList(0, 3);
+    lateNodes.forEach(FakeNode::kill);
+    cluster.electLeader(1);
+    cluster.loop.runFor(120_000);
+    lateNodes.subList(1, 3).forEach(FakeNode::start);
+    cluster.loop.runFor(400_000);
+    assertEquals(2 * TILE_COUNT, countFiles());
+    Node lastNode = cluster.getMember(lateNodes.getFirst());
+    assertTrue(cluster.getLeader().membership().isAwaited(lastNode));
+
+    cluster.loop.runFor(120_000);
+    assertFalse(cluster.getLeader().membership().isAwaited(lastNode));
+    cluster.assertReplication(2);
+  }
+
+  @Test
+  void repairDoesNotWaitForAMinority() {
+    cluster.ingestTiles(TILE_COUNT);
+    cluster.storageNodes.getFirst().kill();
+    cluster.loop.runFor(30_000);
+    cluster.assertReplication(2);
+  }
+
+  @Test
+  void maintenanceDefersRepairThroughALeaderChangeAndThenExpires() {
+    cluster.ingestTiles(TILE_COUNT);
+    FakeNode node = cluster.storageNodes.getFirst();
+    startMaintenance(node, 1_800_000);
+    node.kill();
+    cluster.loop.runFor(900_000);
+    cluster.electLeader(1);
+    cluster.loop.runFor(800_000);
+    assertEquals(2 * TILE_COUNT, countFiles());
+
+    cluster.loop.runFor(300_000);
+    cluster.assertReplication(2);
+  }
+
+  @Test
+  void maintenanceIsRefusedForTheOtherReplicaOfATile() {
+    cluster.ingestTiles(TILE_COUNT);
+    List<FakeNode> replicas = cluster.getReplicas(cluster.getLiveTiles().getFirst());
+    startMaintenance(replicas.getFirst(), 60_000);
+    KelvinException failure =
+        assertThrows(KelvinException.class, () -> startMaintenance(replicas.getLast(), 60_000));
+    assertEquals(ErrorCode.REFUSED, failure.getCode());
+    assertTrue(failure.getMessage().contains(replicas.getFirst().id), failure.getMessage());
+
+    cluster.loop.runFor(61_000);
+    startMaintenance(replicas.getLast(), 60_000);
+  }
+
+  @Test
+  void returningDiskServesBeforeItIsReadAndIsVerifiedAfterwards() {
+    TestCluster pair = createCluster(2);
+    pair.ingestTiles(600);
+    FakeNode node = pair.storageNodes.getFirst();
+    FakeNode other = pair.storageNodes.getLast();
+    Set<Long> blobIds = Set.copyOf(node.tiles);
+    long lastBlobId = node.tiles.last();
+    other.kill();
+    node.kill();
+    node.tiles.clear();
+    node.start();
+    pair.loop.runFor(30_000);
+
+    node.kill();
+    node.tiles.addAll(blobIds);
+    node.corruptTiles.add(lastBlobId);
+    node.start();
+    pair.loop.runFor(30_000);
+    assertEquals(Node.State.LIVE, pair.getState(node));
+    assertEquals(256, node.startupReadCount);
+    assertEquals(599, pair.catalog.getReplicaCount(pair.getMember(node).getNumber()));
+    assertFalse(node.tiles.contains(lastBlobId));
+  }
+}
