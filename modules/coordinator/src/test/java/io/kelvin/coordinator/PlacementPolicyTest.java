@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.kelvin.coordinator.membership.Membership;
 import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.membership.Permission;
 import io.kelvin.coordinator.placement.PlacementPolicy;
 import io.kelvin.coordinator.placement.ReplicaClassifier;
 import io.kelvin.coordinator.placement.ReplicaHealth;
@@ -120,7 +121,7 @@ class PlacementPolicyTest {
       surplus.ifPresent(replicas::remove);
       assertTrue(
           surplus.isEmpty()
-              || replicas.stream().filter(Node::isLiveWithoutFault).count() >= replicaCount);
+              || replicas.stream().filter(Permission.COUNT_REPLICA).count() >= replicaCount);
     }
   }
 

@@ -2,6 +2,7 @@ package io.kelvin.coordinator.backup;
 
 import io.kelvin.coordinator.membership.Membership;
 import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.membership.Permission;
 import io.kelvin.coordinator.placement.PlacementPolicy;
 import io.kelvin.coordinator.term.LeaderOptions;
 import io.kelvin.coordinator.term.LeaderTerm;
@@ -165,7 +166,7 @@ final class BackupHolders {
   }
 
   private static boolean isUsable(Node node) {
-    return node.isStorage() && node.isSchedulable() && !node.hasCertificateFault();
+    return node.isStorage() && node.permits(Permission.KEEP_REPLICA);
   }
 
   private static boolean isPresumedLiveStorage(Node node) {

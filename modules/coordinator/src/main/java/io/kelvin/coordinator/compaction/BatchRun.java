@@ -1,6 +1,6 @@
 package io.kelvin.coordinator.compaction;
 
-import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.membership.Permission;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
@@ -163,7 +163,7 @@ final class BatchRun {
     CompactionInput.Builder located = input.toBuilder();
     Optional<TileRecord> file = term.getCatalog().findTile(input.getBlobId());
     file.stream()
-        .flatMap(found -> context.replicaSets().getReplicas(found, Node::isLiveOrPresumed).stream())
+        .flatMap(found -> context.replicaSets().getReplicas(found, Permission.READ).stream())
         .forEach(node -> located.addReplicaAddresses(node.getAddress()));
     return located.build();
   }

@@ -1,6 +1,6 @@
 package io.kelvin.coordinator.compaction;
 
-import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.membership.Permission;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.Json;
 import io.kelvin.protocol.proto.SegmentRecord;
@@ -117,7 +117,7 @@ final class FileScan {
 
   private boolean isReadable(TileRecord file) {
     return !unreadableBlobIds.contains(file.getBlobId())
-        && !context.replicaSets().getReplicas(file, Node::isLiveOrPresumed).isEmpty();
+        && !context.replicaSets().getReplicas(file, Permission.READ).isEmpty();
   }
 
   private void skipFile(TileRecord file) {

@@ -1,7 +1,7 @@
 package io.kelvin.coordinator.compaction;
 
 import io.kelvin.catalog.UnreleasedSwap;
-import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.membership.Permission;
 import io.kelvin.coordinator.replication.ReplicaSets;
 import io.kelvin.coordinator.term.LeaderTerm;
 import java.util.ArrayDeque;
@@ -96,7 +96,7 @@ public final class SwapHealth {
 
   private int countReplicas(long blobId) {
     return replicaSets
-        .getReplicas(term.getCatalog().findTile(blobId).orElseThrow(), Node::isLiveOrPresumed)
+        .getReplicas(term.getCatalog().findTile(blobId).orElseThrow(), Permission.READ)
         .size();
   }
 }

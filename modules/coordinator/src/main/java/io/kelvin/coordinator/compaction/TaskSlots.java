@@ -3,6 +3,7 @@ package io.kelvin.coordinator.compaction;
 import io.kelvin.coordinator.admission.Admission;
 import io.kelvin.coordinator.membership.Membership;
 import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.membership.Permission;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.protocol.proto.NodeInfo;
 import java.util.ArrayDeque;
@@ -93,7 +94,8 @@ final class TaskSlots {
   }
 
   private Optional<Node> chooseNode() {
-    List<Node> nodes = membership.getNodes(node -> !node.isStorage() && node.isSchedulable());
+    List<Node> nodes =
+        membership.getNodes(node -> !node.isStorage() && node.permits(Permission.SCHEDULE));
     if (admission.hasWaitingQueries()
         && taskCountsByNodeId.size() >= Math.ceilDiv(nodes.size(), OVERLOAD_NODE_DIVISOR)) {
       return Optional.empty();

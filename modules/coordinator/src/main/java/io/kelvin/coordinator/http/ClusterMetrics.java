@@ -4,6 +4,7 @@ import io.kelvin.coordinator.backup.CatalogBackups;
 import io.kelvin.coordinator.leader.Coordinator;
 import io.kelvin.coordinator.leader.LeaderServices;
 import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.membership.Permission;
 import io.kelvin.coordinator.placement.ReplicaHealth;
 import io.kelvin.coordinator.query.QueryStatus;
 import io.kelvin.coordinator.query.QueryTable;
@@ -180,10 +181,7 @@ final class ClusterMetrics {
   private void addNodeMetrics(LeaderServices leader) {
     Collection<Node> nodes = leader.membership().getNodes();
     addNodeGauges(
-        "live",
-        "1 if the node serves",
-        nodes,
-        node -> node.isLive() && !node.hasCertificateFault() ? 1 : 0);
+        "live", "1 if the node serves", nodes, node -> node.permits(Permission.CONNECT) ? 1 : 0);
     addNodeGauges(
         "draining", "1 if the node is draining", nodes, node -> node.isDraining() ? 1 : 0);
     List<Node> liveNodes = leader.membership().getNodes(Node::isLive);

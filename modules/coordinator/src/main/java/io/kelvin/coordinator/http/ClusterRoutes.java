@@ -159,7 +159,8 @@ final class ClusterRoutes {
     json.put("max_feature_level", FeatureLevels.getMaxAllowedLevel(node.getInfo()));
     json.put("min_wire_version", node.getInfo().getMinWireVersion());
     json.put("max_wire_version", node.getInfo().getMaxWireVersion());
-    json.put("maintenance_seconds", Math.ceilDiv(leader.membership().getMaintenanceMillis(node), 1000));
+    json.put(
+        "maintenance_seconds", Math.ceilDiv(leader.membership().getMaintenanceMillis(node), 1000));
     json.put("drain_obstacle", leader.replication().findDrainObstacle(node).orElse(null));
     if (node.isStorage()) {
       json.put("tile_count", leader.term().getCatalog().getReplicaCount(node.getNumber()));

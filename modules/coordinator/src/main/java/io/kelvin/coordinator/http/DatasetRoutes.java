@@ -4,6 +4,7 @@ import static io.kelvin.protocol.proto.UserRole.USER_ROLE_INGEST;
 
 import io.kelvin.catalog.Catalog;
 import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.membership.Permission;
 import io.kelvin.coordinator.replication.DuplicateScan;
 import io.kelvin.coordinator.replication.Names;
 import io.kelvin.core.Bounds;
@@ -241,8 +242,8 @@ final class DatasetRoutes {
         "reading_count", tile.getReadingCount(),
         "stored_bytes", tile.getLength(),
         "source", tile.getSource().isEmpty() ? null : tile.getSource(),
-        "replicas", getReplicaIds(call, file, Node::isLiveOrPresumed),
-        "unavailable_replicas", getReplicaIds(call, file, node -> !node.isLiveOrPresumed()));
+        "replicas", getReplicaIds(call, file, Permission.READ),
+        "unavailable_replicas", getReplicaIds(call, file, node -> !node.permits(Permission.READ)));
   }
 
   private static List<String> getReplicaIds(ApiCall call, TileRecord tile, Predicate<Node> filter) {

@@ -4,6 +4,7 @@ import io.kelvin.cluster.DataUrls;
 import io.kelvin.coordinator.leader.LeaderServices;
 import io.kelvin.coordinator.membership.Membership;
 import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.membership.Permission;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.proto.SliceResult;
@@ -151,9 +152,12 @@ final class NodeUrls {
   /** Returns the healthy compute nodes in random order, or if there is none, any that may work. */
   private static List<Node> getRelays(LeaderServices leader) {
     Membership membership = leader.membership();
-    List<Node> possible = membership.getNodes(node -> !node.isStorage() && node.isLiveOrPresumed());
+    List<Node> possible =
+        membership.getNodes(node -> !node.isStorage() && node.permits(Permission.READ));
     List<Node> healthy =
-        possible.stream().filter(node -> node.isSchedulable() && !membership.isLate(node)).toList();
+        possible.stream()
+            .filter(node -> node.permits(Permission.SCHEDULE) && !membership.isLate(node))
+            .toList();
     List<Node> relays = new ArrayList<>(healthy.isEmpty() ? possible : healthy);
     Collections.shuffle(relays, leader.term().getRandom());
     return relays;

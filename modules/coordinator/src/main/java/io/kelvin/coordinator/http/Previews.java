@@ -2,6 +2,7 @@ package io.kelvin.coordinator.http;
 
 import io.kelvin.coordinator.leader.LeaderServices;
 import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.membership.Permission;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
@@ -63,7 +64,10 @@ final class Previews {
   private static List<Node> chooseNodes(LeaderServices leader) {
     return Stream.concat(
             Stream.of(leader.queries().chooseComputeNode()),
-            leader.membership().getNodes(node -> !node.isStorage() && node.isSchedulable()).stream()
+            leader
+                .membership()
+                .getNodes(node -> !node.isStorage() && node.permits(Permission.SCHEDULE))
+                .stream()
                 .sorted(Comparator.comparingLong(Node::getHeartbeatMillis).reversed()))
         .distinct()
         .limit(MAX_ATTEMPT_COUNT)

@@ -10,6 +10,7 @@ import io.kelvin.coordinator.membership.FailureDetector;
 import io.kelvin.coordinator.membership.LineageCheck;
 import io.kelvin.coordinator.membership.Membership;
 import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.membership.Permission;
 import io.kelvin.coordinator.membership.RollbackCheck;
 import io.kelvin.coordinator.query.QueryService;
 import io.kelvin.coordinator.replication.Replication;
@@ -182,7 +183,7 @@ public record LeaderServices(
         response.addMembers(
             Member.newBuilder()
                 .setInfo(node.getInfo())
-                .setIsLive(node.isLiveOrPresumed())
+                .setIsLive(node.permits(Permission.READ))
                 .setIsAwaited(membership.isAwaited(node))
                 .setIsDraining(membership.isExcludedByDrain(node))
                 .setIsDegraded(degradedNodeIds.contains(node.getId()))

@@ -200,7 +200,7 @@ public final class Membership implements Admission.ComputeNodes {
 
   /** Returns whether the node is a compute node that may be chosen for a new query or driver. */
   public boolean acceptsQueries(Node node) {
-    return !node.isStorage() && node.isLiveOrPresumed() && !isExcludedByDrain(node);
+    return !node.isStorage() && node.permits(Permission.READ) && !isExcludedByDrain(node);
   }
 
   /** Returns whether a compute node that is not in a crash loop is about to take work. */
@@ -249,10 +249,7 @@ public final class Membership implements Admission.ComputeNodes {
   /** Returns a clause for an error message that names the nodes of a role that are not live. */
   public String describeUnavailableNodes(boolean isStorage) {
     List<Node> nodes =
-        getNodes(
-            node ->
-                node.isStorage() == isStorage
-                    && (!node.isSchedulable() || node.hasCertificateFault()));
+        getNodes(node -> node.isStorage() == isStorage && !node.permits(Permission.KEEP_REPLICA));
     if (nodes.isEmpty()) {
       return "no others are registered";
     }
@@ -273,7 +270,7 @@ public final class Membership implements Admission.ComputeNodes {
 
   @Override
   public List<NodeInfo> getSchedulableComputeNodes() {
-    return getComputeNodeInfos(node -> node.isLiveWithoutDiskFault() && acceptsQueries(node));
+    return getComputeNodeInfos(node -> node.permits(Permission.COUNT_COPY) && acceptsQueries(node));
   }
 
   /**
@@ -282,7 +279,8 @@ public final class Membership implements Admission.ComputeNodes {
    */
   @Override
   public List<String> getDegradedNodeIds() {
-    List<Node> computeNodes = getNodes(node -> !node.isStorage() && node.isSchedulable());
+    List<Node> computeNodes =
+        getNodes(node -> !node.isStorage() && node.permits(Permission.SCHEDULE));
     List<String> nodeIds =
         computeNodes.stream()
             .filter(
@@ -373,7 +371,7 @@ public final class Membership implements Admission.ComputeNodes {
     Node node = findNode(process.getNodeId());
     if (node != null && node.getIncarnation() == process.getIncarnation()) {
       node.stoppedIncarnation = process.getIncarnation();
-      boolean wasAvailable = node.isLiveOrPresumed();
+      boolean wasAvailable = node.permits(Permission.READ);
       if (node.state != Node.State.DEAD) {
         setState(node, Node.State.DEAD);
       }
@@ -554,7 +552,7 @@ public final class Membership implements Admission.ComputeNodes {
     if (node.state != Node.State.PRESUMED_LIVE || state != Node.State.LIVE) {
       LOG.info("node {} changes from {} to {}", node.getId(), node.state, state);
     }
-    if (node.isLiveOrPresumed()) {
+    if (node.permits(Permission.READ)) {
       node.unavailableSinceMillis = term.getMillis();
     }
     node.hasFailedInventory =

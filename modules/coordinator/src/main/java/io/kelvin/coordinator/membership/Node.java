@@ -161,31 +161,6 @@ public final class Node {
     return heartbeat.getHasCertificateFault();
   }
 
-  /** Returns whether the node's tiles count as replicas now. */
-  public boolean isLiveWithoutDiskFault() {
-    return isLive() && !hasDiskFault();
-  }
-
-  /** Returns whether the node is live, although peers may be unable to open connections to it. */
-  public boolean isLiveWithCertificateFault() {
-    return isLive() && hasCertificateFault();
-  }
-
-  /** Returns whether operators and the deletion of other copies can rely on the node's replicas. */
-  public boolean isLiveWithoutFault() {
-    return isLiveWithoutDiskFault() && !hasCertificateFault();
-  }
-
-  /** Returns whether readers should try the node. */
-  public boolean isLiveOrPresumed() {
-    return state == State.LIVE || state == State.PRESUMED_LIVE;
-  }
-
-  /** Returns whether the node takes new blobs or queries. */
-  public boolean isSchedulable() {
-    return isLiveWithoutDiskFault() && !isDraining();
-  }
-
   public BlobCopy toCopy() {
     return BlobCopy.newBuilder().setNodeId(getId()).setIncarnation(getIncarnation()).build();
   }

@@ -35,7 +35,8 @@ public final class RollbackCheck {
   public RollbackCheck(LeaderTerm term, Membership membership) {
     this.term = term;
     this.membership = membership;
-    uncheckedNodes.addAll(membership.getNodes(node -> node.isStorage() && node.isLiveOrPresumed()));
+    uncheckedNodes.addAll(
+        membership.getNodes(node -> node.isStorage() && node.permits(Permission.READ)));
     // A node becomes live only after the check of its heartbeat, and a dead one is not waited for.
     membership.addListener(
         node -> {
@@ -93,7 +94,7 @@ public final class RollbackCheck {
                     replicaNodeIds.stream().map(membership::findNode).filter(Objects::nonNull),
                     membership.getNodes(Node::isStorage).stream()
                         .sorted(Comparator.comparing(membership::isLate)))
-                .filter(Node::isLiveWithoutDiskFault)
+                .filter(Permission.COUNT_COPY)
                 .distinct()
                 .limit(Math.max(WITNESS_COUNT, replicaNodeIds.size()))
                 .map(node -> sendPosition(node, position))

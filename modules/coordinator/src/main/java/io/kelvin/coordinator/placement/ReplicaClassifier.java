@@ -31,16 +31,11 @@ public final class ReplicaClassifier {
     this.replicaCount = replicaCount;
     fullSpread = domains.getFullSpread();
     live = selectNodes(membership, Node::isLive);
-    readable = selectNodes(membership, node -> node.isLive() && !node.hasCertificateFault());
-    reliable = selectNodes(membership, Node::isLiveWithoutFault);
-    staying = selectNodes(membership, ReplicaClassifier::isStaying);
+    readable = selectNodes(membership, Permission.CONNECT);
+    reliable = selectNodes(membership, Permission.COUNT_REPLICA);
+    staying = selectNodes(membership, Permission.KEEP_REPLICA);
     trimmable = selectNodes(membership, node -> isTrimmable(membership, node));
     verifiable = selectNodes(membership, node -> isVerifiable(membership, node));
-  }
-
-  /** Returns whether the node's replicas count towards the replica count of a healthy blob. */
-  public static boolean isStaying(Node node) {
-    return node.isLiveWithoutFault() && !node.isDraining();
   }
 
   /** Returns whether the deletion of another copy can rely on the node's, once it is verified. */

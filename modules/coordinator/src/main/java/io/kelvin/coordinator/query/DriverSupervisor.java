@@ -4,6 +4,7 @@ import io.kelvin.coordinator.admission.Admission;
 import io.kelvin.coordinator.membership.FailureDetector;
 import io.kelvin.coordinator.membership.Membership;
 import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.membership.Permission;
 import io.kelvin.coordinator.query.ActiveQuery.FailedDriver;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.ErrorCode;
@@ -210,7 +211,7 @@ final class DriverSupervisor {
                 !node.isStorage()
                     && new MemoryBudget(node.getInfo().getMemoryBudgetBytes()).getAccumulatorBytes()
                         >= floorBytes);
-    if (fittingNodes.isEmpty() || fittingNodes.stream().anyMatch(Node::isSchedulable)) {
+    if (fittingNodes.isEmpty() || fittingNodes.stream().anyMatch(Permission.SCHEDULE)) {
       return false;
     }
     if (query.withoutExecutorSinceMillis < 0) {
@@ -274,7 +275,7 @@ final class DriverSupervisor {
   private @Nullable Node findDriverNode(ActiveQuery query) {
     Node node = membership.findNode(query.driver.getNodeId());
     return node != null
-            && node.isLiveOrPresumed()
+            && node.permits(Permission.READ)
             && node.getIncarnation() == query.driver.getIncarnation()
         ? node
         : null;
@@ -285,7 +286,7 @@ final class DriverSupervisor {
     Node node = membership.findNode(driver.getNodeId());
     return node != null
         && node.getIncarnation() == driver.process().getIncarnation()
-        && (node.isLiveOrPresumed() || node.getHeartbeatMillis() > driver.millis());
+        && (node.permits(Permission.READ) || node.getHeartbeatMillis() > driver.millis());
   }
 
   /** The report of a second node that has run out of memory would spare a third. */

@@ -2,6 +2,7 @@ package io.kelvin.coordinator.replication;
 
 import io.kelvin.coordinator.membership.Membership;
 import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.membership.Permission;
 import io.kelvin.coordinator.placement.ReplicaHealth;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.ErrorCode;
@@ -196,7 +197,7 @@ public final class BlockRepair {
         .filter(
             tile ->
                 getCopyHolders(tile).stream()
-                        .filter(other -> other.isSchedulable() && !other.equals(node))
+                        .filter(other -> other.permits(Permission.SCHEDULE) && !other.equals(node))
                         .count()
                     < term.getOptions().replicaCount());
   }
@@ -214,7 +215,7 @@ public final class BlockRepair {
   private List<Node> updateNodes() {
     List<Node> nodes = membership.getNodes(node -> node.isStorage() && node.isLive());
     List<BlobCopy> copies = nodes.stream().map(Node::toCopy).toList();
-    List<Node> schedulable = nodes.stream().filter(Node::isSchedulable).toList();
+    List<Node> schedulable = nodes.stream().filter(Permission.SCHEDULE).toList();
     // Unchanged lists keep their identity, which makes the comparison of inputs cheap.
     liveNodes = copies.equals(liveNodes) ? liveNodes : copies;
     schedulableNodes = schedulable.equals(schedulableNodes) ? schedulableNodes : schedulable;
@@ -329,7 +330,7 @@ public final class BlockRepair {
               placement.getCandidates(tile.getLength()))) {
         List<Node> candidates =
             nodes.stream()
-                .filter(node -> node.isSchedulable() && !failedTargets.contains(node))
+                .filter(node -> node.permits(Permission.SCHEDULE) && !failedTargets.contains(node))
                 .toList();
         Node target = placement.getPolicy().chooseTarget(candidates, partialHolders, _ -> true);
         if (target != null) {

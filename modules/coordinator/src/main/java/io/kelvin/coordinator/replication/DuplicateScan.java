@@ -2,7 +2,7 @@ package io.kelvin.coordinator.replication;
 
 import io.kelvin.catalog.CommitPolicy;
 import io.kelvin.coordinator.membership.Membership;
-import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.membership.Permission;
 import io.kelvin.coordinator.term.LayoutPins;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.ErrorCode;
@@ -70,7 +70,7 @@ public final class DuplicateScan {
                     .setIndexLength(file.getIndexLength())
                 : tile;
         replicaSets
-            .getReplicas(file, Node::isLiveOrPresumed)
+            .getReplicas(file, Permission.READ)
             .forEach(node -> location.addReplicaAddresses(node.getAddress()));
       }
     }

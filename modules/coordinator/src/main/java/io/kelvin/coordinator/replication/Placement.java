@@ -2,6 +2,7 @@ package io.kelvin.coordinator.replication;
 
 import io.kelvin.coordinator.membership.Membership;
 import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.membership.Permission;
 import io.kelvin.coordinator.placement.PlacementPolicy;
 import io.kelvin.coordinator.term.AbsenceTimeouts;
 import io.kelvin.coordinator.term.LeaderTerm;
@@ -34,7 +35,7 @@ public final class Placement {
 
   /** Returns the storage nodes that take new blobs, whether or not they have space. */
   public List<Node> getSchedulableNodes() {
-    return membership.getNodes(node -> node.isStorage() && node.isSchedulable());
+    return membership.getNodes(node -> node.isStorage() && node.permits(Permission.SCHEDULE));
   }
 
   /** Returns the storage nodes that can take a tile of {@code length} bytes. */
@@ -66,7 +67,8 @@ public final class Placement {
     }
     return nodes.stream()
         .filter(
-            node -> node.isDraining() && node.isLiveWithoutDiskFault() && hasSpace(node, length))
+            node ->
+                node.isDraining() && node.permits(Permission.COUNT_COPY) && hasSpace(node, length))
         .toList();
   }
 

@@ -3,6 +3,7 @@ package io.kelvin.coordinator.replication;
 import io.kelvin.catalog.Catalog;
 import io.kelvin.coordinator.membership.Membership;
 import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.membership.Permission;
 import io.kelvin.coordinator.placement.NodeSet;
 import io.kelvin.coordinator.placement.PlacementPolicy;
 import io.kelvin.coordinator.placement.ReplicaClassifier;
@@ -91,7 +92,7 @@ final class Rebalancer {
     }
     // Trimming neither removes nor counts the copies of a node with a certificate fault.
     List<Node> nodes =
-        placement.getSchedulableNodes().stream().filter(Node::isLiveWithoutFault).toList();
+        placement.getSchedulableNodes().stream().filter(Permission.COUNT_REPLICA).toList();
     Catalog catalog = term.getCatalog();
     fairShares = policy.computeFairShares(nodes);
     projectedBytesByNode.clear();
@@ -180,7 +181,7 @@ final class Rebalancer {
     if (tile == null || copier.isLocked(blobId)) {
       return true;
     }
-    List<Node> replicas = replicaSets.getReplicas(tile, ReplicaClassifier::isStaying);
+    List<Node> replicas = replicaSets.getReplicas(tile, Permission.KEEP_REPLICA);
     Optional<Move> move =
         replicas.stream()
             .filter(node -> donors.contains(node) && getExcess(node) > 0)

@@ -2,6 +2,7 @@ package io.kelvin.coordinator.replication;
 
 import io.kelvin.coordinator.membership.Membership;
 import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.membership.Permission;
 import io.kelvin.coordinator.placement.PlacementPolicy;
 import io.kelvin.coordinator.placement.ReplicaClassifier;
 import io.kelvin.coordinator.placement.ReplicaHealth;
@@ -89,7 +90,7 @@ final class Relocator implements CopyPass.Handler {
 
   @Override
   public Optional<CopyPass.CopyRequest> createRequest(TileRecord tile, List<Node> candidates) {
-    List<Node> staying = replicaSets.getReplicas(tile, ReplicaClassifier::isStaying);
+    List<Node> staying = replicaSets.getReplicas(tile, Permission.KEEP_REPLICA);
     if (policy.isFullySpread(staying)) {
       return Optional.empty();
     }

@@ -4,6 +4,7 @@ import static io.kelvin.coordinator.term.LeaderOptions.MIN_REPLICA_COUNT;
 
 import io.kelvin.coordinator.membership.Membership;
 import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.membership.Permission;
 import io.kelvin.coordinator.placement.NodeSet;
 import io.kelvin.coordinator.placement.ReplicaHealth;
 import io.kelvin.coordinator.term.LeaderTerm;
@@ -175,8 +176,8 @@ final class Repair implements CopyPass.Handler {
    * selects only the tiles of draining nodes.
    */
   private Predicate<int[]> createCertificateFaultFilter() {
-    Predicate<Node> hasNoFault = Predicate.not(Node::isLiveWithCertificateFault);
-    NodeSet faulty = replicaSets.selectNodes(Node::isLiveWithCertificateFault);
+    Predicate<Node> hasNoFault = Predicate.not(Repair::isLiveWithCertificateFault);
+    NodeSet faulty = replicaSets.selectNodes(Repair::isLiveWithCertificateFault);
     NodeSet draining = replicaSets.selectNodes(Node::isDraining);
     NodeSet sources = replicaSets.selectNodes(hasNoFault.and(Node::isLive));
     NodeSet staying = replicaSets.selectNodes(hasNoFault.and(this::isStaying));
@@ -190,8 +191,12 @@ final class Repair implements CopyPass.Handler {
             && targets.hasOtherNode(replicas);
   }
 
+  private static boolean isLiveWithCertificateFault(Node node) {
+    return node.isLive() && !node.permits(Permission.CONNECT);
+  }
+
   private boolean isPresent(Node node) {
-    return node.isLiveWithoutDiskFault() || membership.isInRepairGrace(node);
+    return node.permits(Permission.COUNT_COPY) || membership.isInRepairGrace(node);
   }
 
   private boolean isStaying(Node node) {
@@ -224,7 +229,7 @@ final class Repair implements CopyPass.Handler {
         staying.size() >= replicaCount
             && certificateFaultFilter.test(ReplicaSets.getNodeNumbers(tile));
     if (replacesFaultyReplica) {
-      staying.removeIf(Node::isLiveWithCertificateFault);
+      staying.removeIf(Repair::isLiveWithCertificateFault);
     }
     if (staying.size() >= replicaCount) {
       return Optional.empty();

@@ -3,6 +3,7 @@ package io.kelvin.coordinator.replication;
 import io.kelvin.catalog.Catalog;
 import io.kelvin.coordinator.membership.Membership;
 import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.membership.Permission;
 import io.kelvin.coordinator.placement.NodeSet;
 import io.kelvin.coordinator.placement.PlacementPolicy;
 import io.kelvin.coordinator.placement.ReplicaHealth;
@@ -66,7 +67,7 @@ public final class ReplicaSets {
     return !tile.getIsCompacted()
         ? tile
         : term.getCatalog().listFilesOf(tile).stream()
-            .min(Comparator.comparingInt(file -> getReplicas(file, Node::isLiveOrPresumed).size()))
+            .min(Comparator.comparingInt(file -> getReplicas(file, Permission.READ).size()))
             .orElse(tile);
   }
 

@@ -6,7 +6,6 @@ import io.kelvin.coordinator.membership.Membership;
 import io.kelvin.coordinator.membership.Node;
 import io.kelvin.coordinator.membership.Permission;
 import io.kelvin.coordinator.placement.NodeSet;
-import io.kelvin.coordinator.placement.ReplicaClassifier;
 import io.kelvin.coordinator.placement.ReplicaHealth;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.ErrorCode;
@@ -249,7 +248,7 @@ public final class Replication {
     }
     long waitingCount =
         countTilesWithFewerReplicas(
-            node, term.getOptions().replicaCount(), ReplicaClassifier::isStaying);
+            node, term.getOptions().replicaCount(), Permission.KEEP_REPLICA);
     if (waitingCount > 0 && !repair.hasWork()) {
       return Optional.of(
           "no other live storage node can take %d of its tiles; add a node or disk space, or wait for a node to return; %s"
@@ -281,7 +280,7 @@ public final class Replication {
             .getNodes(
                 other ->
                     other.isStorage() == node.isStorage()
-                        && other.isSchedulable()
+                        && other.permits(Permission.SCHEDULE)
                         && !other.hasPendingDrain()
                         && !other.equals(node))
             .size();
@@ -328,7 +327,7 @@ public final class Replication {
           "node %s is not dead; drain it and stop its process first".formatted(node.getId()));
     }
     long dependentCount =
-        countTilesWithFewerReplicas(node, MIN_REPLICA_COUNT, Node::isLiveWithoutFault);
+        countTilesWithFewerReplicas(node, MIN_REPLICA_COUNT, Permission.COUNT_REPLICA);
     if (dependentCount > 0 && !force) {
       membership.checkStatesKnown(true);
       return rejectRemoval(node, dependentCount);

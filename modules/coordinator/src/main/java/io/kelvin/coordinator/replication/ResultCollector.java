@@ -2,6 +2,7 @@ package io.kelvin.coordinator.replication;
 
 import io.kelvin.coordinator.membership.Membership;
 import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.membership.Permission;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.BlobKind;
@@ -64,7 +65,7 @@ public final class ResultCollector {
     }
     for (String nodeId : nodeIds) {
       Node node = membership.findNode(nodeId);
-      if (node != null && node.isLiveOrPresumed()) {
+      if (node != null && node.permits(Permission.READ)) {
         blobs.deleteBlobs(node.getInfo(), BlobKind.BLOB_KIND_RESULT, List.of(planHash));
       }
     }

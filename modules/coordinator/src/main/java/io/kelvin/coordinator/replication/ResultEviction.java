@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.kelvin.coordinator.membership.Membership;
 import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.membership.Permission;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.BlobMessages;
@@ -243,7 +244,7 @@ final class ResultEviction {
 
   private Optional<Node> findComputeHolder(SliceResult slice) {
     return membership.findNodes(slice.getCopiesList()).stream()
-        .filter(node -> !node.isStorage() && node.isSchedulable())
+        .filter(node -> !node.isStorage() && node.permits(Permission.SCHEDULE))
         .findFirst();
   }
 

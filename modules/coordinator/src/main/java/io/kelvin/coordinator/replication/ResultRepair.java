@@ -4,6 +4,7 @@ import static io.kelvin.coordinator.term.LeaderOptions.MIN_REPLICA_COUNT;
 
 import io.kelvin.coordinator.membership.Membership;
 import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.membership.Permission;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
@@ -263,7 +264,7 @@ final class ResultRepair {
       recomputeIfLost(query, slice);
       return;
     }
-    List<Node> restarted = getNodes(getCopies(slice, copy -> !isIntact(copy)), Node::isSchedulable);
+    List<Node> restarted = getNodes(getCopies(slice, copy -> !isIntact(copy)), Permission.SCHEDULE);
     Node target =
         restarted.isEmpty()
             ? placement

@@ -2,6 +2,7 @@ package io.kelvin.coordinator.replication;
 
 import io.kelvin.coordinator.membership.Membership;
 import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.membership.Permission;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
@@ -118,9 +119,7 @@ public final class SegmentPlacement {
   private boolean isHealthy(List<Node> nodes) {
     return nodes.stream().distinct().count() >= term.getOptions().replicaCount()
         && nodes.stream()
-            .allMatch(
-                node ->
-                    node.isSchedulable() && !node.hasPendingDrain() && !node.hasCertificateFault())
+            .allMatch(node -> node.permits(Permission.KEEP_REPLICA) && !node.hasPendingDrain())
         && placement.getPolicy().isFullySpread(nodes);
   }
 }

@@ -1,6 +1,7 @@
 package io.kelvin.coordinator.replication;
 
 import io.kelvin.coordinator.membership.Node;
+import io.kelvin.coordinator.membership.Permission;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.protocol.proto.ConfirmBlobResponse;
 import io.kelvin.protocol.proto.StatBlobResponse;
@@ -99,7 +100,7 @@ final class UnrecordedCopies {
   /** A disk that cannot delete would have the same surplus files recorded at every inventory. */
   private boolean isUseful(TileRecord tile, Node node) {
     return !node.hasDiskFault()
-        || replicaSets.getReplicas(tile, Node::isLiveWithoutDiskFault).size()
+        || replicaSets.getReplicas(tile, Permission.COUNT_COPY).size()
             < term.getOptions().replicaCount();
   }
 
