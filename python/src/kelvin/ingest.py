@@ -2,34 +2,23 @@
 
 import json
 import os
-import re
-import shutil
 import subprocess
 import tempfile
-import warnings
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import fields
-from pathlib import Path
 from typing import IO
 
 from tqdm.auto import tqdm
 
 from kelvin.acknowledgement import Acknowledgement
+from kelvin.command import build_command, build_environment, issue_warnings
+from kelvin.command import find_command as find_command  # programs import it from here
 from kelvin.errors import IngestError, KelvinError, create_error, parse_error
 from kelvin.transport import Transport
 
 _FAILURE_STATUSES = (1, 2, 3)
 """The exit statuses of a command that has reported every file."""
-
-
-def find_command() -> str:
-    """Return KELVIN_COMMAND, or `kelvin` on PATH, or the script of the checkout that holds this file."""
-    checkout_script = Path(__file__).resolve().parent.parent.parent.parent / "kelvin"
-    for candidate in filter(None, (os.environ.get("KELVIN_COMMAND"), "kelvin", str(checkout_script))):
-        if command := shutil.which(candidate):
-            return command
-    raise create_error("invalid_input", "ingest needs the `kelvin` command; put it on PATH or in KELVIN_COMMAND")
 
 
 @contextmanager
@@ -46,14 +35,7 @@ def _write_path_list(paths: Sequence[str]) -> Iterator[IO[bytes]]:
 def run_ingest(
     transport: Transport, flags: Sequence[str], dataset: str, paths: Sequence[str], progress: bool | None
 ) -> list[Acknowledgement]:
-    if transport.is_known_stopped():
-        transport.request("GET", "/v1/datasets")  # fails sooner than the command, which knows only the endpoints
-    command = [find_command(), "ingest", "--json", f"--endpoint={','.join(transport.endpoints)}", *flags]
-    command.append(f"--retry-timeout={round(transport.retry_timeout_seconds)}")
-    if transport.ca_file:
-        command.append(f"--ca-file={transport.ca_file}")
-    if transport.allow_plaintext:
-        command.append("--allow-plaintext")
+    command = build_command(transport, ["ingest", *flags])
     acknowledgements: list[Acknowledgement] = []
     failures: list[tuple[str, KelvinError]] = []
     crash_lines: list[str] = []  # a JVM that crashes reports that on standard output
@@ -62,7 +44,7 @@ def run_ingest(
         tempfile.TemporaryFile("w+", encoding="utf-8", errors="replace") as error_output,
         subprocess.Popen(
             [*command, "--", dataset, "-"],
-            env=os.environ | {"KELVIN_TOKEN": transport.token},
+            env=build_environment(transport),
             stdin=path_file,
             stdout=subprocess.PIPE,
             stderr=error_output,
@@ -97,9 +79,7 @@ def run_ingest(
             f"`kelvin ingest` ended early with status {exit_status}, after {len(acknowledgements)} file(s) were saved"
             f" and {len(failures)} failed; repeat the call for the others. {''.join([*crash_lines, notes]).strip()}"
         )
-    for note in re.split(r"\n(?! )", notes):  # the further lines of a note are indented
-        if note.startswith(("warning: ", "skipped ")):
-            warnings.warn(note.removeprefix("warning: "), stacklevel=3)
+    issue_warnings(notes)
     if failures:
         raise IngestError(failures, acknowledgements)
     return acknowledgements

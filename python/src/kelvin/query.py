@@ -2,6 +2,7 @@
 
 import contextlib
 import math
+import os
 import threading
 import warnings
 from functools import partial
@@ -12,6 +13,7 @@ import xarray as xr
 from tqdm.auto import tqdm
 
 from kelvin.arrays import ResultArrays
+from kelvin.command import run_command
 from kelvin.download import Download, Sink, SinkFactory, SliceDownloader
 from kelvin.errors import EmptyResultWarning, KelvinError, create_error, parse_error
 from kelvin.transport import JsonObject, Retry, Transport
@@ -85,6 +87,25 @@ class RemoteQuery:
             if release and not is_lazy:
                 # The caller need not wait for this, and the interpreter does before it exits.
                 threading.Thread(target=self.try_cancel).start()
+
+    def save_result(
+        self, path: str | os.PathLike[str], *, array: str | None = None, release: bool = False
+    ) -> JsonObject:
+        """Wait for the result, write it with `kelvin queries download`, and return that command's reply.
+
+        `path` appears complete or not at all, and a repeated call resumes an interrupted one.
+
+        Args:
+            path: ends in .zarr, .nc, .tif or .png.
+            array: the only array to write to a .nc, .tif or .png.
+            release: whether to release the cluster's copy once `path` exists.
+        """
+        arguments = ["queries", "download", f"--output={os.path.expanduser(path)}"]
+        if array is not None:
+            arguments.append(f"--array={array}")
+        if release:
+            arguments.append("--release")
+        return run_command(self._transport, arguments, self.id)
 
     def try_cancel(self) -> None:
         """Like `cancel`, but give up soon and raise no error."""

@@ -1,5 +1,6 @@
 package io.kelvin.client;
 
+import io.kelvin.result.SlicePackIndex;
 import io.kelvin.result.SlicePackReader;
 import java.io.File;
 import java.io.IOException;
@@ -7,6 +8,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -31,13 +33,13 @@ final class PackExtractor {
   }
 
   /**
-   * Writes and verifies each entry. After a failure the files are invalid until the same pack has
-   * been extracted again.
+   * Writes, verifies and returns the entries. After a failure the files are invalid until the same
+   * pack has been extracted again.
    *
    * @throws IOException if reading {@code pack} fails
    * @throws UncheckedIOException if writing a file fails
    */
-  void extractPack(InputStream pack) throws IOException {
+  List<SlicePackIndex.Entry> extractPack(InputStream pack) throws IOException {
     SlicePackReader reader = new SlicePackReader(pack);
     while (reader.nextEntry()) {
       String key = reader.getKey();
@@ -46,6 +48,7 @@ final class PackExtractor {
         reader.transferValue(output, BUFFERS.get());
       }
     }
+    return reader.getEntries();
   }
 
   private void createParents(String key) {
@@ -58,7 +61,7 @@ final class PackExtractor {
 
   private static Path createDirectory(Path directory) {
     try {
-      return Files.createDirectory(directory);
+      return Files.isDirectory(directory) ? directory : Files.createDirectory(directory);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }

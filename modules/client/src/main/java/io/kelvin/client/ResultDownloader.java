@@ -3,10 +3,12 @@ package io.kelvin.client;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
+import io.kelvin.result.SlicePackIndex;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -14,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -41,31 +44,41 @@ public final class ResultDownloader {
    * A complete result.
    *
    * @param status the final status of the query
+   * @param resumedByteCount the part of {@code byteCount} that an earlier process had downloaded
    * @param successNanos the {@link System#nanoTime} at which the query was seen to have succeeded
    */
   public record Download(
-      Path zarrDirectory, Map<String, Object> status, long byteCount, long successNanos) {}
+      Path zarrDirectory,
+      Map<String, Object> status,
+      long byteCount,
+      long resumedByteCount,
+      long successNanos) {}
 
   /** The downloads under one plan. A new plan has other slices, and starts a new directory. */
   private static final class PlanDownload {
     final String planHash;
     final PackExtractor extractor;
+    final @Nullable SliceJournal journal;
     final Map<Long, Future<?>> transfers = new HashMap<>();
     final Set<Long> sliceIndices = new HashSet<>();
     final AtomicLong downloadedBytes = new AtomicLong();
+    final AtomicLong resumedBytes = new AtomicLong();
     long listedBytes;
 
-    PlanDownload(String planHash, Path directory) {
+    PlanDownload(String planHash, Path directory, boolean isResumable) {
       this.planHash = planHash;
       this.extractor = new PackExtractor(directory);
+      this.journal = isResumable ? new SliceJournal(directory) : null;
     }
   }
 
   private final RemoteQuery query;
   private final Path stagingDirectory;
   private final ProgressListener listener;
-  private final ExecutorService workers;
+  private final int connectionCount;
   private final SuspectHosts suspectHosts = new SuspectHosts();
+  private ExecutorService workers;
+  private boolean isResumable;
   private int planCount;
 
   /** The result will be a subdirectory of {@code stagingDirectory}, which must exist. */
@@ -74,8 +87,8 @@ public final class ResultDownloader {
     this.query = query;
     this.stagingDirectory = stagingDirectory;
     this.listener = listener;
-    this.workers =
-        Executors.newFixedThreadPool(connectionCount, Thread.ofPlatform().daemon().factory());
+    this.connectionCount = connectionCount;
+    this.workers = createWorkers(connectionCount);
   }
 
   /** Returns once every file is written, or throws the error of the query. Call it once. */
@@ -85,6 +98,15 @@ public final class ResultDownloader {
     } finally {
       workers.shutdownNow();
     }
+  }
+
+  /**
+   * Like {@link #download}, but keeps the intact slices that an earlier call for the same query has
+   * left in the staging directory, and deletes everything else there.
+   */
+  public Download resumeDownload() {
+    isResumable = true;
+    return download();
   }
 
   private Download pollUntilComplete() {
@@ -111,7 +133,12 @@ public final class ResultDownloader {
       if (failure == null && hasSucceeded) {
         long sliceCount = Json.getLong(status, "slice_count");
         if (plan.sliceIndices.size() == sliceCount) {
-          return new Download(plan.extractor.getRoot(), status, plan.listedBytes, successNanos);
+          return new Download(
+              plan.extractor.getRoot(),
+              status,
+              plan.listedBytes,
+              plan.resumedBytes.get(),
+              successNanos);
         }
         failure =
             new KelvinException(
@@ -153,7 +180,24 @@ public final class ResultDownloader {
     if (plan != null) {
       plan.transfers.values().forEach(transfer -> transfer.cancel(true));
     }
-    return new PlanDownload(planHash, stagingDirectory.resolve("plan-" + planCount++));
+    if (!isResumable) {
+      return new PlanDownload(planHash, stagingDirectory.resolve("plan-" + planCount++), false);
+    }
+    if (plan != null) {
+      restartWorkers(); // a transfer of the earlier plan must not add files during the cleanup
+    }
+    String identity = SliceJournal.FORMAT_VERSION + " " + query.getId() + " " + planHash;
+    String name = "plan-" + UUID.nameUUIDFromBytes(identity.getBytes(StandardCharsets.UTF_8));
+    return new PlanDownload(planHash, stagingDirectory.resolve(name), true);
+  }
+
+  private void restartWorkers() {
+    workers.close();
+    workers = createWorkers(connectionCount);
+  }
+
+  private static ExecutorService createWorkers(int threadCount) {
+    return Executors.newFixedThreadPool(threadCount, Thread.ofPlatform().daemon().factory());
   }
 
   private void startTransfers(PlanDownload plan, Map<String, Object> status, int timeoutMillis) {
@@ -231,11 +275,19 @@ public final class ResultDownloader {
 
   private void downloadSlice(
       PlanDownload plan, long index, List<String> urls, long length, int timeoutMillis) {
+    if (plan.journal != null && plan.journal.verifySlice(index)) {
+      plan.resumedBytes.addAndGet(length);
+      plan.downloadedBytes.addAndGet(length);
+      return;
+    }
     var failure = new KelvinException(ErrorCode.UNAVAILABLE, "no compute node is live");
     for (String url : suspectHosts.filterUrls(urls)) {
       try (InputStream pack =
           query.getCoordinators().createCall("GET", url, timeoutMillis).send(null)) {
-        plan.extractor.extractPack(pack);
+        List<SlicePackIndex.Entry> entries = plan.extractor.extractPack(pack);
+        if (plan.journal != null) {
+          plan.journal.appendSlice(index, entries);
+        }
         plan.downloadedBytes.addAndGet(length);
         return;
       } catch (IOException networkFailure) {

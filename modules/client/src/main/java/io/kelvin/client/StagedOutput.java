@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
 import java.util.Optional;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An output path that appears complete or not at all. Thread-safe.
@@ -27,6 +28,8 @@ public final class StagedOutput implements Closeable {
   private final Predicate<Path> isReplaceable;
   private final FileTrees.PathAction sync;
   private final Path stagingDirectory;
+  private final @Nullable ResumableDirectory resumableDirectory;
+  private boolean isPublished;
   private boolean isClosed;
 
   /**
@@ -39,18 +42,39 @@ public final class StagedOutput implements Closeable {
   }
 
   StagedOutput(Path output, Predicate<Path> isReplaceable, FileTrees.PathAction sync) {
+    this(output, isReplaceable, sync, /* isResumable= */ false);
+  }
+
+  private StagedOutput(
+      Path output, Predicate<Path> isReplaceable, FileTrees.PathAction sync, boolean isResumable) {
     this.isReplaceable = isReplaceable;
     this.sync = sync;
     this.output = output;
     try {
       target = resolveTarget(output);
       checkReplaceable();
-      stagingDirectory = target.resolveSibling(".kelvin-" + Coordinators.createRequestId());
+      resumableDirectory = isResumable ? ResumableDirectory.open(target) : null;
+      stagingDirectory =
+          resumableDirectory == null
+              ? createSiblingPath("")
+              : resumableDirectory.path().resolve("staging");
       Files.createDirectories(stagingDirectory);
     } catch (IOException failure) {
       throw new KelvinException(
           ErrorCode.INVALID_INPUT, "cannot write output " + output + ": " + failure, failure);
     }
+  }
+
+  /**
+   * Opens an output whose staging directory outlasts this process unless it is published. Fails
+   * with CONFLICT while another process has it open.
+   */
+  public static StagedOutput openResumable(Path output, Predicate<Path> isReplaceable) {
+    return new StagedOutput(output, isReplaceable, FileTrees::syncPath, /* isResumable= */ true);
+  }
+
+  private Path createSiblingPath(String suffix) {
+    return target.resolveSibling(".kelvin-" + Coordinators.createRequestId() + suffix);
   }
 
   /** Follows symbolic links, also to a target that does not exist yet. */
@@ -104,12 +128,13 @@ public final class StagedOutput implements Closeable {
     Path parent = target.resolveSibling("");
     if (!Files.isDirectory(target)) {
       Files.move(source, target, ATOMIC_MOVE);
+      isPublished = true;
       sync.accept(parent);
       return Optional.empty();
     }
     // A rename cannot replace a directory. The previous one stays outside the staging directory
     // until its successor is published, so that no failure deletes it.
-    Path previous = target.resolveSibling(stagingDirectory.getFileName() + "-previous");
+    Path previous = createSiblingPath("-previous");
     Files.move(target, previous, ATOMIC_MOVE);
     try {
       Files.move(source, target, ATOMIC_MOVE);
@@ -117,6 +142,7 @@ public final class StagedOutput implements Closeable {
       Files.move(previous, target, ATOMIC_MOVE);
       throw failure;
     }
+    isPublished = true;
     sync.accept(parent);
     try {
       FileTrees.deleteTree(previous);
@@ -126,15 +152,25 @@ public final class StagedOutput implements Closeable {
     }
   }
 
-  /** Deletes whatever was not published. */
+  /** Deletes whatever was not published, unless a later process can resume from it. */
   @Override
   public synchronized void close() throws IOException {
-    if (!isClosed) {
-      isClosed = true;
-      // The rename stops downloads that are still running from adding files.
-      Path discarded = target.resolveSibling(stagingDirectory.getFileName() + "-discarded");
-      FileTrees.deleteTree(Files.move(stagingDirectory, discarded, ATOMIC_MOVE));
+    if (isClosed) {
+      return;
     }
+    isClosed = true;
+    try (resumableDirectory) {
+      if (resumableDirectory == null) {
+        discardDirectory(stagingDirectory);
+      } else if (isPublished || FileTrees.isEmptyDirectory(stagingDirectory)) {
+        discardDirectory(resumableDirectory.path());
+      }
+    }
+  }
+
+  private void discardDirectory(Path directory) throws IOException {
+    // The rename stops downloads that are still running from adding files.
+    FileTrees.deleteTree(Files.move(directory, createSiblingPath("-discarded"), ATOMIC_MOVE));
   }
 
   private void checkReplaceable() throws IOException {

@@ -129,6 +129,69 @@ class ResultDownloaderTest {
   }
 
   @Test
+  void resumesOnlyTheIntactSlicesAndDeletesUnlistedFiles() throws IOException {
+    serveTwoSlices("a");
+    Path root = resumeDownload().zarrDirectory();
+    Files.writeString(root.resolve("x/c.1"), "eno");
+    Files.writeString(root.resolve("x/c.2"), "a truncated chunk of zeros");
+    Files.writeString(root.resolve("zarr.json"), "converted");
+    Files.writeString(directory.resolve("result.nc"), "an unfinished export");
+    assertEquals(1, resumeDownload().resumedByteCount());
+    assertEquals(Map.of("zarr.json", "a", "x/c.0", "zero", "x/c.1", "one"), readFiles(root));
+    assertEquals(1, countRequests("/zero"));
+    assertEquals(2, countRequests("/one"));
+    assertTrue(Files.notExists(directory.resolve("result.nc")));
+  }
+
+  @Test
+  void resumesFromJournalOfEveryLength() throws IOException {
+    serveTwoSlices("a");
+    Path root = resumeDownload().zarrDirectory();
+    Path journalFile = Path.of(root + ".journal");
+    byte[] journal = Files.readAllBytes(journalFile);
+    for (int length = 0; length <= journal.length; length++) {
+      Files.write(journalFile, Arrays.copyOf(journal, length));
+      assertEquals(2L * length / journal.length, resumeDownload().resumedByteCount());
+      assertEquals(Map.of("zarr.json", "a", "x/c.0", "zero", "x/c.1", "one"), readFiles(root));
+      assertEquals(2, resumeDownload().resumedByteCount());
+    }
+  }
+
+  @Test
+  void doesNotResumeFromAnotherPlan() throws IOException {
+    server.addReplies(
+        SLICES,
+        createPage("succeeded", "a", 1, createSlice(0, "/old")),
+        createPage("running", "a", 0, createSlice(0, "/old")),
+        createPage("succeeded", "b", 1, createSlice(0, "/new")));
+    server.addReplies(METADATA, createPack("zarr.json", "a"), createPack("zarr.json", "b"));
+    server.addReplies("/old", createPack("x/c.9", "old"));
+    server.addReplies("/new", createPack("x/c.0", "new"));
+    Path firstRoot = resumeDownload().zarrDirectory();
+    assertEquals(
+        Map.of("zarr.json", "b", "x/c.0", "new"), readFiles(resumeDownload().zarrDirectory()));
+    assertTrue(Files.notExists(firstRoot));
+  }
+
+  private void serveTwoSlices(String planHash) {
+    server.addReplies(
+        SLICES,
+        createPage("succeeded", planHash, 2, createSlice(0, "/zero"), createSlice(1, "/one")));
+    server.addReplies(METADATA, createPack("zarr.json", planHash));
+    server.addReplies("/zero", createPack("x/c.0", "zero"));
+    server.addReplies("/one", createPack("x/c.1", "one"));
+  }
+
+  private ResultDownloader.Download resumeDownload() {
+    RemoteQuery query = FakeServer.createClientWithLongTimeout(server.getUrl()).getQuery("q");
+    return new ResultDownloader(query, directory, 2, (_, _, _) -> {}).resumeDownload();
+  }
+
+  private long countRequests(String path) {
+    return server.requests.stream().filter(request -> request.uri().getPath().equals(path)).count();
+  }
+
+  @Test
   void neverReturnsResultThatLacksSlice() {
     server.addReplies(SLICES, createPage("succeeded", "a", 2, createSlice(0, "/zero")));
     server.addReplies(METADATA, createPack("zarr.json", "a"));
@@ -160,6 +223,10 @@ class ResultDownloaderTest {
         new ResultDownloader(client.getQuery("q"), directory, 2, listener)
             .download()
             .zarrDirectory();
+    return readFiles(root);
+  }
+
+  private static Map<String, String> readFiles(Path root) throws IOException {
     Map<String, String> contents = new HashMap<>();
     try (var paths = Files.walk(root)) {
       for (Path file : paths.filter(Files::isRegularFile).toList()) {

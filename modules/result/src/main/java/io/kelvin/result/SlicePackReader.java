@@ -49,6 +49,10 @@ public final class SlicePackReader {
     return objects;
   }
 
+  public List<SlicePackIndex.Entry> getEntries() {
+    return entries;
+  }
+
   /** Advances to the next entry, and returns false if there is none. */
   public boolean nextEntry() throws IOException {
     if (isValueUnread) {

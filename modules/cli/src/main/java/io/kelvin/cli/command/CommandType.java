@@ -22,6 +22,10 @@ public enum CommandType {
   DATASET_LAYOUTS("dataset layouts", "DATASET", "Show the layouts that are saved with a dataset"),
   DATASET_REMOVE_LAYOUT("dataset remove-layout", "DATASET NAME", "Remove a saved layout"),
   QUERIES_LIST("queries list", "", "List queued, running and recent queries"),
+  QUERIES_STATUS(
+      "queries status", "QUERY_ID", "Show the state, progress and statistics of a query"),
+  QUERIES_DOWNLOAD(
+      "queries download", "QUERY_ID", "Wait for a query and write its result; resumes"),
   QUERIES_CANCEL("queries cancel", "QUERY_ID", "Cancel a query, or release its result"),
   CLUSTER_START("cluster start", "", "Start a cluster on this machine"),
   CLUSTER_STATUS("cluster status", "", "Show the endpoints and nodes"),
@@ -101,6 +105,10 @@ public enum CommandType {
               "queries",
               List.of(
                   "query_id", "user", "accepted_at", "state", "progress", "strategy", "reason"));
+      case QUERIES_STATUS ->
+          RequestCommand.of(
+              (client, arguments) -> client.getQuery(arguments.getOperand(0)).getStatus());
+      case QUERIES_DOWNLOAD -> new DownloadCommand();
       case QUERIES_CANCEL ->
           RequestCommand.of(
               (client, arguments) -> client.getQuery(arguments.getOperand(0)).cancel());

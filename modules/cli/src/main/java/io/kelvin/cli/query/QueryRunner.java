@@ -10,10 +10,11 @@ import io.kelvin.client.ResultDownloader;
 import io.kelvin.client.StagedOutput;
 import io.kelvin.core.Json;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
-/** Takes one query from submission to a published output. An interrupt signal cancels it. */
+/** Takes one query from its submission, or from its id, to a published output. */
 public final class QueryRunner {
   /**
    * Hundreds of slices end together, and each takes a round trip; see journal/strategy-study.md.
@@ -39,7 +40,10 @@ public final class QueryRunner {
     this.terminal = terminal;
   }
 
-  /** Returns the query's id, snapshot, strategy and statistics, and the timing of the client. */
+  /**
+   * Returns the query's id, snapshot, strategy and statistics, and the timing of the client. An
+   * interrupt signal cancels the query.
+   */
   public Map<String, Object> runQuery(String queryJson, OutputFormat format) throws IOException {
     format.checkQuery(queryJson);
     QuerySubmission submission = client.prepareSubmission(queryJson);
@@ -49,48 +53,98 @@ public final class QueryRunner {
       RemoteQuery query = submission.submitQuery();
       ResultDownloader.Download download;
       try {
-        download =
-            new ResultDownloader(
-                    query, output.getStagingDirectory(), connectionCount, this::showProgress)
-                .download();
-        output
-            .publish(format.convertResult(download.zarrDirectory(), output.getStagingDirectory()))
-            .ifPresent(terminal::printNote);
+        download = createDownloader(query, output).download();
+        publishResult(download, output, format);
       } catch (IOException | RuntimeException failure) {
         if (keepResult) {
           terminal.printNote("query " + query.getId() + " has not been cancelled or released");
+          terminal.printNote("`kelvin queries download " + query.getId() + "` fetches its result");
         } else {
           query.tryCancel();
         }
         throw failure;
       }
-      long endNanos = System.nanoTime();
-      if (!keepResult && !query.tryRelease()) {
-        terminal.printNote("warning: the result could not be released; it will expire");
+      return finishQuery(query, download, format, startNanos);
+    }
+  }
+
+  /**
+   * Waits for an earlier query and writes its result, from where an interrupted call for the same
+   * output stopped. Never cancels the query. Returns what {@link #runQuery} does.
+   */
+  public Map<String, Object> downloadResult(String queryId, OutputFormat format)
+      throws IOException {
+    long startNanos = System.nanoTime();
+    RemoteQuery query = client.getQuery(queryId);
+    if (query.getStatus().get("query") instanceof Map<?, ?> json) {
+      format.checkQuery(Json.write(json));
+    }
+    try (var output = StagedOutput.openResumable(format.path(), format::isPreviousResult);
+        var _ = new ShutdownHook(() -> suspendDownload(output), terminal)) {
+      ResultDownloader.Download download;
+      try {
+        download = createDownloader(query, output).resumeDownload();
+        publishResult(download, output, format);
+      } catch (IOException | RuntimeException failure) {
+        suspendDownload(output);
+        throw failure;
       }
-      Map<String, Object> status = download.status();
-      Map<String, Object> stats = Json.getObject(status, "stats");
-      if (download.byteCount() == 0
-          && Json.getLong(stats, "reading_count") == 0
-          && Json.getLong(stats, "reused_reading_count", 0) == 0) {
-        terminal.printNote(
-            "warning: the query selected no readings; compare its bbox, time and where with the"
-                + " output of `kelvin dataset describe`");
-      }
-      return Json.createObject(
-          "query_id", query.getId(),
-          "snapshot_version", status.get("snapshot_version"),
-          "strategy", status.get("strategy"),
-          "output", format.path().toString(),
-          "stats", status.get("stats"),
-          "client",
-              Json.createObject(
-                  "wait_millis", TimeUnit.NANOSECONDS.toMillis(endNanos - startNanos),
-                  "engine_millis",
-                      TimeUnit.NANOSECONDS.toMillis(download.successNanos() - startNanos),
-                  "download_millis",
-                      TimeUnit.NANOSECONDS.toMillis(endNanos - download.successNanos()),
-                  "bytes_downloaded", download.byteCount()));
+      return finishQuery(query, download, format, startNanos);
+    }
+  }
+
+  private ResultDownloader createDownloader(RemoteQuery query, StagedOutput output) {
+    return new ResultDownloader(
+        query, output.getStagingDirectory(), connectionCount, this::showProgress);
+  }
+
+  private void publishResult(
+      ResultDownloader.Download download, StagedOutput output, OutputFormat format)
+      throws IOException {
+    output
+        .publish(format.convertResult(download.zarrDirectory(), output.getStagingDirectory()))
+        .ifPresent(terminal::printNote);
+  }
+
+  /** Releases the result unless it is to be kept, and returns the report. */
+  private Map<String, Object> finishQuery(
+      RemoteQuery query, ResultDownloader.Download download, OutputFormat format, long startNanos) {
+    long endNanos = System.nanoTime();
+    if (!keepResult && !query.tryRelease()) {
+      terminal.printNote("warning: the result could not be released; it will expire");
+    }
+    Map<String, Object> status = download.status();
+    Map<String, Object> stats = Json.getObject(status, "stats");
+    if (download.byteCount() == 0
+        && Json.getLong(stats, "reading_count") == 0
+        && Json.getLong(stats, "reused_reading_count", 0) == 0) {
+      terminal.printNote(
+          "warning: the query selected no readings; compare its bbox, time and where with the"
+              + " output of `kelvin dataset describe`");
+    }
+    return Json.createObject(
+        "query_id", query.getId(),
+        "snapshot_version", status.get("snapshot_version"),
+        "strategy", status.get("strategy"),
+        "output", format.path().toString(),
+        "stats", status.get("stats"),
+        "client",
+            Json.createObject(
+                "wait_millis", TimeUnit.NANOSECONDS.toMillis(endNanos - startNanos),
+                "engine_millis",
+                    TimeUnit.NANOSECONDS.toMillis(download.successNanos() - startNanos),
+                "download_millis",
+                    TimeUnit.NANOSECONDS.toMillis(endNanos - download.successNanos()),
+                "bytes_downloaded", download.byteCount() - download.resumedByteCount(),
+                "bytes_resumed", download.resumedByteCount()));
+  }
+
+  private void suspendDownload(StagedOutput output) throws IOException {
+    output.close();
+    if (Files.exists(output.getStagingDirectory())) {
+      terminal.printNote(
+          "run the command again to resume, or delete the partial download "
+              + output.getStagingDirectory().getParent());
     }
   }
 
