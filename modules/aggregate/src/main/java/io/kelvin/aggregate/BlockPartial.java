@@ -23,6 +23,13 @@ public interface BlockPartial extends AutoCloseable {
    */
   long getAllocatedBytes();
 
+  /**
+   * Returns the first cell in {@code [startCell, endCell)} in which some aggregate has no score
+   * above {@code score}, or else {@code endCell}. Only {@code best} and an extreme of float64
+   * values have scores. Read-only.
+   */
+  int findCellNotAbove(int startCell, int endCell, double score);
+
   /** Returns the number of pieces that together encode this partial, at least 1. Read-only. */
   int getPieceCount();
 

@@ -130,6 +130,21 @@ final class CompositePartial implements BlockPartial {
   }
 
   @Override
+  public int findCellNotAbove(int startCell, int endCell, double score) {
+    checkOpen();
+    for (int cell = startCell; cell < endCell; cell++) {
+      int index = slots == null ? cell : slots.findSlot(cell);
+      for (Accumulator accumulator : state.accumulators) {
+        if (index < 0
+            || !(accumulator instanceof TupleMaximum tuples && tuples.exceedsScore(index, score))) {
+          return cell;
+        }
+      }
+    }
+    return endCell;
+  }
+
+  @Override
   public int getPieceCount() {
     int pieceCount = 1;
     for (Accumulator accumulator : state.accumulators) {

@@ -68,6 +68,12 @@ final class SlotMap {
     return true;
   }
 
+  /** Returns the slot of {@code cell}, or -1 if it has none. */
+  int findSlot(int cell) {
+    return pages[pageNumbers[cell >> PAGE_CELLS_LOG2] << PAGE_CELLS_LOG2 | (cell & OFFSET_MASK)]
+        - 1;
+  }
+
   /** Has no branch that depends on a load, so that its cache misses overlap. */
   private void gatherSlots(int[] keys, int start, int end, int[] slots) {
     char[] pageNumbers = this.pageNumbers;

@@ -331,6 +331,15 @@ final class TupleMaximum implements Accumulator {
     return VariableState.NONE;
   }
 
+  /** Returns whether the first field of the cell's tuple is above {@code score}. */
+  boolean exceedsScore(int cell, double score) {
+    KeyField field = fields.getFirst();
+    long word = words[0][cell];
+    // An empty cell decodes to NaN.
+    return !field.isNegated()
+        && field.decodeKey(field.isFloat32() ? word >> Integer.SIZE : word) > score;
+  }
+
   /** Returns the values of one field of each cell's tuple. */
   ByteBuffer finishField(int field) {
     KeyField keyField = fields.get(field);

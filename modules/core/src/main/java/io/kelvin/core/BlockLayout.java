@@ -143,7 +143,8 @@ public final class BlockLayout {
         });
   }
 
-  private static int clampCell(double position, int cellCount) {
+  /** Returns the row or column, of {@code cellCount}, that is nearest to a fractional one. */
+  public static int clampCell(double position, int cellCount) {
     return Math.clamp((long) position, 0, cellCount - 1);
   }
 }

@@ -22,7 +22,9 @@ public enum Optimization {
   /** Without it, readings for a remote holder are always sent one by one. */
   COMBINING,
   /** Without it, a query reads and decodes its input by itself (journal/shared-scans.md). */
-  SHARED_SCANS;
+  SHARED_SCANS,
+  /** Without it, a query of the latest readings scans all older ones (journal/early-stop.md). */
+  EARLY_STOP;
 
   /** Returns the optimization with the given name, or throws {@link ErrorCode#INVALID_QUERY}. */
   static Optimization fromWireName(String wireName) {

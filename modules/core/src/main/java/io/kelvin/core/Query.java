@@ -34,6 +34,21 @@ public record Query(
     return !disabledOptimizations.contains(optimization);
   }
 
+  /**
+   * Returns whether the result depends only on each cell's latest readings, so that the scan can
+   * start with the newest tiles and skip what they supersede.
+   */
+  public boolean keepsOnlyLatestReadings() {
+    Expression time = new Expression.Variable(Expression.TIME);
+    return isEnabled(Optimization.EARLY_STOP)
+        && !grid.hasFootprints()
+        && aggregates.stream()
+            .allMatch(
+                aggregate ->
+                    (aggregate instanceof Aggregate.Best || aggregate instanceof Aggregate.Max)
+                        && time.equals(aggregate.getInputs().getFirst()));
+  }
+
   public Query withGrid(Grid newGrid) {
     return new Query(
         dataset,

@@ -118,6 +118,10 @@ final class TaskDispatcher {
    */
   void enqueueTasks(IntStream candidates) {
     int[] ids = candidates.filter(this::isDue).toArray();
+    boolean isNewestFirst = query.keepsOnlyLatestReadings();
+    if (isNewestFirst) {
+      ids = sortNewestFirst(ids);
+    }
     if (placement == null || ids.length == 0) {
       for (int task : ids) {
         markQueued(task);
@@ -131,12 +135,21 @@ final class TaskDispatcher {
     for (boolean isWrapped : new boolean[] {false, true}) {
       for (int index = 0; index < ids.length; index++) {
         WorkList workList = participants.get(nodes[index]).workList;
-        if (isWrapped == (definitions.get(index).key() < workList.firstKey)) {
+        if (isWrapped == (!isNewestFirst && definitions.get(index).key() < workList.firstKey)) {
           markQueued(ids[index]);
           workList.queuedTasks.addLast(ids[index]);
         }
       }
     }
+  }
+
+  /** The readings of the newer tasks let the executors skip chunks of the older ones. */
+  private int[] sortNewestFirst(int[] ids) {
+    return Arrays.stream(ids)
+        .boxed()
+        .sorted(Comparator.comparingLong(task -> ~tasks.getTask(task).maxTimeMillis()))
+        .mapToInt(Integer::intValue)
+        .toArray();
   }
 
   /** Like {@link #enqueueTasks}, but first in line, and away from the node where it failed. */

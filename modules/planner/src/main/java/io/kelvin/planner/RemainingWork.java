@@ -68,6 +68,7 @@ final class RemainingWork {
         Arrays.stream(positions).map(position -> task.sliceBlockCounts()[position]).toArray(),
         task.key(),
         task.kind(),
-        task.exceedsBuffers());
+        task.exceedsBuffers(),
+        task.maxTimeMillis());
   }
 }

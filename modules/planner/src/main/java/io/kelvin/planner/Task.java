@@ -16,6 +16,7 @@ import java.util.List;
  *     the blocks
  * @param exceedsBuffers whether it exceeds both the shape's rows and its blocks, so that one
  *     attempt must not send all of its readings as contributions
+ * @param maxTimeMillis the latest time of its sections
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record Task(
@@ -27,7 +28,8 @@ public record Task(
     int[] sliceBlockCounts,
     long key,
     TaskKind kind,
-    boolean exceedsBuffers) {
+    boolean exceedsBuffers,
+    long maxTimeMillis) {
 
   /**
    * A stored tile or segment.

@@ -43,6 +43,7 @@ final class TaskCutter {
   private double lastStretch;
   private int centerBlock;
   private long key;
+  private long maxTimeMillis = Long.MIN_VALUE;
 
   TaskCutter(
       SectionTable sections,
@@ -180,6 +181,7 @@ final class TaskCutter {
       key = regionOrder.getKey(section);
     }
     work += getRangeWork(section, chunkCount);
+    maxTimeMillis = Math.max(maxTimeMillis, sections.getBounds(section).maxTimeMillis());
     storedReadingCount += Math.round(readingCount);
     lastStretch = estimateStretch(section);
     // Chunks outside the grid are skipped, but those on its edge are scanned whole.
@@ -251,7 +253,9 @@ final class TaskCutter {
             blockCounts,
             key,
             kind,
-            exceedsBuffers));
+            exceedsBuffers,
+            maxTimeMillis));
+    maxTimeMillis = Long.MIN_VALUE;
     ranges.clear();
     touchedBlockCount = 0;
     storedReadingCount = 0;

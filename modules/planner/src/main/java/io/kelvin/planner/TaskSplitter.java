@@ -100,6 +100,7 @@ record TaskSplitter(CellMapping mapping, PlanShape shape) {
         Arrays.copyOfRange(task.sliceBlockCounts(), start, end),
         task.key(),
         task.kind(),
-        task.exceedsBuffers());
+        task.exceedsBuffers(),
+        task.maxTimeMillis());
   }
 }

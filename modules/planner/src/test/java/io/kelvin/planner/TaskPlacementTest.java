@@ -41,7 +41,8 @@ class TaskPlacementTest {
                       new int[1],
                       RegionTree.computeKey(getBounds(tile), tile),
                       TaskKind.TASK_KIND_NEW_TILES,
-                      false))
+                      false,
+                      0))
           .toList();
   private final List<Member> nodes = createNodes(CLUSTER_SIZE);
   private final RegionAssignment assignment = assignRegions(TASK_COUNT, nodes);

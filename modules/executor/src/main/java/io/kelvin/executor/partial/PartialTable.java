@@ -1,5 +1,6 @@
 package io.kelvin.executor.partial;
 
+import io.kelvin.core.Bounds;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.TaskSets;
@@ -96,6 +97,20 @@ public final class PartialTable {
       partial.isReleased = true;
       partial.freeIfUnused();
     }
+  }
+
+  /**
+   * Returns whether the partials show that no reading within {@code bounds} can change the result.
+   * The query must be one that {@link io.kelvin.core.Query#keepsOnlyLatestReadings}.
+   */
+  public boolean isSuperseded(Bounds bounds) {
+    return EarlyStop.isSuperseded(layout.blocks(), this::findUnreadBlock, bounds);
+  }
+
+  /** A reader uses its partial's blocks without their locks. */
+  private @Nullable SharedBlock findUnreadBlock(int block) {
+    SlicePartial partial = partials.get(layout.getSlice(block));
+    return partial == null || partial.readerCount > 0 ? null : partial.findBlock(block);
   }
 
   public void recordUntouched(int slice, int task) {

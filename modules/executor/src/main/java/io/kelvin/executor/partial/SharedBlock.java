@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
@@ -24,6 +25,9 @@ public final class SharedBlock {
 
   private static final int SPIN_COUNT = 200;
 
+  /** A stripe that stays locked for longer is being spilled, or its thread is not running. */
+  private static final long MAX_UPDATE_MICROS = 100;
+
   /**
    * The fields are guarded by the lock. The partial is null before its first update, and after a
    * spill.
@@ -32,6 +36,9 @@ public final class SharedBlock {
     final ReentrantLock lock = new ReentrantLock();
     @Nullable BlockPartial partial;
     long chargedBytes;
+
+    /** Whether an update has thrown midway, or is running. */
+    boolean isInconsistent;
   }
 
   private final QueryLayout layout;
@@ -60,6 +67,8 @@ public final class SharedBlock {
   public void update(Consumer<BlockPartial> update) {
     Stripe stripe = lockStripe();
     long addedBytes;
+    boolean wasInconsistent = stripe.isInconsistent;
+    stripe.isInconsistent = true;
     try {
       if (stripe.partial == null) {
         stripe.partial = layout.newBlockPartial(account);
@@ -71,11 +80,46 @@ public final class SharedBlock {
         stripe.chargedBytes += addedBytes;
         account.addDenseBytes(addedBytes);
       }
+      stripe.isInconsistent = wasInconsistent;
     } finally {
       stripe.lock.unlock();
     }
     if (addedBytes > 0) {
       spiller.spillExcess();
+    }
+  }
+
+  /**
+   * Returns true only if each of {@code cellCount} consecutive cells has a score above {@code
+   * score}. It never waits for a spill, and ignores what is on disk.
+   */
+  boolean exceedsScore(int firstCell, int cellCount, double score) {
+    int endCell = firstCell + cellCount;
+    int cell = firstCell;
+    for (int previousCell = -1; cell > previousCell && cell < endCell; ) {
+      previousCell = cell;
+      for (Stripe stripe : stripes) {
+        if (!tryLockBriefly(stripe)) {
+          return false;
+        }
+        try {
+          if (stripe.partial != null && !stripe.isInconsistent) {
+            cell = stripe.partial.findCellNotAbove(cell, endCell, score);
+          }
+        } finally {
+          stripe.lock.unlock();
+        }
+      }
+    }
+    return cell == endCell;
+  }
+
+  private static boolean tryLockBriefly(Stripe stripe) {
+    try {
+      return stripe.lock.tryLock(MAX_UPDATE_MICROS, TimeUnit.MICROSECONDS);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      return false;
     }
   }
 

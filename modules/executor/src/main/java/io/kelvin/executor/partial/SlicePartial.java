@@ -64,6 +64,10 @@ public final class SlicePartial {
         block, key -> new SharedBlock(layout, account, spiller, spillFile));
   }
 
+  @Nullable SharedBlock findBlock(int block) {
+    return blocks.get(block);
+  }
+
   /**
    * Returns the blocks by index, and ends their spilling, so that their pieces keep their numbers.
    * No update may be running.

@@ -1,6 +1,7 @@
 package io.kelvin.executor.task;
 
 import io.kelvin.core.ScanMemory;
+import io.kelvin.executor.partial.PartialTable;
 import io.kelvin.executor.partial.QueryLayout;
 import io.kelvin.executor.read.ColumnSelection;
 import io.kelvin.format.TileIndex;
@@ -38,6 +39,8 @@ final class TaskInput {
   }
 
   private final QueryLayout layout;
+  private final PartialTable partials;
+  private final boolean stopsEarly;
   private final ScanPlan plan;
   private final MemberFilter members;
   private final int task;
@@ -65,6 +68,8 @@ final class TaskInput {
   /** Creates an input without chunks. */
   TaskInput(TaskRun run) {
     layout = run.session.layout;
+    partials = run.session.partials;
+    stopsEarly = layout.query().keepsOnlyLatestReadings();
     plan = run.getScanPlan();
     members = new MemberFilter(run.session.request, run.command);
     task = run.command.getTask();
@@ -95,7 +100,9 @@ final class TaskInput {
         }
         TileIndex tile = file.findView(chunk);
         TileScan scan = scansByView.computeIfAbsent(tile, plan::bind);
-        if (scan.isChunkNeeded(chunk) && reachesBoundSlice(tile, chunk)) {
+        if (scan.isChunkNeeded(chunk)
+            && !(stopsEarly && partials.isSuperseded(tile.getBounds(chunk)))
+            && reachesBoundSlice(tile, chunk)) {
           neededChunks.add(new Chunk(blobId, tile, scan, chunk));
           readingCount += tile.getReadingCount(chunk);
         }

@@ -25,11 +25,15 @@ final class DirectedQueries {
   private DirectedQueries() {}
 
   /** Returns a query of every reading, on a grid of {@code side} by {@code side} cells. */
-  private static TestQuery createQuery(int side, String strategy, String... aggregateNames) {
+  static TestQuery createQuery(int side, String strategy, String... aggregateNames) {
     List<TestAggregate> aggregates =
         TestAggregate.ALL.stream()
             .filter(aggregate -> List.of(aggregateNames).contains(aggregate.name()))
             .toList();
+    return createQuery(side, strategy, aggregates);
+  }
+
+  static TestQuery createQuery(int side, String strategy, List<TestAggregate> aggregates) {
     return new TestQuery(
         150,
         -30,

@@ -22,6 +22,7 @@ record DirectedScenario(
             BlockScenarios.ALL,
             CacheScenarios.ALL,
             ComputeScenarios.ALL,
+            EarlyStopScenarios.ALL,
             ElasticityScenarios.ALL,
             MemoryScenarios.ALL,
             RecallScenarios.ALL,

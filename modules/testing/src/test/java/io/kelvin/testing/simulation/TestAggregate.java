@@ -17,7 +17,7 @@ record TestAggregate(
     String name, String arrayName, String json, Function<List<Reading>, double[]> reducer) {
 
   /** The variables of one selected reading. */
-  record Reading(double sst, double flux, double wide) {}
+  record Reading(double sst, double flux, double wide, long timeMillis) {}
 
   private static final int BIN_COUNT = 8;
   private static final MathContext PRECISION = new MathContext(60);
@@ -55,7 +55,15 @@ record TestAggregate(
               "best",
               "best_wide",
               "\"op\": \"best\", \"score\": \"sst - flux\", \"values\": [\"wide\"]",
-              TestAggregate::findBest));
+              cell -> findBest(cell, reading -> reading.sst() - reading.flux())));
+
+  /** For directed scenarios; no seed draws it. */
+  static final TestAggregate LATEST =
+      new TestAggregate(
+          "latest",
+          "latest_wide",
+          "\"op\": \"best\", \"score\": \"time\", \"values\": [\"wide\"]",
+          cell -> findBest(cell, reading -> (double) reading.timeMillis()));
 
   /** {@code reducer} gets the cell's values in ascending order, and at least one. */
   private static TestAggregate create(
@@ -107,8 +115,7 @@ record TestAggregate(
     return counts;
   }
 
-  private static double[] findBest(List<Reading> cell) {
-    ToDoubleFunction<Reading> score = reading -> reading.sst() - reading.flux();
+  private static double[] findBest(List<Reading> cell, ToDoubleFunction<Reading> score) {
     return new double[] {
       cell.stream()
           .filter(reading -> Double.isFinite(score.applyAsDouble(reading)))

@@ -210,7 +210,10 @@ record TestQuery(
               .computeIfAbsent(cell, _ -> new ArrayList<>())
               .add(
                   new TestAggregate.Reading(
-                      tile.sst()[index], tile.flux()[index], tile.wide()[index]));
+                      tile.sst()[index],
+                      tile.flux()[index],
+                      tile.wide()[index],
+                      tile.getTimeMillis(index)));
         }
       }
     }

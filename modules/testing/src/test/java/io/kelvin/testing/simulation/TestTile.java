@@ -21,6 +21,7 @@ import java.util.stream.Stream;
  * The readings of a tile as plain arrays, and its encoded bytes. NaN is a missing value.
  *
  * @param days the day of each reading
+ * @param timeMillis the time of each reading, or one time of all
  * @param sst multiples of 1/4, stored as scaled integers
  * @param flux multiples of 1/64, stored as float32
  * @param wide values of very different magnitudes, whose exact sums need wide state
@@ -29,6 +30,7 @@ record TestTile(
     int index,
     TileFormat format,
     int[] days,
+    long[] timeMillis,
     float[] lat,
     float[] lon,
     double[] sst,
@@ -55,6 +57,10 @@ record TestTile(
             random.nextDouble() < hotShare
                 ? random.nextInt(HOT_COUNT)
                 : random.nextInt(HOT_COUNT, POOL_SIZE));
+  }
+
+  long getTimeMillis(int reading) {
+    return timeMillis[timeMillis.length == 1 ? 0 : reading];
   }
 
   private static List<TestTile> createPool(TileFormat format) {
@@ -138,6 +144,15 @@ record TestTile(
                     "flux", "", PackedType.FLOAT32, packedFlux, dense, Packing.IDENTITY),
                 new PackedColumn("wide", "", PackedType.FLOAT64, wide, dense, Packing.IDENTITY)));
     return new TestTile(
-        index, format, days, lat, lon, sst, flux, wide, TileEncoder.encode(data, format).bytes());
+        index,
+        format,
+        days,
+        time,
+        lat,
+        lon,
+        sst,
+        flux,
+        wide,
+        TileEncoder.encode(data, format).bytes());
   }
 }
