@@ -47,7 +47,7 @@ public final class ComputeNode {
     AtomicBoolean isWarmingUp = new AtomicBoolean(config.warmupTimeout().isPositive());
     startServices(runtime, isWarmingUp::get);
     if (isWarmingUp.get()) {
-      NodeWarmup.warmUpNode(config.dataDirectory(), config.warmupTimeout());
+      NodeWarmup.warmUpNode(config);
     }
     isWarmingUp.set(false);
     return runtime;

@@ -1,6 +1,6 @@
 package io.kelvin.compute;
 
-import java.nio.file.Path;
+import io.kelvin.cluster.NodeConfig;
 import java.time.Duration;
 import java.util.List;
 import org.slf4j.Logger;
@@ -14,10 +14,14 @@ import org.slf4j.LoggerFactory;
 final class NodeWarmup {
   private static final Logger LOG = LoggerFactory.getLogger(NodeWarmup.class);
 
+  /** The heap of a smaller node is less than the budgets of the warm-up's own nodes. */
+  private static final long MIN_QUERY_WARMUP_MEMORY_BYTES = 256 << 20;
+
   private NodeWarmup() {}
 
-  /** Returns within about {@code timeout}. It has temporary files in {@code dataDirectory}. */
-  static void warmUpNode(Path dataDirectory, Duration timeout) {
+  /** Returns within about the node's warm-up timeout. */
+  static void warmUpNode(NodeConfig config) {
+    Duration timeout = config.warmupTimeout();
     long startNanos = System.nanoTime();
     long deadlineNanos = startNanos + timeout.toNanos();
     List<WarmupTiles.Tile> tiles = WarmupTiles.createTiles();
@@ -27,7 +31,9 @@ final class NodeWarmup {
       return;
     }
     long kernelNanos = System.nanoTime() - startNanos;
-    QueryWarmup.warmUpQueries(tiles, dataDirectory, deadlineNanos);
+    if (config.memoryBudgetBytes() >= MIN_QUERY_WARMUP_MEMORY_BYTES) {
+      QueryWarmup.warmUpQueries(tiles, config.dataDirectory(), deadlineNanos);
+    }
     KernelWarmup.warmUpValidator(tiles, deadlineNanos);
     // This frees the code that later compilations have replaced, whose memory the next ones reuse.
     System.gc();
