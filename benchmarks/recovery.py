@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Time 12 concurrent long queries while one node is killed, paused or cut off halfway, against healthy runs.
+"""Time 12 concurrent long queries while one node is killed, paused, cut off or slowed halfway, against healthy runs.
 
 Each compute node has one core to itself, so the others cannot use that of a failed node. The fault lasts until all
 queries have ended. Prints one JSON object per run; --summarize turns files of those into a table.
@@ -30,7 +30,10 @@ from clusters.isolated import IsolatedCluster, IsolatedNode
 from clusters.network import enter_namespaces
 
 STRATEGIES = ("auto", "replicated", "partitioned", "hybrid")
-FAULT_KINDS = ("kill", "pause", "cut")
+FAULT_KINDS = ("kill", "pause", "cut", "slow")
+# A slowed process runs for a tenth of each period.
+SLOW_PERIOD_SECONDS = 0.1
+SLOW_RUNNING_SHARE = 0.1
 # A failed compute node drives some of the queries, and only runs tasks of the others; so it measures both roles.
 VICTIMS = (*(f"driver-{strategy}" for strategy in STRATEGIES), "storage", "leader")
 CASES = [f"{kind}:{victim}" for victim in VICTIMS for kind in FAULT_KINDS]
@@ -82,6 +85,14 @@ def create_queries(term_count: int) -> dict[str, JsonObject]:
     return queries
 
 
+def throttle_process(node: IsolatedNode, has_ended: threading.Event) -> None:
+    while not has_ended.is_set():
+        node.send_signal(signal.SIGSTOP)
+        has_ended.wait(SLOW_PERIOD_SECONDS * (1 - SLOW_RUNNING_SHARE))
+        node.send_signal(signal.SIGCONT)
+        has_ended.wait(SLOW_PERIOD_SECONDS * SLOW_RUNNING_SHARE)
+
+
 class Benchmark:
     def __init__(self, directory: Path, compute_count: int, tile_count: int) -> None:
         self.cluster = IsolatedCluster(directory, 4, compute_count, {"node.memory": 512 << 20})
@@ -121,6 +132,8 @@ class Benchmark:
         kind, victim_name = case.split(":")
         roles: dict[str, str] = {}
         victims: list[IsolatedNode] = []
+        has_ended = threading.Event()
+        throttler = threading.Thread(target=lambda: throttle_process(victims[0], has_ended))
 
         def inject_fault() -> None:
             threading.Event().wait(delay_seconds)
@@ -133,10 +146,15 @@ class Benchmark:
                 victim.kill_process()
             elif kind == "pause":
                 victim.send_signal(signal.SIGSTOP)
+            elif kind == "slow":
+                throttler.start()
             else:
                 self.cluster.network.add_blocks(self.cluster.network.create_isolation(victim.id))
 
-        run = self.run_queries(queries, inject_fault)
+        try:
+            run = self.run_queries(queries, inject_fault)
+        finally:
+            has_ended.set()
         victims[0].send_signal(signal.SIGCONT)
         self.cluster.network.remove_blocks(self.cluster.network.create_isolation(victims[0].id))
         self.cluster.start_stopped_nodes()

@@ -34,14 +34,20 @@ class Client:
     def __repr__(self) -> str:
         return f"Client({self._transport.endpoints})"
 
-    def query(self, query: Query, lazy: bool | None = None, progress: bool | None = None) -> xr.Dataset:
+    def query(
+        self, query: Query, lazy: bool | None = None, progress: bool | None = None, *, timeout_seconds: int = 0
+    ) -> xr.Dataset:
         """Run a query and return its result; see `RemoteQuery.get_result`. An interrupt cancels it."""
-        return self.submit(query).get_result(lazy, progress, release=True)
+        return self.submit(query, timeout_seconds=timeout_seconds).get_result(lazy, progress, release=True)
 
-    def submit(self, query: Query) -> RemoteQuery:
-        """Submit a query, and return once the cluster has accepted it. An interrupt cancels it."""
+    def submit(self, query: Query, *, timeout_seconds: int = 0) -> RemoteQuery:
+        """Submit a query, and return once the cluster has accepted it. An interrupt cancels it.
+
+        Unless `timeout_seconds` is 0, the query fails with `RefusedError` that long after its acceptance.
+        """
+        path = "/v1/queries" + (f"?timeout_seconds={quote(str(timeout_seconds), safe='')}" if timeout_seconds else "")
         send_query = partial(
-            self._transport.request_json, "POST", "/v1/queries", _encode_query(query), idempotency_key=uuid.uuid4().hex
+            self._transport.request_json, "POST", path, _encode_query(query), idempotency_key=uuid.uuid4().hex
         )
         try:
             return self.get_query(send_query()["query_id"])
@@ -160,6 +166,32 @@ class Client:
 
     def remove_layout(self, dataset: str, name: str) -> None:
         self._transport.request("DELETE", f"{_get_dataset_path(dataset)}/layouts/{quote(name, safe='')}")
+
+    def list_users(self) -> list[JsonObject]:
+        """Return the name, role and own limits of each user. Needs the admin role."""
+        return list(self._transport.request_json("GET", "/v1/users")["users"])
+
+    def set_user_limits(
+        self,
+        name: str,
+        *,
+        max_queries: int | None = None,
+        max_running_queries: int | None = None,
+        max_query_seconds: int | None = None,
+    ) -> None:
+        """Replace a user's own limits. 0 is no limit, and None the cluster's default. Needs the admin role."""
+        limits = {
+            "max_queries": max_queries,
+            "max_running_queries": max_running_queries,
+            "max_query_seconds": max_query_seconds,
+        }
+        body = json.dumps({key: value for key, value in limits.items() if value is not None}).encode()
+        path = f"/v1/users/{quote(name, safe='')}/limits"
+        self._transport.request_json("PUT", path, body, idempotency_key=uuid.uuid4().hex)
+
+    def revoke_user(self, name: str) -> None:
+        """Remove a user, and cancel the user's queries. Needs the admin role."""
+        self._transport.request_json("DELETE", f"/v1/users/{quote(name, safe='')}", idempotency_key=uuid.uuid4().hex)
 
     def get_cluster_status(self) -> JsonObject:
         return self._transport.request_json("GET", "/v1/cluster")

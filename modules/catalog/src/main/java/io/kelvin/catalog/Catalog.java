@@ -252,6 +252,8 @@ public interface Catalog {
   /** Returns the users, in order of name. */
   List<UserRecord> getUsers();
 
+  Optional<UserRecord> findUser(String name);
+
   /** Returns the user whose token is {@code token}. */
   Optional<UserRecord> findUserByToken(String token);
 

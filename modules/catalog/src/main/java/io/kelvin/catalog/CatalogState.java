@@ -127,6 +127,9 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
               command.getEnableCollection().getLastConfirmedNodeNumber());
       case PUT_USER -> tables.users.putUser(command.getPutUser().getUser());
       case REMOVE_USER -> tables.users.removeUser(command.getRemoveUser().getName());
+      case SET_USER_LIMITS ->
+          tables.users.setLimits(
+              command.getSetUserLimits().getName(), command.getSetUserLimits().getLimits());
       case PUT_LAYOUT -> tables.layouts.putLayout(command.getPutLayout());
       case REMOVE_LAYOUT ->
           tables.layouts.removeLayout(
@@ -629,6 +632,11 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
   @Override
   public List<UserRecord> getUsers() {
     return tables.users.getUsers();
+  }
+
+  @Override
+  public Optional<UserRecord> findUser(String name) {
+    return tables.users.findUser(name);
   }
 
   @Override

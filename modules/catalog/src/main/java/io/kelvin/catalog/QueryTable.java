@@ -92,6 +92,7 @@ final class QueryTable {
             .setSpec(createSpec.apply(command))
             .setPhase(QueryPhase.QUERY_PHASE_ACTIVE)
             .setIdempotencyKey(command.getIdempotencyKey())
+            .setTimeoutSeconds(command.getTimeoutSeconds())
             .setAcceptTimeMillis(timeMillis);
     if (command.getMaxHistoryBytes() > 0) {
       trimHistory(command.getMaxHistoryBytes());

@@ -3,6 +3,7 @@ package io.kelvin.catalog;
 import com.google.protobuf.ByteString;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
+import io.kelvin.protocol.proto.UserLimits;
 import io.kelvin.protocol.proto.UserRecord;
 import io.kelvin.protocol.proto.UserRole;
 import java.util.HashMap;
@@ -26,6 +27,20 @@ final class UserTable {
     return Optional.ofNullable(usersByTokenHash.get(tokenHash));
   }
 
+  Optional<UserRecord> findUser(String name) {
+    return Optional.ofNullable(usersByName.get(name));
+  }
+
+  void setLimits(String name, UserLimits limits) {
+    UserRecord user =
+        findUser(name)
+            .orElseThrow(
+                () ->
+                    Rejections.create(
+                        ErrorCode.NOT_FOUND, "no user has the name %s", Json.describe(name)));
+    putUser(user.toBuilder().setLimits(limits).build());
+  }
+
   void putUser(UserRecord user) {
     Rejections.checkName("name", user.getName(), 255);
     if (user.getRole() == UserRole.USER_ROLE_UNSPECIFIED
@@ -43,9 +58,14 @@ final class UserTable {
     if (tokenOwner != null && !tokenOwner.getName().equals(user.getName())) {
       throw Rejections.create(ErrorCode.CONFLICT, "the token belongs to another user");
     }
+    UserRecord stored =
+        findUser(user.getName())
+            .filter(earlier -> earlier.hasLimits() && !user.hasLimits())
+            .map(earlier -> user.toBuilder().setLimits(earlier.getLimits()).build())
+            .orElse(user);
     removeUser(user.getName());
-    usersByName.put(user.getName(), user);
-    usersByTokenHash.put(user.getTokenHash(), user);
+    usersByName.put(user.getName(), stored);
+    usersByTokenHash.put(user.getTokenHash(), stored);
   }
 
   void removeUser(String name) {

@@ -34,6 +34,12 @@ public final class AdminClient {
     return coordinators.getJson("/v1/users");
   }
 
+  /** Replaces the user's own limits. The cluster's default applies to an absent key. */
+  public Map<String, Object> setUserLimits(String name, Map<String, Long> limitsByKey) {
+    return coordinators.sendJson(
+        "PUT", getUserPath(name) + "/limits", Json.writeBytes(limitsByKey));
+  }
+
   public Map<String, Object> revokeUser(String name) {
     return coordinators.sendJson("DELETE", getUserPath(name), null);
   }

@@ -39,7 +39,12 @@ public final class KelvinClient {
 
   /** Returns a submission that another thread can cancel before its reply; makes no request. */
   public QuerySubmission prepareSubmission(String queryJson) {
-    return new QuerySubmission(coordinators, queryJson);
+    return prepareSubmission(queryJson, 0);
+  }
+
+  /** The cluster fails the query {@code timeoutSeconds} after its acceptance, unless that is 0. */
+  public QuerySubmission prepareSubmission(String queryJson, int timeoutSeconds) {
+    return new QuerySubmission(coordinators, queryJson, timeoutSeconds);
   }
 
   /** Returns a handle on a query that was submitted earlier; makes no request. */

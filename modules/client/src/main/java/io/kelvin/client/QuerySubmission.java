@@ -9,11 +9,13 @@ import org.jspecify.annotations.Nullable;
 /** One query to submit. All of its requests share an idempotency key. Thread-safe. */
 public final class QuerySubmission {
   private final Coordinators coordinators;
+  private final String path;
   private final byte[] body;
   private final String idempotencyKey = Coordinators.createRequestId();
   private volatile @Nullable RemoteQuery acceptedQuery;
 
-  QuerySubmission(Coordinators coordinators, String queryJson) {
+  QuerySubmission(Coordinators coordinators, String queryJson, int timeoutSeconds) {
+    path = "/v1/queries" + (timeoutSeconds == 0 ? "" : "?timeout_seconds=" + timeoutSeconds);
     this.coordinators = coordinators;
     body = queryJson.getBytes(StandardCharsets.UTF_8);
   }
@@ -41,8 +43,7 @@ public final class QuerySubmission {
 
   private RemoteQuery submitQuery(Retry retry) {
     Map<String, Object> reply =
-        coordinators.sendWithKey(
-            "POST", "/v1/queries", body, idempotencyKey, 0, retry, HttpReply::readJson);
+        coordinators.sendWithKey("POST", path, body, idempotencyKey, 0, retry, HttpReply::readJson);
     var query = new RemoteQuery(coordinators, Json.getString(reply, "query_id"));
     acceptedQuery = query;
     return query;

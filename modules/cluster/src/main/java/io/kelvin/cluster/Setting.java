@@ -22,6 +22,10 @@ public enum Setting {
   UPLOAD_TIMEOUT_SECONDS(30 * 60, 1, Integer.MAX_VALUE),
   /** The most queries that are queued or running. */
   MAX_QUEUE_LENGTH(1000, 1, 1_000_000),
+  // The limits of a user who has none of their own; 0 is no limit.
+  USER_MAX_QUERIES(0, 0, Integer.MAX_VALUE),
+  USER_MAX_RUNNING_QUERIES(0, 0, Integer.MAX_VALUE),
+  USER_MAX_QUERY_SECONDS(0, 0, Integer.MAX_VALUE),
   /** The least rate at which an idle storage node rereads its tiles; 0 turns the scrub off. */
   SCRUB_BYTES_PER_SECOND(8 << 20, 0, Long.MAX_VALUE),
   /** The time within which a storage node rereads all its tiles, whatever its load. */

@@ -114,6 +114,7 @@ public final class ComputeNode {
             loop,
             runtime.getTransport(),
             runtime.createThreadPool("worker", config.coreCount()),
+            runtime.createThreadPool("worker-promoted", config.coreCount()),
             random,
             DataDirectory.createTemporaryDirectory(
                 config.dataDirectory().resolve("spill"), DataDirectory.SPILL_FILE_NAME),

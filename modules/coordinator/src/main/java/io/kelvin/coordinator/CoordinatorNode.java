@@ -20,6 +20,7 @@ import io.kelvin.coordinator.term.LeaderOptions;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.CommandResult;
+import io.kelvin.protocol.proto.UserLimits;
 import io.kelvin.transport.EventLoop;
 import io.kelvin.transport.Transport;
 import io.kelvin.transport.http.HttpHandler;
@@ -112,6 +113,11 @@ public final class CoordinatorNode implements AutoCloseable {
             1_000 * cluster.get(Setting.OUTAGE_TIMEOUT_SECONDS)),
         (int) cluster.get(Setting.MAX_FEATURE_LEVEL),
         Runtime.getRuntime().maxMemory(),
-        CompactionOptions.fromSettings(cluster.isBackgroundCompactionEnabled(), cluster::get));
+        CompactionOptions.fromSettings(cluster.isBackgroundCompactionEnabled(), cluster::get),
+        UserLimits.newBuilder()
+            .setMaxQueries((int) cluster.get(Setting.USER_MAX_QUERIES))
+            .setMaxRunningQueries((int) cluster.get(Setting.USER_MAX_RUNNING_QUERIES))
+            .setMaxQuerySeconds((int) cluster.get(Setting.USER_MAX_QUERY_SECONDS))
+            .build());
   }
 }

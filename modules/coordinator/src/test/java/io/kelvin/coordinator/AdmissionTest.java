@@ -287,6 +287,71 @@ class AdmissionTest {
     assertEquals(List.of("n0"), getNodeIds(2));
   }
 
+  @Test
+  void latestQueriesOfAUserYieldToAnotherUsersQuery() {
+    LongStream.rangeClosed(1, 200)
+        .forEach(id -> reserve(createRequest(id, 0, CAPACITY / 4, 4_000), "a", 700_000));
+    assertEquals(List.of(), listPreemptedIds());
+    reserve(createRequest(201, 0, CAPACITY / 2, 0.1), "b");
+    runScheduler(100);
+    assertEquals(List.of(3L, 4L), listPreemptedIds());
+    for (long queryId : List.of(4L, 3L)) {
+      grants.remove(queryId);
+      reserve(createRequest(queryId, 0, CAPACITY / 4, 4_000).setHasYielded(true), "a");
+    }
+    assertEquals(Set.of(1L, 2L, 201L), grants.keySet());
+    runScheduler(100);
+    assertEquals(List.of(), listPreemptedIds());
+  }
+
+  @Test
+  void earliestQueryOfAUserIsNeverPreempted() {
+    reserve(createRequest(1, 0, CAPACITY / 2, 4_000), "a");
+    reserve(createRequest(2, 0, CAPACITY / 2, 4_000), "a");
+    reserve(createRequest(3, 0, CAPACITY * 3 / 4, 0.1), "b");
+    runScheduler(100);
+    assertEquals(List.of(), listPreemptedIds());
+  }
+
+  @Test
+  void userWithAnEqualShareDoesNotPreempt() {
+    LongStream.rangeClosed(1, 5)
+        .forEach(id -> reserve(createRequest(id, 0, CAPACITY / 4, 0.1), id <= 2 ? "a" : "b"));
+    runScheduler(1_000);
+    assertEquals(List.of(), listPreemptedIds());
+  }
+
+  @Test
+  void longQueryPreemptsOnlyAtItsDeadline() {
+    reserve(createRequest(1, 0, CAPACITY / 2, 4_000), "a");
+    reserve(createRequest(2, 0, CAPACITY / 2, 4_000), "a");
+    reserve(createRequest(3, 0, CAPACITY / 2, 40), "b");
+    runScheduler(19_000);
+    assertEquals(List.of(), listPreemptedIds());
+    runScheduler(2_000);
+    assertEquals(List.of(2L), listPreemptedIds());
+  }
+
+  @Test
+  void queriesBeyondTheUsersRunningLimitStayQueued() {
+    admission.setMaxRunningCounts(user -> user.equals("a") ? 1 : Integer.MAX_VALUE);
+    reserve(createRequest(1, 0, 1_000, 1), "a");
+    reserve(createRequest(2, 0, 1_000, 1), "a");
+    reserve(createRequest(3, 0, 1_000, 1), "b");
+    assertEquals(Set.of(1L, 3L), grants.keySet());
+    admission.releaseQuery(1);
+    assertEquals(Set.of(1L, 2L, 3L), grants.keySet());
+  }
+
+  private void runScheduler(long millis) {
+    loop.runFor(millis);
+    admission.scheduleQueue();
+  }
+
+  private List<Long> listPreemptedIds() {
+    return grants.keySet().stream().filter(admission::isPreempted).sorted().toList();
+  }
+
   private static ReserveMemoryRequest.Builder createRequest(
       long queryId, int nodeCount, long bytes, double coreSeconds) {
     return ReserveMemoryRequest.newBuilder()
@@ -297,16 +362,20 @@ class AdmissionTest {
         .setPredictedCoreSeconds(coreSeconds);
   }
 
-  /** Repeats the call while the query is queued, as a driver does. */
   private void reserve(ReserveMemoryRequest.Builder request, String user) {
+    reserve(request, user, 0);
+  }
+
+  /** Repeats the call while the query is queued, as a driver does. */
+  private void reserve(ReserveMemoryRequest.Builder request, String user, long ageMillis) {
     admission
-        .reserveMemory(request.build(), user, "n0", 0)
+        .reserveMemory(request.build(), user, "n0", ageMillis)
         .thenAccept(
             response -> {
               if (response.getNodesCount() > 0) {
                 grants.put(request.getQueryId(), response);
               } else {
-                reserve(request, user);
+                reserve(request, user, ageMillis);
               }
             });
   }

@@ -105,6 +105,48 @@ class HttpApiTest {
   }
 
   @Test
+  void revocationCancelsOnlyThatUsersQueries() {
+    TestQuery adminQuery = submitQuery();
+    setToken(addQueryUser("ada"));
+    TestQuery query = submitQuery();
+    setToken(ADMIN_TOKEN);
+    getJson(200, "DELETE", "/v1/users/ada", "");
+    assertEquals("cancelled", getJson(200, "GET", getPath(query), "").get("state"));
+    assertEquals("queued", getJson(200, "GET", getPath(adminQuery), "").get("state"));
+  }
+
+  @Test
+  void userLimitsApplyAndOutliveANewToken() {
+    addQueryUser("ada");
+    getJson(404, "PUT", "/v1/users/bob/limits", "{}");
+    for (String body : List.of("{\"max_queries\": -1}", "{\"max_queries\": 1.5}", "{\"max\": 1}")) {
+      getJson(400, "PUT", "/v1/users/ada/limits", body);
+    }
+    getJson(200, "PUT", "/v1/users/ada/limits", "{\"max_queries\": 1, \"max_query_seconds\": 1}");
+    setToken(addQueryUser("ada"));
+    getJson(403, "PUT", "/v1/users/ada/limits", "{}");
+    TestQuery query = submitQuery();
+    getJson(422, "POST", "/v1/queries", TestCluster.QUERY_JSON);
+    cluster.loop.runFor(1_500);
+    assertTrue(query.getRecord().getErrorMessage().contains("max_query_seconds of 1"));
+    submitQuery();
+  }
+
+  @Test
+  void queryFailsAtItsTimeout() {
+    getJson(400, "POST", "/v1/queries?timeout_seconds=-1", TestCluster.QUERY_JSON);
+    getJson(400, "POST", "/v1/queries?timeout_seconds=2147483648", TestCluster.QUERY_JSON);
+    Map<String, Object> accepted =
+        getJson(202, "POST", "/v1/queries?timeout_seconds=1", TestCluster.QUERY_JSON);
+    TestQuery query = new TestQuery(cluster, QueryIds.parse(Json.getString(accepted, "query_id")));
+    cluster.loop.runFor(900);
+    assertEquals("", query.getRecord().getErrorCode());
+    cluster.loop.runFor(600);
+    assertEquals("refused", query.getRecord().getErrorCode());
+    assertTrue(query.getRecord().getErrorMessage().contains("timeout_seconds of 1"));
+  }
+
+  @Test
   void openApiDescriptionHasEveryRouteWithItsRole() {
     Map<String, String> rolesByRoute = new TreeMap<>();
     Map<String, Object> description =
@@ -839,6 +881,12 @@ class HttpApiTest {
             new HttpRequest(
                 "POST", "/v1/queries", allHeaders.entrySet(), body, () -> {}, () -> true))
         .exceptionally(HttpResponse::error);
+  }
+
+  /** Returns the user's new token. */
+  private String addQueryUser(String name) {
+    return Json.getString(
+        getJson(200, "PUT", "/v1/users/" + name, "{\"role\": \"query\"}"), "token");
   }
 
   private TestQuery submitQuery() {

@@ -11,6 +11,7 @@ import io.kelvin.coordinator.term.LeaderOptions;
 import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.Retention;
 import io.kelvin.protocol.proto.TileUpload;
+import io.kelvin.protocol.proto.UserLimits;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -107,7 +108,8 @@ class RetentionTest {
             new AbsenceTimeouts(TestCluster.REPAIR_GRACE_MILLIS, 0),
             TestCluster.DEFAULT_FEATURE_LEVEL,
             TestCluster.HEAP_BYTES,
-            CompactionOptions.DEFAULT);
+            CompactionOptions.DEFAULT,
+            UserLimits.getDefaultInstance());
     cluster.startCoordinator(index, new CatalogState(), options, null);
   }
 

@@ -38,6 +38,7 @@ import io.kelvin.protocol.proto.TileAcknowledgement;
 import io.kelvin.protocol.proto.TileRecord;
 import io.kelvin.protocol.proto.TileSection;
 import io.kelvin.protocol.proto.TileUpload;
+import io.kelvin.protocol.proto.UserLimits;
 import io.kelvin.protocol.proto.VariableInfo;
 import io.kelvin.transport.Method;
 import io.kelvin.transport.Transport;
@@ -170,7 +171,8 @@ final class TestCluster {
             absenceTimeouts,
             maxFeatureLevel,
             HEAP_BYTES,
-            compaction);
+            compaction,
+            UserLimits.getDefaultInstance());
     for (int index = 0; index < members.size(); index++) {
       startCoordinator(index, new CatalogState(), options, null);
     }

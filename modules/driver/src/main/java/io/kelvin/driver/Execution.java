@@ -136,6 +136,18 @@ final class Execution implements SessionManager.Listener {
     }
   }
 
+  /** Gives up all partials and queues for memory again. The finished slices stay. */
+  void yieldMemory() {
+    List<Participant> released =
+        coverageTable.isFinished() ? List.of() : sessions.releaseSessions();
+    if (!released.isEmpty()) {
+      scope.logInfo("yielding its memory to another user's query");
+      stats.preemptionCount++;
+      released.forEach(this::abandonWork);
+      sessions.openMissingSessions();
+    }
+  }
+
   void recordUnreadablePack(String nodeId) {
     completion.recordUnreadablePack(nodeId);
   }
@@ -241,6 +253,16 @@ final class Execution implements SessionManager.Listener {
     scope.logInfo("evicting " + nodeId + ": " + reason);
     stats.lostNodeCount++;
     limits.recordEviction(participant.node, reason);
+    abandonWork(participant);
+    sessions.openMissingSessions();
+    if (sessions.hasInitialSessions()) {
+      coverageTable.openSlices(listFastParticipants());
+      onSessionsOpened();
+    }
+  }
+
+  /** Makes the tasks and the partials of a node that has left the query missing again. */
+  private void abandonWork(Participant participant) {
     linkFaults.removeLinks(participant);
     slowNodes.removeParticipant(participant);
     storageFaults.removeParticipant(participant);
@@ -250,11 +272,6 @@ final class Execution implements SessionManager.Listener {
     // Redoing the partials can take longer than a slice may keep failing.
     dropped.forEach(partial -> limits.forgetFailures("slice " + partial.slice.index));
     completion.removeOwner(participant);
-    sessions.openMissingSessions();
-    if (sessions.hasInitialSessions()) {
-      coverageTable.openSlices(listFastParticipants());
-      onSessionsOpened();
-    }
   }
 
   private void onWindowLoaded() {

@@ -315,6 +315,9 @@ final class QueryDriver implements Execution.Listener {
           if (execution != null) {
             execution.recomputeSlices(response.getLostSlicesList());
           }
+          if (execution != null && response.getMustYield()) {
+            running.execute(execution::yieldMemory);
+          }
           sendReport();
         },
         failure -> {
@@ -384,7 +387,11 @@ final class QueryDriver implements Execution.Listener {
           .describeState(planner, execution.getEmptyBlocks())
           .ifPresent(finish::setKeptState);
     }
-    if (planner != null && error == null && stats.lostNodeCount == 0 && !request.hasShape()) {
+    if (planner != null
+        && error == null
+        && stats.lostNodeCount == 0
+        && stats.preemptionCount == 0
+        && !request.hasShape()) {
       finish.setObservation(
           planner.createObservation(stats.getActualSeconds(), stats.queriesPerNode.getAverage()));
     }

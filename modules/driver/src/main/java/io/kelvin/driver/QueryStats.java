@@ -26,6 +26,7 @@ final class QueryStats {
   long duplicateAttemptCount;
   long stolenTaskCount;
   long lostNodeCount;
+  long preemptionCount;
   long passCount;
   private long peakMemoryBytes;
   long resultBytes;
@@ -157,6 +158,8 @@ final class QueryStats {
         stolenTaskCount,
         "lost_node_count",
         lostNodeCount,
+        "preemption_count",
+        preemptionCount,
         "pass_count",
         passCount,
         "driver_epoch",

@@ -114,6 +114,7 @@ final class SessionManager {
   private @Nullable Long firstUnusedGrantMillis;
 
   private boolean isReserving;
+  private boolean hasYielded;
   private boolean hasInitialSessions;
 
   /** Whether the only participant fails, so that even a node with a lasting fault may join. */
@@ -202,8 +203,14 @@ final class SessionManager {
     targetCount = Math.max(targetCount, nodeCount);
   }
 
-  /** Returns the healthy nodes outside the query that seem to have memory for a session. */
+  /**
+   * Returns the healthy nodes outside the query that seem to have memory for a session, unless
+   * queued queries need it.
+   */
   Stream<Member> streamUnusedNodes() {
+    if (members.getState().getHasQueuedQueries()) {
+      return Stream.empty();
+    }
     return members.getAvailable(NodeRole.NODE_ROLE_COMPUTE).stream()
         .filter(member -> isEligible(member.getInfo()) && !member.getIsDegraded())
         .filter(
@@ -283,6 +290,19 @@ final class SessionManager {
     }
   }
 
+  /** Closes and returns all sessions, or none while one is being opened. */
+  List<Participant> releaseSessions() {
+    List<Participant> released = openingCount > 0 ? List.of() : List.copyOf(participants);
+    if (!released.isEmpty()) {
+      closeSessions();
+      participants.clear();
+      usedNodeIds.clear();
+      needsSecondNode = false;
+      hasYielded = true;
+    }
+    return released;
+  }
+
   void closeSessions() {
     participants.forEach(participant -> participant.channel.close());
   }
@@ -293,6 +313,7 @@ final class SessionManager {
         ReserveMemoryRequest.newBuilder()
             .setQueryId(scope.spec.getQueryId())
             .setEpoch(scope.epoch)
+            .setHasYielded(hasYielded)
             .setNodeCount(isForced ? 0 : plan.nodeCount())
             .setBytesPerNode(plan.getReservationBytes())
             .setMinBytesPerNode(plan.minBytes())
@@ -330,6 +351,7 @@ final class SessionManager {
       return;
     }
     isReserving = false;
+    hasYielded = false;
     if (firstUnusedGrantMillis == null) {
       firstUnusedGrantMillis = scope.getMillis();
     }

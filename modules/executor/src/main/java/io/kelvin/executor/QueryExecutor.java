@@ -70,7 +70,9 @@ public final class QueryExecutor {
             context.spillDirectory(),
             resources.workers()::recordStep);
     contributions = new Contributions(resources);
-    scheduler = new TaskScheduler<>(ExecutorResources.getTaskSlotCount(context), ScanJob::new);
+    scheduler =
+        new TaskScheduler<>(
+            ExecutorResources.getTaskSlotCount(context), resources.userShares(), ScanJob::new);
     registerMethods();
   }
 
@@ -253,7 +255,7 @@ public final class QueryExecutor {
         size += other.getReadingsPerCore();
       }
     }
-    return new QueryPriority(size);
+    return new QueryPriority(request.getSpec().getUser(), size);
   }
 
   /** Returns where the largest other query of the dataset is scanning, or 0. */

@@ -73,6 +73,7 @@ class TaskMemoryTest {
               clock,
               network.connect("compute", clock),
               workerJobs::add,
+              workerJobs::add,
               new SplittableRandom(1),
               Path.of(""),
               new CacheDisk(new LocalCacheFile(directory.resolve("cache"), 0), clock, 0),

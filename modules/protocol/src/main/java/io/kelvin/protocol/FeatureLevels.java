@@ -27,6 +27,9 @@ public final class FeatureLevels {
   /** Node records have the end of a maintenance. */
   public static final int MAINTENANCE = 4;
 
+  /** Users have limits of their own, and queries have timeouts. */
+  public static final int USER_LIMITS = 4;
+
   public static final int LATEST = 4;
 
   /** The levels of this build. */
@@ -59,6 +62,16 @@ public final class FeatureLevels {
     if (!containsLevel(getRange(node), level)) {
       throw new KelvinException(
           ErrorCode.CONFLICT, describeMismatch("node " + node.getNodeId(), getRange(node), level));
+    }
+  }
+
+  /** Fails with CONFLICT unless the cluster's {@code level} enables {@code feature}. */
+  public static void checkEnabled(String feature, int requiredLevel, int level) {
+    if (level < requiredLevel) {
+      throw new KelvinException(
+          ErrorCode.CONFLICT,
+          "%s needs feature level %d, and the cluster has %d; upgrade every node, or raise max_feature_level"
+              .formatted(feature, requiredLevel, level));
     }
   }
 

@@ -37,6 +37,7 @@ import io.kelvin.protocol.proto.QueryRecord;
 import io.kelvin.protocol.proto.SliceResult;
 import io.kelvin.protocol.proto.SyncRequest;
 import io.kelvin.protocol.proto.SyncResponse;
+import io.kelvin.protocol.proto.UserLimits;
 import io.kelvin.transport.Transport;
 import java.io.BufferedInputStream;
 import java.io.FileInputStream;
@@ -97,7 +98,8 @@ public final class LargeCatalogBenchmark {
             new AbsenceTimeouts(5_000, 0),
             FeatureLevels.SEGMENTS,
             1L << 30,
-            CompactionOptions.DEFAULT);
+            CompactionOptions.DEFAULT,
+            UserLimits.getDefaultInstance());
     coordinator =
         new Coordinator(
             new LeaderTerm.Environment(

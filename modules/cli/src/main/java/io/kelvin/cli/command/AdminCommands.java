@@ -32,6 +32,14 @@ final class AdminCommands {
   static final Flag RESULT_SECONDS =
       new Flag("result-seconds", "N", "Set how long a result stays readable");
 
+  static final Flag MAX_QUERIES =
+      new Flag("max-queries", "N", "Refuse a query while N are queued or running; 0 for no limit");
+  static final Flag MAX_RUNNING_QUERIES =
+      new Flag(
+          "max-running-queries", "N", "Keep a query queued while N are running; 0 for no limit");
+  static final Flag MAX_QUERY_SECONDS =
+      new Flag("max-query-seconds", "N", "Fail a query N s after its acceptance; 0 for no limit");
+
   private static final long POLL_MILLIS = 250;
   private static final long CATCH_UP_TIMEOUT_SECONDS = 300;
 
@@ -39,6 +47,17 @@ final class AdminCommands {
 
   static Map<String, Object> addUser(KelvinClient client, Arguments arguments) {
     return client.getAdmin().addUser(arguments.getOperand(0), arguments.getString(ROLE, "query"));
+  }
+
+  static Map<String, Object> setUserLimits(KelvinClient client, Arguments arguments) {
+    Map<String, Long> limitsByKey = new LinkedHashMap<>();
+    for (Flag flag : List.of(MAX_QUERIES, MAX_RUNNING_QUERIES, MAX_QUERY_SECONDS)) {
+      if (arguments.has(flag)) {
+        limitsByKey.put(
+            flag.name().replace('-', '_'), arguments.getLong(flag, 0, 0, Integer.MAX_VALUE));
+      }
+    }
+    return client.getAdmin().setUserLimits(arguments.getOperand(0), limitsByKey);
   }
 
   static Map<String, Object> enableCollection(KelvinClient client, Arguments arguments) {

@@ -47,7 +47,9 @@ public enum CommandType {
       "cluster enable-collection", "", "Resume deleting unused files after a restore"),
   USER_ADD("user add", "NAME", "Issue a token, which replaces the user's previous one"),
   USER_LIST("user list", "", "List the users and their roles"),
-  USER_REVOKE("user revoke", "NAME", "Remove a user and revoke the token"),
+  USER_SET_LIMITS(
+      "user set-limits", "NAME", "Replace a user's limits; the others get the defaults"),
+  USER_REVOKE("user revoke", "NAME", "Remove a user, and cancel the user's queries"),
   NODE("node", "CONFIG_FILE [KEY=VALUE]...", "Run one node in the foreground");
 
   private final String name;
@@ -134,7 +136,13 @@ public enum CommandType {
       case USER_ADD -> RequestCommand.of(AdminCommands::addUser, AdminCommands.ROLE);
       case USER_LIST ->
           new ListCommand(
-              client -> client.getAdmin().listUsers(), "users", List.of("name", "role"));
+              client -> client.getAdmin().listUsers(), "users", List.of("name", "role", "limits"));
+      case USER_SET_LIMITS ->
+          RequestCommand.of(
+              AdminCommands::setUserLimits,
+              AdminCommands.MAX_QUERIES,
+              AdminCommands.MAX_RUNNING_QUERIES,
+              AdminCommands.MAX_QUERY_SECONDS);
       case USER_REVOKE ->
           RequestCommand.of(
               (client, arguments) -> client.getAdmin().revokeUser(arguments.getOperand(0)));

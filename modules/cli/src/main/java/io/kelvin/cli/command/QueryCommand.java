@@ -16,6 +16,9 @@ import java.util.Map;
 final class QueryCommand implements Command {
   private static final Flag KEEP_RESULT =
       new Flag("keep-result", "Leave the result on the cluster until it expires");
+  private static final Flag TIMEOUT_SECONDS =
+      new Flag(
+          "timeout-seconds", "N", "Fail the query if it has not ended N s after its acceptance");
   private static final Flag DETACH =
       new Flag("detach", "Only submit the query, and print its id for `kelvin queries download`");
 
@@ -24,6 +27,7 @@ final class QueryCommand implements Command {
     List<Flag> flags = new ArrayList<>(OutputFlags.ALL);
     flags.add(KEEP_RESULT);
     flags.add(DETACH);
+    flags.add(TIMEOUT_SECONDS);
     flags.addAll(QueryFlags.ALL);
     return ConnectionFlags.appendTo(flags);
   }
@@ -31,18 +35,20 @@ final class QueryCommand implements Command {
   @Override
   public int run(Arguments arguments, Terminal terminal) throws IOException {
     String queryJson = QueryFlags.readQuery(arguments);
+    int timeoutSeconds = arguments.getInt(TIMEOUT_SECONDS, 0, 0, Integer.MAX_VALUE);
     if (arguments.has(DETACH)) {
-      submitQuery(arguments, queryJson, terminal);
+      submitQuery(arguments, queryJson, timeoutSeconds, terminal);
     } else {
       OutputFormat format = OutputFlags.parseFormat(arguments);
       QueryRunner runner =
           OutputFlags.createRunner(arguments, arguments.has(KEEP_RESULT), terminal);
-      terminal.printResult(runner.runQuery(queryJson, format));
+      terminal.printResult(runner.runQuery(queryJson, format, timeoutSeconds));
     }
     return 0;
   }
 
-  private static void submitQuery(Arguments arguments, String queryJson, Terminal terminal)
+  private static void submitQuery(
+      Arguments arguments, String queryJson, int timeoutSeconds, Terminal terminal)
       throws IOException {
     for (Flag flag : OutputFlags.ALL) {
       if (arguments.has(flag)) {

@@ -45,8 +45,14 @@ public final class QueryRunner {
    * interrupt signal cancels the query.
    */
   public Map<String, Object> runQuery(String queryJson, OutputFormat format) throws IOException {
+    return runQuery(queryJson, format, 0);
+  }
+
+  /** The cluster fails the query {@code timeoutSeconds} after its acceptance, unless that is 0. */
+  public Map<String, Object> runQuery(String queryJson, OutputFormat format, int timeoutSeconds)
+      throws IOException {
     format.checkQuery(queryJson);
-    QuerySubmission submission = client.prepareSubmission(queryJson);
+    QuerySubmission submission = client.prepareSubmission(queryJson, timeoutSeconds);
     try (var output = new StagedOutput(format.path(), format::isPreviousResult);
         var _ = new ShutdownHook(() -> abortQuery(output, submission), terminal)) {
       long startNanos = System.nanoTime();

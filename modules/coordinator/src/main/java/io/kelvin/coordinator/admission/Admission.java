@@ -12,18 +12,23 @@ import io.kelvin.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.DoubleFunction;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Grants accumulator memory to queries, all of a grant at once, and queues those that do not fit.
  *
- * <p>The queue is ordered by deadline: the time of acceptance, plus a multiple of the predicted
- * duration of the query and of its user's work ahead of it. Any request that fits may pass one that
- * does not, until that one's deadline; from then on its memory is pre-reserved. See
+ * <p>Users take turns, and within a turn the queue is ordered by deadline: the time of acceptance,
+ * plus a multiple of the predicted duration of the query and of its user's work ahead of it. Any
+ * request that fits may pass one that does not, until that one's deadline; from then on its memory
+ * is pre-reserved, and taken from users who hold more by {@link Preemption}. See
  * journal/admission.md.
  */
 public final class Admission {
@@ -33,6 +38,9 @@ public final class Admission {
 
   /** A small query may use memory pre-reserved for one that is at least this many times as long. */
   private static final double OVERTAKING_RATIO = 10;
+
+  /** Preemption aims at a grant with which the query takes at most twice its time. */
+  private static final double MAX_SLOWDOWN_AFTER_PREEMPTION = 1;
 
   /** A pass examines this many requests from the head of the queue. */
   private static final int MAX_EXAMINED_COUNT = 128;
@@ -61,7 +69,7 @@ public final class Admission {
    */
   public record QueueStatus(int position, String reason) {}
 
-  private record RunningQuery(String user, double coreSeconds, long predictedEndMillis) {}
+  record RunningQuery(String user, double coreSeconds, long predictedEndMillis) {}
 
   private static final class Waiter {
     final String user;
@@ -74,6 +82,12 @@ public final class Admission {
     String driverNodeId = "";
     CompletableFuture<ReserveMemoryResponse> response = new CompletableFuture<>();
     long deadlineMillis;
+
+    /** The number of its user's queries that run or are ahead of it. */
+    int turn;
+
+    /** It takes any grant, since the victims would otherwise have yielded for nothing. */
+    boolean hasPreempted;
 
     /**
      * Queries predicted to end before this time may use the pre-reserved memory; null until then.
@@ -95,10 +109,29 @@ public final class Admission {
   private final ReservationTable reservations = new ReservationTable();
   private final Map<Long, Waiter> waiters = new LinkedHashMap<>();
   private final Map<Long, RunningQuery> runningQueries = new LinkedHashMap<>();
+  private List<Long> preemptedQueryIds = List.of();
+  private ToIntFunction<String> maxRunningCounts = _ -> Integer.MAX_VALUE;
 
   public Admission(EventLoop loop, ComputeNodes computeNodes) {
     this.loop = loop;
     this.computeNodes = computeNodes;
+  }
+
+  /** Sets the most queries of each user that hold memory at a time. */
+  public void setMaxRunningCounts(ToIntFunction<String> countsByUser) {
+    maxRunningCounts = countsByUser;
+  }
+
+  /** Returns whether the query is to release its memory and queue again. */
+  public boolean isPreempted(long queryId) {
+    return preemptedQueryIds.contains(queryId);
+  }
+
+  /** Records a query that holds memory under a grant of an earlier leader. */
+  public void recordRunningQuery(long queryId, String user) {
+    if (!waiters.containsKey(queryId)) {
+      runningQueries.putIfAbsent(queryId, new RunningQuery(user, 0, loop.getMillis()));
+    }
   }
 
   /**
@@ -189,6 +222,7 @@ public final class Admission {
 
   /** Makes every grant that is possible now. Call it periodically too, since deadlines pass. */
   public void scheduleQueue() {
+    preemptedQueryIds = List.of();
     if (waiters.isEmpty() || !computeNodes.isComputeViewComplete()) {
       return;
     }
@@ -210,7 +244,8 @@ public final class Admission {
     ReserveMemoryResponse.Builder grant =
         ReserveMemoryResponse.newBuilder().setBytesPerNode(Long.MAX_VALUE);
     for (NodeInfo node : liveNodes) {
-      if (waiter.request.getExcludedNodeIdsList().contains(node.getNodeId())) {
+      if (waiter.request.getHasYielded()
+          || waiter.request.getExcludedNodeIdsList().contains(node.getNodeId())) {
         continue;
       }
       long bytes = reservations.getHeldBytes(node.getNodeId(), queryId);
@@ -238,9 +273,19 @@ public final class Admission {
     List<String> degradedNodeIds = computeNodes.getDegradedNodeIds();
     long backfillHorizonMillis = Long.MAX_VALUE;
     double maxOvertakingCoreSeconds = Double.POSITIVE_INFINITY;
+    Set<String> overdueUsers = new HashSet<>();
     int position = 0;
-    for (Waiter waiter : sortByDeadline(coreCount)) {
+    for (Waiter waiter : sortWaiters(coreCount)) {
       ReserveMemoryRequest request = waiter.request;
+      int maxRunningCount = maxRunningCounts.applyAsInt(waiter.user);
+      if (waiter.turn >= maxRunningCount && countRunningQueries(waiter.user) >= maxRunningCount) {
+        waiter.status =
+            new QueueStatus(
+                position + 1,
+                "waiting for other queries of user %s, whose max_running_queries is %d"
+                    .formatted(waiter.user, maxRunningCount));
+        continue;
+      }
       if (position >= MAX_EXAMINED_COUNT) {
         waiter.status = new QueueStatus(++position, "earlier queries are waiting for memory");
         continue;
@@ -265,7 +310,24 @@ public final class Admission {
               || (pool.isSmall(request)
                   && request.getPredictedCoreSeconds() < maxOvertakingCoreSeconds);
       MemoryPool.Offer offer = pool.findOffer(request, waiter.driverNodeId, mayBackfill);
-      if (offer != null && offer.slowdown() * durationMillis <= estimateWaitMillis(waiter)) {
+      if (nowMillis >= waiter.deadlineMillis
+          && preemptedQueryIds.isEmpty()
+          && overdueUsers.add(waiter.user)) {
+        preemptedQueryIds = chooseVictims(waiter, request, pool, mayBackfill, offer);
+        if (!preemptedQueryIds.isEmpty()) {
+          waiter.status =
+              new QueueStatus(++position, "waiting for other users' queries to yield memory");
+          waiter.hasPreempted = true;
+          pool.preReserveMemory(request);
+          // Otherwise the first victim could take its memory back before the last has yielded.
+          backfillHorizonMillis = Long.MIN_VALUE;
+          maxOvertakingCoreSeconds = 0;
+          continue;
+        }
+      }
+      if (offer != null
+          && (waiter.hasPreempted
+              || offer.slowdown() * durationMillis <= estimateWaitMillis(waiter))) {
         grantOffer(waiter, pool, offer, replies);
         continue;
       }
@@ -289,7 +351,40 @@ public final class Admission {
     }
   }
 
-  private List<Waiter> sortByDeadline(int coreCount) {
+  /** Returns the queries to preempt if {@code offer} is null or far slower than a full grant. */
+  private List<Long> chooseVictims(
+      Waiter waiter,
+      ReserveMemoryRequest request,
+      MemoryPool pool,
+      boolean mayBackfill,
+      MemoryPool.@Nullable Offer offer) {
+    if (offer != null && offer.slowdown() <= MAX_SLOWDOWN_AFTER_PREEMPTION) {
+      return List.of();
+    }
+    DoubleFunction<List<Long>> chooseForSlowdown =
+        maxSlowdown ->
+            Preemption.chooseVictims(
+                runningQueries,
+                reservations,
+                pool,
+                waiter.user,
+                pool.getFullBytes(request) * pool.getFullNodeCount(request),
+                () -> {
+                  MemoryPool.Offer later =
+                      pool.findOffer(request, waiter.driverNodeId, mayBackfill);
+                  return later != null && later.slowdown() <= maxSlowdown;
+                });
+    List<Long> victimIds = chooseForSlowdown.apply(MAX_SLOWDOWN_AFTER_PREEMPTION);
+    return victimIds.isEmpty() && offer == null
+        ? chooseForSlowdown.apply(Double.POSITIVE_INFINITY)
+        : victimIds;
+  }
+
+  private long countRunningQueries(String user) {
+    return runningQueries.values().stream().filter(query -> query.user().equals(user)).count();
+  }
+
+  private List<Waiter> sortWaiters(int coreCount) {
     List<Waiter> sorted = new ArrayList<>(waiters.values());
     sorted.sort(
         Comparator.comparingLong(
@@ -308,6 +403,10 @@ public final class Admission {
       }
     }
     sorted.sort(Comparator.comparingLong(waiter -> waiter.deadlineMillis));
+    Map<String, Integer> queryCounts = new HashMap<>();
+    runningQueries.values().forEach(query -> queryCounts.merge(query.user(), 1, Integer::sum));
+    sorted.forEach(waiter -> waiter.turn = queryCounts.merge(waiter.user, 1, Integer::sum) - 1);
+    sorted.sort(Comparator.comparingInt(waiter -> waiter.turn));
     return sorted;
   }
 

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The free memory of the compute nodes during one scheduling pass. */
@@ -228,6 +229,10 @@ final class MemoryPool {
             .limit(bestCount)
             .toList();
     return new Offer(chosen, bytes, bestSlowdown);
+  }
+
+  void addFreeBytes(ToLongFunction<String> bytesByNodeId) {
+    nodes.forEach(node -> node.freeBytes += bytesByNodeId.applyAsLong(node.info.getNodeId()));
   }
 
   void takeOffer(Offer offer) {

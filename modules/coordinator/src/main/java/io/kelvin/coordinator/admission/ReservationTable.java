@@ -67,6 +67,13 @@ final class ReservationTable {
     return entry == null ? -1 : entry.bytes();
   }
 
+  /** Returns the bytes that the query holds on all nodes. */
+  long getTotalBytes(long queryId) {
+    return entriesByNode.keySet().stream()
+        .mapToLong(nodeId -> Math.max(0, getHeldBytes(nodeId, queryId)))
+        .sum();
+  }
+
   boolean hasQuery(long queryId) {
     return entriesByNode.values().stream().anyMatch(entries -> entries.containsKey(queryId));
   }

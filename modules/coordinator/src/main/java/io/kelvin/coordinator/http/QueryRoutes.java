@@ -89,10 +89,28 @@ final class QueryRoutes {
         .findQuery(user, key)
         .filter(record -> record.getSpec().getQueryJsonBytes().equals(ByteString.copyFrom(body)))
         .map(CompletableFuture::completedFuture)
-        .orElseGet(
-            () ->
-                parseAndHandleQuery(
-                    call, body, query -> call.leader().queries().submitQuery(query, user, key)));
+        .orElseGet(() -> parseAndHandleQuery(call, body, query -> acceptQuery(call, query, key)));
+  }
+
+  private static CompletableFuture<QueryRecord> acceptQuery(ApiCall call, Query query, String key) {
+    String user = call.user().getName();
+    // A query that is accepted after its user's revocation would never be cancelled.
+    if (!user.equals(Authenticator.ADMIN_NAME)
+        && call.leader().term().getCatalog().findUser(user).isEmpty()) {
+      throw new KelvinException(ErrorCode.UNAUTHENTICATED, "user " + user + " has been revoked");
+    }
+    return call.leader().queries().submitQuery(query, user, key, getTimeoutSeconds(call));
+  }
+
+  private static int getTimeoutSeconds(ApiCall call) {
+    long seconds = call.request().getLongParameter("timeout_seconds", 0);
+    if (seconds > Integer.MAX_VALUE) {
+      throw new KelvinException(
+          ErrorCode.INVALID_INPUT,
+          "parameter timeout_seconds must be from 0, for none, to %d, got %d"
+              .formatted(Integer.MAX_VALUE, seconds));
+    }
+    return (int) seconds;
   }
 
   /** Runs {@code handler} on the event loop with the query that {@code body} contains. */

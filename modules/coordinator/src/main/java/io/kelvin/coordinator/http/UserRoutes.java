@@ -4,14 +4,17 @@ import static io.kelvin.protocol.proto.UserRole.USER_ROLE_ADMIN;
 import static io.kelvin.protocol.proto.UserRole.USER_ROLE_INGEST;
 import static io.kelvin.protocol.proto.UserRole.USER_ROLE_QUERY;
 
+import io.kelvin.coordinator.query.QueryService;
 import io.kelvin.coordinator.replication.Names;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.FeatureLevels;
 import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.PutUser;
 import io.kelvin.protocol.proto.RemoveUser;
+import io.kelvin.protocol.proto.SetUserLimits;
 import io.kelvin.protocol.proto.UserRecord;
 import io.kelvin.protocol.proto.UserRole;
 import io.kelvin.transport.Secret;
@@ -29,7 +32,7 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Issuing and revoking users' tokens. The catalog holds only their hashes. */
+/** Users' tokens and limits. The catalog holds only the tokens' hashes. */
 final class UserRoutes {
   private static final Logger LOG = LoggerFactory.getLogger(UserRoutes.class);
   private static final int NONCE_BYTES = 32;
@@ -45,6 +48,7 @@ final class UserRoutes {
     router.addRoute("GET", "/v1/users", USER_ROLE_ADMIN, UserRoutes::listUsers);
     router.addAdminRoute("PUT", "/v1/users/{name}", UserRoutes::putUser);
     router.addAdminRoute("DELETE", "/v1/users/{name}", UserRoutes::removeUser);
+    router.addAdminRoute("PUT", "/v1/users/{name}/limits", UserRoutes::putLimits);
   }
 
   private static CompletableFuture<HttpResponse> listUsers(ApiCall call) {
@@ -105,8 +109,8 @@ final class UserRoutes {
   private static CompletableFuture<HttpResponse> removeUser(ApiCall call) {
     String name = getUserName(call);
     LeaderTerm term = call.leader().term();
-    boolean isPresent =
-        term.getCatalog().getUsers().stream().anyMatch(user -> user.getName().equals(name));
+    boolean isPresent = term.getCatalog().findUser(name).isPresent();
+    QueryService queries = call.leader().queries();
     return AdminRequests.removeOnce(
             call,
             isPresent,
@@ -115,13 +119,40 @@ final class UserRoutes {
                 throw new KelvinException(
                     ErrorCode.NOT_FOUND, "no user has the name " + Json.describe(name));
               }
-              return term.submit(
-                  Command.newBuilder().setRemoveUser(RemoveUser.newBuilder().setName(name)));
+              // The cancellations precede the removal in the log, in case this leader fails.
+              return CompletableFuture.allOf(
+                  queries.cancelQueriesOf(name),
+                  term.submit(
+                      Command.newBuilder().setRemoveUser(RemoveUser.newBuilder().setName(name))));
             })
+        // This covers the acceptances that were in flight.
+        .thenCompose(_ -> queries.cancelQueriesOf(name))
         .thenApply(
             _ -> {
               LOG.info("user {} removed user {}", call.user().getName(), name);
               return HttpResponse.json(200, Map.of("name", name));
+            });
+  }
+
+  private static CompletableFuture<HttpResponse> putLimits(ApiCall call) {
+    String name = getUserName(call);
+    LeaderTerm term = call.leader().term();
+    FeatureLevels.checkEnabled(
+        "a user's limit", FeatureLevels.USER_LIMITS, term.getCatalog().getFeatureLevel());
+    return call.readBody()
+        .thenApply(body -> UserLimitsJson.parseLimits(Json.parseObject(body)))
+        .thenCompose(
+            limits ->
+                term.submit(
+                        Command.newBuilder()
+                            .setSetUserLimits(
+                                SetUserLimits.newBuilder().setName(name).setLimits(limits)))
+                    .thenApply(_ -> UserLimitsJson.describeLimits(limits)))
+        .thenApply(
+            limits -> {
+              LOG.info(
+                  "user {} set the limits of user {} to {}", call.user().getName(), name, limits);
+              return HttpResponse.json(200, Json.createObject("name", name, "limits", limits));
             });
   }
 
@@ -166,7 +197,12 @@ final class UserRoutes {
   }
 
   private static Map<String, Object> describeUser(UserRecord user) {
-    return Json.createObject(
-        "name", user.getName(), "role", Authenticator.getRoleName(user.getRole()));
+    Map<String, Object> description =
+        Json.createObject(
+            "name", user.getName(), "role", Authenticator.getRoleName(user.getRole()));
+    if (user.getLimits().getSerializedSize() > 0) {
+      description.put("limits", UserLimitsJson.describeLimits(user.getLimits()));
+    }
+    return description;
   }
 }

@@ -175,6 +175,7 @@ public record LeaderServices(
         .getStateBuilder()
         .setMaxLatenessMillis((int) membership.getDetector().getMaxLatenessMillis())
         .setStorageLatenessMillis((int) membership.getStorageLatenessMillis())
+        .setHasQueuedQueries(admission.hasWaitingQueries())
         .setQueriesPerNode(admission.getQueriesPerNode())
         .addAllFittedRates(calibrator.getRates());
     if (request.getKnownVersion() != membership.getVersion()) {

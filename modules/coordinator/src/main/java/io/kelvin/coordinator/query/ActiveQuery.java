@@ -36,6 +36,7 @@ final class ActiveQuery {
   final LayoutPins.@Nullable Pin layoutPin;
 
   final long acceptEpochMillis;
+  final int timeoutSeconds;
 
   /** The record's {@code query_fingerprint}, which is 0 if its release had none. */
   final long fingerprint;
@@ -137,6 +138,7 @@ final class ActiveQuery {
             : record.getSpec().toBuilder().setLayoutVersion(layoutPin.getLayoutVersion()).build();
     isRecomputation = record.getPhase() == QueryPhase.QUERY_PHASE_SUCCEEDED;
     acceptEpochMillis = record.getAcceptTimeMillis();
+    timeoutSeconds = record.getTimeoutSeconds();
     fingerprint = record.getQueryFingerprint();
     epoch = record.getEpoch();
     driver = record.getDriver();

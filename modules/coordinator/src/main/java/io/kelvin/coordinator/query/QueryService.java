@@ -67,6 +67,7 @@ public final class QueryService {
   private final SliceRecovery recovery;
   private final MemoryFailures memoryFailures;
   private final SliceBudget sliceBudget;
+  private final UserLimitChecker userLimits;
   private final IdenticalQueries identicalQueries;
 
   /** The user of each acceptance whose commit is in flight. */
@@ -86,12 +87,15 @@ public final class QueryService {
             term, membership, admission, table.getActiveQueries(), this::failQuery);
     memoryFailures =
         new MemoryFailures(term, membership, table.getActiveQueries(), this::failQuery);
+    userLimits = new UserLimitChecker(term, table.getActiveQueries(), this::failQuery);
+    admission.setMaxRunningCounts(userLimits::getMaxRunningCount);
     recovery = new SliceRecovery(term, membership, table, drivers, this::failQuery);
     for (QueryRecord record : term.getCatalog().getActiveQueries()) {
       table.addQuery(new ActiveQuery(record, getObservedMillis() + FAILOVER_GRACE_MILLIS));
     }
     results.startSweeps(this::getActivePlanHashes);
     term.schedulePeriodic(FailureDetector.TICK_MILLIS, drivers::checkDrivers);
+    term.schedulePeriodic(UserLimitChecker.INTERVAL_MILLIS, userLimits::failOverdueQueries);
     term.schedulePeriodic(
         CHECKPOINT_INTERVAL_MILLIS, () -> table.getActiveQueries().forEach(this::checkpointQuery));
   }
@@ -113,13 +117,23 @@ public final class QueryService {
     List.copyOf(table.getActiveQueries()).forEach(ActiveQuery::wakeAllWatchers);
   }
 
+  /** Accepts a query without a timeout. */
+  public CompletableFuture<QueryRecord> submitQuery(
+      Query query, String user, String idempotencyKey) {
+    return submitQuery(query, user, idempotencyKey, 0);
+  }
+
   /**
    * Accepts a query with one commit, which fixes its snapshot and its first driver. The caller
    * confirms the leadership before it passes on a rejection. A known {@code idempotencyKey} of the
    * user returns that query, or is a conflict if that is another query.
    */
   public CompletableFuture<QueryRecord> submitQuery(
-      Query query, String user, String idempotencyKey) {
+      Query query, String user, String idempotencyKey, int timeoutSeconds) {
+    if (timeoutSeconds > 0) {
+      FeatureLevels.checkEnabled(
+          "timeout_seconds", FeatureLevels.USER_LIMITS, term.getCatalog().getFeatureLevel());
+    }
     Optional<QueryRecord> known = term.getCatalog().findQuery(user, idempotencyKey);
     if (known.isPresent()) {
       return CompletableFuture.completedFuture(checkSameQuery(known.get(), query));
@@ -127,6 +141,7 @@ public final class QueryService {
     AcceptQuery.Builder command =
         createAcceptance(query, user)
             .setIdempotencyKey(idempotencyKey)
+            .setTimeoutSeconds(timeoutSeconds)
             .setQueryFingerprint(query.fingerprint());
     Feasibility.check(
         QueryModel.create(term.getCatalog().createSpec(command.build()), query),
@@ -200,6 +215,15 @@ public final class QueryService {
             });
   }
 
+  /** Cancels the queries of {@code user} that are queued or running. Their results stay. */
+  public CompletableFuture<Void> cancelQueriesOf(String user) {
+    return CompletableFuture.allOf(
+        List.copyOf(table.getActiveQueries()).stream()
+            .filter(query -> query.spec.getUser().equals(user) && !query.isRecomputation)
+            .map(query -> cancelQuery(query.getId()))
+            .toArray(CompletableFuture[]::new));
+  }
+
   public CompletableFuture<ReserveMemoryResponse> reserveMemory(ReserveMemoryRequest request) {
     ActiveQuery query = table.findActiveQuery(request.getQueryId());
     if (query == null || query.epoch != request.getEpoch() || query.isEnding) {
@@ -256,6 +280,7 @@ public final class QueryService {
     return CompletableFuture.completedFuture(
         ReportProgressResponse.newBuilder()
             .setMustPlanNow(query.planQueuePosition > 0 && admission.hasReservation(query.getId()))
+            .setMustYield(admission.isPreempted(query.getId()))
             .setNeedsFullReport(!query.hasFullReport)
             .addAllLostSlices(query.slices.getLostSlices())
             .build());
@@ -324,6 +349,7 @@ public final class QueryService {
       } else if (!query.isEnding) {
         query.hasBeenGranted = true;
         query.recordPresence(node.getId(), term.getMillis());
+        admission.recordRunningQuery(query.getId(), query.spec.getUser());
         heldReservations.add(reservation);
       }
     }
@@ -357,6 +383,7 @@ public final class QueryService {
     List<String> users = new ArrayList<>(acceptingUsers);
     table.getActiveQueries().forEach(query -> users.add(query.spec.getUser()));
     long ownCount = users.stream().filter(user::equals).count();
+    userLimits.checkQueryCount(user, ownCount);
     int maxLength = term.getOptions().maxQueueLength();
     int limit = ownCount < maxLength / 10 ? maxLength : maxLength - maxLength / 10;
     if (users.size() >= limit) {

@@ -1,5 +1,7 @@
 package io.kelvin.coordinator.term;
 
+import io.kelvin.protocol.proto.UserLimits;
+
 /**
  * The policies of the leader.
  *
@@ -21,7 +23,8 @@ public record LeaderOptions(
     AbsenceTimeouts absenceTimeouts,
     int maxFeatureLevel,
     long heapBytes,
-    CompactionOptions compaction) {
+    CompactionOptions compaction,
+    UserLimits defaultUserLimits) {
   public static final int MIN_REPLICA_COUNT = 2;
 
   public LeaderOptions {

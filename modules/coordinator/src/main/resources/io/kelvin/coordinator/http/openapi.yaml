@@ -14,9 +14,14 @@ paths:
   /v1/queries:
     post:
       summary: Submit a query
-      description: 400 if it is invalid; 422 if it can never fit or the queue is full.
+      description: 400 if it is invalid; 422 if it can never fit, the queue is full, or the user has max_queries.
       x-role: query
-      parameters: [$ref: "#/components/parameters/IdempotencyKey"]
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - name: timeout_seconds
+          in: query
+          description: The query fails as refused this long after its acceptance; 0 for never
+          schema: {type: integer, minimum: 0, maximum: 2147483647, default: 0}
       requestBody: {$ref: "#/components/requestBodies/Query"}
       responses:
         "202":
@@ -537,10 +542,27 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/User"}}}
         default: {$ref: "#/components/responses/Error"}
     delete:
-      summary: Revoke a user's token
+      summary: Revoke a user's token, and cancel the user's queries
       x-role: admin
       responses:
         "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/users/{name}/limits:
+    parameters: [$ref: "#/components/parameters/Name"]
+    put:
+      summary: Replace a user's own limits
+      x-role: admin
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/UserLimits"}}}
+      responses:
+        "200":
+          description: The limits
+          content:
+            application/json:
+              schema:
+                required: [name, limits]
+                properties: {name: {type: string}, limits: {$ref: "#/components/schemas/UserLimits"}}
         default: {$ref: "#/components/responses/Error"}
   /metrics:
     get:
@@ -823,4 +845,14 @@ components:
         query_count: {type: integer}
     User:
       required: [name, role]
-      properties: {name: {type: string}, role: {enum: [query, ingest, admin]}, token: {type: string}}
+      properties:
+        name: {type: string}
+        role: {enum: [query, ingest, admin]}
+        token: {type: string}
+        limits: {$ref: "#/components/schemas/UserLimits"}
+    UserLimits:
+      description: Each is 0 for no limit, and absent for the cluster's default
+      properties:
+        max_queries: {type: integer, minimum: 0}
+        max_running_queries: {type: integer, minimum: 0}
+        max_query_seconds: {type: integer, minimum: 0}

@@ -34,7 +34,7 @@ public final class PartialExporter {
     long byteCount = request.getMaxBytes() + session.layout.getBlockBytes();
     return new ResponseBuffers(resources.receivePool(), resources.context().loop())
         .createResponse(
-            session.createDeadlineMillis(), byteCount, () -> readPartial(session, request));
+            session.createBufferDeadlineMillis(), byteCount, () -> readPartial(session, request));
   }
 
   private static CompletableFuture<Envelope<FetchPartialResponse>> readPartial(

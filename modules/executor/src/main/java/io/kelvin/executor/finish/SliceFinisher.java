@@ -102,7 +102,7 @@ public final class SliceFinisher {
     return resources
         .finishPool()
         .runWithBytes(
-            session.createDeadlineMillis(),
+            session.createBufferDeadlineMillis(),
             bufferBytes,
             () -> {
               session.checkOpen();

@@ -6,9 +6,10 @@ package io.kelvin.executor.schedule;
  * overtake all others, those of seconds run in order of arrival, those of hours yield to them, and
  * nothing starves. See journal/deadlines.md.
  *
+ * @param user whose {@link UserShares share} can promote the work ahead of all deadlines
  * @param readingsPerCore the work on all nodes over all cores, so that every node ranks alike
  */
-public record QueryPriority(double readingsPerCore) {
+public record QueryPriority(String user, double readingsPerCore) {
   /** A query is small well below this size, which is less than a task per core. */
   private static final double SMALL_READINGS_PER_CORE = 1 << 18;
 

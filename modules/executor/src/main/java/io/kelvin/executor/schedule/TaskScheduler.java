@@ -1,23 +1,32 @@
 package io.kelvin.executor.schedule;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * Starts waiting tasks by earliest deadline. A job is that task and all waiting ones that can share
  * its scan, whatever their own deadlines; see journal/shared-scans.md. A task that cannot join a
  * job, but needs some of its bytes, waits for them to reach the cache; see journal/late-sharing.md.
- * Confined to the event loop.
+ * The tasks of users who are behind in {@link UserShares} start first, in slots and jobs of their
+ * own. Confined to the event loop.
  */
 public final class TaskScheduler<T extends TaskScheduler.Task<T>> {
   /** What the scheduler needs to know of a task. */
   public interface Task<T> {
     long getDeadlineMillis();
+
+    String getUser();
+
+    /** Moves the deadline, which the task's buffers and reads have too, ahead of all others. */
+    void promote();
 
     /**
      * Returns whether this task should be read and scanned together with those of {@code job}.
@@ -56,9 +65,11 @@ public final class TaskScheduler<T extends TaskScheduler.Task<T>> {
     final Job<T> job;
     final long deadlineMillis;
     final List<WaitingTask> followers = new ArrayList<>();
+    final boolean isPromoted;
     boolean isReading = true;
 
-    RunningJob(List<T> tasks) {
+    RunningJob(List<T> tasks, boolean isPromoted) {
+      this.isPromoted = isPromoted;
       job = createJob.apply(tasks);
       deadlineMillis = tasks.getFirst().getDeadlineMillis();
     }
@@ -88,6 +99,7 @@ public final class TaskScheduler<T extends TaskScheduler.Task<T>> {
   }
 
   private final int slotCount;
+  private final UserShares shares;
   private final Function<List<T>, Job<T>> createJob;
 
   /** By ascending deadline, and then in order of arrival. */
@@ -97,7 +109,8 @@ public final class TaskScheduler<T extends TaskScheduler.Task<T>> {
   private boolean isStarting;
 
   /** A task waits only for the slots of jobs whose deadlines are no later than its own. */
-  public TaskScheduler(int slotCount, Function<List<T>, Job<T>> createJob) {
+  public TaskScheduler(int slotCount, UserShares shares, Function<List<T>, Job<T>> createJob) {
+    this.shares = shares;
     this.slotCount = slotCount;
     this.createJob = createJob;
   }
@@ -146,20 +159,47 @@ public final class TaskScheduler<T extends TaskScheduler.Task<T>> {
     }
     isStarting = true;
     try {
-      for (int index; (index = findNextTask()) >= 0; ) {
-        startJob(removeJob(index));
+      Set<String> behindUsers = findBehindUsers();
+      for (int index; (index = findPromotedTask(behindUsers)) >= 0; ) {
+        List<T> job = removeJob(index, task -> behindUsers.contains(task.getUser()));
+        job.forEach(Task::promote);
+        startJob(job, /* isPromoted= */ true);
+      }
+      Predicate<T> isRegular = task -> !behindUsers.contains(task.getUser());
+      for (int index; (index = findNextTask(isRegular)) >= 0; ) {
+        startJob(removeJob(index, isRegular), /* isPromoted= */ false);
       }
     } finally {
       isStarting = false;
     }
   }
 
+  private Set<String> findBehindUsers() {
+    Set<String> users = new HashSet<>();
+    waitingTasks.forEach(waiting -> users.add(waiting.task.getUser()));
+    users.removeIf(user -> !shares.isBehind(user));
+    return users;
+  }
+
+  /** Returns the index of the first task of {@code users}, if it has a slot; otherwise -1. */
+  private int findPromotedTask(Set<String> users) {
+    if (users.isEmpty()
+        || runningJobs.stream().filter(job -> job.isPromoted).count() >= slotCount) {
+      return -1;
+    }
+    return IntStream.range(0, waitingTasks.size())
+        .filter(index -> users.contains(waitingTasks.get(index).task.getUser()))
+        .findFirst()
+        .orElse(-1);
+  }
+
   /**
    * Returns the index of the first task that waits for no reads, if it has a slot; otherwise -1.
    */
-  private int findNextTask() {
+  private int findNextTask(Predicate<T> filter) {
     for (int index = 0; index < waitingTasks.size(); index++) {
-      if (waitingTasks.get(index).awaitedJobCount == 0) {
+      if (waitingTasks.get(index).awaitedJobCount == 0
+          && filter.test(waitingTasks.get(index).task)) {
         return hasSlot(waitingTasks.get(index)) ? index : -1;
       }
     }
@@ -174,8 +214,10 @@ public final class TaskScheduler<T extends TaskScheduler.Task<T>> {
     return usedSlotCount < slotCount;
   }
 
-  private void startJob(List<T> tasks) {
-    RunningJob running = new RunningJob(tasks);
+  private void startJob(List<T> tasks, boolean isPromoted) {
+    RunningJob running = new RunningJob(tasks, isPromoted);
+    String user = tasks.getFirst().getUser();
+    shares.recordStart(user);
     runningJobs.add(running);
     waitingTasks.forEach(running::offerFollower);
     running
@@ -184,23 +226,26 @@ public final class TaskScheduler<T extends TaskScheduler.Task<T>> {
         .whenComplete(
             (_, _) -> {
               runningJobs.remove(running);
+              shares.recordEnd(user);
               running.releaseFollowers();
             });
   }
 
-  private List<T> removeJob(int firstIndex) {
+  private List<T> removeJob(int firstIndex, Predicate<T> mayJoin) {
     List<T> job = new ArrayList<>(List.of(removeTask(firstIndex)));
     // All tasks that share the job's reads join before the job gets further reads.
     for (boolean hasGrown = true; hasGrown; ) {
-      hasGrown = addNextTask(job, false) || addNextTask(job, true);
+      hasGrown = addNextTask(job, mayJoin, false) || addNextTask(job, mayJoin, true);
     }
     return job;
   }
 
-  private boolean addNextTask(List<T> job, boolean isBatching) {
+  private boolean addNextTask(List<T> job, Predicate<T> mayJoin, boolean isBatching) {
     for (int index = 0; index < waitingTasks.size(); index++) {
       WaitingTask waiting = waitingTasks.get(index);
-      if (waiting.awaitedJobCount == 0 && waiting.task.canJoin(job, isBatching)) {
+      if (waiting.awaitedJobCount == 0
+          && mayJoin.test(waiting.task)
+          && waiting.task.canJoin(job, isBatching)) {
         return job.add(removeTask(index));
       }
     }

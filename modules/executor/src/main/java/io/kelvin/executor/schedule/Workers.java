@@ -15,6 +15,9 @@ import java.util.function.Supplier;
  * <p>A job's deadline grows with the size of its query, so short queries overtake long ones. It
  * stays within a fraction of a second, because a queued job holds a task slot or a buffer that a
  * short query may need. The queues of those resources decide the order of queries.
+ *
+ * <p>A shared scan can take a thread for seconds, so the jobs of a user who is behind in {@link
+ * UserShares} have threads of their own.
  */
 public final class Workers {
   private static final double DEFERRAL_SCALE = 1.0 / 64;
@@ -24,20 +27,43 @@ public final class Workers {
 
   private record Job(long deadlineMillis, long sequence, Runnable action) {}
 
-  private final Executor threads;
+  /** Jobs, and the threads that take them. */
+  private static final class Lane {
+    private final Executor threads;
+    private final Queue<Job> jobs =
+        new PriorityQueue<>(
+            Comparator.comparingLong(Job::deadlineMillis).thenComparingLong(Job::sequence));
 
+    Lane(Executor threads) {
+      this.threads = threads;
+    }
+
+    void addJob(Job job) {
+      synchronized (this) {
+        jobs.add(job);
+      }
+      threads.execute(() -> takeJob().run());
+    }
+
+    private synchronized Runnable takeJob() {
+      return jobs.remove().action();
+    }
+  }
+
+  private final Lane regularLane;
+  private final Lane promotedLane;
+  private final UserShares shares;
   private final EventLoop loop;
   private final AtomicBoolean hasStepped = new AtomicBoolean();
-  private final Queue<Job> jobs =
-      new PriorityQueue<>(
-          Comparator.comparingLong(Job::deadlineMillis).thenComparingLong(Job::sequence));
   private long nextSequence;
   private long lastProgressMillis;
 
   private int pendingJobCount;
 
-  public Workers(Executor threads, EventLoop loop) {
-    this.threads = threads;
+  public Workers(Executor threads, Executor promotedThreads, EventLoop loop, UserShares shares) {
+    regularLane = new Lane(threads);
+    promotedLane = new Lane(promotedThreads);
+    this.shares = shares;
     this.loop = loop;
   }
 
@@ -80,24 +106,20 @@ public final class Workers {
     long deadlineMillis =
         loop.getMillis()
             + (long) (deferralMillis + DEFERRAL_SCALE * (double) priority.getDeferralMillis());
-    Runnable action = () -> runJob(job, future);
-    synchronized (this) {
-      jobs.add(new Job(deadlineMillis, nextSequence++, action));
-    }
-    threads.execute(() -> takeJob().run());
+    Lane lane = shares.isBehind(priority.user()) ? promotedLane : regularLane;
+    shares.recordStart(priority.user());
+    lane.addJob(
+        new Job(deadlineMillis, nextSequence++, () -> runJob(priority.user(), job, future)));
     return future;
   }
 
-  private synchronized Runnable takeJob() {
-    return jobs.remove().action();
-  }
-
   /** Runs {@code job}, and then on the event loop the future's dependents. */
-  private <T> void runJob(Supplier<T> job, CompletableFuture<T> future) {
+  private <T> void runJob(String user, Supplier<T> job, CompletableFuture<T> future) {
     Runnable completion = computeCompletion(job, future);
     loop.execute(
         () -> {
           pendingJobCount--;
+          shares.recordEnd(user);
           lastProgressMillis = loop.getMillis();
           completion.run();
         });

@@ -17,6 +17,7 @@ import java.util.random.RandomGenerator;
  * The environment of an executor.
  *
  * @param threads runs CPU-bound jobs, on as many threads as the node has cores
+ * @param promotedThreads as many again, for the jobs of users who are behind their share
  * @param random used on {@code loop} only
  * @param spillDirectory an existing directory for temporary files
  * @param packWriter stores a slice pack on this node's disk
@@ -26,6 +27,7 @@ public record ExecutorContext(
     EventLoop loop,
     Transport transport,
     Executor threads,
+    Executor promotedThreads,
     RandomGenerator random,
     Path spillDirectory,
     CacheDisk cacheDisk,

@@ -3,6 +3,7 @@ package io.kelvin.executor.session;
 import io.kelvin.executor.peer.Peers;
 import io.kelvin.executor.read.ChunkSource;
 import io.kelvin.executor.schedule.BufferPool;
+import io.kelvin.executor.schedule.UserShares;
 import io.kelvin.executor.schedule.Workers;
 import io.kelvin.executor.state.StateStore;
 import io.kelvin.protocol.MemoryBudget;
@@ -10,6 +11,7 @@ import io.kelvin.protocol.MemoryBudget;
 /** What all the queries on one node share. */
 public record ExecutorResources(
     ExecutorContext context,
+    UserShares userShares,
     Workers workers,
     Peers peers,
     ChunkSource chunkSource,
@@ -30,9 +32,11 @@ public record ExecutorResources(
     MemoryBudget budget = new MemoryBudget(context.node().getMemoryBudgetBytes());
     Peers peers = new Peers(context.transport(), context.loop());
     BufferPool indexPool = new BufferPool(budget.getIndexPoolBytes(), USABLE_TASK_POOL_SHARE);
+    UserShares userShares = new UserShares(context.loop()::getMillis);
     return new ExecutorResources(
         context,
-        new Workers(context.threads(), context.loop()),
+        userShares,
+        new Workers(context.threads(), context.promotedThreads(), context.loop(), userShares),
         peers,
         new ChunkSource(
             context.loop(),

@@ -7,6 +7,7 @@ import io.kelvin.executor.partial.PartialTable;
 import io.kelvin.executor.partial.QueryLayout;
 import io.kelvin.executor.read.ChunkSource;
 import io.kelvin.executor.schedule.QueryPriority;
+import io.kelvin.executor.schedule.UserShares;
 import io.kelvin.protocol.ExecutorMethods;
 import io.kelvin.protocol.proto.OpenQueryRequest;
 import io.kelvin.protocol.proto.PartialKey;
@@ -141,6 +142,12 @@ public final class QuerySession {
   /** Returns the deadline of work that arrives now. */
   public long createDeadlineMillis() {
     return priority.getDeadlineMillis(startMillis, resources.context().loop().getMillis());
+  }
+
+  /** Returns the deadline of a request for buffers that arrives now, with the user's share. */
+  public long createBufferDeadlineMillis() {
+    return createDeadlineMillis()
+        - (resources.userShares().isBehind(priority.user()) ? UserShares.PROMOTION_MILLIS : 0);
   }
 
   public PartialKey createKey(PartialRef partial) {

@@ -8,6 +8,7 @@ import io.kelvin.executor.read.ChunkLease;
 import io.kelvin.executor.read.ChunkSource;
 import io.kelvin.executor.read.UnreadableTilesException;
 import io.kelvin.executor.schedule.TaskScheduler;
+import io.kelvin.executor.schedule.UserShares;
 import io.kelvin.executor.session.ExecutorResources;
 import io.kelvin.executor.session.QuerySession;
 import io.kelvin.format.TileIndex;
@@ -56,10 +57,11 @@ public final class TaskRun implements TaskScheduler.Task<TaskRun> {
   private final Contributions contributions;
   private final ChunkSet chunks;
   private final long metadataBytes;
-  private final long deadlineMillis;
   private final AttemptReport.Builder report;
   private final CompletableFuture<Void> completion = new CompletableFuture<>();
 
+  private final long regularDeadlineMillis;
+  private long deadlineMillis;
   private boolean mayShare;
   private long memoryDeadlineMillis = Long.MAX_VALUE;
 
@@ -85,6 +87,7 @@ public final class TaskRun implements TaskScheduler.Task<TaskRun> {
     chunks = new ChunkSet(command);
     metadataBytes = MetadataSize.estimate(List.of(this), 0).getTotalBytes();
     this.deadlineMillis = deadlineMillis;
+    regularDeadlineMillis = deadlineMillis;
   }
 
   /** Completes when the report is filled in; never, if the session closes before the start. */
@@ -104,6 +107,7 @@ public final class TaskRun implements TaskScheduler.Task<TaskRun> {
   void enqueue(boolean mayShare) {
     if (session.isOpen()) {
       this.mayShare = mayShare;
+      deadlineMillis = regularDeadlineMillis;
       scheduler.submitTask(this);
     }
   }
@@ -124,6 +128,16 @@ public final class TaskRun implements TaskScheduler.Task<TaskRun> {
   @Override
   public long getDeadlineMillis() {
     return deadlineMillis;
+  }
+
+  @Override
+  public String getUser() {
+    return session.priority.user();
+  }
+
+  @Override
+  public void promote() {
+    deadlineMillis = regularDeadlineMillis - UserShares.PROMOTION_MILLIS;
   }
 
   @Override

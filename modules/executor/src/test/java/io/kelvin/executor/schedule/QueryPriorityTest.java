@@ -23,12 +23,13 @@ class QueryPriorityTest {
 
   @Test
   void lateTaskKeepsThePositionOfItsQueryOnlyForSeconds() {
-    QueryPriority priority = new QueryPriority(5e6);
+    QueryPriority priority = new QueryPriority("ada", 5e6);
     assertTrue(priority.getDeadlineMillis(0, 10_000) < getDeadlineMillis(5e6, 1));
     assertTrue(priority.getDeadlineMillis(0, 100_000) > getDeadlineMillis(1e4, 100_000));
   }
 
   private static long getDeadlineMillis(double readingsPerCore, long arrivalMillis) {
-    return new QueryPriority(readingsPerCore).getDeadlineMillis(arrivalMillis, arrivalMillis);
+    return new QueryPriority("ada", readingsPerCore)
+        .getDeadlineMillis(arrivalMillis, arrivalMillis);
   }
 }

@@ -17,6 +17,16 @@ class TaskSchedulerTest {
   private record NamedTask(String name, long getDeadlineMillis)
       implements TaskScheduler.Task<NamedTask> {
     @Override
+    public String getUser() {
+      return "ada";
+    }
+
+    @Override
+    public void promote() {
+      throw new AssertionError("a task of the only user was promoted");
+    }
+
+    @Override
     public boolean canJoin(List<NamedTask> job, boolean isBatching) {
       return job.getFirst().name().charAt(0) == name.charAt(0)
           || (isBatching && name.endsWith("*"));
@@ -26,7 +36,8 @@ class TaskSchedulerTest {
   private final Map<String, CompletableFuture<Boolean>> jobs = new LinkedHashMap<>();
   private final Map<String, Supplier<List<NamedTask>>> followerLists = new HashMap<>();
   private final Map<String, Runnable> cacheCallbacks = new HashMap<>();
-  private TaskScheduler<NamedTask> scheduler = new TaskScheduler<>(1, NamedJob::new);
+  private final UserShares shares = new UserShares(() -> 0);
+  private TaskScheduler<NamedTask> scheduler = new TaskScheduler<>(1, shares, NamedJob::new);
 
   @Test
   void startsTasksByDeadlineAndThenByArrival() {
@@ -72,6 +83,7 @@ class TaskSchedulerTest {
     scheduler =
         new TaskScheduler<>(
             1,
+            shares,
             tasks -> {
               if (tasks.getFirst().name().equals("a")) {
                 throw new IllegalStateException();
@@ -106,7 +118,7 @@ class TaskSchedulerTest {
 
   @Test
   void followerWaitsForTheReadsOfEachEarlierJobButNotForItsScan() {
-    scheduler = new TaskScheduler<>(9, NamedJob::new);
+    scheduler = new TaskScheduler<>(9, shares, NamedJob::new);
     submitTask("a", 0);
     submitTask("b", 0);
     submitTask("c<a<b", 1);
@@ -121,7 +133,7 @@ class TaskSchedulerTest {
 
   @Test
   void followerDoesNotWaitForALaterJobOrAFailedOne() {
-    scheduler = new TaskScheduler<>(9, NamedJob::new);
+    scheduler = new TaskScheduler<>(9, shares, NamedJob::new);
     submitTask("a", 5);
     submitTask("b<a", 6);
     submitTask("c<a", 4);

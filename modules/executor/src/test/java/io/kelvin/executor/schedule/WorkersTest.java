@@ -10,12 +10,13 @@ import java.util.Queue;
 import org.junit.jupiter.api.Test;
 
 class WorkersTest {
-  private static final QueryPriority LONG_QUERY = new QueryPriority(1e9);
-  private static final QueryPriority SHORT_QUERY = new QueryPriority(1e4);
+  private static final QueryPriority LONG_QUERY = new QueryPriority("ada", 1e9);
+  private static final QueryPriority SHORT_QUERY = new QueryPriority("ada", 1e4);
 
   private final FakeLoop clock = new FakeLoop();
   private final Queue<Runnable> threadJobs = new ArrayDeque<>();
-  private final Workers workers = new Workers(threadJobs::add, clock);
+  private final Workers workers =
+      new Workers(threadJobs::add, threadJobs::add, clock, new UserShares(clock::getMillis));
   private final List<String> order = new ArrayList<>();
 
   @Test

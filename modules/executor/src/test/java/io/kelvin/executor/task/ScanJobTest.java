@@ -70,6 +70,7 @@ class ScanJobTest {
               clock,
               network.connect("compute", clock),
               Runnable::run,
+              Runnable::run,
               new SplittableRandom(1),
               Path.of(""),
               new CacheDisk(new LocalCacheFile(directory.resolve("cache"), 0), clock, 0),
@@ -77,7 +78,10 @@ class ScanJobTest {
               (_, _) -> new CompletableFuture<>()));
 
   private final TaskScheduler<TaskRun> scheduler =
-      new TaskScheduler<>(ExecutorResources.getTaskSlotCount(resources.context()), ScanJob::new);
+      new TaskScheduler<>(
+          ExecutorResources.getTaskSlotCount(resources.context()),
+          resources.userShares(),
+          ScanJob::new);
 
   @Test
   void tasksOfOneJobShareTheirReads() {
@@ -342,7 +346,7 @@ class ScanJobTest {
             .addBindings(PartialRef.newBuilder().setPartialId(1).setAddress(holderAddress))
             .build();
     return new TaskRun(
-        new QuerySession(resources, request, partials, new QueryPriority(0)),
+        new QuerySession(resources, request, partials, new QueryPriority("ada", 0)),
         scheduler,
         new Contributions(resources),
         command,

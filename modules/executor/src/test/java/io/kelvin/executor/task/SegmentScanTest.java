@@ -77,6 +77,7 @@ class SegmentScanTest {
                 clock,
                 network.connect("compute", clock),
                 Runnable::run,
+                Runnable::run,
                 new SplittableRandom(1),
                 directory,
                 new CacheDisk(new LocalCacheFile(directory.resolve("cache"), 0), clock, 0),

@@ -25,6 +25,7 @@ record DirectedScenario(
             EarlyStopScenarios.ALL,
             ElasticityScenarios.ALL,
             MemoryScenarios.ALL,
+            PreemptionScenarios.ALL,
             RecallScenarios.ALL,
             ResultScenarios.ALL,
             ReuseScenarios.ALL,

@@ -42,6 +42,9 @@ final class QueryClient {
   /** The snapshot that the query names, or 0 for the latest. */
   private long requestedVersion;
 
+  /** Null for a random one of two users. */
+  String user;
+
   QueryClient(
       SimulatedCluster cluster, WriteLoad writes, Faults faults, TestQuery query, String key) {
     this.cluster = cluster;
@@ -52,6 +55,10 @@ final class QueryClient {
   }
 
   /** Returns whether {@code call} is a driver's exchange with an executor about this query. */
+  boolean hasQueryId(long id) {
+    return id == queryId;
+  }
+
   boolean isQueryOf(FakeNetwork.Call call) {
     return call.request() instanceof SyncRequest sync && sync.getQueryId() == queryId;
   }
@@ -67,9 +74,9 @@ final class QueryClient {
     long acknowledgedVersion = writes.getAcknowledgedVersion();
     String prefix = requestedVersion == 0 ? "{" : "{\"snapshot_version\":" + requestedVersion + ",";
     Query parsed = QueryParser.parse(prefix + query.toJson().substring(1));
-    String user = "user-" + cluster.random.nextInt(2);
+    String submitter = user != null ? user : "user-" + cluster.random.nextInt(2);
     cluster
-        .callLeader(leader -> leader.queries().submitQuery(parsed, user, key))
+        .callLeader(leader -> leader.queries().submitQuery(parsed, submitter, key))
         .whenComplete(
             (record, failure) -> {
               if (failure == null) {

@@ -32,6 +32,7 @@ enum RecoveryPath {
   EVICTED_FOR_SPILL_READ("evicting", "spill file"),
   EVICTED_FOR_SLOWNESS("evicting", "it is slow"),
   SLOW_NODE_AVOIDED("avoiding", "slower than other nodes"),
+  QUERY_PREEMPTED("yielding its memory", ""),
   NODE_ADDED("adding", "to the running query"),
   PLANNING_ABANDONED("giving up planning", ""),
   SESSION_NOT_OPENED("cannot use", ""),

@@ -10,6 +10,8 @@ import io.kelvin.protocol.proto.ExecutorCommand;
 import io.kelvin.protocol.proto.OpenQueryRequest;
 import io.kelvin.protocol.proto.PartialRef;
 import io.kelvin.protocol.proto.QueryPhase;
+import io.kelvin.protocol.proto.ReportProgressRequest;
+import io.kelvin.protocol.proto.ReportProgressResponse;
 import io.kelvin.protocol.proto.RunTask;
 import io.kelvin.protocol.proto.SliceResult;
 import io.kelvin.protocol.proto.StartDriverRequest;
@@ -25,7 +27,7 @@ import java.util.Set;
 /**
  * Checks, from the messages alone, that recovery redoes only what is missing: no driver runs a
  * (task, slice) pair that a live holder is known to contain, or that a slice pack on a live node
- * does.
+ * does. A preempted query has given up its partials, and the reports that were in flight.
  */
 final class RedoChecker implements FakeNetwork.Observer {
   private record Pair(long planHash, int task, int slice) {}
@@ -47,6 +49,8 @@ final class RedoChecker implements FakeNetwork.Observer {
   private final Map<SliceKey, List<Location>> packs = new HashMap<>();
 
   private final Map<SliceKey, Long> emptySliceMillis = new HashMap<>();
+  private final Set<Long> preemptedQueryIds = new HashSet<>();
+  private final Set<AttemptKey> yieldedSessions = new HashSet<>();
 
   RedoChecker(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -55,6 +59,7 @@ final class RedoChecker implements FakeNetwork.Observer {
   @Override
   public void onRequest(FakeNetwork.Call call) {
     if (call.request() instanceof OpenQueryRequest open) {
+      preemptedQueryIds.remove(open.getSpec().getQueryId());
       planHashesBySession.put(
           new AttemptKey(open.getSpec().getQueryId(), open.getSessionId()),
           open.getShape().getPlanHash());
@@ -95,7 +100,12 @@ final class RedoChecker implements FakeNetwork.Observer {
         copies.add(locateNode(cluster.getNode(call.to())));
       }
     }
-    if (!(call.request() instanceof SyncRequest sync)) {
+    if (call.request() instanceof ReportProgressRequest report
+        && ((ReportProgressResponse) response).getMustYield()) {
+      preemptedQueryIds.add(report.getQueryId());
+    }
+    if (!(call.request() instanceof SyncRequest sync)
+        || yieldedSessions.contains(new AttemptKey(sync.getQueryId(), sync.getSessionId()))) {
       return;
     }
     for (AttemptReport report : ((SyncResponse) response).getReportsList()) {
@@ -125,15 +135,20 @@ final class RedoChecker implements FakeNetwork.Observer {
    * slices stay recorded, so that a driver that discards them and redoes their pairs still fails.
    */
   private void forgetMergedPartials(CloseQueryRequest close, SimulatedNode holder) {
-    long planHash =
-        planHashesBySession.get(new AttemptKey(close.getQueryId(), close.getSessionId()));
+    AttemptKey session = new AttemptKey(close.getQueryId(), close.getSessionId());
+    long planHash = planHashesBySession.get(session);
+    boolean isYielded = preemptedQueryIds.contains(close.getQueryId());
+    if (isYielded) {
+      yieldedSessions.add(session);
+    }
     locations
         .entrySet()
         .removeIf(
             entry ->
                 entry.getKey().planHash() == planHash
                     && entry.getValue().holder().equals(holder)
-                    && packs.containsKey(new SliceKey(planHash, entry.getKey().slice())));
+                    && (isYielded
+                        || packs.containsKey(new SliceKey(planHash, entry.getKey().slice()))));
   }
 
   /** A slice that its driver had yet to report is lost with that driver. */

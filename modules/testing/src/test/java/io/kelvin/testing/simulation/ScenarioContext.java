@@ -60,6 +60,13 @@ final class ScenarioContext implements FakeNetwork.Observer {
     return client;
   }
 
+  QueryClient submitQueryAs(String user, TestQuery query) {
+    QueryClient client = clientFactory.apply(query);
+    client.user = user;
+    client.submit(true);
+    return client;
+  }
+
   /** Submits a query of a snapshot, which must succeed unless the snapshot has expired. */
   QueryClient submitQueryAtVersion(TestQuery query, long version) {
     QueryClient client = clientFactory.apply(query);

@@ -130,13 +130,16 @@ final class SimulatedComputeNode extends SimulatedDataNode {
     Executor planningThreads = createThreads(info.getCoreCount(), jobMillis);
     SimulatedThreads workers =
         createThreads(info.getCoreCount(), jobMillis, () -> areWorkersStalled);
+    SimulatedThreads promotedWorkers =
+        createThreads(info.getCoreCount(), jobMillis, () -> areWorkersStalled);
     executor =
         new QueryExecutor(
             new ExecutorContext(
                 info,
-                workers.createTimedLoop(),
+                promotedWorkers.createTimedLoop(workers.createTimedLoop(process)),
                 shrinking,
                 job -> workers.execute(() -> runJob(job)),
+                job -> promotedWorkers.execute(() -> runJob(job)),
                 random,
                 spillDirectory,
                 createDisk(cacheFile, cacheBytes),

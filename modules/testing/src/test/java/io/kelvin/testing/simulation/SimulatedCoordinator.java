@@ -10,6 +10,7 @@ import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.protocol.FeatureLevels;
 import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.CommandResult;
+import io.kelvin.protocol.proto.UserLimits;
 
 /** A production coordinator with its own catalog, on the simulated log. */
 final class SimulatedCoordinator extends SimulatedNode {
@@ -40,7 +41,8 @@ final class SimulatedCoordinator extends SimulatedNode {
             new AbsenceTimeouts(REPAIR_GRACE_MILLIS, 0),
             FeatureLevels.SEGMENTS,
             1L << 30,
-            cluster.compactionOptions);
+            cluster.compactionOptions,
+            UserLimits.getDefaultInstance());
     coordinator =
         new Coordinator(
             new LeaderTerm.Environment(

@@ -32,29 +32,31 @@ final class SimulatedThreads implements Executor {
     startJob();
   }
 
-  /** Returns a view of the loop in which a job's first reading of the clock is the job's start. */
-  EventLoop createTimedLoop() {
+  /**
+   * Returns a view of {@code base} in which a job's first reading of the clock is the job's start.
+   */
+  EventLoop createTimedLoop(EventLoop base) {
     return new EventLoop() {
       @Override
       public long getNanos() {
-        long nanos = loop.getNanos() - 1_000_000 * unreadJobMillis;
+        long nanos = base.getNanos() - 1_000_000 * unreadJobMillis;
         unreadJobMillis = 0;
         return nanos;
       }
 
       @Override
       public long getEpochMillis() {
-        return loop.getEpochMillis();
+        return base.getEpochMillis();
       }
 
       @Override
       public Timer schedule(long delayMillis, Runnable action) {
-        return loop.schedule(delayMillis, action);
+        return base.schedule(delayMillis, action);
       }
 
       @Override
       public void execute(Runnable action) {
-        loop.execute(action);
+        base.execute(action);
       }
     };
   }
