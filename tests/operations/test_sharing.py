@@ -52,7 +52,8 @@ def add_user(cluster: LocalCluster, name: str) -> kelvin.Client:
 def test_short_query_passes_long_ones_that_a_revocation_then_cancels(small_cluster: LocalCluster) -> None:
     heavy_client, light_client = add_user(small_cluster, "heavy"), add_user(small_cluster, "light")
     long_queries = [
-        heavy_client.submit(WIDE_QUERY | {"where": ALWAYS_TRUE_FILTER + str(index)}) for index in range(LONG_QUERY_COUNT)
+        heavy_client.submit(WIDE_QUERY | {"where": ALWAYS_TRUE_FILTER + str(index)})
+        for index in range(LONG_QUERY_COUNT)
     ]
 
     def list_states() -> list[str]:

@@ -11,6 +11,7 @@ import io.kelvin.cluster.NodeConfig;
 import io.kelvin.coordinator.http.HttpApi;
 import io.kelvin.core.Json;
 import io.kelvin.protocol.DriverMethods;
+import io.kelvin.protocol.FeatureLevels;
 import io.kelvin.protocol.LeaderMethods;
 import io.kelvin.protocol.QueryIds;
 import io.kelvin.protocol.proto.AcceptQuery;
@@ -50,7 +51,7 @@ import org.yaml.snakeyaml.Yaml;
 class HttpApiTest {
   private static final String ADMIN_TOKEN = "admin-token-0123456789";
 
-  private final TestCluster cluster = new TestCluster(3, 2);
+  private TestCluster cluster = new TestCluster(3, 2);
   private final FakeNode storage = cluster.storageNodes.getFirst();
   private final FakeNode compute = cluster.computeNodes.getLast();
   private final List<HttpApi> handlers = new ArrayList<>();
@@ -116,7 +117,8 @@ class HttpApiTest {
   }
 
   @Test
-  void userLimitsApplyAndOutliveANewToken() {
+  void userLimitsApplyAndOutliveANewToken() throws IOException {
+    replaceClusterWithLatestLevel();
     addQueryUser("ada");
     getJson(404, "PUT", "/v1/users/bob/limits", "{}");
     for (String body : List.of("{\"max_queries\": -1}", "{\"max_queries\": 1.5}", "{\"max\": 1}")) {
@@ -133,7 +135,9 @@ class HttpApiTest {
   }
 
   @Test
-  void queryFailsAtItsTimeout() {
+  void queryFailsAtItsTimeout() throws IOException {
+    getJson(409, "POST", "/v1/queries?timeout_seconds=1", TestCluster.QUERY_JSON);
+    replaceClusterWithLatestLevel();
     getJson(400, "POST", "/v1/queries?timeout_seconds=-1", TestCluster.QUERY_JSON);
     getJson(400, "POST", "/v1/queries?timeout_seconds=2147483648", TestCluster.QUERY_JSON);
     Map<String, Object> accepted =
@@ -881,6 +885,13 @@ class HttpApiTest {
             new HttpRequest(
                 "POST", "/v1/queries", allHeaders.entrySet(), body, () -> {}, () -> true))
         .exceptionally(HttpResponse::error);
+  }
+
+  private void replaceClusterWithLatestLevel() throws IOException {
+    cluster = new TestCluster(3, 2, 2, 1, TestCluster.REPAIR_GRACE_MILLIS, FeatureLevels.LATEST);
+    worker = cluster.loop;
+    handlers.clear();
+    createHandlers();
   }
 
   /** Returns the user's new token. */

@@ -141,7 +141,7 @@ final class Execution implements SessionManager.Listener {
     List<Participant> released =
         coverageTable.isFinished() ? List.of() : sessions.releaseSessions();
     if (!released.isEmpty()) {
-      scope.logInfo("yielding its memory to another user's query");
+      scope.logInfo("yielding its memory at the leader's request");
       stats.preemptionCount++;
       released.forEach(this::abandonWork);
       sessions.openMissingSessions();

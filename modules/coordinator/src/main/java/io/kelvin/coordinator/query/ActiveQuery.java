@@ -86,6 +86,8 @@ final class ActiveQuery {
   /** The nodes that ran out of memory, or had an uncaught error, while the query was on them. */
   final List<String> exhaustedNodeIds = new ArrayList<>();
 
+  final CrashSuspects.History crashes = new CrashSuspects.History();
+
   /** The commit of the present driver's result, while it is in flight. */
   @Nullable CompletableFuture<Void> finishCommit;
 
@@ -192,6 +194,7 @@ final class ActiveQuery {
     progress = Double.isFinite(report.getProgress()) ? Math.clamp(report.getProgress(), 0, 1) : 0;
     if (progress > greatestProgress) {
       greatestProgress = progress;
+      crashes.recordProgress();
       clearFailedDrivers();
     } else if (progressEpoch == epoch && progress > previousProgress) {
       // A new driver repeats the work that was lost, so it advances below greatestProgress.
@@ -204,6 +207,7 @@ final class ActiveQuery {
     planJson = report.getPlanJson().isEmpty() ? planJson : report.getPlanJson();
     if (slices.getLastSequence() != previousSequence) {
       if (report.getFinishedSlicesCount() > 0) {
+        crashes.recordProgress();
         clearFailedDrivers();
       }
       wakeWatchers(sliceWatchers);

@@ -109,8 +109,13 @@ final class MemoryFailures {
   }
 
   private static boolean wasOnNode(Map<String, Presence> presenceByNode, Node node) {
-    return getPresence(presenceByNode, node).lastMillis()
-        >= node.getHeartbeatMillis() - PRESENCE_MARGIN_MILLIS;
+    return wasOnNode(presenceByNode, node.getId(), node.getHeartbeatMillis());
+  }
+
+  static boolean wasOnNode(
+      Map<String, Presence> presenceByNode, String nodeId, long heartbeatMillis) {
+    Presence presence = presenceByNode.get(nodeId);
+    return presence != null && presence.lastMillis() >= heartbeatMillis - PRESENCE_MARGIN_MILLIS;
   }
 
   private static Presence getPresence(Map<String, Presence> presenceByNode, Node node) {

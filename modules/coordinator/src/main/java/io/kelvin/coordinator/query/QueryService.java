@@ -95,6 +95,9 @@ public final class QueryService {
     }
     results.startSweeps(this::getActivePlanHashes);
     term.schedulePeriodic(FailureDetector.TICK_MILLIS, drivers::checkDrivers);
+    term.schedulePeriodic(
+        FailureDetector.TICK_MILLIS,
+        new CrashSuspects(term, membership, table.getActiveQueries(), this::failQuery)::checkNodes);
     term.schedulePeriodic(UserLimitChecker.INTERVAL_MILLIS, userLimits::failOverdueQueries);
     term.schedulePeriodic(
         CHECKPOINT_INTERVAL_MILLIS, () -> table.getActiveQueries().forEach(this::checkpointQuery));
@@ -229,6 +232,10 @@ public final class QueryService {
     if (query == null || query.epoch != request.getEpoch() || query.isEnding) {
       return rejectDriver(request.getQueryId(), request.getEpoch());
     }
+    if (query.crashes.isSuspended()) {
+      admission.abortQuery(query.getId());
+      return postponeReservation();
+    }
     if (!sliceBudget.tryReserveSlices(query, request.getPlannedSliceCount())) {
       return postponeReservation();
     }
@@ -280,7 +287,7 @@ public final class QueryService {
     return CompletableFuture.completedFuture(
         ReportProgressResponse.newBuilder()
             .setMustPlanNow(query.planQueuePosition > 0 && admission.hasReservation(query.getId()))
-            .setMustYield(admission.isPreempted(query.getId()))
+            .setMustYield(admission.isPreempted(query.getId()) || query.crashes.isSuspended())
             .setNeedsFullReport(!query.hasFullReport)
             .addAllLostSlices(query.slices.getLostSlices())
             .build());

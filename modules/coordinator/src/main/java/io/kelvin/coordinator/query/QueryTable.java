@@ -75,6 +75,11 @@ public final class QueryTable {
           new Admission.QueueStatus(
               1, "waiting for the identical query " + QueryIds.format(query.identicalQueryId));
     }
+    if (query != null && query.crashes.isSuspended()) {
+      queueStatus =
+          new Admission.QueueStatus(
+              1, "suspended, because compute nodes keep crashing while they run it");
+    }
     return QueryStatus.fromActiveQuery(
         record, query == null ? new ActiveQuery(record, 0) : query, queueStatus);
   }

@@ -239,7 +239,8 @@ public final class SliceRecovery {
         QueryIds.format(queryId),
         request.getErrorMessage());
     ActiveQuery query = table.findActiveQuery(queryId);
-    history.hasCausedExits = query != null && MemoryFailures.hasReachedLimit(query);
+    history.hasCausedExits =
+        query != null && (MemoryFailures.hasReachedLimit(query) || query.crashes.hasFailedQuery());
     boolean isFinal = !request.getErrorCode().equals(ErrorCode.INSUFFICIENT_NODES.getWireName());
     history.failure =
         new Failure(request.getErrorMessage(), isFinal, term.getMillis(), membership.getVersion());

@@ -1,7 +1,8 @@
 package io.kelvin.testing.simulation;
 
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
 import io.kelvin.fakes.FakeNetwork;
-import io.kelvin.fakes.KnownBugs;
 import io.kelvin.protocol.proto.ExecutorCommand;
 import io.kelvin.protocol.proto.SyncRequest;
 import java.nio.file.Path;
@@ -21,10 +22,34 @@ class KilledExecutorTest {
   @Test
   void queryThatGetsItsExecutorsKilledEnds() {
     new Simulation(0, new DirectedScenario(this::killSliceOwners), directory, false).run();
-    KnownBugs.expectFailure(
-        "K310",
-        killCount == MAX_KILL_COUNT,
+    assertTrue(
+        killCount < MAX_KILL_COUNT,
         "the query was still running after " + killCount + " kills of compute nodes");
+  }
+
+  @Test
+  void queryOutlivesCrashesThatContinueWhileItIsSuspended() {
+    new Simulation(
+            0,
+            new DirectedScenario(this::killNodesInTurn, RecoveryPath.QUERY_SUSPENDED),
+            directory,
+            false)
+        .run();
+  }
+
+  /** No task can end while the nodes crash, and the query must succeed afterwards. */
+  private void killNodesInTurn(ScenarioContext context) {
+    context.setWorkersStalled(true);
+    context.submitAndWaitForTask(DirectedQueries.PARTITIONED);
+    for (int index = 0; index < MAX_KILL_COUNT; index++) {
+      Runnable restart =
+          context.faults.crashNode(
+              context.cluster.computeNodes.get(index % context.cluster.computeNodes.size()));
+      context.cluster.clock.runFor(RESTART_DELAY_MILLIS);
+      restart.run();
+      context.cluster.clock.runFor(RESTART_DELAY_MILLIS);
+    }
+    context.setWorkersStalled(false);
   }
 
   private void killSliceOwners(ScenarioContext context) {

@@ -33,6 +33,7 @@ enum RecoveryPath {
   EVICTED_FOR_SLOWNESS("evicting", "it is slow"),
   SLOW_NODE_AVOIDED("avoiding", "slower than other nodes"),
   QUERY_PREEMPTED("yielding its memory", ""),
+  QUERY_SUSPENDED("suspended for", "crashed"),
   NODE_ADDED("adding", "to the running query"),
   PLANNING_ABANDONED("giving up planning", ""),
   SESSION_NOT_OPENED("cannot use", ""),
@@ -110,6 +111,7 @@ enum RecoveryPath {
   static final Set<RecoveryPath> DIRECTED_ONLY =
       Set.of(
           SCAN_SHARED_WITH_FAILED_ACCUMULATOR,
+          QUERY_SUSPENDED,
           EVICTED_FOR_SPILL_READ,
           TILE_SALVAGED,
           SALVAGE_FAILED,
