@@ -57,7 +57,7 @@ final class QueryCommand implements Command {
       }
     }
     QuerySubmission submission =
-        ConnectionFlags.createClient(arguments).prepareSubmission(queryJson);
+        ConnectionFlags.createClient(arguments).prepareSubmission(queryJson, timeoutSeconds);
     String queryId;
     try (var _ = new ShutdownHook(submission::tryCancel, terminal)) {
       queryId = submission.submitQuery().getId();
