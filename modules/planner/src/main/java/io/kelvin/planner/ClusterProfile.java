@@ -11,6 +11,8 @@ import java.util.function.ToDoubleFunction;
 
 /** What the planner knows of the cluster: its size, its load, and the speeds measured on it. */
 public final class ClusterProfile {
+  private static final double MAX_SECONDS_PER_CACHED_READ = 50e-6;
+
   // These hold only until some node has measured itself.
   private static final double DEFAULT_NANOS_PER_COST_UNIT = 0.05;
   private static final double DEFAULT_LINK_BYTES_PER_SECOND = 1.25e9;
@@ -157,5 +159,13 @@ public final class ClusterProfile {
             .sorted()
             .toArray();
     return measured.length == 0 ? defaultValue : measured[measured.length / 2];
+  }
+
+  /**
+   * Returns whether the storage nodes' page caches serve the reads. A device's own time says
+   * little, since one with a limit on its request rate is fast while it is nearly idle.
+   */
+  boolean readsFromMemory() {
+    return secondsPerDiskRead > 0 && secondsPerDiskRead < MAX_SECONDS_PER_CACHED_READ;
   }
 }

@@ -74,7 +74,7 @@ public final class Planner {
     double maxSeconds = units.getSeconds() / (MIN_SECTION_SPEEDUP + cluster.load);
     if (shape.getUnitReadingCount() == 0
         || sections.getSectionCount() == sections.getTileCount()
-        || cluster.secondsPerDiskRead == 0
+        || !cluster.readsFromMemory()
         || units.chosen.workload().predictSecondsWithoutReplicas(cluster.rates) > maxSeconds) {
       return units;
     }

@@ -260,9 +260,7 @@ final class SectionFootprints {
   }
 
   private void addRectangle(double minColumn, double maxColumn, double minRow, double maxRow) {
-    selectedAreaShare +=
-        getShare(minColumn, maxColumn, 0, grid.width())
-            * getShare(minRow, maxRow, 0, grid.height());
+    selectedAreaShare += getAreaShare(grid, minColumn, maxColumn, minRow, maxRow);
     extents[extentOffset + ROWS] = toBlockRows(minRow);
     extents[extentOffset + ROWS + 1] = toBlockRows(maxRow);
     int interval =
@@ -272,6 +270,13 @@ final class SectionFootprints {
       extents[interval] = toBlockColumns(minColumn);
     }
     extents[interval + 1] = toBlockColumns(maxColumn);
+  }
+
+  /** Returns the share of a rectangle of cell positions that lies within the grid. */
+  static double getAreaShare(
+      Grid grid, double minColumn, double maxColumn, double minRow, double maxRow) {
+    return getShare(minColumn, maxColumn, 0, grid.width())
+        * getShare(minRow, maxRow, 0, grid.height());
   }
 
   private float toBlockColumns(double column) {

@@ -7,6 +7,7 @@ import io.kelvin.core.Strategy;
 import io.kelvin.protocol.MemoryBudget;
 import io.kelvin.protocol.proto.PlanShape;
 import io.kelvin.protocol.proto.PlanShapeOrBuilder;
+import java.util.DoubleSummaryStatistics;
 import java.util.stream.IntStream;
 
 /** Chooses the sizes of blocks, slices and tasks. */
@@ -52,8 +53,16 @@ final class ShapeChooser {
   /** Two tasks per core of this share of the task pool overlap reading and scanning. */
   private static final double MAX_UNIT_POOL_SHARE = 3.0 / 8;
 
-  /** A seek and half a rotation of a hard disk, which is assumed until a disk has been measured. */
+  /**
+   * A seek and half a rotation of a hard disk, which is assumed unless the page cache serves the
+   * reads.
+   */
   private static final double DEFAULT_SECONDS_PER_DISK_READ = 0.008;
+
+  private static final int SAMPLED_SECTION_COUNT = 256;
+
+  /** A box within a section still scans some whole chunks. */
+  private static final double MIN_AREA_SHARE = 1.0 / 32;
 
   private static final int SLICES_PER_NODE = 8;
 
@@ -113,7 +122,7 @@ final class ShapeChooser {
       shape.setRegions(sections.getRegions());
       if (!model.query().grid().hasFootprints()) {
         shape.setUnitReadingCount(
-            Math.max(taskReadingCount, chooseUnitReadingCount(model, readingCount, cluster)));
+            Math.max(taskReadingCount, chooseUnitReadingCount(model, sections, cluster)));
       }
       if (model.isCombinable()) {
         // The regions spread the scan. More slices then cost more fetches, and fewer a longer merge
@@ -244,12 +253,17 @@ final class ShapeChooser {
 
   /** Returns the size beyond which a tile unit is cut. Each part costs a disk read per column. */
   private static long chooseUnitReadingCount(
-      QueryModel model, long readingCount, ClusterProfile cluster) {
+      QueryModel model, SectionTable sections, ClusterProfile cluster) {
+    long readingCount = sections.extrapolateCount(sections.getReadingCount());
     double secondsPerRead =
-        cluster.secondsPerDiskRead > 0 ? cluster.secondsPerDiskRead : DEFAULT_SECONDS_PER_DISK_READ;
+        cluster.readsFromMemory()
+            ? cluster.secondsPerDiskRead
+            : Math.max(cluster.secondsPerDiskRead, DEFAULT_SECONDS_PER_DISK_READ);
     double coresPerDisk = cluster.getCoreCount() / cluster.storageNodeCount;
     double secondsPerReading =
-        model.costPerReading() * cluster.initialRates[CostTerm.DECODING_UNIT.getIndex()];
+        estimateAreaShare(model.query().grid(), sections)
+            * model.costPerReading()
+            * cluster.initialRates[CostTerm.DECODING_UNIT.getIndex()];
     double overheadReadings =
         model.getColumnCount() * secondsPerRead * coresPerDisk / secondsPerReading;
     double memoryLimit =
@@ -264,6 +278,23 @@ final class ShapeChooser {
     return Math.min(
         maxCount,
         (long) Math.min(memoryLimit, balanceTaskSize(overheadReadings, readingCount, cluster)));
+  }
+
+  /**
+   * Returns the mean share of a section's area that the grid has. Each section of a segment covers
+   * its whole region, so a small box scans little of it.
+   */
+  private static double estimateAreaShare(Grid grid, SectionTable sections) {
+    DoubleSummaryStatistics shares = new DoubleSummaryStatistics();
+    int stride = Math.max(1, sections.getSectionCount() / SAMPLED_SECTION_COUNT) | 1;
+    for (int section = 0; section < sections.getSectionCount(); section += stride) {
+      grid.forEachRectangle(
+          sections.getBounds(section),
+          (minColumn, maxColumn, minRow, maxRow) ->
+              shares.accept(
+                  SectionFootprints.getAreaShare(grid, minColumn, maxColumn, minRow, maxRow)));
+    }
+    return Math.max(MIN_AREA_SHARE, shares.getAverage());
   }
 
   /** Smaller tasks cost more overhead, and larger ones a longer tail, which other queries fill. */

@@ -48,6 +48,28 @@ class TileUnitPlanningTest {
   }
 
   @Test
+  void deviceThatIsFastWhileIdleIsVisitedOncePerTile() {
+    Planner planner =
+        Fixtures.planQuery(COARSE_SPEC, createTiles(100, 8, 30), createCluster(0.000_2));
+    assertEquals(100, listRanges(planner.getDecomposition()).size());
+  }
+
+  @Test
+  void unitIsCutByTheReadingsThatTheBoxSelects() {
+    SectionTable tile = Fixtures.createTiles(1, 12, _ -> Fixtures.createBox(0, 0, 40));
+    long wholeCount = getUnitReadingCount(tile, "10.001, 10.001, 29.999, 29.999");
+    assertTrue(getUnitReadingCount(tile, "19, 19, 21, 21") > 1.5 * (double) wholeCount);
+  }
+
+  private static long getUnitReadingCount(SectionTable sections, String box) {
+    QuerySpec spec =
+        Fixtures.createSpec("\"bbox\": [" + box + "], \"grid\": {\"width\": 20, \"height\": 20}");
+    return ShapeChooser.chooseShape(
+            QueryModel.create(spec), sections, createCluster(HARD_DISK_SECONDS))
+        .getUnitReadingCount();
+  }
+
+  @Test
   void unitThatExceedsTheTaskPoolIsCutIntoEqualParts() {
     Planner planner =
         Fixtures.planQuery(COARSE_SPEC, createTiles(100, 64, 30), createCluster(HARD_DISK_SECONDS));

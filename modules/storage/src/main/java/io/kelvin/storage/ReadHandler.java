@@ -31,6 +31,9 @@ final class ReadHandler implements Transport.Handler<ReadBlobsRequest, ReadBlobs
   /** A request that is larger than the page cache would never be sent. */
   private static final int MAX_LOAD_COUNT = 3;
 
+  /** Lets planners tell the fastest device from the page cache, which reports 1. */
+  static final int MIN_DEVICE_READ_MICROS = 100;
+
   private final BlobContext context;
   private final BlobVerifier verifier;
   private final UnreadableTiles unreadableTiles;
@@ -193,7 +196,9 @@ final class ReadHandler implements Transport.Handler<ReadBlobsRequest, ReadBlobs
 
     private void sendResponse(ReadRequest.Selection selection, OpenRanges source) {
       ReadBlobsResponse.Builder response = createResponse();
-      response.setDiskReadMicros(Math.max(1, response.getDiskReadMicros()));
+      int readMicros = response.getDiskReadMicros();
+      response.setDiskReadMicros(
+          readMicros == 0 ? 1 : Math.max(MIN_DEVICE_READ_MICROS, readMicros));
       BitSet missingIndices = new BitSet(0);
       selection.excludedIndices().forEach(missingIndices::set);
       Payload payload =

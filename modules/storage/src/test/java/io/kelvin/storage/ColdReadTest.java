@@ -175,6 +175,20 @@ class ColdReadTest {
   }
 
   @Test
+  void responseTellsAReadOfTheDeviceFromOneOfThePageCache() throws Exception {
+    BlobKey key = addTile(1);
+    Envelope<ReadBlobsResponse> cached = readTile(key, 1).join();
+    cached.payload().close();
+    assertEquals(1, cached.message().getDiskReadMicros());
+    // A socket can still refer to the page that was sent, which prevents its eviction.
+    BlobKey coldKey = addTile(2);
+    evictTiles();
+    Envelope<ReadBlobsResponse> cold = readTile(coldKey, 1).join();
+    cold.payload().close();
+    assertTrue(cold.message().getDiskReadMicros() >= ReadHandler.MIN_DEVICE_READ_MICROS);
+  }
+
+  @Test
   void scrubReadsPastThePageCacheAndFindsDamage() throws Exception {
     BlobKey key = addTile(1);
     BlobVerifier verifier = new BlobVerifier(node.service.getContext());
