@@ -44,7 +44,7 @@ final class WarmupTiles {
   static List<Tile> createTiles() {
     var swaths = SyntheticDataset.ofSwaths(NIGHT_SWATH_INDEX + 1, 72, 1);
     return Stream.of(
-            generateTile(Layout.UNIFORM, 160),
+            generateTile(Layout.UNIFORM, 136),
             swaths.generateTile(POLAR_SWATH_INDEX),
             swaths.generateTile(NIGHT_SWATH_INDEX),
             widenCoordinates(generateTile(Layout.GRID, 72)),
