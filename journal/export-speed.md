@@ -28,3 +28,16 @@ the first compiler alone (and huge pages, which did not help by themselves), 0.5
 | libdeflate for GeoTIFF | Its library does not load from a temporary directory mounted `noexec`, so it would need a fallback |
 | Sums in place of running means for a PNG's pixels, which the last column includes | Rounding would turn a constant field into noise that fills the colour scale |
 | Converting while the result downloads | Not built. The chunks arrive in no order |
+
+## After the correctness fixes
+
+The [fixes](fix-costs.md) doubled the time of a NetCDF output. Most of that was one thread decoding each array to see whether a cell has the default
+fill value. The writer now looks for that value as it converts, and writes the rare array that has it a second time. Elements also go through the buffers' bulk
+operations, since C1 does not optimize `putFloat`. The two changes were not measured apart. The checksum and the sync are unchanged, and so are the files.
+
+`Exporter.export` alone, with the command line's JVM options, on a machine with a load of about 60; two runs each:
+
+| Result | Before: wall, CPU ms | After |
+|---|---|---|
+| Query 02 on 300 granules; 104 MB | 1,692, 2,920; 1,805, 2,860 | 761, 1,620; 756, 1,610 |
+| Query 04 without readings; 265 MB | 1,395, 4,170; 1,484, 3,670 | 1,236, 2,680; 1,156, 2,640 |

@@ -1,6 +1,7 @@
 # Warming up a compute node
 
 [archive-scan.md](archive-scan.md) has the later changes: more warm-up queries, a fixed number of rounds, and no `compiler-commands.txt`.
+[query-warm-up.md](query-warm-up.md) has the warm-up of the code around the kernels.
 
 ## Problem
 
