@@ -2,6 +2,7 @@
 
 from kelvin.acknowledgement import Acknowledgement
 from kelvin.client import Client, connect
+from kelvin.deletion import Deletion
 from kelvin.errors import (
     AuthenticationError,
     ConflictError,
@@ -22,6 +23,7 @@ __all__ = [
     "AuthenticationError",
     "Client",
     "ConflictError",
+    "Deletion",
     "EmptyResultWarning",
     "IngestError",
     "InvalidInputError",

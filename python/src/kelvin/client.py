@@ -15,6 +15,7 @@ import numpy as np
 import xarray as xr
 
 from kelvin.acknowledgement import Acknowledgement
+from kelvin.deletion import Deletion, run_deletion
 from kelvin.directory_copies import check_endpoints
 from kelvin.errors import KelvinError, create_error
 from kelvin.ingest import run_ingest
@@ -159,6 +160,42 @@ class Client:
         base_version = self._transport.request_json("GET", "/v1/datasets")["version"]
         path = f"{_get_dataset_path(dataset)}/tiles/{quote(tile_id, safe='')}?base_version={base_version}"
         self._transport.request("DELETE", path)
+
+    def delete_tiles(
+        self,
+        dataset: str,
+        tile_ids: Iterable[str] | None = None,
+        *,
+        id_pattern: str | None = None,
+        time: Sequence[Any] | None = None,
+        bbox: Sequence[float] | None = None,
+        dry_run: bool = False,
+    ) -> Deletion:
+        """Delete the tiles that meet every given condition; at least one is required. This cannot be undone.
+
+        Args:
+            dataset: the name of the dataset.
+            tile_ids: at most 10,000 ids. An empty collection selects no tile.
+            id_pattern: matches the whole id, with `*` and `?`.
+            time: the start and the exclusive end of a range within which a tile lies wholly.
+            bbox: the west, south, east and north edges of a box within which a tile lies wholly.
+            dry_run: whether to only report what would be deleted.
+        """
+        id_list = None if tile_ids is None else [tile_ids] if isinstance(tile_ids, str) else list(tile_ids)
+        conditions = {"tile_ids": id_list, "id_pattern": id_pattern, "time": time, "bbox": bbox}
+        tile_filter = {key: value for key, value in conditions.items() if value is not None}
+        try:
+            tile_filter = json.loads(json.dumps(tile_filter, default=_encode_value, allow_nan=False))
+        except (TypeError, ValueError) as failure:
+            raise create_error("invalid_input", f"a condition has no JSON form: {failure}") from failure
+        return run_deletion(self._transport, _get_dataset_path(dataset), tile_filter, dry_run)
+
+    def delete_dataset(self, dataset: str) -> JsonObject:
+        """Delete a dataset. `undelete_dataset` undoes that while the snapshots before it are retained."""
+        return self._transport.request_json("DELETE", _get_dataset_path(dataset))
+
+    def undelete_dataset(self, dataset: str) -> JsonObject:
+        return self._transport.request_json("POST", f"{_get_dataset_path(dataset)}/undelete", b"")
 
     def list_layouts(self, dataset: str) -> list[JsonObject]:
         """Return the name, user and layout of each layout that the dataset has saved, the oldest first."""

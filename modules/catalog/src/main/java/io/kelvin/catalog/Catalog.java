@@ -1,6 +1,7 @@
 package io.kelvin.catalog;
 
 import com.google.protobuf.ByteString;
+import io.kelvin.core.TileFilter;
 import io.kelvin.protocol.proto.AcceptQuery;
 import io.kelvin.protocol.proto.CatalogPosition;
 import io.kelvin.protocol.proto.CommitTile;
@@ -88,7 +89,18 @@ public interface Catalog {
 
   List<String> getDatasetNames();
 
+  /** Also returns a deleted dataset, until its tiles are purged. */
   Optional<DatasetRecord> findDataset(String name);
+
+  /** Fails with CONFLICT if the dataset is deleted. */
+  void checkWritable(String dataset);
+
+  /**
+   * Returns the next tiles above {@code afterVersion} that match {@code filter} and were live at
+   * {@code baseVersion}. Fails with NOT_FOUND if the dataset is absent or deleted.
+   */
+  DeletionBatch selectDeletionBatch(
+      String dataset, TileFilter filter, long afterVersion, long baseVersion);
 
   /** Returns the layouts that are saved with {@code dataset}, the oldest first. */
   List<LayoutRecord> getLayouts(String dataset);

@@ -6,6 +6,7 @@ import io.kelvin.catalog.Dataset.NumberedBlock;
 import io.kelvin.consensus.ReplicatedState;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
+import io.kelvin.core.TileFilter;
 import io.kelvin.protocol.FeatureLevels;
 import io.kelvin.protocol.proto.AcceptQuery;
 import io.kelvin.protocol.proto.CatalogPosition;
@@ -91,6 +92,11 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
           result.setTile(
               tables.releasedCommands.commitTile(command.getCommitTile(), retentionTime));
       case DELETE_TILE -> result.setTile(tiles.deleteTile(command.getDeleteTile(), retentionTime));
+      case DELETE_TILES ->
+          result.setDeletedTiles(
+              tables.bulkDeletion.deleteTiles(command.getDeleteTiles(), retentionTime));
+      case SET_DATASET_DELETED ->
+          tables.bulkDeletion.setDatasetDeleted(command.getSetDatasetDeleted(), retentionTime);
       case CLASSIFY_TILES -> tiles.classifyTiles(command.getClassifyTiles());
       case SET_SOURCES -> tiles.setSources(command.getSetSources());
       case SET_FINGERPRINTS -> tiles.setFingerprints(command.getSetFingerprints());
@@ -190,6 +196,7 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
         tables.queries.expireQueries(
             expire, query -> timeMillis - getEndMillis.applyAsLong(query)));
     tables.history.expireVersions(timeMillis - expire.getSnapshotRetentionMillis());
+    result.setHasMore(tables.bulkDeletion.endExpiredTiles());
     tables.tileCommands.purgeTiles(
         Math.min(getOldestVersion(), tables.queries.getOldestPinnedVersion()),
         expire.getExactPurgeCount(),
@@ -290,6 +297,17 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
   public Optional<DatasetRecord> findDataset(String name) {
     return Optional.ofNullable(tables.tiles.getDatasets().get(name))
         .map(dataset -> dataset.summary().toRecord());
+  }
+
+  @Override
+  public void checkWritable(String dataset) {
+    UploadChecks.checkNotDeleted(tables.tiles, dataset);
+  }
+
+  @Override
+  public DeletionBatch selectDeletionBatch(
+      String dataset, TileFilter filter, long afterVersion, long baseVersion) {
+    return tables.bulkDeletion.selectBatch(dataset, filter, afterVersion, baseVersion);
   }
 
   @Override
@@ -614,6 +632,13 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
           "dataset %s does not exist; the datasets include %s",
           Json.describe(command.getDataset()),
           tables.tiles.getDatasets().keySet().stream().limit(20).toList());
+    }
+    if (dataset.summary().isDeletedAt(version)) {
+      throw Rejections.create(
+          ErrorCode.INVALID_QUERY,
+          "dataset %s was deleted at version %d",
+          Json.describe(command.getDataset()),
+          dataset.summary().getDeletedVersion());
     }
     QuerySpec.Builder spec =
         QuerySpec.newBuilder()

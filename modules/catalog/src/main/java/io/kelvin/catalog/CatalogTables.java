@@ -26,6 +26,7 @@ final class CatalogTables {
   final LayoutTable layouts = new LayoutTable();
   final ReplyTable replies = new ReplyTable();
   final TileCommands tileCommands = new TileCommands(tiles, history, nodes, blobIds);
+  final BulkDeletion bulkDeletion = new BulkDeletion(tiles, history);
   final SwapCommands swapCommands = new SwapCommands(tiles, history, nodes, blobIds);
   final AdoptionCommands adoptionCommands =
       new AdoptionCommands(tiles, history, nodes, blobIds, swapCommands);

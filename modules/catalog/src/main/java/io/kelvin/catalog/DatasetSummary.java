@@ -118,6 +118,19 @@ final class DatasetSummary {
     return totals.getTileCount();
   }
 
+  long getDeletedVersion() {
+    return totals.getDeletedVersion();
+  }
+
+  /** The {@code version} 0 undoes the deletion. */
+  void setDeletedVersion(long version) {
+    totals.setDeletedVersion(version);
+  }
+
+  boolean isDeletedAt(long version) {
+    return getDeletedVersion() != 0 && getDeletedVersion() <= version;
+  }
+
   long getReadingCount() {
     return totals.getReadingCount();
   }

@@ -41,6 +41,7 @@ final class TileCommands {
 
   TileRecord addTile(AddTile command, long timeMillis) {
     CommitTile commit = command.getTile();
+    UploadChecks.checkNotDeleted(tiles, commit.getDataset());
     Tile repeated = tiles.findByBlobId(commit.getBlobId());
     if (repeated != null
         && repeated.getDetails().tileId().equals(commit.getTileId())
@@ -133,6 +134,7 @@ final class TileCommands {
   }
 
   TileRecord deleteTile(DeleteTile delete, long timeMillis) {
+    UploadChecks.checkNotDeleted(tiles, delete.getDataset());
     Tile latest = tiles.findLatest(delete.getDataset(), delete.getTileId());
     Tile retried =
         checks.findByRequest(

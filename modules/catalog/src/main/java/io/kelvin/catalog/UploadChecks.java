@@ -72,6 +72,7 @@ record UploadChecks(TileTable tiles, VersionHistory history) {
     Rejections.checkName("dataset", dataset, MAX_DATASET_NAME_LENGTH);
     Rejections.checkName("tile_id", tileId, MAX_TILE_ID_LENGTH);
     Rejections.checkName("content_hash", commit.getContentHash(), MAX_CONTENT_HASH_LENGTH);
+    checkNotDeleted(tiles, dataset);
     Tile latest = tiles.findLatest(dataset, tileId);
     Tile retried =
         findByRequest(
@@ -133,6 +134,19 @@ record UploadChecks(TileTable tiles, VersionHistory history) {
       tile = tiles.findPrevious(tile);
     }
     return null;
+  }
+
+  /** The tiles of a deleted dataset are still live, but must not acknowledge an upload. */
+  static void checkNotDeleted(TileTable tiles, String datasetName) {
+    Dataset dataset = tiles.getDatasets().get(datasetName);
+    if (dataset != null && dataset.summary().getDeletedVersion() != 0) {
+      throw Rejections.create(
+          ErrorCode.CONFLICT,
+          "dataset %s was deleted at version %d, and its name is reserved until its tiles are purged;"
+              + " use another name, or `kelvin dataset undelete`",
+          Json.describe(datasetName),
+          dataset.summary().getDeletedVersion());
+    }
   }
 
   static void checkBaseVersion(String dataset, String tileId, long lastChange, long baseVersion) {

@@ -8,6 +8,7 @@ import io.kelvin.core.KelvinException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,56 @@ public final class AdminClient {
 
   public Map<String, Object> revokeUser(String name) {
     return coordinators.sendJson("DELETE", getUserPath(name), null);
+  }
+
+  /** Hides a dataset. That can be undone until the snapshots before it have expired. */
+  public Map<String, Object> deleteDataset(String dataset) {
+    return coordinators.sendJson("DELETE", "/v1/datasets/" + encode(dataset), null);
+  }
+
+  public Map<String, Object> undeleteDataset(String dataset) {
+    return coordinators.sendJson(
+        "POST", "/v1/datasets/" + encode(dataset) + "/undelete", new byte[0]);
+  }
+
+  /**
+   * Deletes tiles in bounded commits, and returns the totals. Tiles that are ingested meanwhile
+   * stay.
+   *
+   * @param filter the conditions on the tiles, as in the HTTP API
+   * @param isDryRun whether to only report what would be deleted
+   * @param tileIdConsumer receives the id of each deleted tile
+   */
+  public Map<String, Object> deleteTiles(
+      String dataset,
+      Map<String, Object> filter,
+      boolean isDryRun,
+      Consumer<String> tileIdConsumer) {
+    long baseVersion = Json.getLong(coordinators.getJson("/v1/datasets"), "version");
+    Map<String, Object> request =
+        Json.createObject("filter", filter, "base_version", baseVersion, "dry_run", isDryRun);
+    long tileCount = 0;
+    long readingCount = 0;
+    long storedBytes = 0;
+    Map<String, Object> batch;
+    do {
+      batch =
+          coordinators.sendJson(
+              "POST", "/v1/datasets/" + encode(dataset) + "/deletions", Json.writeBytes(request));
+      List<Object> tileIds = Json.getList(batch, "tile_ids");
+      tileIds.forEach(tileId -> tileIdConsumer.accept(Json.asString(tileId, "tile_ids")));
+      tileCount += tileIds.size();
+      readingCount += Json.getLong(batch, "reading_count");
+      storedBytes += Json.getLong(batch, "stored_bytes");
+      request.put("after", Json.getLong(batch, "next_after", 0));
+    } while (batch.containsKey("next_after"));
+    return Json.createObject(
+        "tile_count", tileCount,
+        "reading_count", readingCount,
+        "stored_bytes", storedBytes,
+        "remaining_tile_count", batch.get("remaining_tile_count"),
+        "base_version", baseVersion,
+        "version", batch.get("version"));
   }
 
   /** Starts or ends the draining of a node, and returns the node. */

@@ -75,6 +75,15 @@ final class GridParser implements GridArea {
         version);
   }
 
+  /** Returns whether {@code bounds} lie wholly within the box, edges included. */
+  boolean containsBounds(Bounds bounds) {
+    double offset = bounds.west() - west;
+    offset -= 360 * Math.floor(offset / 360);
+    return bounds.south() >= south
+        && bounds.north() <= north
+        && (span == 360 || offset + (bounds.east() - bounds.west()) <= span);
+  }
+
   /** Returns the text of a condition that selects the readings in the box. */
   String formatCondition() {
     String latitudes = south + " <= lat " + (north == 90 ? "<= " : "< ") + north;

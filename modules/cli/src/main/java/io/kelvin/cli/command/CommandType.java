@@ -19,6 +19,10 @@ public enum CommandType {
   DATASET_CHECK("dataset check", "DATASET", "List the tiles that are duplicates of earlier ones"),
   DATASET_COMPACT("dataset compact", "DATASET", "Copy the tiles into segments, for faster queries"),
   DATASET_DELETE_TILE("dataset delete-tile", "DATASET TILE_ID", "Delete a tile"),
+  DATASET_DELETE_TILES(
+      "dataset delete-tiles", "DATASET [TILE_ID]...", "Delete tiles by id, pattern, time or area"),
+  DATASET_DELETE("dataset delete", "DATASET", "Delete a dataset; `dataset undelete` undoes that"),
+  DATASET_UNDELETE("dataset undelete", "DATASET", "Undo the deletion of a dataset"),
   DATASET_LAYOUTS("dataset layouts", "DATASET", "Show the layouts that are saved with a dataset"),
   DATASET_REMOVE_LAYOUT("dataset remove-layout", "DATASET NAME", "Remove a saved layout"),
   QUERIES_LIST("queries list", "", "List queued, running and recent queries"),
@@ -96,6 +100,13 @@ public enum CommandType {
           RequestCommand.of(
               (client, arguments) ->
                   client.deleteTile(arguments.getOperand(0), arguments.getOperand(1)));
+      case DATASET_DELETE_TILES -> new DeleteTilesCommand();
+      case DATASET_DELETE ->
+          RequestCommand.of(
+              (client, arguments) -> client.getAdmin().deleteDataset(arguments.getOperand(0)));
+      case DATASET_UNDELETE ->
+          RequestCommand.of(
+              (client, arguments) -> client.getAdmin().undeleteDataset(arguments.getOperand(0)));
       case DATASET_LAYOUTS -> new DatasetLayoutsCommand();
       case DATASET_REMOVE_LAYOUT ->
           RequestCommand.of(

@@ -44,6 +44,7 @@ final class DatasetRoutes {
     router.addJsonRoute("/v1/datasets/{name}/tiles", DatasetRoutes::listTiles);
     router.addJsonRoute("/v1/datasets/{name}/tiles/{tile_id...}", DatasetRoutes::getTile);
     FingerprintRoutes.addTo(router);
+    DeletionRoutes.addTo(router);
     router.addRoute(
         "GET", "/v1/datasets/{name}/duplicates", USER_ROLE_INGEST, DatasetRoutes::listDuplicates);
     router.addRoute(
@@ -57,8 +58,18 @@ final class DatasetRoutes {
 
   private static Object listDatasets(ApiCall call) {
     Catalog catalog = call.leader().term().getCatalog();
+    List<DatasetRecord> datasets = catalog.getDatasets();
     return Json.createObject(
-        "datasets", catalog.getDatasets().stream().map(DatasetRoutes::describeDataset).toList(),
+        "datasets",
+            datasets.stream()
+                .filter(dataset -> dataset.getDeletedVersion() == 0)
+                .map(DatasetRoutes::describeDataset)
+                .toList(),
+        "deleted_datasets",
+            datasets.stream()
+                .filter(dataset -> dataset.getDeletedVersion() > catalog.getOldestVersion())
+                .map(DatasetRoutes::describeDataset)
+                .toList(),
         "version", catalog.getVersion(),
         "oldest_version", catalog.getOldestVersion());
   }
@@ -122,6 +133,7 @@ final class DatasetRoutes {
 
   private static CompletableFuture<HttpResponse> startUploads(ApiCall call, NodeUrls urls) {
     String dataset = Names.checkDatasetName(call.request().getPathParameter("name"));
+    call.leader().term().getCatalog().checkWritable(dataset);
     call.leader().replication().getIngest().checkCapacity();
     NodeUrls.UploadUrls uploadUrls =
         urls.createUploadUrls(call.leader(), dataset, call.getTokenId());
@@ -168,6 +180,7 @@ final class DatasetRoutes {
         .term()
         .getCatalog()
         .findDataset(name)
+        .filter(dataset -> dataset.getDeletedVersion() == 0)
         .orElseThrow(
             () ->
                 new KelvinException(
@@ -180,6 +193,7 @@ final class DatasetRoutes {
         "tile_count", dataset.getTileCount(),
         "reading_count", dataset.getReadingCount(),
         "stored_bytes", dataset.getStoredBytes(),
+        "deleted_version", dataset.getDeletedVersion() == 0 ? null : dataset.getDeletedVersion(),
         "extent", dataset.hasExtent() ? describeExtent(dataset.getExtent()) : null,
         "variables", describeVariables(dataset));
   }

@@ -63,6 +63,7 @@ final class FingerprintRoutes {
   private static HttpResponse findTiles(ApiCall call, byte[] body) {
     String dataset = getDatasetName(call);
     Catalog catalog = call.leader().term().getCatalog();
+    catalog.checkWritable(dataset);
     List<Map<String, Object>> tiles =
         parseEntries(body, "tile_ids").stream()
             .flatMap(id -> catalog.findLiveTile(dataset, Json.asString(id, "tile_ids")).stream())

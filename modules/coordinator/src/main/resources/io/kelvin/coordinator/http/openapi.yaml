@@ -186,6 +186,7 @@ paths:
                   datasets: {type: array, items: {$ref: "#/components/schemas/Dataset"}}
                   version: {type: integer}
                   oldest_version: {type: integer}
+                  deleted_datasets: {type: array, description: Those that can be undeleted, items: {$ref: "#/components/schemas/Dataset"}}
         default: {$ref: "#/components/responses/Error"}
   /v1/datasets/{name}:
     get:
@@ -196,6 +197,62 @@ paths:
         "200":
           description: The dataset
           content: {application/json: {schema: {$ref: "#/components/schemas/Dataset"}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      summary: Delete a dataset, which can be undone while the snapshots before it are retained
+      x-role: admin
+      parameters: [$ref: "#/components/parameters/Name"]
+      responses:
+        "200":
+          description: The dataset
+          content: {application/json: {schema: {$ref: "#/components/schemas/DatasetDeletion"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/datasets/{name}/undelete:
+    post:
+      summary: Undo the deletion of a dataset
+      x-role: admin
+      parameters: [$ref: "#/components/parameters/Name"]
+      responses:
+        "200":
+          description: The dataset
+          content: {application/json: {schema: {$ref: "#/components/schemas/DatasetDeletion"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/datasets/{name}/deletions:
+    post:
+      summary: Delete the tiles that meet every condition of a filter, among the next 1,024
+      x-role: admin
+      parameters: [$ref: "#/components/parameters/Name"]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              required: [filter]
+              properties:
+                filter:
+                  properties:
+                    tile_ids: {type: array, maxItems: 10000, items: {type: string}}
+                    id_pattern: {type: string, description: "Matches the whole id, with * and ?"}
+                    time: {type: array, items: {type: string}}
+                    bbox: {type: array, items: {type: number}}
+                base_version: {type: integer, description: Later tiles stay. Required unless dry_run is true}
+                after: {type: integer, description: The next_after of the previous step}
+                dry_run: {type: boolean}
+      responses:
+        "200":
+          description: The tiles of this step
+          content:
+            application/json:
+              schema:
+                required: [tile_ids, reading_count, stored_bytes, remaining_tile_count, base_version, version]
+                properties:
+                  tile_ids: {type: array, items: {type: string}}
+                  reading_count: {type: integer}
+                  stored_bytes: {type: integer}
+                  remaining_tile_count: {type: integer}
+                  base_version: {type: integer}
+                  version: {type: integer}
+                  next_after: {type: integer, description: Absent from the last step}
         default: {$ref: "#/components/responses/Error"}
   /v1/datasets/{name}/tiles:
     get:
@@ -768,6 +825,13 @@ components:
         width: {type: integer}
         height: {type: integer}
         values: {description: "By row, from the south; null if not finite", type: array, items: {type: [number, "null"]}}
+    DatasetDeletion:
+      required: [name, tile_count, stored_bytes]
+      properties:
+        name: {type: string}
+        tile_count: {type: integer}
+        stored_bytes: {type: integer}
+        deleted_version: {type: integer, description: Absent unless the dataset is deleted}
     Dataset:
       required: [name, tile_count, reading_count, stored_bytes, extent, variables]
       properties:

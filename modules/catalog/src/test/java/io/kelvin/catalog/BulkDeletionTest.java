@@ -1,0 +1,200 @@
+package io.kelvin.catalog;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.kelvin.core.Bounds;
+import io.kelvin.core.ErrorCode;
+import io.kelvin.core.Json;
+import io.kelvin.core.TileFilter;
+import io.kelvin.protocol.proto.AddTile;
+import io.kelvin.protocol.proto.CancelQuery;
+import io.kelvin.protocol.proto.Command;
+import io.kelvin.protocol.proto.CommitTile;
+import io.kelvin.protocol.proto.DeleteTiles;
+import io.kelvin.protocol.proto.QuerySpec;
+import io.kelvin.protocol.proto.SetDatasetDeleted;
+import io.kelvin.protocol.proto.TileRecord;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class BulkDeletionTest {
+  private static final String DATASET = TestCatalog.DATASET;
+
+  private static final TileFilter ALL_TILES = TileFilter.parse(Map.of("id_pattern", "*"));
+
+  private final TestCatalog catalog = TestCatalog.createWithSegments();
+
+  @Test
+  void deletesTilesInBoundedBatchesAndPurgesThemAfterRetention() throws IOException {
+    int tileCount = 2 * DeletionBatch.MAX_TILE_COUNT + 5;
+    IntStream.range(0, tileCount).forEach(index -> catalog.replaceTile("t" + index, "h"));
+    List<Integer> batchSizes = new ArrayList<>();
+    for (Long after = 0L; after != null; ) {
+      DeletionBatch batch = catalog.state.selectDeletionBatch(DATASET, ALL_TILES, after, tileCount);
+      batchSizes.add(deleteBatch(batch, "r" + after).size());
+      after = batch.nextAfterVersion();
+      catalog.reloadState();
+    }
+    assertEquals(List.of(1024, 1024, 5), batchSizes);
+    assertEquals(List.of(), catalog.listBlobIds(tileCount + 3));
+    assertEquals(tileCount, catalog.listBlobIds(tileCount).size());
+    assertEquals(List.of(), catalog.expire(1000));
+    catalog.timeMillis += 1000;
+    assertEquals(tileCount, catalog.expire(1000).size());
+  }
+
+  @Test
+  void deletedDatasetRefusesQueriesAndUploadsUntilItIsUndeleted() throws IOException {
+    catalog.replaceTile("a", "h");
+    CommitTile.Builder delayedUpload = catalog.createCommit("b", "h");
+    setDeleted(true);
+    setDeleted(true);
+    catalog.reloadState();
+    assertEquals(2, catalog.state.getVersion());
+    catalog.assertRejected(
+        ErrorCode.INVALID_QUERY, () -> catalog.acceptQuery(catalog.createAccept()));
+    catalog.assertRejected(
+        ErrorCode.CONFLICT,
+        () -> catalog.state.findAcknowledgement(catalog.createCommit("a", "h").build()));
+    catalog.assertRejected(
+        ErrorCode.CONFLICT,
+        () ->
+            catalog.apply(
+                Command.newBuilder().setAddTile(AddTile.newBuilder().setTile(delayedUpload))));
+    assertEquals(List.of(), catalog.expire(1000));
+    setDeleted(false);
+    catalog.timeMillis += 1000;
+    assertEquals(List.of(), catalog.expire(1000));
+    catalog.commitTile(delayedUpload);
+    assertEquals(
+        2,
+        catalog
+            .listBlobIds(catalog.acceptQuery(catalog.createAccept()).getSpec().getSnapshotVersion())
+            .size());
+  }
+
+  @Test
+  void deletedDatasetIsPurgedWithItsSegmentsAfterRetentionAndItsLastQuery() throws IOException {
+    int tileCount = DeletionBatch.MAX_TILE_COUNT + 5;
+    TileRecord compacted = catalog.replaceTile("t0", "h");
+    IntStream.range(1, tileCount).forEach(index -> catalog.replaceTile("t" + index, "h"));
+    catalog.swapFiles(
+        catalog
+            .createSwap(List.of(compacted.getBlobId()))
+            .addOutputs(
+                catalog.createOutput(Map.of(compacted.getVersion(), compacted.getReadingCount()))));
+    setDeleted(true);
+    QuerySpec earlier =
+        catalog.acceptQuery(catalog.createAccept().setSnapshotVersion(tileCount)).getSpec();
+    catalog.timeMillis += 1000;
+    assertEquals(List.of(), catalog.expire(1000));
+    catalog.reloadState();
+    catalog.assertRejected(ErrorCode.NOT_FOUND, () -> setDeleted(false));
+    assertEquals(tileCount, catalog.listBlobIds(tileCount).size());
+
+    catalog.apply(
+        Command.newBuilder()
+            .setCancelQuery(CancelQuery.newBuilder().setQueryId(earlier.getQueryId())));
+    assertEquals(tileCount + 1, catalog.expire(1000).size());
+    assertEquals(List.of(), catalog.state.getDatasets());
+    catalog.replaceTile("t0", "other");
+    assertEquals(0, catalog.state.findDataset(DATASET).orElseThrow().getDeletedVersion());
+  }
+
+  private void setDeleted(boolean isDeleted) {
+    catalog.apply(
+        Command.newBuilder()
+            .setSetDatasetDeleted(
+                SetDatasetDeleted.newBuilder().setDataset(DATASET).setIsDeleted(isDeleted)));
+  }
+
+  @Test
+  void delayedRetryReportsSameTilesAndKeepsLaterOnes() throws IOException {
+    catalog.replaceTile("a", "h");
+    catalog.replaceTile("b", "h");
+    DeletionBatch batch = catalog.state.selectDeletionBatch(DATASET, ALL_TILES, 0, 2);
+    assertEquals(List.of("a", "b"), deleteBatch(batch, "r"));
+    catalog.commitTile(
+        catalog.createCommit("a", "h").setVariables(1, TestCatalog.createVariable("sst", 7)));
+    catalog.reloadState();
+    assertEquals(List.of("a", "b"), deleteBatch(batch, "r"));
+    assertEquals(
+        List.of("a", "b"),
+        deleteBatch(catalog.state.selectDeletionBatch(DATASET, ALL_TILES, 0, 2), "r"));
+    assertEquals(List.of(), deleteBatch(batch, "other"));
+    assertEquals(4, catalog.state.getVersion());
+    assertEquals(1, catalog.state.findDataset(DATASET).orElseThrow().getTileCount());
+  }
+
+  @Test
+  void tileThatIsReplacedBeforeCommitStays() {
+    catalog.replaceTile("a", "h");
+    CommitTile.Builder delayedUpload = catalog.createCommit("b", "h");
+    catalog.replaceTile("b", "h");
+    DeletionBatch batch = catalog.state.selectDeletionBatch(DATASET, ALL_TILES, 0, 2);
+    catalog.replaceTile("a", "other");
+    assertEquals(List.of("b"), deleteBatch(batch, "r"));
+    assertEquals(1, catalog.state.findDataset(DATASET).orElseThrow().getTileCount());
+    catalog.assertRejected(ErrorCode.CONFLICT, () -> catalog.commitTile(delayedUpload));
+  }
+
+  @Test
+  void filterSelectsOnlyTilesThatMeetEveryCondition() {
+    addTile("a.nc", new Bounds(175, 0, 185, 1, 0, 999));
+    addTile("ab.nc", new Bounds(-175, 0, -170, 1, 500, 1000));
+    addTile("a".repeat(200), new Bounds(0, 0, 1, 1, 2000, 2000));
+    assertEquals(List.of("a.nc"), selectIds("{'id_pattern': '?.nc'}"));
+    assertEquals(List.of("a.nc", "ab.nc"), selectIds("{'id_pattern': '*a*.*'}"));
+    assertEquals(List.of(), selectIds("{'id_pattern': '" + "*a".repeat(100) + "b'}"));
+    assertEquals(List.of("a.nc"), selectIds("{'time': ['1970', '1970-01-01T00:00:01']}"));
+    assertEquals(List.of("a.nc", "ab.nc"), selectIds("{'bbox': [175, 0, -170, 1]}"));
+    assertEquals(List.of("ab.nc"), selectIds("{'bbox': [180, 0, 190, 1]}"));
+    assertEquals(List.of(), selectIds("{'bbox': [-180, 0.5, 180, 1]}"));
+    assertEquals(3, selectIds("{'bbox': [-180, 0, 180, 1]}").size());
+    assertEquals(
+        List.of("ab.nc"),
+        selectIds("{'tile_ids': ['ab.nc', 'x', 'a.nc', 'ab.nc'], 'id_pattern': 'ab*'}"));
+    assertEquals(List.of(), selectIds("{'tile_ids': []}"));
+    for (String invalid :
+        List.of(
+            "{}",
+            "{'tile_id': 'a'}",
+            "{'time': null}",
+            "{'tile_ids': null}",
+            "{'bbox': null}",
+            "{'id_pattern': null}",
+            "{'id_pattern': ''}")) {
+      catalog.assertRejected(ErrorCode.INVALID_INPUT, () -> selectIds(invalid));
+    }
+  }
+
+  private void addTile(String tileId, Bounds bounds) {
+    catalog.commitTile(
+        catalog.createCommit(tileId, "h").setSections(0, TestCatalog.createSection(0, bounds)));
+  }
+
+  private List<String> selectIds(String filterJson) {
+    TileFilter filter = TileFilter.parse(Json.parseObject(filterJson.replace('\'', '"')));
+    return catalog
+        .state
+        .selectDeletionBatch(DATASET, filter, 0, catalog.state.getVersion())
+        .liveTiles()
+        .getTileIdsList();
+  }
+
+  private List<String> deleteBatch(DeletionBatch batch, String requestId) {
+    DeleteTiles.Builder command =
+        DeleteTiles.newBuilder()
+            .setDataset(DATASET)
+            .addAllVersions(batch.versions())
+            .setRequestId(requestId);
+    return catalog
+        .apply(Command.newBuilder().setDeleteTiles(command))
+        .getDeletedTiles()
+        .getTileIdsList();
+  }
+}
