@@ -2,6 +2,7 @@
 
 import contextlib
 import dataclasses
+import mmap
 import os
 import signal
 import time
@@ -11,6 +12,7 @@ from random import Random
 
 import pytest
 from clusters.isolated import RECOVERY_TIMEOUT_SECONDS
+from clusters.network import run_tool
 from clusters.tile_files import get_format_version
 from clusters.waiting import wait_until
 
@@ -26,6 +28,8 @@ from kelvin.errors import KelvinError
 _MIN_SEGMENT_FORMAT_VERSION = 3
 _UNDONE_TILE_COUNT = 3
 _SECTOR_LENGTH = 512
+_BACKUP_TIMEOUT_SECONDS = 6
+"""Longer than an acknowledgement waits for the backup."""
 
 register_compaction_scenario = register_scenario_with(Options(uses_cache=False, is_compacted=True))
 
@@ -127,11 +131,60 @@ def damage_segments(testbed: Testbed) -> None:
         assert "digests" in session.run_query()
 
 
+def _set_backup_disks_full(testbed: Testbed, is_full: bool) -> None:
+    """Restart the storage nodes with or without a full file system for backups."""
+    with testbed.record_fault("backup_disks", is_tolerated=True):
+        for node in testbed.cluster.get_nodes("storage"):
+            node.stop_process()
+            directory = node.data_directory / "catalog-backups"
+            if is_full:
+                run_tool("mount", "-t", "tmpfs", "-o", f"size={mmap.PAGESIZE}", "backups", str(directory))
+                (directory / "padding").write_bytes(bytes(mmap.PAGESIZE))
+            else:
+                run_tool("umount", str(directory))
+
+
+@register_compaction_scenario
+def lose_segment_before_release(testbed: Testbed) -> None:
+    """The inputs are kept while the catalog's backup lacks the swap, and replace a segment that is lost meanwhile."""
+    tile_names = set(_list_copies(testbed))
+    _set_backup_disks_full(testbed, True)
+    assert "error" not in testbed.session.compact_dataset()
+    time.sleep(_BACKUP_TIMEOUT_SECONDS)
+    assert tile_names <= _list_copies(testbed).keys()
+
+    lost_name = min(_list_segment_names(testbed))
+    with testbed.record_fault("lost_new_segment", is_tolerated=False):
+        for node in testbed.cluster.get_nodes("storage"):
+            node.kill_process()
+        for path in _list_copies(testbed)[lost_name]:
+            path.unlink()
+        _set_backup_disks_full(testbed, False)
+        assert wait_until(lambda: tile_names.isdisjoint(_list_copies(testbed)), RECOVERY_TIMEOUT_SECONDS)
+    assert lost_name not in _list_copies(testbed)
+    assert "digests" in testbed.session.run_query()
+
+
+def _kill_nodes_during_adoption(testbed: Testbed) -> None:
+    """Start the coordinators, and kill the leader and a storage node at three times after an election."""
+    cluster = testbed.cluster
+    for node, delay_seconds in zip(cluster.get_nodes("storage"), (0, 0.7, 1.5), strict=False):
+        node.kill_process()
+        for coordinator in cluster.get_nodes("coordinator"):
+            if coordinator.process is None:
+                cluster.start_node(coordinator)
+        leader_id = testbed.session.client.get_cluster_status()["leader"]
+        cluster.start_node(node)
+        time.sleep(delay_seconds)
+        cluster.nodes[leader_id].kill_process()
+
+
 @register_compaction_scenario
 def restore_catalog_from_before_compaction(testbed: Testbed) -> None:
     """The coordinators return with disks that name deleted files, and that catalog is then restored.
 
     The backup has tiles and segments. The later segments lack a tile that it retains, and have tiles that it lacks.
+    Leaders and storage nodes are killed while the restored catalog searches for them.
     """
     session, cluster = testbed.session, testbed.cluster
     _compact_and_release(testbed, session)
@@ -158,7 +211,7 @@ def restore_catalog_from_before_compaction(testbed: Testbed) -> None:
 
     with testbed.record_fault("older_disks", is_tolerated=False):
         roll_back_coordinators(testbed)
-        restart_from_backup(testbed, download_backup(testbed))
+        restart_from_backup(testbed, download_backup(testbed), lambda: _kill_nodes_during_adoption(testbed))
         assert_error(undone_session.compact_dataset(), ["refused"], "enable-collection")
         with pytest.raises(KelvinError, match=rf"\b{_UNDONE_TILE_COUNT}\b"):
             enable_collection(testbed, 0)

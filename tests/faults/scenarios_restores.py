@@ -3,6 +3,7 @@
 import shutil
 import signal
 import time
+from collections.abc import Callable
 
 from clusters.isolated import RECOVERY_TIMEOUT_SECONDS, IsolatedNode
 from clusters.network import run_tool
@@ -19,8 +20,8 @@ def download_backup(testbed: Testbed) -> bytes:
     return testbed.cluster.transport.request("GET", "/v1/cluster/backup").data
 
 
-def restart_from_backup(testbed: Testbed, backup: bytes) -> None:
-    """Save the coordinators' disks, and restart them from backup."""
+def restart_from_backup(testbed: Testbed, backup: bytes, run_faults: Callable[[], None] = lambda: None) -> None:
+    """Save the coordinators' disks, and restart them from backup. run_faults precedes their start."""
     cluster = testbed.cluster
     backup_file = cluster.disk_directory / "backup"
     backup_file.write_bytes(backup)
@@ -30,6 +31,7 @@ def restart_from_backup(testbed: Testbed, backup: bytes) -> None:
             node.save_disk()
             node.wipe_disk()
             run_tool(find_command(), "cluster", "restore", str(backup_file), str(node.data_directory))
+        run_faults()
 
 
 def enable_collection(testbed: Testbed, lost_tile_count: int) -> None:
