@@ -38,8 +38,15 @@ scan now follows after a quarter of the quiet time. Elections more frequent than
 | Failure | Cause |
 |---|---|
 | Seed 112: a repeated upload was acknowledged with a corrupt copy | A late duplicate of another member's upload had confirmed the segment 3 s before. The check knew the documented 10 minutes only for its own repeated uploads, and now starts them at any confirmation |
+| `lose_segment_before_release` lost the segment's readings in 1 of its first 5 runs | The release trusted the catalog's replicas. Their nodes had been killed, and still counted as live until their timeout. The leader now asks the nodes for each segment's header directly before a release. A full read would repeat the read-back |
+
+## Space
+
+With `compaction_spare_bytes=0`, the files of 120 generated swaths (354 MB on 3 nodes, segments of 4 MiB) peaked at 1.107 times their size, and ended at 1.017. That is one run,
+sampled every 20 ms, before transcoding. The limit counts a batch's inputs, and not the growth of the finished ones.
 
 ## Not done
 
+- A release trusts that the latest snapshot's backup still exists. With every copy of it removed at once and no space for another, the inputs were released.
 - A query that was accepted before a rebuild keeps the layout with the lost segment, and fails.
 - No seed loses both copies of a segment, so rebuilds are tested with fake tasks and on real processes only.

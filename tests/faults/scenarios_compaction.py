@@ -138,6 +138,7 @@ def _set_backup_disks_full(testbed: Testbed, is_full: bool) -> None:
             node.stop_process()
             directory = node.data_directory / "catalog-backups"
             if is_full:
+                directory.mkdir(exist_ok=True)
                 run_tool("mount", "-t", "tmpfs", "-o", f"size={mmap.PAGESIZE}", "backups", str(directory))
                 (directory / "padding").write_bytes(bytes(mmap.PAGESIZE))
             else:

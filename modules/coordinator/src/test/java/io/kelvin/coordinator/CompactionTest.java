@@ -109,6 +109,17 @@ final class CompactionTest {
   }
 
   @Test
+  void keepsTheInputsOfASegmentWhoseLossIsUnreported() {
+    startCluster(false, AMPLE_SPACE_BYTES, 4);
+    try (LayoutPins.Pin _ = cluster.getLeader().term().getLayoutPins().pinLayout(DATASET)) {
+      compactDataset();
+      cluster.storageNodes.forEach(node -> node.tiles.remove(listSegmentIds().getFirst()));
+    }
+    cluster.loop.runFor(2_000);
+    assertEquals(4, getLayout().getRetiredFileCount());
+  }
+
+  @Test
   void rebuildsALostSegmentFromItsInputs() {
     startCluster(false, AMPLE_SPACE_BYTES, 4);
     long lostId;

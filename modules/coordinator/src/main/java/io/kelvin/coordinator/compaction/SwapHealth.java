@@ -5,6 +5,7 @@ import io.kelvin.coordinator.membership.Permission;
 import io.kelvin.coordinator.replication.ReplicaSets;
 import io.kelvin.coordinator.term.LeaderTerm;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -45,6 +46,33 @@ public final class SwapHealth {
         .mapToLong(swap -> swap.version() - 1)
         .findFirst()
         .orElse(Long.MAX_VALUE);
+  }
+
+  /**
+   * Returns the current segments that have the readings of the first swap's inputs, through any
+   * later rewrites.
+   */
+  public List<Long> listSuccessorsOfFirstSwap() {
+    Set<Long> versions = new TreeSet<>();
+    List<Long> segmentIds = new ArrayList<>();
+    for (UnreleasedSwap swap : swaps) {
+      if (versions.isEmpty() || versions.contains(swap.version())) {
+        versions.add(swap.version());
+        for (long blobId : swap.outputBlobIds()) {
+          UnreleasedSwap rewrite = swapsByInput.get(blobId);
+          if (rewrite == null) {
+            segmentIds.add(blobId);
+          } else {
+            versions.add(rewrite.version());
+          }
+        }
+      }
+    }
+    return segmentIds;
+  }
+
+  public long getFirstVersion() {
+    return swaps.isEmpty() ? Long.MAX_VALUE : swaps.getFirst().version();
   }
 
   /** Returns the first rebuild that replaces a lost segment, and whose sources are all readable. */

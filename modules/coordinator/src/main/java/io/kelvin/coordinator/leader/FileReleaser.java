@@ -2,6 +2,8 @@ package io.kelvin.coordinator.leader;
 
 import io.kelvin.catalog.Catalog;
 import io.kelvin.coordinator.compaction.SwapHealth;
+import io.kelvin.coordinator.membership.Permission;
+import io.kelvin.coordinator.replication.Replication;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.protocol.proto.Command;
@@ -17,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
  */
 final class FileReleaser {
   private static final long INTERVAL_MILLIS = 500;
+  private static final int PARALLEL_SEGMENT_COUNT = 16;
 
   private final LeaderServices leader;
   private final LeaderTerm term;
@@ -63,25 +66,44 @@ final class FileReleaser {
                     : CompletableFuture.completedFuture(null));
   }
 
-  /** The replicas are counted in the same step of the event loop as the submission. */
+  /** Releases one swap at a time, each directly after the storage nodes have shown its segments. */
   private CompletableFuture<Void> releaseFiles(ReleaseFiles unpinned) {
-    String dataset = unpinned.getDataset();
-    long layoutVersion =
-        Math.min(
-            unpinned.getLayoutVersion(),
-            new SwapHealth(term, leader.replication().getReplicaSets(), dataset)
-                .getMaxReleasableVersion());
-    if (!term.getCatalog().hasFilesRetiredBy(dataset, layoutVersion)) {
+    SwapHealth health =
+        new SwapHealth(term, leader.replication().getReplicaSets(), unpinned.getDataset());
+    long version = health.getFirstVersion();
+    if (version > unpinned.getLayoutVersion() || version > health.getMaxReleasableVersion()) {
       return CompletableFuture.completedFuture(null);
     }
-    ReleaseFiles command = unpinned.toBuilder().setLayoutVersion(layoutVersion).build();
-    return term.submit(Command.newBuilder().setReleaseFiles(command))
+    ReleaseFiles command = unpinned.toBuilder().setLayoutVersion(version).build();
+    return areSegmentsStored(health.listSuccessorsOfFirstSwap())
         .thenCompose(
-            result -> {
-              leader.replication().deletePurgedFiles(result);
-              return result.getHasMore()
-                  ? releaseFiles(command)
-                  : CompletableFuture.completedFuture(null);
-            });
+            areStored ->
+                areStored
+                    ? term.submit(Command.newBuilder().setReleaseFiles(command))
+                        .thenAccept(leader.replication()::deletePurgedFiles)
+                        .thenCompose(_ -> releaseFiles(unpinned))
+                    : CompletableFuture.completedFuture(null));
+  }
+
+  /** The catalog counts the replicas of a node that has failed until its timeout. */
+  private CompletableFuture<Boolean> areSegmentsStored(List<Long> blobIds) {
+    Replication replication = leader.replication();
+    int pageLength = Math.min(blobIds.size(), PARALLEL_SEGMENT_COUNT);
+    return blobIds.subList(0, pageLength).stream()
+        .flatMap(blobId -> term.getCatalog().findTile(blobId).stream())
+        .map(
+            file ->
+                replication
+                    .getSegmentPlacement()
+                    .areCopiesStored(
+                        file, replication.getReplicaSets().getReplicas(file, Permission.READ)))
+        .reduce(
+            CompletableFuture.completedFuture(true),
+            (all, next) -> all.thenCombine(next, Boolean::logicalAnd))
+        .thenCompose(
+            areStored ->
+                areStored && pageLength < blobIds.size()
+                    ? areSegmentsStored(blobIds.subList(pageLength, blobIds.size()))
+                    : CompletableFuture.completedFuture(areStored));
   }
 }

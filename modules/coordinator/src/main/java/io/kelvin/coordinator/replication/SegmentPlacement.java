@@ -9,6 +9,7 @@ import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.BlobKind;
 import io.kelvin.protocol.proto.NodeInfo;
+import io.kelvin.protocol.proto.TileRecord;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -103,6 +104,25 @@ public final class SegmentPlacement {
         membership.findNodes(copies).stream()
             .filter(node -> copies.contains(node.toCopy()))
             .toList());
+  }
+
+  /**
+   * Returns whether replica_count of the {@code replicas} answer that they have the file. A node
+   * that lacks it reports the loss.
+   */
+  public CompletableFuture<Boolean> areCopiesStored(TileRecord file, List<Node> replicas) {
+    return replicas.stream()
+        .map(
+            node ->
+                blobs
+                    .statCopy(file, node)
+                    .handle(
+                        (header, failure) ->
+                            failure == null && header.getLength() == file.getLength() ? 1 : 0))
+        .reduce(
+            CompletableFuture.completedFuture(0),
+            (sum, next) -> sum.thenCombine(next, Integer::sum))
+        .thenApply(count -> count >= term.getOptions().replicaCount());
   }
 
   /** Deletes segments that no swap will ever name. The inventory finds what this misses. */

@@ -100,7 +100,7 @@ final class CompactionLoad {
   /** Finds what compaction has yet to rewrite or release in an idle cluster. */
   Optional<String> findProblem() {
     FileLayout layout = getLayout();
-    if (layout.getRetiredFileCount() > 0) {
+    if (layout.getRetiredFileCount() > 0 && !hasDestroyedNewSegment()) {
       return Optional.of("retired files are not released: " + layout);
     }
     if (schedule.hasDestroyedTiles()) {
@@ -109,6 +109,17 @@ final class CompactionLoad {
     return layout.getSegmentCount() == 0 || layout.getStaleSegmentCount() > 0
         ? Optional.of("expected segments, and no stale one: " + layout)
         : checker.findPurgedReadings();
+  }
+
+  /** The unreleased inputs can then be the only copies of its readings, and must be kept. */
+  private boolean hasDestroyedNewSegment() {
+    return schedule.hasDestroyedTiles()
+        && cluster.catalog.listUnreleasedSwaps(TestQuery.DATASET).stream()
+            .flatMap(swap -> swap.outputBlobIds().stream())
+            .map(blobId -> cluster.catalog.findSegment(blobId).orElseThrow())
+            .anyMatch(
+                segment ->
+                    segment.getRetiredVersion() == 0 && segment.getReplicaNodeNumbersCount() == 0);
   }
 
   private void submitAtOldVersion(QueryClient query, long latestVersion) {
