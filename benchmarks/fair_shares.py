@@ -29,6 +29,7 @@ import kelvin
 WARMUP_RUN_COUNT = 5
 SHORT_TIMEOUT_SECONDS = 30
 PAUSE_SECONDS = 2
+PAGE_CACHE_BYTES = 8 << 20
 STATES = ("queued", "running", "succeeded", "failed")
 
 
@@ -46,7 +47,8 @@ def create_query(dataset: str, resolution: float, **keys: object) -> JsonObject:
 def create_long_query(index: int, options: argparse.Namespace) -> JsonObject:
     if options.disks:
         # Without shared scans, the queries load the disks as queries of different data would.
-        return create_query("large", 1, where=f"sst > {-index - 1}", disabled_optimizations=["shared_scans"])
+        keys = {"strategy": "replicated", "disabled_optimizations": ["shared_scans"]}
+        return create_query("large", 1, where=f"sst > {-index - 1}", **keys)
     condition = " + ".join(f"sin(lat * {1 + term / 64} + lon)" for term in range(100))
     return create_query("large", options.resolution, where=f"{condition} > {-101 - index}")
 
@@ -127,7 +129,7 @@ def main() -> None:
         cluster.run_command("generate", "large", "--tiles", options.tiles, "--size", 512)
         cluster.run_command("generate", "small", "--tiles", 4, "--size", 256, "--layout", "uniform")
         if options.disks:
-            stack.enter_context(throttle_disks(disks))
+            stack.enter_context(throttle_disks(disks, page_cache_bytes=PAGE_CACHE_BYTES))
         measure_waits(cluster, options)
 
 

@@ -8,9 +8,12 @@
   - A recomputation that `MemoryFailures` had ended started again, because the exits changed the membership and so made its failure obsolete.
 - **Fix.** Before it halts, a compute node reports an uncaught `OutOfMemoryError`, or any uncaught error of a driver's or executor's thread. The second report fails the query.
   Drivers report replacement executors as they join. Only a reader restarts a recomputation that has caused exits.
-- **Not fixed.** A process that a signal ends, as the kernel's out-of-memory killer does, reports nothing. A limit on such exits would let ordinary crashes fail a query.
-  The leader sees only silence and a new incarnation, as after an operator's `kill -9` or a power loss, and the guarantees do not limit the number of those.
-  `KilledExecutorTest` is expected to fail: in virtual time it kills each node that is to finish a slice, and the query still runs after 30 kills.
+- **Signals.** A process that a signal ends, as the kernel's out-of-memory killer does, reports nothing. The leader sees only a new incarnation, as after an
+  operator's `kill -9` or a power loss, so a plain limit on such exits would let ordinary crashes fail a query. `CrashSuspects` runs an experiment instead. After four
+  incidents without progress it suspends the query; a crash during the suspension clears it, and three quiet suspensions that are each followed by a crash fail it.
+  Suspects resume one at a time, so that a query beside the cause is not charged. `KilledExecutorTest` has both outcomes.
+  Limits: a suspension gives up the query's partials; a new leader counts from 0; a query that kills its driver's node before its first grant is not counted;
+  and no test has two suspects, or a real out-of-memory killer.
 - **Failed attempts.** A low `MaxDirectMemorySize` caused no exit. Small stacks either sufficed or kept the node from starting.
 - **Cost.** Such a node halts up to 500 ms later, and its other threads answer meanwhile.
 - **Tests.** `MemoryFailuresTest`, `UncaughtErrorReporterTest`, `DriverServiceTest.replacementExecutorIsReportedToTheLeader`. No test covers the call in `NodeMain`.
