@@ -212,7 +212,7 @@ final class Execution implements SessionManager.Listener {
   public void onReports(Participant runner, List<AttemptReport> reports, SyncResponse response) {
     stats.updateTotals(runner.node.getNodeId(), response);
     dispatcher.recordLoad(runner, response);
-    slowNodes.recordSlowdown(runner, response.getSlowdown());
+    slowNodes.recordLoad(runner, response);
     coverageTable.recordSpill(runner, response.getSpilledBytes());
     if (storageFaults.recordState(
         runner, response.getReadState(), scope.getMillis(), members.getStorageLatenessMillis())) {

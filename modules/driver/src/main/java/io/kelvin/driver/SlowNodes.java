@@ -5,6 +5,7 @@ import io.kelvin.core.Query;
 import io.kelvin.protocol.proto.ExecutorCommand;
 import io.kelvin.protocol.proto.Member;
 import io.kelvin.protocol.proto.ScanComparison;
+import io.kelvin.protocol.proto.SyncResponse;
 import io.kelvin.protocol.proto.WorkStats;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,6 +20,12 @@ import java.util.function.ToDoubleFunction;
 final class SlowNodes {
   /** A node is sent a comparison for this much scan time, so a short query sends none. */
   private static final long MIN_COMPARED_NANOS = 100_000_000;
+
+  /** The same for a running scan, whose time can be divided among dozens of queries. */
+  private static final long MIN_LONG_SCAN_NANOS = 10_000_000;
+
+  /** The chunks of a running scan can cost this many times the mean, without being evidence. */
+  private static final double LONG_SCAN_TOLERANCE = 1.5;
 
   private static final int MIN_MEASURED_TASK_COUNT = 6;
   private static final double WEIGHT_DECAY_PER_TASK = 0.9;
@@ -36,6 +43,8 @@ final class SlowNodes {
     long uncomparedNanos;
     int uncomparedTaskCount;
     long uncomparedReadingCount;
+    long longScanNanos;
+    long longScanReadingCount;
     double reportedSlowdown;
 
     /** The time for which the query has waited for slow nodes only, while this one was slow. */
@@ -49,6 +58,9 @@ final class SlowNodes {
   private final boolean isEnabled;
   private final Map<Participant, Load> loads = new LinkedHashMap<>();
   private long measuredTaskCount;
+
+  /** 0 until enough tasks have ended, on at least two nodes. */
+  private double medianNanosPerReading;
 
   SlowNodes(
       QueryScope scope,
@@ -81,6 +93,25 @@ final class SlowNodes {
   /** Takes the {@code slowdown} field of the participant's latest response. */
   void recordSlowdown(Participant participant, double slowdown) {
     getLoad(participant).reportedSlowdown = slowdown;
+  }
+
+  void recordLoad(Participant participant, SyncResponse response) {
+    recordSlowdown(participant, response.getSlowdown());
+    Load load = getLoad(participant);
+    long nanos = response.getLongScanNanos() - load.longScanNanos;
+    if (nanos >= MIN_LONG_SCAN_NANOS && medianNanosPerReading > 0) {
+      double readingCount =
+          (double) (response.getLongScanReadingCount() - load.longScanReadingCount);
+      sendComparison(
+          participant,
+          nanos,
+          0,
+          (long) (LONG_SCAN_TOLERANCE * medianNanosPerReading * readingCount));
+    }
+    if (nanos >= MIN_LONG_SCAN_NANOS) {
+      load.longScanNanos = response.getLongScanNanos();
+      load.longScanReadingCount = response.getLongScanReadingCount();
+    }
   }
 
   void removeParticipant(Participant participant) {
@@ -116,8 +147,9 @@ final class SlowNodes {
     double nanosPerReading =
         findMedian(measured, load -> load.recentNanos / load.recentReadingCount);
     if (measured.size() > 1 && measuredTaskCount >= MIN_MEASURED_TASK_COUNT) {
+      medianNanosPerReading = nanosPerReading;
       double nanosPerTask = findMedian(measured, load -> load.recentNanos / load.recentTaskCount);
-      loads.forEach((node, load) -> sendComparison(node, load, nanosPerReading, nanosPerTask));
+      loads.forEach((node, load) -> compareEndedTasks(node, load, nanosPerReading, nanosPerTask));
     }
     if (isWaitingOnlyForSlowNodes()) {
       for (Participant participant : List.copyOf(sessions.getParticipants())) {
@@ -134,24 +166,33 @@ final class SlowNodes {
     return values.length == 0 ? 0 : values[(values.length - 1) / 2];
   }
 
-  private static void sendComparison(
+  private static void compareEndedTasks(
       Participant node, Load load, double nanosPerReading, double nanosPerTask) {
     if (load.uncomparedNanos < MIN_COMPARED_NANOS) {
       return;
     }
     long nanosByReadings = (long) (nanosPerReading * (double) load.uncomparedReadingCount);
     long nanosByTasks = (long) (nanosPerTask * load.uncomparedTaskCount);
+    sendComparison(
+        node,
+        load.uncomparedNanos,
+        Math.min(nanosByReadings, nanosByTasks),
+        Math.max(nanosByReadings, nanosByTasks));
+    load.uncomparedNanos = 0;
+    load.uncomparedReadingCount = 0;
+    load.uncomparedTaskCount = 0;
+  }
+
+  private static void sendComparison(
+      Participant node, long actualNanos, long minExpectedNanos, long maxExpectedNanos) {
     node.channel.deferCommand(
         ExecutorCommand.newBuilder()
             .setScanComparison(
                 ScanComparison.newBuilder()
-                    .setActualNanos(load.uncomparedNanos)
-                    .setMinExpectedNanos(Math.min(nanosByReadings, nanosByTasks))
-                    .setMaxExpectedNanos(Math.max(nanosByReadings, nanosByTasks)))
+                    .setActualNanos(actualNanos)
+                    .setMinExpectedNanos(minExpectedNanos)
+                    .setMaxExpectedNanos(maxExpectedNanos))
             .build());
-    load.uncomparedNanos = 0;
-    load.uncomparedReadingCount = 0;
-    load.uncomparedTaskCount = 0;
   }
 
   private boolean isWaitingOnlyForSlowNodes() {

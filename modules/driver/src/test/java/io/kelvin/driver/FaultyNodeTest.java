@@ -8,7 +8,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.kelvin.core.Json;
 import io.kelvin.protocol.DriverMethods;
 import io.kelvin.protocol.proto.AttemptReport;
+import io.kelvin.protocol.proto.ScanComparison;
 import io.kelvin.protocol.proto.StartDriverRequest;
+import io.kelvin.protocol.proto.WorkStats;
 import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -63,6 +65,19 @@ class FaultyNodeTest {
     cluster.loop.runFor(60_000);
     cluster.finishFailureByNode.clear();
     assertEquals("", waitForErrorCode(120_000));
+  }
+
+  @Test
+  void slowScanIsComparedBeforeItsTaskEnds() {
+    StubCluster slow = new StubCluster(3, 200);
+    slow.taskStats =
+        WorkStats.newBuilder().setReadingsScanned(1_000).setScanNanos(1_000_000).build();
+    slow.taskDelayMillisByNode.put("node-2", 600_000L);
+    slow.longScanNodeId = "node-2";
+    slow.startDriver(createSpec(1, "ada", 1, ", \"strategy\": \"replicated\""));
+    slow.loop.runUntil(() -> slow.comparisonsByNode.containsKey("node-2"), 5_000);
+    ScanComparison comparison = slow.comparisonsByNode.get("node-2").getFirst();
+    assertTrue(comparison.getActualNanos() > 100 * comparison.getMaxExpectedNanos());
   }
 
   @Test

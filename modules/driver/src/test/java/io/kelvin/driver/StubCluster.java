@@ -33,12 +33,14 @@ import io.kelvin.protocol.proto.ReportProgressResponse;
 import io.kelvin.protocol.proto.ReserveMemoryRequest;
 import io.kelvin.protocol.proto.ReserveMemoryResponse;
 import io.kelvin.protocol.proto.RunTask;
+import io.kelvin.protocol.proto.ScanComparison;
 import io.kelvin.protocol.proto.SliceResult;
 import io.kelvin.protocol.proto.StartDriverRequest;
 import io.kelvin.protocol.proto.SyncRequest;
 import io.kelvin.protocol.proto.SyncResponse;
 import io.kelvin.protocol.proto.TilePage;
 import io.kelvin.protocol.proto.VariableInfo;
+import io.kelvin.protocol.proto.WorkStats;
 import io.kelvin.transport.Method;
 import io.kelvin.transport.Transport;
 import java.util.ArrayDeque;
@@ -86,6 +88,11 @@ final class StubCluster implements Leader {
 
     void runCommand(ExecutorCommand command) {
       commandCount++;
+      if (command.hasScanComparison()) {
+        comparisonsByNode
+            .computeIfAbsent(nodeId, _ -> new ArrayList<>())
+            .add(command.getScanComparison());
+      }
       AttemptReport.Builder report = AttemptReport.newBuilder();
       if (command.hasRunTask()) {
         taskCommands.add(command.getRunTask());
@@ -105,7 +112,7 @@ final class StubCluster implements Leader {
             .setAttemptId(command.getRunTask().getAttemptId())
             .addAllUnreadableBlobIds(command.getRunTask().getBlobIdsList());
       } else if (command.hasRunTask()) {
-        report.setAttemptId(command.getRunTask().getAttemptId());
+        report.setAttemptId(command.getRunTask().getAttemptId()).setStats(taskStats);
         command
             .getRunTask()
             .getBindingsList()
@@ -136,8 +143,11 @@ final class StubCluster implements Leader {
     }
 
     void answerPoll(CompletableFuture<SyncResponse> response) {
+      long scanMillis = nodeId.equals(longScanNodeId) ? loop.getMillis() : 0;
       response.complete(
           SyncResponse.newBuilder()
+              .setLongScanNanos(scanMillis * 1_000_000)
+              .setLongScanReadingCount(scanMillis)
               .setNextCommandIndex(commandCount)
               .setIsWaitingForDisks(loop.getMillis() < diskWaitEndMillis)
               .setFirstReportIndex(acknowledgedCount)
@@ -176,6 +186,15 @@ final class StubCluster implements Leader {
 
   /** By node id, the additional duration of each task. */
   final Map<String, Long> taskDelayMillisByNode = new HashMap<>();
+
+  /** The node that reports a running scan, which advances by one reading per millisecond. */
+  String longScanNodeId = "";
+
+  /** By node id, the comparisons that it has been sent. */
+  final Map<String, List<ScanComparison>> comparisonsByNode = new HashMap<>();
+
+  /** The statistics of each successful task. */
+  WorkStats taskStats = WorkStats.getDefaultInstance();
 
   /** Until then every node reports that it waits for disks. */
   long diskWaitEndMillis;

@@ -225,6 +225,8 @@ final class DriverChannel {
         .setSlowdown(getSlowdown())
         .setWaitingTaskCount(scheduler.getWaitingCount())
         .setRecallableTaskCount((int) streamRecallableTasks().count())
+        .setLongScanNanos(session.longScanNanos.sum())
+        .setLongScanReadingCount(session.longScanReadingCount.sum())
         .setSpilledBytes(session.partials.getSpilledBytes())
         .setReceivedBytes(session.receivedBytes.sum())
         .setApplyNanos(session.applyNanos.sum())

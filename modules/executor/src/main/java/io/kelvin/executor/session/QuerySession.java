@@ -44,6 +44,10 @@ public final class QuerySession {
   public final LongAdder receivedBytes = new LongAdder();
   public final LongAdder applyNanos = new LongAdder();
 
+  // The progress of long scans, which shows a slow node before they end. Workers add to these.
+  public final LongAdder longScanNanos = new LongAdder();
+  public final LongAdder longScanReadingCount = new LongAdder();
+
   /** The {@code scan_key} of the task that started last. */
   public long scanKey;
 

@@ -5,6 +5,7 @@ import io.kelvin.core.ZOrder;
 import io.kelvin.executor.partial.ScannerPool;
 import io.kelvin.executor.read.ColumnChunks;
 import io.kelvin.executor.session.ExecutorResources;
+import io.kelvin.executor.session.QuerySession;
 import io.kelvin.format.TileIndex;
 import io.kelvin.scan.ChunkReader;
 import io.kelvin.scan.ChunkScanner;
@@ -18,6 +19,8 @@ import java.util.List;
 /** Decodes each chunk of some tasks once, for all of them that need it. Runs on a worker. */
 final class SharedScan {
   private static final ThreadLocal<ChunkReader> READERS = ThreadLocal.withInitial(ChunkReader::new);
+
+  private static final long LONG_SCAN_NANOS = 500_000_000;
 
   /** One task's need for one chunk. */
   private record Visit(long location, TaskInput.Chunk chunk, TaskScan task) {
@@ -65,7 +68,11 @@ final class SharedScan {
           end++;
         }
         if (isAnyActive(visits.subList(start, end))) {
+          long chunkStartNanos = resources.getNanos();
           openChunk(visits.subList(start, end), input, scanners).scanChunk(onStep);
+          if (chunkStartNanos - startNanos >= LONG_SCAN_NANOS) {
+            recordProgress(visits.subList(start, end), resources.getNanos() - chunkStartNanos);
+          }
         }
       }
       scanners.forEach(ScannerPool::releaseScanner);
@@ -73,6 +80,14 @@ final class SharedScan {
       READERS.get().trimDecoders();
     }
     return resources.getNanos() - startNanos;
+  }
+
+  private static void recordProgress(List<Visit> visits, long nanos) {
+    for (Visit visit : visits) {
+      QuerySession session = visit.task().run.session;
+      session.longScanNanos.add(nanos / visits.size());
+      session.longScanReadingCount.add(visit.chunk().tile().getReadingCount(visit.chunk().index()));
+    }
   }
 
   private static boolean isAnyActive(List<Visit> visits) {
