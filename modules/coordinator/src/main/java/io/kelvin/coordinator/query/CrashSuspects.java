@@ -86,13 +86,13 @@ final class CrashSuspects {
     }
   }
 
-  private record Process(long incarnation, long heartbeatMillis, boolean hasStopped) {}
+  private record NodeProcess(long incarnation, long heartbeatMillis, boolean hasStopped) {}
 
   private final LeaderTerm term;
   private final Membership membership;
   private final Collection<ActiveQuery> queries;
   private final BiConsumer<ActiveQuery, KelvinException> failureHandler;
-  private final Map<String, Process> processesByNode = new HashMap<>();
+  private final Map<String, NodeProcess> processesByNode = new HashMap<>();
 
   /**
    * @param queries a live view of the queries that have not ended
@@ -111,10 +111,10 @@ final class CrashSuspects {
   /** A crash shows when its node has a new incarnation. Call it periodically. */
   void checkNodes() {
     for (Node node : membership.getNodes(node -> !node.isStorage())) {
-      Process earlier =
+      NodeProcess earlier =
           processesByNode.put(
               node.getId(),
-              new Process(node.getIncarnation(), node.getHeartbeatMillis(), node.hasStopped()));
+              new NodeProcess(node.getIncarnation(), node.getHeartbeatMillis(), node.hasStopped()));
       if (earlier != null
           && earlier.incarnation() != node.getIncarnation()
           && !earlier.hasStopped()) {
