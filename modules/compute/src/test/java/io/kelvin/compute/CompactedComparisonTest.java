@@ -94,7 +94,10 @@ class CompactedComparisonTest {
         .join();
   }
 
-  /** Takes every third chunk of {@code tiles}, whose versions count from 1. */
+  /**
+   * Takes every third chunk of {@code tiles}, whose versions count from 1. Only segment 0 is not
+   * transcoded.
+   */
   private static byte[] writeSegment(int segment, List<byte[]> tiles) {
     List<SegmentInput> inputs = new ArrayList<>();
     for (byte[] tile : tiles) {
@@ -107,7 +110,14 @@ class CompactedComparisonTest {
       inputs.add(new SegmentInput(index, List.of(member), chunks, ByteBuffer.wrap(tile)::slice));
     }
     var origin = new SegmentDescription.Origin("swath", 1, segment, SEGMENT_COUNT, List.of());
-    SegmentWriter writer = new SegmentWriter(origin, inputs);
+    ByteBuffer scratch = ByteBuffer.allocate(tiles.stream().mapToInt(tile -> tile.length).sum());
+    SegmentWriter writer =
+        new SegmentWriter(
+            origin,
+            inputs,
+            segment == 0
+                ? null
+                : new SegmentWriter.Scratch((_, bytes) -> scratch.put(bytes), scratch::slice));
     byte[] file = new byte[writer.getLength()];
     writer.writeTo((offset, bytes) -> bytes.get(file, (int) offset, bytes.remaining()));
     return file;

@@ -272,6 +272,7 @@ final class CompactionTaskTest {
     BuildSegmentsTask.Builder task =
         BuildSegmentsTask.newBuilder()
             .setDataset("swath")
+            .setTranscodes(true)
             .setCompactionId(++lastId)
             .setSegmentCount(1);
     for (SegmentPlan plan : plans) {

@@ -17,8 +17,13 @@ final class BitLister {
 
   /** Writes the indices in ascending order, then at most a vector of others; returns the count. */
   static int listBits(long[] words, int wordCount, int[] indices) {
-    int count = 0;
-    for (int word = 0; word < wordCount; word++) {
+    return listBits(words, 0, wordCount, indices, 0);
+  }
+
+  /** Lists the bits of a range of words from {@code start} on, and returns the end of the list. */
+  static int listBits(long[] words, int firstWord, int endWord, int[] indices, int start) {
+    int count = start;
+    for (int word = firstWord; word < endWord; word++) {
       long bits = words[word];
       if (bits == 0) {
         continue;

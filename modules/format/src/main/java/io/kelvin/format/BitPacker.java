@@ -72,7 +72,19 @@ final class BitPacker {
   void writeResiduals(int[] residuals, int count, boolean isSigned, ByteWriter output) {
     measureWidths(residuals, count, isSigned);
     int groupCount = Math.ceilDiv(count, GROUP_LENGTH);
-    int[] table = selectWidths(groupCount);
+    writeTableAndRows(selectWidths(groupCount), residuals, groupCount, isSigned, output);
+  }
+
+  /** Writes unsigned values that fit their groups' widths, of which at most 16 are distinct. */
+  void writeGroups(int[] values, int groupCount, byte[] groupWidths, ByteWriter output) {
+    System.arraycopy(groupWidths, 0, widths, 0, groupCount);
+    int[] table = new int[Integer.SIZE + 1];
+    int length = listUsedWidths(countGroupsByWidth(groupCount), table);
+    writeTableAndRows(Arrays.copyOf(table, length), values, groupCount, false, output);
+  }
+
+  private void writeTableAndRows(
+      int[] table, int[] residuals, int groupCount, boolean isSigned, ByteWriter output) {
     int codeBits = getCodeBits(table.length);
     writeWidths(table, codeBits, groupCount, output.writeByte(HEADER_FLAG + codeBits));
     int bitCount = packGroups(residuals, groupCount, isSigned);
@@ -121,7 +133,7 @@ final class BitPacker {
     }
   }
 
-  private static int getCodeBits(int tableLength) {
+  static int getCodeBits(int tableLength) {
     return tableLength > 4 ? MAX_CODE_BITS : tableLength > 2 ? 2 : tableLength / 2;
   }
 

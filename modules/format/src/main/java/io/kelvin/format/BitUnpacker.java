@@ -68,9 +68,24 @@ final class BitUnpacker {
 
   /** Reads all bytes of {@code count} residuals. */
   void open(ByteReader input, int count, boolean isSigned) {
+    open(
+        input, count, isSigned, maxDepth > 0 && input.peekUnsignedByte() >= SplitPacker.SPLIT_FLAG);
+  }
+
+  /** Reads all bytes of {@code count} unsigned values that are not split. */
+  void openUnsplit(ByteReader input, int count) {
+    open(input, count, false, false);
+  }
+
+  /** Returns the width of each group, which the caller may not change. */
+  byte[] getWidths() {
+    return widths;
+  }
+
+  private void open(ByteReader input, int count, boolean isSigned, boolean isSplit) {
     addend = 0;
     int groupCount = Math.ceilDiv(count, GROUP_LENGTH);
-    isSplit = maxDepth > 0 && input.peekUnsignedByte() >= SplitPacker.SPLIT_FLAG;
+    this.isSplit = isSplit;
     hasLowParts = !isSplit || getHighParts().readMasks(input, groupCount) > 0;
     if (hasLowParts) {
       readGroups(input, groupCount);

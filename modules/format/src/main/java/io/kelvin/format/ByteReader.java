@@ -10,6 +10,8 @@ import java.nio.charset.StandardCharsets;
 final class ByteReader {
   private static final ValueLayout INT =
       ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+  private static final ValueLayout LONG =
+      ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
   private final ByteBuffer buffer;
   private final MemorySegment segment;
@@ -53,6 +55,12 @@ final class ByteReader {
     throw Corruption.createError("a varint has more than 10 bytes");
   }
 
+  /** Reads a signed varint that must be from 0 to {@code max}. */
+  int readCount(String subject, int max) {
+    return Corruption.checkRange(
+        subject, Math.clamp(readSignedVarint(), -1, Integer.MAX_VALUE), 0, max);
+  }
+
   /** Returns a little-endian view of the next {@code length} bytes. */
   ByteBuffer readSlice(int length) {
     return buffer.slice(skipBytes(length), length).order(ByteOrder.LITTLE_ENDIAN);
@@ -76,6 +84,17 @@ final class ByteReader {
 
   void readInts(int[] target, int count) {
     MemorySegment.copy(segment, INT, skipBytes(count * Integer.BYTES), target, 0, count);
+  }
+
+  /** Reads {@code byteCount} bytes into words, and pads them with zeros to one more word. */
+  void readLongs(long[] target, int byteCount) {
+    int wordCount = byteCount / Long.BYTES;
+    MemorySegment.copy(segment, LONG, skipBytes(wordCount * Long.BYTES), target, 0, wordCount);
+    long lastWord = 0;
+    for (int shift = 0; shift < byteCount % Long.BYTES * Byte.SIZE; shift += Byte.SIZE) {
+      lastWord |= (long) readUnsignedByte() << shift;
+    }
+    target[wordCount] = lastWord;
   }
 
   void readBytes(byte[] target, int length) {

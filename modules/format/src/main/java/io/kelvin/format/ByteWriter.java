@@ -25,6 +25,10 @@ final class ByteWriter {
     return buffer.slice(0, getLength());
   }
 
+  ByteBuffer copyBytes() {
+    return ByteBuffer.allocate(getLength()).put(getBytes()).flip();
+  }
+
   void clear() {
     buffer.clear();
   }

@@ -36,7 +36,7 @@ final class ChunkChecker {
 
   /** Checks time or a variable. */
   void checkColumn(int chunk, int column, ByteBuffer bytes, ValueSink sink) {
-    decoder.open(index, chunk, column, _ -> bytes);
+    openColumn(chunk, column, _ -> bytes);
     checkValues(chunk, column);
     sink.addColumn(chunk, column, values, index.getReadingCount(chunk));
   }
@@ -51,6 +51,16 @@ final class ChunkChecker {
     checkColumn(chunk, TIME_COLUMN, columnBytes.apply(TIME_COLUMN), sink);
   }
 
+  /** A node that does not know format version 4 must be able to read every earlier file. */
+  private void openColumn(int chunk, int column, IntFunction<ByteBuffer> columnBytes) {
+    decoder.open(index, chunk, column, columnBytes);
+    if (decoder.needsVersionFour() && index.getVersion() < SegmentTable.DENSE_FORMAT_VERSION) {
+      throw Corruption.createError(
+          "%s has an encoding that format version %d lacks"
+              .formatted(index.describe(chunk, column), index.getVersion()));
+    }
+  }
+
   private void checkCoordinate(
       int chunk, int column, IntFunction<ByteBuffer> columnBytes, ByteBuffer validity) {
     int count = index.getReadingCount(chunk);
@@ -61,7 +71,7 @@ final class ChunkChecker {
       checkValidity(chunk, coarseColumn, columnBytes, validity);
       checkQuanta(chunk, column, columnBytes);
     }
-    decoder.open(index, chunk, column, columnBytes);
+    openColumn(chunk, column, columnBytes);
     checkValues(chunk, column);
     Refinement refinement = index.getRefinement(chunk, column);
     if (refinement == null) {
@@ -90,7 +100,7 @@ final class ChunkChecker {
         index.getMin(chunk, coarseColumn) == quantizer.findCenter(min)
             && index.getMax(chunk, coarseColumn) == quantizer.findCenter(max)
             && index.getMissingCount(chunk, coarseColumn) == index.getMissingCount(chunk, column);
-    decoder.open(index, chunk, coarseColumn, columnBytes);
+    openColumn(chunk, coarseColumn, columnBytes);
     for (int start = 0, length; (length = decoder.readKeys()) > 0; start += length) {
       isValid &= copyQuanta(start, length, quantizer.findQuantum(min), quantizer.findQuantum(max));
     }

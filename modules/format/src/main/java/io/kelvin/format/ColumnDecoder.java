@@ -33,6 +33,7 @@ public final class ColumnDecoder {
 
   private @Nullable PlaneDecoder highPlane;
   private @Nullable RefinementDecoder refinementDecoder;
+  private @Nullable SurfaceEvaluator surface;
 
   private @Nullable ZOrderDecoder ownCodes;
 
@@ -44,6 +45,8 @@ public final class ColumnDecoder {
   private boolean isAllMissing;
   private boolean isComplete;
   private boolean isRefined;
+  private boolean hasSurface;
+  private boolean needsVersionFour;
 
   /** Whether {@link #keys} still holds the quanta of a refined page. */
   private boolean lacksRefinedKeys;
@@ -93,23 +96,41 @@ public final class ColumnDecoder {
     validity.open(input, shape.readingCount(), presentCount);
     codes = null;
     sharesCodes = false;
+    hasSurface = false;
+    needsVersionFour = false;
     if (!isAllMissing && keyColumn == TileIndex.COARSE_LAT_COLUMN && index.hasZOrderCodes(chunk)) {
       sharesCodes = source != null;
       codes = source != null ? source.codes : openCodes(input, shape, presentCount);
       quanta =
           Objects.requireNonNull(codes)
               .getQuanta(isRefined ? column : column - TileIndex.COARSE_LAT_COLUMN);
+      needsVersionFour = codes.hasRiceCodes();
     } else if (!isAllMissing) {
-      lowPlane.open(input, shape, presentCount);
-      if (converter.type().getPlaneCount() == 2 && !isRefined) {
-        getHighPlane().open(input, shape, presentCount);
-      }
+      openPlanes(input, shape, presentCount, isRefined ? 1 : converter.type().getPlaneCount());
     }
     if (!sharesCodes) {
       Corruption.checkRange("a column's trailing byte count", input.getRemainingLength(), 0, 0);
     }
     pageLength = shape.getPageLength();
     unreadCount = shape.readingCount();
+  }
+
+  private void openPlanes(ByteReader input, ChunkShape shape, int presentCount, int planeCount) {
+    hasSurface = input.peekUnsignedByte() == Surface.KIND_CODE;
+    if (hasSurface) {
+      getSurface().open(Surface.readFrom(input, shape, planeCount), shape);
+    }
+    lowPlane.open(input, shape, presentCount);
+    needsVersionFour = hasSurface || lowPlane.hasRiceCodes();
+    if (planeCount == 2) {
+      getHighPlane().open(input, shape, presentCount);
+      needsVersionFour |= getHighPlane().hasRiceCodes();
+    }
+  }
+
+  /** Returns whether the open column chunk has an encoding that only format version 4 allows. */
+  boolean needsVersionFour() {
+    return needsVersionFour;
   }
 
   /** Returns whether the keys come from codes that hold the quanta of both coordinates. */
@@ -142,11 +163,18 @@ public final class ColumnDecoder {
         codes.readPage(validity, currentLength);
       }
       keys = codes != null ? quanta : lowPlane.readKeys(validity, currentLength);
+      if (!isRefined && converter.type().getPlaneCount() == 2) {
+        highKeys = getHighPlane().readKeys(validity, currentLength);
+      }
+      if (hasSurface) {
+        SurfaceEvaluator evaluator = getSurface();
+        evaluator.addPredictions(keys, highKeys, currentLength);
+        keys = evaluator.getKeys();
+        highKeys = evaluator.getHighKeys(highKeys);
+      }
       if (isRefined) {
         getRefinementDecoder().refinePage(keys, validity, currentLength);
         lacksRefinedKeys = true;
-      } else if (converter.type().getPlaneCount() == 2) {
-        highKeys = getHighPlane().readKeys(validity, currentLength);
       }
     }
     return currentLength;
@@ -174,6 +202,7 @@ public final class ColumnDecoder {
     return isComplete
         && !isRefined
         && codes == null
+        && !hasSurface
         && lowPlane.dependsOnlyOn(dimension)
         && (converter.type().getPlaneCount() == 1 || getHighPlane().dependsOnlyOn(dimension));
   }
@@ -233,6 +262,18 @@ public final class ColumnDecoder {
   /** Sets bit i of the words if reading i of the page has a value; later bits are undefined. */
   public void selectPresent(long[] words) {
     validity.selectPresent(words);
+  }
+
+  /** Returns the upper halves of the keys that {@link #getKeys} last returned, if it has any. */
+  int[] getHighKeys() {
+    return highKeys;
+  }
+
+  private SurfaceEvaluator getSurface() {
+    if (surface == null) {
+      surface = new SurfaceEvaluator();
+    }
+    return surface;
   }
 
   RefinementDecoder getRefinementDecoder() {

@@ -3,7 +3,6 @@ package io.kelvin.format;
 import static io.kelvin.format.TileIndex.LAT_COLUMN;
 import static io.kelvin.format.TileIndex.LON_COLUMN;
 
-import io.kelvin.core.BucketDirectory;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Supplier;
@@ -16,31 +15,6 @@ import org.jspecify.annotations.Nullable;
 final class CoordinateEncoder {
   /** A coarse column that saves less than this many bytes, or a third, is not stored. */
   private static final int MIN_COARSE_SAVING_BYTES = 512;
-
-  /**
-   * Residuals are not predicted from neighbours, so they can be longer than the plain column. These
-   * limit that growth, per byte that a query saves: for a chunk whose coarse column serves aligned
-   * grids anyway, and for one that has a coarse column only if it is refined.
-   */
-  private static final double MAX_GROWTH_RATIO = 1.0 / 3;
-
-  private static final double MAX_BOUNDARY_GROWTH_RATIO = 3;
-
-  /**
-   * In a chunk of points, a saving of this many bytes per value, as float64 gives, justifies any
-   * growth. A projected raster would grow by over 40%; see journal/coarse-coordinates.md.
-   */
-  private static final int LARGE_SAVING_BYTES = 2;
-
-  /** A bucket's length, width and padding. */
-  private static final int BUCKET_OVERHEAD_BYTES = 2;
-
-  private static final int MIN_BUCKET_BYTES = 16;
-
-  /** Cell edges cut many buckets of this width or more, so those may be smaller. */
-  private static final double WIDE_BUCKET_DEGREES = 0.008;
-
-  private static final int MIN_WIDE_BUCKET_BYTES = 5;
 
   /** While chunks are refined, the length of their plain encoding is measured at this interval. */
   private static final int MEASUREMENT_INTERVAL = 4;
@@ -65,7 +39,7 @@ final class CoordinateEncoder {
   private final int[][] quanta;
 
   private final History[] histories = {new History(), new History()};
-  private @Nullable RefinementEncoder refinementEncoder;
+  private final CoordinateRefiner refiner;
   private @Nullable ZOrderEncoder zOrderEncoder;
 
   /** What the earlier chunks of lat or lon have shown. */
@@ -83,6 +57,7 @@ final class CoordinateEncoder {
     this.quantizer = quantizer;
     this.planeEncoder = planeEncoder;
     quanta = new int[2][capacity];
+    refiner = new CoordinateRefiner(capacity);
   }
 
   /**
@@ -155,8 +130,15 @@ final class CoordinateEncoder {
           !quantizer.quantize(input.buffer().values, count, quanta[input.column()]);
       EncodedChunk.Column coarse = encodeCoarse(input);
       if (coarse.getStoredLength() <= maxLength) {
+        CoordinateRefiner.Limit limit =
+            new CoordinateRefiner.Limit(
+                plainLength,
+                coarse.getStoredLength(),
+                touchesBoundary
+                    ? CoordinateRefiner.MAX_BOUNDARY_GROWTH_RATIO
+                    : CoordinateRefiner.MAX_GROWTH_RATIO);
         EncodedChunk.Column refined =
-            encodeRefined(input, plainLength, coarse.getStoredLength(), touchesBoundary);
+            refiner.encodeRefined(input, quantizer, quanta[input.column()], limit, touchesBoundary);
         if (refined != null) {
           histories[input.column()].refinedCount++;
           return new Columns(refined, coarse);
@@ -191,7 +173,7 @@ final class CoordinateEncoder {
   }
 
   /** Returns the length up to which a coarse column is stored; it is positive if one can be. */
-  private static int getMaxCoarseLength(Input input, int plainLength) {
+  static int getMaxCoarseLength(Input input, int plainLength) {
     // The quantum of the greatest valid value lies beyond the valid range.
     return input.statistics().max() < TileIndex.getGreatestValue(input.column())
         ? Math.min(plainLength * 2 / 3, plainLength - MIN_COARSE_SAVING_BYTES)
@@ -215,51 +197,5 @@ final class CoordinateEncoder {
         histories[input.column()].coarseSearch,
         output);
     return EncodedChunk.Column.copyOf(output, quantizer.deriveStatistics(input.statistics()), null);
-  }
-
-  /** Returns null if the chunk cannot be refined, or would grow too much. */
-  private EncodedChunk.@Nullable Column encodeRefined(
-      Input input, int plainLength, int coarseLength, boolean touchesBoundary) {
-    CenterKeys centers = CenterKeys.create(input.converter(), quantizer.quantaPerDegree);
-    BucketRange buckets = chooseBuckets(input.statistics(), plainLength);
-    int valueCount = input.buffer().validity.getPresentCount();
-    int saving = plainLength - coarseLength;
-    int residualBits = centers.estimateResidualWidth(buckets) * valueCount;
-    int growth = residualBits / Byte.SIZE + buckets.count() * BUCKET_OVERHEAD_BYTES - plainLength;
-    double maxRatio = touchesBoundary ? MAX_BOUNDARY_GROWTH_RATIO : MAX_GROWTH_RATIO;
-    boolean hasLargeSaving = input.hasPoints() && saving >= valueCount * LARGE_SAVING_BYTES;
-    if (buckets.count() > BucketDirectory.MAX_BUCKET_COUNT
-        || !centers.canRepresent(buckets)
-        || (growth > saving * maxRatio && !hasLargeSaving)) {
-      return null;
-    }
-    if (refinementEncoder == null) {
-      refinementEncoder = new RefinementEncoder(quanta[0].length);
-    }
-    output.clear();
-    return refinementEncoder.writeBuckets(
-            input.buffer(),
-            quanta[input.column()],
-            input.shape().readingCount(),
-            centers,
-            buckets,
-            output)
-        ? EncodedChunk.Column.copyOf(
-            output, input.statistics(), new Refinement(buckets.shift(), touchesBoundary))
-        : null;
-  }
-
-  private BucketRange chooseBuckets(ValueStatistics statistics, int plainLength) {
-    for (int shift = 0; ; shift++) {
-      BucketRange buckets =
-          BucketRange.enclose(quantizer, shift, statistics.min(), statistics.max());
-      int minBytes =
-          buckets.getWidthDegrees() < WIDE_BUCKET_DEGREES
-              ? MIN_BUCKET_BYTES
-              : MIN_WIDE_BUCKET_BYTES;
-      if (plainLength >= buckets.count() * minBytes || shift == Refinement.MAX_BUCKET_SHIFT) {
-        return buckets;
-      }
-    }
   }
 }

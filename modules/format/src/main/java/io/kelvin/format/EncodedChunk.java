@@ -28,10 +28,7 @@ record EncodedChunk(ChunkShape shape, LongitudeRange longitudes, List<Column> co
 
     static Column copyOf(
         ByteWriter contents, ValueStatistics statistics, @Nullable Refinement refinement) {
-      return new Column(
-          ByteBuffer.allocate(contents.getLength()).put(contents.getBytes()).flip(),
-          statistics,
-          refinement);
+      return new Column(contents.copyBytes(), statistics, refinement);
     }
 
     Column withBits(BitSummary newBits) {

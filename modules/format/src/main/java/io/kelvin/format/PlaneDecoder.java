@@ -10,7 +10,7 @@ import jdk.incubator.vector.IntVector;
 final class PlaneDecoder {
   private static final PlaneKind[] KINDS = PlaneKind.values();
 
-  private final BitUnpacker unpacker = new BitUnpacker(SplitPacker.MAX_DEPTH);
+  private final ResidualReader reader = new ResidualReader();
   private final ResidualDecoder state = new ResidualDecoder();
   private final int[] keys = new int[ColumnDecoder.OUTPUT_LENGTH];
 
@@ -58,12 +58,16 @@ final class PlaneDecoder {
       factor <<= predictor.shift();
       firstPrediction = 0;
     }
-    unpacker.open(input, presentCount, kind.hasSignedResiduals());
+    reader.open(input, presentCount, kind.hasSignedResiduals());
     if (kind == PlaneKind.OFFSET) {
-      unpacker.setAddend(firstPrediction);
+      reader.setAddend(firstPrediction);
     } else {
       state.reset(predictor, firstPrediction, rowLength);
     }
+  }
+
+  boolean hasRiceCodes() {
+    return kind.hasResiduals() && reader.hasRiceCodes();
   }
 
   boolean dependsOnlyOn(ColumnDecoder.Dimension dimension) {
@@ -98,7 +102,7 @@ final class PlaneDecoder {
   }
 
   private int[] readResiduals(ValidityReader validity, int length) {
-    int[] residuals = unpacker.readResiduals(validity.getPagePresentCount());
+    int[] residuals = reader.readResiduals(validity.getPagePresentCount());
     if (validity.getPagePresentCount() == length) {
       return residuals;
     }

@@ -4,7 +4,6 @@ import static io.kelvin.format.Simd.INTS;
 import static io.kelvin.format.Simd.INT_LANES;
 import static io.kelvin.format.Simd.INT_LANE_BITS;
 
-import java.util.Arrays;
 import java.util.List;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorOperators;
@@ -54,8 +53,6 @@ final class PlaneEncoder {
   /** The number of chunks after which a stable choice is compared with its neighbours again. */
   private static final int STABLE_SEARCH_INTERVAL = 4;
 
-  private static final float MAX_JUMP_THRESHOLD = 1e30f;
-
   /** The outcome of the searches for one plane of one column, in earlier chunks of the tile. */
   static final class SearchHistory {
     private int chunkCount;
@@ -71,18 +68,26 @@ final class PlaneEncoder {
   private final ResidualEncoder state = new ResidualEncoder();
   private final BitPacker packer;
   private final SplitPacker splitPacker;
-  private final ByteWriter differences = new ByteWriter();
+  private final AxisEncoder axisEncoder;
   private final int[] quotients;
   private int[] residuals;
   private int[] bestResiduals;
 
   PlaneEncoder(int capacity, TileFormat format) {
     isVersionOne = format == TileFormat.VERSION_1;
+    axisEncoder = new AxisEncoder(format);
     packer = new BitPacker(capacity);
     splitPacker = new SplitPacker(packer, capacity);
     quotients = new int[capacity];
     residuals = new int[capacity];
     bestResiduals = new int[capacity];
+  }
+
+  /** Returns the {@code floatSpread} of keys whose decoded values have the range {@code spread}. */
+  static double getFloatSpread(PackedType type, double scale, double spread) {
+    return type == PackedType.FLOAT32
+        ? spread / Math.max(Math.abs(scale), Double.MIN_NORMAL)
+        : Double.NaN;
   }
 
   /**
@@ -99,20 +104,7 @@ final class PlaneEncoder {
       ByteWriter output) {
     int base = keys[validity.findPresentIndex(shape.rowLength() / 2)];
     int varyingBits = findVaryingBits(keys, validity, shape.readingCount(), base);
-    if (varyingBits == 0) {
-      output.writeByte(PlaneKind.CONSTANT.ordinal()).writeInt(base);
-    } else if (hasConstantRows(keys, shape)) {
-      writeKeyList(
-          keys,
-          shape.getRowCount(),
-          shape.rowLength(),
-          PlaneKind.PER_ROW,
-          PlaneKind.ROW_DIFFERENCES,
-          output);
-    } else if (hasEqualRows(keys, shape)) {
-      writeKeyList(
-          keys, shape.rowLength(), 1, PlaneKind.PER_COLUMN, PlaneKind.COLUMN_DIFFERENCES, output);
-    } else {
+    if (!axisEncoder.tryWritePlane(keys, shape, base, varyingBits, output)) {
       int factor =
           Double.isNaN(floatSpread) && !isVersionOne
               ? CommonFactor.divideKeys(keys, validity, shape.readingCount(), base, quotients)
@@ -140,31 +132,6 @@ final class PlaneEncoder {
             bestResiduals, validity.getPresentCount(), isSigned, output);
       } else {
         splitPacker.writeResiduals(bestResiduals, validity.getPresentCount(), isSigned, output);
-      }
-    }
-  }
-
-  /** Writes {@code count} keys that are {@code stride} apart, in the shorter of two kinds. */
-  private void writeKeyList(
-      int[] keys,
-      int count,
-      int stride,
-      PlaneKind plainKind,
-      PlaneKind differenceKind,
-      ByteWriter output) {
-    differences.clear();
-    for (int i = 0, key = 0, difference = 0; i < count; i++) {
-      int secondDifference = keys[i * stride] - key - difference;
-      differences.writeSignedVarint(secondDifference);
-      difference += secondDifference;
-      key += difference;
-    }
-    if (!isVersionOne && differences.getLength() < count * Integer.BYTES) {
-      output.writeByte(differenceKind.ordinal()).writeBytes(differences.getBytes());
-    } else {
-      output.writeByte(plainKind.ordinal());
-      for (int i = 0; i < count; i++) {
-        output.writeInt(keys[i * stride]);
       }
     }
   }
@@ -249,19 +216,14 @@ final class PlaneEncoder {
       return switch (kind) {
         case OFFSET ->
             new Predictor(kind, 0, shift, findMinKey(keys, validity, shape.readingCount()), 0);
-        case TREND -> {
-          // Above the step from one row to the next, and below a jump across the chunk's range.
-          double threshold = floatSpread * Math.max(1.0 / 16, 4.0 / shape.getRowCount());
-          yield new Predictor(
-              kind, candidate.memory(), 0, base, (float) Math.min(threshold, MAX_JUMP_THRESHOLD));
-        }
+        case TREND -> Predictor.createTrend(candidate.memory(), base, floatSpread, shape);
         default -> new Predictor(kind, candidate.memory(), shift, base, 0);
       };
     }
   }
 
   /** Returns the bits in which any present key differs from {@code base}. */
-  private static int findVaryingBits(int[] keys, ValidityBitmap validity, int count, int base) {
+  static int findVaryingBits(int[] keys, ValidityBitmap validity, int count, int base) {
     IntVector bits = IntVector.zero(INTS);
     for (int i = 0; i < count; i += INT_LANES) {
       IntVector difference = IntVector.fromArray(INTS, keys, i).lanewise(VectorOperators.XOR, base);
@@ -277,21 +239,5 @@ final class PlaneEncoder {
       min = min.min(key.blend(Integer.MAX_VALUE, INT_LANE_BITS.and(validity.getWord(i)).eq(0)));
     }
     return min.reduceLanes(VectorOperators.MIN);
-  }
-
-  private static boolean hasConstantRows(int[] keys, ChunkShape shape) {
-    for (int start = 0; start < shape.readingCount(); start += shape.rowLength()) {
-      int end = Math.min(start + shape.rowLength(), shape.readingCount());
-      if (!Arrays.equals(keys, start, end - 1, keys, start + 1, end)) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  private static boolean hasEqualRows(int[] keys, ChunkShape shape) {
-    int count = shape.readingCount();
-    int rowLength = shape.rowLength();
-    return count >= rowLength && Arrays.equals(keys, 0, count - rowLength, keys, rowLength, count);
   }
 }

@@ -14,6 +14,8 @@ package io.kelvin.format;
 record Predictor(PlaneKind kind, int memory, int shift, int base, float jumpThreshold) {
   static final int MAX_MEMORY = 31;
 
+  private static final float MAX_JUMP_THRESHOLD = 1e30f;
+
   /** By the number of rows fitted. */
   static final int[] RAMP_LEVEL_GAINS = new int[MAX_MEMORY + 1];
 
@@ -31,6 +33,14 @@ record Predictor(PlaneKind kind, int memory, int shift, int base, float jumpThre
       TREND_LEVEL_DAMPINGS[k] = k < 2 ? 0 : (float) ((k - 1) * (k - 2)) / (k * (k + 1));
       TREND_SLOPE_GAINS[k] = k < 2 ? 0 : 6f / (k * (k + 1));
     }
+  }
+
+  /** Returns a TREND predictor for keys whose float32 values have the range {@code floatSpread}. */
+  static Predictor createTrend(int memory, int base, double floatSpread, ChunkShape shape) {
+    // Above the step from one row to the next, and below a jump across the chunk's range.
+    double threshold = floatSpread * Math.max(1.0 / 16, 4.0 / shape.getRowCount());
+    return new Predictor(
+        PlaneKind.TREND, memory, 0, base, (float) Math.min(threshold, MAX_JUMP_THRESHOLD));
   }
 
   /** Returns the number of bits by which AVERAGE shifts a residual to update the level. */

@@ -16,10 +16,13 @@ public final class SegmentLimits {
   private static final int COLUMN_INDEX_BYTES = 80 + 3 * TileData.MAX_TEXT_LENGTH;
   private static final int FIXED_INDEX_BYTES = 8192;
 
-  /** The buffers of the writer, or of the verifier and its decoders. */
+  /** The buffers of the writer and its transcoder, or of the verifier and its decoders. */
   private static final long FIXED_HEAP_BYTES = 4 << 20;
 
-  private static final long CHUNK_HEAP_BYTES = 512;
+  private static final long CHUNK_HEAP_BYTES = 768;
+
+  /** An offset in the parsed index, and an offset and a length in the scratch file. */
+  private static final long ENTRY_HEAP_BYTES = 3 * Integer.BYTES;
 
   /** A tile id and a content hash: as objects, and encoded twice. */
   private static final long MEMBER_HEAP_BYTES = 1024;
@@ -41,7 +44,7 @@ public final class SegmentLimits {
   public static long estimateChunkHeapBytes(int columnCount) {
     return CHUNK_HEAP_BYTES
         + 4L * CHUNK_INDEX_BYTES
-        + (Integer.BYTES + 4L * ENTRY_INDEX_BYTES) * columnCount;
+        + (ENTRY_HEAP_BYTES + 4L * ENTRY_INDEX_BYTES) * columnCount;
   }
 
   /** Adds a chunk of a tile or a segment. This object keeps {@code index}. */
@@ -77,9 +80,14 @@ public final class SegmentLimits {
         + CHUNK_HEAP_BYTES * chunkCount
         + MEMBER_HEAP_BYTES * members.size()
         + DESCRIPTOR_HEAP_BYTES * schemas.getSchemaCount() * schemas.getColumnCount()
-        + Integer.BYTES * getWeight()
+        + ENTRY_HEAP_BYTES * getWeight()
         + 4 * estimateIndexBytes()
         + (estimateChunkBytes() + estimateIndexBytes()) / 56;
+  }
+
+  /** Returns a bound on the length of the writer's {@link SegmentWriter.Scratch}. */
+  public long getScratchLength() {
+    return chunkBytes;
   }
 
   private long getWeight() {

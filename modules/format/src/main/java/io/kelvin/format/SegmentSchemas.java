@@ -23,6 +23,11 @@ final class SegmentSchemas {
     return schemasByView.computeIfAbsent(view, this::mergeView);
   }
 
+  /** Makes a schema's descriptor hold for values that no input's descriptor covers. */
+  void includeStatistics(int schema, String name, ValueStatistics statistics) {
+    schemas.get(schema).computeIfPresent(name, (_, descriptor) -> descriptor.include(statistics));
+  }
+
   int getSchemaCount() {
     return schemas.size();
   }

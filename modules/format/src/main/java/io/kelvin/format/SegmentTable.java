@@ -25,6 +25,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class SegmentTable {
   static final int FORMAT_VERSION = 3;
+
+  /** The version of a segment whose column chunks may have Rice codes and surfaces. */
+  static final int DENSE_FORMAT_VERSION = 4;
+
   static final int MAX_MEMBER_COUNT = 1 << 16;
   static final int MAX_SECTION_COUNT = 1024;
 

@@ -12,15 +12,17 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Copies chunks of tiles and of other segments into a segment, without decoding them.
+ * Copies chunks of tiles and of other segments into a segment of version 3, or transcodes them into
+ * one of version 4 ({@link TranscodedChunks}).
  *
  * <pre>
- * index: as in {@link TileWriter}, with version 3, the reading count of the chunks, and the {@link
+ * index: as in {@link TileWriter}, with version 3 or 4, the reading count of the chunks, and the {@link
  *        SegmentTable} in place of the descriptors
- * column chunks, in the file order of a tile. Each has its bytes from its tile, in the encoding of
- *        either version, and a new trailer. That of a variable which the tile lacks has no value
+ * column chunks, in the file order of a tile. Each has the encoding of any version up to the
+ *        segment's, and a new trailer. That of a variable which the tile lacks has no value
  * the {@link SegmentDescription}
  * the blocks of the {@link SegmentParity}
  * </pre>
@@ -33,12 +35,17 @@ public final class SegmentWriter {
     void writeRange(long offset, ByteBuffer bytes);
   }
 
+  /** A temporary file of {@link SegmentLimits#getScratchLength} bytes. */
+  public record Scratch(Sink sink, TileValidator.RangeReader reader) {}
+
   /** A bitmap without words. */
   private static final ByteBuffer ABSENT_CONTENTS = ByteBuffer.allocate(Short.BYTES);
 
   private final SegmentSchemas schemas = new SegmentSchemas();
   private final List<String> columnNames;
   private final SegmentOrder order;
+  private final SegmentChunks chunks;
+  private final int version;
   private final ByteBuffer description;
   private final int firstSalt;
   private final ByteBuffer index;
@@ -49,6 +56,15 @@ public final class SegmentWriter {
    * SegmentLimits}. The inputs must select at least one chunk.
    */
   public SegmentWriter(SegmentDescription.Origin origin, List<SegmentInput> inputs) {
+    this(origin, inputs, null);
+  }
+
+  /**
+   * With a {@code scratch} file, first transcodes the chunks into it, and needs it until the end of
+   * {@link #writeTo}. Throws CORRUPT_DATA if an input is corrupt.
+   */
+  public SegmentWriter(
+      SegmentDescription.Origin origin, List<SegmentInput> inputs, @Nullable Scratch scratch) {
     List<Source> sources = new ArrayList<>();
     Map<Long, Member> members = new TreeMap<>();
     SegmentLimits limits = new SegmentLimits();
@@ -65,6 +81,15 @@ public final class SegmentWriter {
     checkLimit(limits.isWithinLimits(), sources.size());
     columnNames = schemas.listColumnNames();
     order = new SegmentOrder(sources);
+    chunks =
+        scratch == null ? SegmentChunks.UNCHANGED : new TranscodedChunks(order.chunks, scratch);
+    version =
+        sources.stream()
+            .mapToInt(source -> source.getIndex().getVersion())
+            .reduce(
+                scratch == null ? SegmentTable.FORMAT_VERSION : SegmentTable.DENSE_FORMAT_VERSION,
+                Math::max);
+    includeCoarseStatistics();
     description = new SegmentDescription(origin, List.copyOf(members.values())).encode();
     // Repair holds a block in memory.
     checkLimit(description.remaining() <= TileIndex.MAX_INDEX_BYTES, sources.size());
@@ -80,6 +105,16 @@ public final class SegmentWriter {
     }
     checkLimit(bodyLength <= TileIndex.MAX_TILE_BYTES / 64 * 62, sources.size());
     parity = new SegmentParity((int) bodyLength);
+  }
+
+  /** Transcoding can give quanta to a schema whose tiles had none. */
+  private void includeCoarseStatistics() {
+    for (Source source : order.chunks) {
+      for (int column : List.of(TileIndex.COARSE_LAT_COLUMN, TileIndex.COARSE_LON_COLUMN)) {
+        schemas.includeStatistics(
+            source.schema(), columnNames.get(column), chunks.getEntry(source, column).statistics());
+      }
+    }
   }
 
   private static void checkLimit(boolean isWithinLimit, int chunkCount) {
@@ -114,11 +149,9 @@ public final class SegmentWriter {
     output.writeParity();
   }
 
-  private static ByteBuffer readContents(Source source, String name) {
+  private ByteBuffer readContents(Source source, String name) {
     int column = source.getIndex().findView(source.chunk()).getColumnIndex(name);
-    return column < 0
-        ? ABSENT_CONTENTS
-        : source.getIndex().sliceContents(source.input().readColumn(source.chunk(), column));
+    return column < 0 ? ABSENT_CONTENTS : chunks.readContents(source, column);
   }
 
   private ByteBuffer encodeTable(List<Long> versions) {
@@ -151,10 +184,7 @@ public final class SegmentWriter {
   }
 
   private ByteBuffer createIndex(ByteBuffer table) {
-    List<PackedRecords.ChunkRecord> records =
-        order.chunks.stream()
-            .map(source -> PackedRecords.ChunkRecord.copyOf(source.getIndex(), source.chunk()))
-            .toList();
+    List<PackedRecords.ChunkRecord> records = order.chunks.stream().map(chunks::getRecord).toList();
     ByteWriter body = new ByteWriter();
     body.writeInt(table.remaining()).writeBytes(table);
     PackedRecords.writeRecords(
@@ -167,30 +197,23 @@ public final class SegmentWriter {
         SegmentTable.getWeight(records.size(), columnNames.size(), schemas.getSchemaCount());
     int readingCount = records.stream().mapToInt(chunk -> chunk.shape().readingCount()).sum();
     return TileHeader.createPaddedIndex(
-        SegmentTable.FORMAT_VERSION,
-        columnNames.size(),
-        records.size(),
-        readingCount,
-        (int) weight,
-        body);
+        version, columnNames.size(), records.size(), readingCount, (int) weight, body);
   }
 
   private List<PackedRecords.Entry> listEntries(String name) {
-    return order.chunks.stream()
-        .map(
-            source -> createEntry(source.getIndex().findView(source.chunk()), source.chunk(), name))
-        .toList();
+    return order.chunks.stream().map(source -> createEntry(source, name)).toList();
   }
 
-  private static PackedRecords.Entry createEntry(TileIndex view, int chunk, String name) {
+  private PackedRecords.Entry createEntry(Source source, String name) {
+    TileIndex view = source.getIndex().findView(source.chunk());
     int column = view.getColumnIndex(name);
     if (column < 0) {
       return new PackedRecords.Entry(
           ABSENT_CONTENTS.remaining() + ChecksumTrailer.LENGTH,
-          ValueStatistics.ofMissing(view.getReadingCount(chunk)),
+          ValueStatistics.ofMissing(view.getReadingCount(source.chunk())),
           BitSummary.UNKNOWN,
           SegmentTable.ABSENT.converter());
     }
-    return PackedRecords.Entry.copyOf(view, chunk, column);
+    return chunks.getEntry(source, column);
   }
 }

@@ -30,7 +30,7 @@ public final class TileChecksums {
       entries = new FixedRecords(input, header.chunkCount(), header.columnCount());
     } else {
       ByteReader table = new ByteReader(input.readSlice(input.readInt()));
-      if (header.version() == SegmentTable.FORMAT_VERSION) {
+      if (header.version() >= SegmentTable.FORMAT_VERSION) {
         Corruption.checkRange("the chunk count", header.chunkCount(), 1, Integer.MAX_VALUE);
         descriptionLength =
             Corruption.checkRange(

@@ -196,8 +196,8 @@ public final class TileEncoder {
     buffer.validity.writeTo(columnBytes, shape.getPageLength());
     if (buffer.validity.getPresentCount() > 0) {
       double spread = statistics.max() - statistics.min();
-      double scale = Math.max(Math.abs(source.column().packing().scale()), Double.MIN_NORMAL);
-      double floatSpread = type == PackedType.FLOAT32 ? spread / scale : Double.NaN;
+      double floatSpread =
+          PlaneEncoder.getFloatSpread(type, source.column().packing().scale(), spread);
       planeEncoder.writePlane(
           buffer.keys, buffer.validity, shape, floatSpread, source.lowHistory(), columnBytes);
       if (type.getPlaneCount() == 2) {

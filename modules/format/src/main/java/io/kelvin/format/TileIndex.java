@@ -94,7 +94,7 @@ public final class TileIndex {
     chunkCount = header.chunkCount();
     sourceReadingCount = header.sourceReadingCount();
     long weight = header.getEntryCount();
-    if (version == SegmentTable.FORMAT_VERSION) {
+    if (version >= SegmentTable.FORMAT_VERSION) {
       int tableLength = input.readInt();
       int remainingLength = input.getRemainingLength() - tableLength;
       SegmentTable table = new SegmentTable(bytes, input, header);
@@ -155,7 +155,7 @@ public final class TileIndex {
       throw Corruption.createError("it does not start with a tile header");
     }
     Corruption.checkRange(
-        "the format version", input.readUnsignedShort(), 1, SegmentTable.FORMAT_VERSION);
+        "the format version", input.readUnsignedShort(), 1, SegmentTable.DENSE_FORMAT_VERSION);
     input.skipBytes(Short.BYTES);
     return Corruption.checkRange(
         "the index length", input.readInt(), TileHeader.LENGTH + Integer.BYTES, MAX_INDEX_BYTES);
@@ -482,6 +482,11 @@ public final class TileIndex {
 
   LongitudeRange getLongitudeRange(int chunk) {
     return records.getLongitudeRange(chunk);
+  }
+
+  /** Returns the length of a column chunk without its trailer. */
+  int getContentLength(int chunk, int column) {
+    return Math.max(0, getLength(chunk, column) - records.getTrailerLength());
   }
 
   /** Returns the remaining bytes of a column chunk without its trailer. */

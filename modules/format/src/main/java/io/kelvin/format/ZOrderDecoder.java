@@ -12,7 +12,7 @@ import jdk.incubator.vector.IntVector;
 
 /** Reads what {@link ZOrderEncoder} writes, a page at a time, for both coordinates at once. */
 final class ZOrderDecoder {
-  private final BitUnpacker unpacker = new BitUnpacker(SplitPacker.MAX_DEPTH);
+  private final ResidualReader reader = new ResidualReader();
 
   /** Each reading's code, less the start of its position in a row. */
   private final int[] sums = new int[ColumnDecoder.OUTPUT_LENGTH];
@@ -27,7 +27,7 @@ final class ZOrderDecoder {
   void open(ByteReader input, ChunkShape shape, int presentCount) {
     Corruption.checkRange("the row length of points", shape.rowLength(), ROW_LENGTH, ROW_LENGTH);
     input.readInts(minQuanta, minQuanta.length);
-    unpacker.open(input, presentCount, false);
+    reader.open(input, presentCount, false);
     lastCode = 0;
   }
 
@@ -36,8 +36,12 @@ final class ZOrderDecoder {
     return quanta[coordinateColumn];
   }
 
+  boolean hasRiceCodes() {
+    return reader.hasRiceCodes();
+  }
+
   void readPage(ValidityReader validity, int length) {
-    int[] residuals = unpacker.readResiduals(validity.getPagePresentCount());
+    int[] residuals = reader.readResiduals(validity.getPagePresentCount());
     if (validity.getPagePresentCount() < length) {
       validity.expandResiduals(residuals, sums);
       residuals = sums;

@@ -36,6 +36,14 @@ final class ZOrderEncoder {
       ValidityBitmap validity,
       int count,
       ByteWriter output) {
+    computeResiduals(latQuanta, lonQuanta, validity, count, residuals);
+    output.writeInt(minLatQuantum).writeInt(minLonQuantum);
+    packer.writeResiduals(residuals, validity.getPresentCount(), false, output);
+  }
+
+  /** Writes the residuals of the present readings. */
+  static void computeResiduals(
+      int[] latQuanta, int[] lonQuanta, ValidityBitmap validity, int count, int[] residuals) {
     for (int rank = 0, previousCode = 0; rank < count; rank++) {
       int index = PageTransposition.getIndex(rank, count);
       if ((validity.getWord(index) & 1) != 0) {
@@ -45,7 +53,5 @@ final class ZOrderEncoder {
       }
     }
     validity.removeMissing(residuals);
-    output.writeInt(minLatQuantum).writeInt(minLonQuantum);
-    packer.writeResiduals(residuals, validity.getPresentCount(), false, output);
   }
 }

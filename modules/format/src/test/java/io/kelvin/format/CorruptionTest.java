@@ -96,8 +96,8 @@ class CorruptionTest {
 
   @Test
   void anotherVersionIsNamed() {
-    tile[4] = 4;
-    assertInvalid(tile, "the format version is 4");
+    tile[4] = 5;
+    assertInvalid(tile, "the format version is 5");
   }
 
   @Test

@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /** Decodes a column chunk one value and one bit at a time, from the documented layout. */
 final class ScalarDecoder {
@@ -11,6 +12,9 @@ final class ScalarDecoder {
   private final int count;
   private final int rowLength;
   private final boolean[] isPresent;
+
+  /** Those of the groups of the last packed values. */
+  private int[] widths = {};
 
   private ScalarDecoder(ByteBuffer input, ChunkShape shape) {
     this.input = input.slice().order(ByteOrder.LITTLE_ENDIAN);
@@ -35,16 +39,24 @@ final class ScalarDecoder {
     if (presentCount > 0) {
       decoder.readValidity();
       ValueConverter converter = index.getConverter(column);
+      Surface surface =
+          !hasCodes && decoder.input.get(decoder.input.position()) == 11
+              ? decoder.readSurface()
+              : null;
       int[] low =
           hasCodes
               ? decoder.readCodes(presentCount, planeColumn - TileIndex.COARSE_LAT_COLUMN)
               : decoder.readPlane(presentCount);
       int[] high = new int[low.length];
+      if (buckets == null && converter.type().getPlaneCount() == 2) {
+        high = decoder.readPlane(presentCount);
+      }
+      if (surface != null) {
+        decoder.addPredictions(surface, low, high);
+      }
       if (buckets != null) {
         new ScalarDecoder(bytes.apply(column), index.getChunkShape(chunk))
             .refineQuanta(buckets, converter, decoder.isPresent, low, high);
-      } else if (converter.type().getPlaneCount() == 2) {
-        high = decoder.readPlane(presentCount);
       }
       for (int i = 0; i < values.length; i++) {
         if (decoder.isPresent[i]) {
@@ -53,6 +65,11 @@ final class ScalarDecoder {
       }
     }
     return values;
+  }
+
+  /** Decodes packed, split or Rice-coded values. */
+  static int[] decodeValues(ByteBuffer bytes, int count) {
+    return new ScalarDecoder(bytes, new ChunkShape(count, 32)).readSplitValues(count, true);
   }
 
   static double unpackValue(ValueConverter converter, double packed) {
@@ -132,18 +149,119 @@ final class ScalarDecoder {
     int[] residuals = readResiduals(presentCount, false);
     int[] quanta = new int[count];
     for (int rank = 0, code = 0; rank < count; rank++) {
-      int offset = rank % 1024;
-      int rowCount = Math.min(1024, count - rank + offset) / 32;
-      int i =
-          offset < 32 * rowCount
-              ? rank - offset + offset % rowCount * 32 + offset / rowCount
-              : rank;
+      int i = findIndex(rank);
       code += residuals[i];
       int lowBits =
           Integer.compress(code, column == TileIndex.LON_COLUMN ? 0x5555_5555 : 0xAAAA_AAAA);
       quanta[i] = minQuantum + Math.floorMod(lowBits - minQuantum, 1 << 16);
     }
     return quanta;
+  }
+
+  private int findIndex(int rank) {
+    int offset = rank % 1024;
+    int rowCount = Math.min(1024, count - rank + offset) / 32;
+    return offset < 32 * rowCount
+        ? rank - offset + offset % rowCount * 32 + offset / rowCount
+        : rank;
+  }
+
+  private Surface readSurface() {
+    input.get();
+    int flags = input.get();
+    long[][] coefficients = new long[input.get() + 1][];
+    int exponent = input.get();
+    for (int j = 0; j < coefficients.length; j++) {
+      coefficients[j] = new long[flags >= 4 ? 1 : coefficients.length - j];
+      Arrays.setAll(coefficients[j], _ -> readSignedVarint());
+    }
+    return new Surface(Surface.Domain.values()[flags % 4], flags >= 4, exponent, coefficients);
+  }
+
+  private void addPredictions(Surface surface, int[] low, int[] high) {
+    int columnCount = surface.isOfRank() ? count : rowLength;
+    int rowCount = Math.ceilDiv(count, columnCount);
+    for (int rank = 0; rank < count; rank++) {
+      double u = (2 * (rank % columnCount) + 1 - columnCount) * (1.0 / columnCount);
+      double v = (2 * (rank / columnCount) + 1 - rowCount) * (1.0 / rowCount);
+      double prediction = 0;
+      for (int j = surface.coefficients().length - 1; j >= 0; j--) {
+        double factor = 0;
+        for (int i = surface.coefficients()[j].length - 1; i >= 0; i--) {
+          factor =
+              factor * v + Math.scalb((double) surface.coefficients()[j][i], surface.exponent());
+        }
+        prediction = prediction * u + factor;
+      }
+      int i = surface.isOfRank() ? findIndex(rank) : rank;
+      switch (surface.domain()) {
+        case INTEGER -> low[i] += (int) Double.doubleToRawLongBits(prediction + 0x1.8p52);
+        case FLOAT32 -> low[i] += Float.floatToRawIntBits((float) prediction);
+        case FLOAT64 -> {
+          long key = Double.doubleToRawLongBits(prediction) + low[i] + ((long) high[i] << 32);
+          low[i] = (int) key;
+          high[i] = (int) (key >> 32);
+        }
+      }
+    }
+  }
+
+  private int[] readRiceCodes(int valueCount) {
+    int flags = input.get() & 63;
+    int[] codes = new int[Math.ceilDiv(valueCount, 32) * 32];
+    if ((flags & 8) != 0) {
+      codes = readPackedValues(codes.length, false);
+      addUnaryParts(codes);
+    }
+    if ((flags & 16) != 0) {
+      int field = (int) readSignedVarint();
+      int[] gaps = readPatchField(field);
+      int[] patchCodes = readPatchField(field);
+      for (int patch = 0, i = -1; patch < gaps.length; patch++) {
+        i += gaps[patch] + 1;
+        codes[i] = patchCodes[patch] + 1;
+      }
+    }
+    int[] values =
+        Arrays.stream(codes, 0, valueCount)
+            .map(code -> (flags & 4) == 0 ? code : (code >>> 1) ^ -(code & 1))
+            .toArray();
+    for (int pass = 0; pass < (flags & 3); pass++) {
+      for (int i = 1; i < valueCount; i++) {
+        values[i] += values[i - 1];
+      }
+    }
+    return values;
+  }
+
+  private void addUnaryParts(int[] codes) {
+    byte[] mask = new byte[input.get() * Math.ceilDiv(widths.length, 8)];
+    input.get(mask);
+    byte[] bits = new byte[(int) readSignedVarint()];
+    input.get(bits);
+    for (int i = 0, position = 0; i < codes.length; i++) {
+      if (mask.length == 0 || getBit(mask[i / 256], i / 32 % 8) == 1) {
+        for (; getBit(bits[position / 8], position % 8) == 0; position++) {
+          codes[i] += 1 << widths[i / 32];
+        }
+        position++;
+      }
+    }
+  }
+
+  private int[] readPatchField(int countField) {
+    return countField % 2 == 1
+        ? readRiceCodes(countField / 2)
+        : IntStream.range(0, countField / 2).map(_ -> (int) readSignedVarint()).toArray();
+  }
+
+  private long readSignedVarint() {
+    long zigzag = 0;
+    for (int shift = 0, next = -1; next < 0; shift += 7) {
+      next = input.get();
+      zigzag |= (next & 127L) << shift;
+    }
+    return (zigzag >>> 1) ^ -(zigzag & 1);
   }
 
   private int[] readPlane(int presentCount) {
@@ -233,6 +351,9 @@ final class ScalarDecoder {
     if (input.get(input.position()) >= 0) {
       return readPackedValues(valueCount, isSigned);
     }
+    if (input.get(input.position()) >= (byte) 192) {
+      return readRiceCodes(valueCount);
+    }
     int width = input.get() & 127;
     int[] summary = new int[Math.ceilDiv(valueCount, 1024)];
     Arrays.setAll(summary, _ -> input.getInt());
@@ -254,7 +375,7 @@ final class ScalarDecoder {
     boolean hasHeader = input.get(input.position()) >= 64;
     int codeBits = hasHeader ? input.get() - 64 : 4;
     byte[] widthTable = new byte[1 << codeBits];
-    int[] widths = new int[Math.ceilDiv(valueCount, 32)];
+    widths = new int[Math.ceilDiv(valueCount, 32)];
     byte[] codes = new byte[Math.ceilDiv(widths.length * codeBits, 8)];
     input.get(widthTable).get(codes);
     Arrays.setAll(

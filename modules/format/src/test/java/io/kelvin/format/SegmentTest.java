@@ -1,5 +1,12 @@
 package io.kelvin.format;
 
+import static io.kelvin.format.Segments.ORIGIN;
+import static io.kelvin.format.Segments.parseDescription;
+import static io.kelvin.format.Segments.parseIndex;
+import static io.kelvin.format.Segments.selectChunks;
+import static io.kelvin.format.Segments.verifySegment;
+import static io.kelvin.format.Segments.writeSegment;
+import static io.kelvin.format.Segments.writeUnverified;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -13,18 +20,15 @@ import io.kelvin.core.Checksums;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.format.SegmentDescription.Member;
-import io.kelvin.format.SegmentDescription.Origin;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -32,8 +36,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 
 class SegmentTest {
-  private static final Origin ORIGIN = new Origin("sst", -7, 1, 2, List.of(9L, 3L, -1L));
-
   @Property(tries = 25)
   void chunksKeepTheirReadingsThroughTwoCompactions(@ForAll long seed) {
     Random random = new Random(seed);
@@ -326,51 +328,6 @@ class SegmentTest {
                         "sst", "K", PackedType.INT32, values, shape.getDenseStrides(), packing))),
             format)
         .bytes();
-  }
-
-  private static TileIndex parseIndex(byte[] file) {
-    return TileIndex.parse(ByteBuffer.wrap(file));
-  }
-
-  private static SegmentDescription parseDescription(byte[] segment) {
-    TileIndex index = parseIndex(segment);
-    return SegmentDescription.parse(
-        index,
-        ByteBuffer.wrap(segment, index.getDescriptionOffset(), index.getDescriptionLength()));
-  }
-
-  /** {@code version} applies only to a tile. */
-  private static SegmentInput selectChunks(byte[] file, long version, IntPredicate filter) {
-    TileIndex index = parseIndex(file);
-    BitSet chunks = new BitSet();
-    IntStream.range(0, index.getChunkCount()).filter(filter).forEach(chunks::set);
-    List<Member> members =
-        index.isSegment()
-            ? parseDescription(file).members()
-            : List.of(Member.ofTile("tile-" + version, version, "ff", index));
-    return new SegmentInput(index, members, chunks, ByteBuffer.wrap(file)::slice);
-  }
-
-  private static byte[] writeUnverified(List<SegmentInput> inputs) {
-    SegmentWriter writer = new SegmentWriter(ORIGIN, inputs);
-    ByteBuffer file = ByteBuffer.allocate(writer.getLength());
-    writer.writeTo(
-        (offset, bytes) -> {
-          assertEquals(file.position(), offset);
-          file.put(bytes);
-        });
-    assertFalse(file.hasRemaining());
-    return file.array();
-  }
-
-  private static byte[] writeSegment(List<SegmentInput> inputs) {
-    byte[] segment = writeUnverified(inputs);
-    verifySegment(segment, inputs);
-    return segment;
-  }
-
-  private static void verifySegment(byte[] segment, List<SegmentInput> inputs) {
-    SegmentVerifier.verifySegment(ByteBuffer.wrap(segment)::slice, segment.length, ORIGIN, inputs);
   }
 
   private static String assertCorrupt(Executable action) {

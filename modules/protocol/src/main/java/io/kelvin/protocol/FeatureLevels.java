@@ -30,6 +30,9 @@ public final class FeatureLevels {
   /** Users have limits of their own, and queries have timeouts. */
   public static final int USER_LIMITS = 4;
 
+  /** Compaction transcodes chunks, and writes segments of format version 4. */
+  public static final int TILE_FORMAT_4 = 4;
+
   public static final int LATEST = 4;
 
   /** The levels of this build. */

@@ -27,8 +27,8 @@ import java.util.zip.CRC32C;
 
 /**
  * Builds adjacent segments. It visits each input once for all of them, spools what it reads, and
- * then writes, verifies and stores one segment after another. It never waits for memory while it
- * holds some, so tasks cannot deadlock.
+ * then transcodes, writes, verifies and stores one segment after another. It never waits for memory
+ * while it holds some, so tasks cannot deadlock.
  */
 final class BuildTask {
   private static final int MAX_READ_LENGTH = 4 << 20;
@@ -163,7 +163,9 @@ final class BuildTask {
       return context
           .runWithMemory(
               inputBytes,
-              () -> CompletableFuture.supplyAsync(this::estimateWriterBytes, context.workers()))
+              () ->
+                  CompletableFuture.supplyAsync(
+                      () -> sumLimits(openInputs()).estimateHeapBytes(), context.workers()))
           .thenCompose(
               writerBytes ->
                   context.runWithMemory(
@@ -183,16 +185,34 @@ final class BuildTask {
           .toList();
     }
 
-    private long estimateWriterBytes() {
+    private static SegmentLimits sumLimits(List<SegmentInput> segmentInputs) {
       SegmentLimits limits = new SegmentLimits();
-      for (SegmentInput input : openInputs()) {
+      for (SegmentInput input : segmentInputs) {
         input.chunks().stream().forEach(chunk -> limits.addChunk(input.index(), chunk));
       }
-      return limits.estimateHeapBytes();
+      return limits;
     }
 
     private CompletableFuture<Void> buildSegment(List<SegmentInput> segmentInputs) {
-      SegmentWriter writer = new SegmentWriter(origin, segmentInputs);
+      if (!task.getTranscodes()) {
+        return writeSegment(new SegmentWriter(origin, segmentInputs), segmentInputs);
+      }
+      return Spool.runWithSpool(
+          context,
+          sumLimits(segmentInputs).getScratchLength(),
+          scratch ->
+              CompletableFuture.supplyAsync(
+                      () ->
+                          new SegmentWriter(
+                              origin,
+                              segmentInputs,
+                              new SegmentWriter.Scratch(scratch::writeRange, scratch::copyRange)),
+                      context.workers())
+                  .thenCompose(writer -> writeSegment(writer, segmentInputs)));
+    }
+
+    private CompletableFuture<Void> writeSegment(
+        SegmentWriter writer, List<SegmentInput> segmentInputs) {
       return Spool.runWithSpool(
           context,
           writer.getLength(),

@@ -4,6 +4,7 @@ import io.kelvin.coordinator.membership.Permission;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
+import io.kelvin.protocol.FeatureLevels;
 import io.kelvin.protocol.proto.BuildSegmentsTask;
 import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.CompactionInput;
@@ -228,6 +229,7 @@ final class BatchRun {
     BuildSegmentsTask.Builder task =
         BuildSegmentsTask.newBuilder()
             .setDataset(dataset)
+            .setTranscodes(term.getCatalog().getFeatureLevel() >= FeatureLevels.TILE_FORMAT_4)
             .setCompactionId(compactionId)
             .addAllConsumedBlobIds(listInputBlobIds())
             .setSegmentCount(segmentCount);
