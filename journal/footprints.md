@@ -1,6 +1,6 @@
 # Footprints and weights
 
-The scan of footprints is merged. Their ingest is not, and queries refuse the key; the rest of this entry describes commit 846ce79.
+The figures in this entry were measured on commit 846ce79, whose scan and ingest of footprints were merged.
 
 ## Problem
 
@@ -17,6 +17,23 @@ cell inside a footprint gets exactly 1. Fixed-point weights would save 8 more by
 
 A sum is weighted by the fraction of the footprint, and a mean by that of the cell. One weight for both makes either the sum depend on the resolution,
 or the mean favour small pixels. Weighted variances would need exact triple products, and were not built.
+
+## Distributions, masks and mosaics
+
+846ce79 weighted the mean by overlap, but not the median, deviation or histogram beside it: OISST had a median of 287.9 K, and 295.0 K by area. Its mask
+selected whole readings by their centres, so a mask inside one footprint selected nothing. A mosaic counted a scene of another UTM zone 4 to 6 times a cell.
+
+| Option | Verdict |
+|---|---|
+| Weighted percentiles and variances, and clipping each footprint by the mask | Not built: it needs a weight beside each kept value, exact triple products, and a polygon intersection per reading |
+| Document the difference | Rejected: the result looks right |
+| **Refuse these with overlaps, and add a mode that samples the cells' centres** | Chosen. No weight is needed, so all aggregates agree, and a mask is a test of the same point |
+
+The test of a centre is half-open, and computes a crossing from the side's lower end, so that a centre on a shared side is covered exactly once.
+Sides are not snapped in this mode. A mask on a projected grid is refused, because the engine has no inverse projections.
+
+Two parts of the catalog had been rewritten without footprints in mind. It selected tiles by a grid without the margin, and a kept state's removed
+tiles would have been listed with the margin of the later snapshot. It now adds the margin, and such queries keep no state.
 
 ## Where corners come from
 

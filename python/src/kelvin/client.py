@@ -82,6 +82,7 @@ class Client:
         max_source_size: str | None = None,
         replace: bool = False,
         keep_both: bool = False,
+        footprints: bool = False,
         assume_same_groups: bool = False,
         lat: str | None = None,
         lon: str | None = None,
@@ -124,6 +125,7 @@ class Client:
         switches = {
             "replace": replace,
             "keep-both": keep_both,
+            "footprints": footprints,
             "assume-same-groups": assume_same_groups,
             "match-by-index": match_by_index,
             "assume-complete": assume_complete,

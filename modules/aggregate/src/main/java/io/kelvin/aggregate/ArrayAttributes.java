@@ -24,6 +24,7 @@ final class ArrayAttributes {
   private final String dimensionNames;
   private final Aggregate aggregate;
   private final boolean hasFootprints;
+  private final boolean samplesCentres;
 
   /** Whether the query gives the aggregate a weight. */
   private final boolean hasWeight;
@@ -32,6 +33,7 @@ final class ArrayAttributes {
     this.aggregate = aggregate;
     dimensionNames = String.join(": ", grid.mapping().getDimensionNames());
     hasFootprints = grid.hasFootprints();
+    samplesCentres = grid.samplesCentres();
     Expression weight = aggregate instanceof Aggregate.Weighted weighted ? weighted.weight() : null;
     hasWeight =
         weight instanceof Expression.Overlap overlap
@@ -106,6 +108,9 @@ final class ArrayAttributes {
 
   private String describeWeighting() {
     String weighting = hasWeight ? "weighted" : "unweighted";
+    if (samplesCentres) {
+      return weighting + ", of the footprints that cover the centre of the cell";
+    }
     if (hasFootprints && aggregate instanceof Aggregate.Weighted) {
       weighting = hasWeight ? "weighted by overlap and an expression" : "weighted by overlap";
     }

@@ -4,6 +4,7 @@ import io.kelvin.core.Bounds;
 import io.kelvin.core.CoarseCoordinates;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Expression;
+import io.kelvin.core.FootprintColumns;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
 import io.kelvin.core.Sources;
@@ -459,6 +460,9 @@ final class DatasetSummary {
     for (String name : variableNames) {
       Variable variable = variables.get(name);
       if (variable == null || !variable.existsAt(version)) {
+        if (FootprintColumns.NAMES.contains(name)) {
+          throw createFootprintsError("dataset " + Json.describe(getName()));
+        }
         throw Rejections.create(
             ErrorCode.INVALID_QUERY,
             "dataset %s has no variable %s at snapshot_version %d; its variables are [%s]",
@@ -513,6 +517,14 @@ final class DatasetSummary {
                 .setStoredBytes(storedBytes));
       }
     }
+  }
+
+  static KelvinException createFootprintsError(String subject) {
+    return Rejections.create(
+        ErrorCode.INVALID_QUERY,
+        "%s has no footprints in this snapshot; ingest the files again with --footprints --replace,"
+            + " or remove \"footprints\" from the query",
+        subject);
   }
 
   DatasetRecord toRecord() {

@@ -2,8 +2,9 @@ package io.kelvin.catalog;
 
 import com.google.protobuf.ByteString;
 import io.kelvin.core.ErrorCode;
+import io.kelvin.core.FootprintColumns;
 import io.kelvin.core.Grid;
-import io.kelvin.core.QueryParser;
+import io.kelvin.core.Json;
 import io.kelvin.protocol.QuerySpecs;
 import io.kelvin.protocol.proto.BaseListing;
 import io.kelvin.protocol.proto.BaseRef;
@@ -142,11 +143,7 @@ final class TileSelector {
     if (selection == null) {
       // This runs on the event loop, so it parses neither the expressions nor the mask.
       selection =
-          selectTiles(
-              QuerySpecs.getDataset(spec),
-              QueryParser.parseGrid(QuerySpecs.decodeQueryJson(spec)),
-              spec,
-              pageTileCount);
+          selectTiles(QuerySpecs.getDataset(spec), QuerySpecs.parseGrid(spec), spec, pageTileCount);
       if (selection.pageCount() > 1) {
         cacheSelection(key, selection);
       }
@@ -179,6 +176,9 @@ final class TileSelector {
     long layoutVersion = spec.getLayoutVersion();
     checkLayout(datasetName, layoutVersion);
     int[] handles = tiles.selectHandles(datasetName, grid, spec.getSnapshotVersion());
+    if (grid.hasFootprints()) {
+      Arrays.stream(handles).mapToObj(tiles::getTile).forEach(TileSelector::checkFootprints);
+    }
     long tileHash = tiles.hashBlobIds(handles);
     List<Segment> segments = List.of();
     Dataset dataset = tiles.getDatasets().get(datasetName);
@@ -196,6 +196,14 @@ final class TileSelector {
             Math.ceilDiv(weight, pageTileCount), 1, Math.max(1, handles.length + segments.size()));
     long[] segmentIds = segments.stream().mapToLong(Segment::getBlobId).toArray();
     return new Selection(datasetName, grid, handles, segmentIds, tileHash, pageCount);
+  }
+
+  /** The scan would take the readings of such a tile for points, which have no weight. */
+  private static void checkFootprints(Tile tile) {
+    TileDetails details = tile.getDetails();
+    if (!tile.getSummary().getVariableNames(details).contains(FootprintColumns.MAX_RADIUS_NAME)) {
+      throw DatasetSummary.createFootprintsError("tile " + Json.describe(details.tileId()));
+    }
   }
 
   private static long getWeight(Segment segment) {

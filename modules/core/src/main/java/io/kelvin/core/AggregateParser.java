@@ -21,16 +21,16 @@ final class AggregateParser {
   private final Map<String, Object> object;
   private final LanguageVersion version;
   private final ExpressionPool expressions;
-  private final boolean hasFootprints;
+  private final boolean hasOverlaps;
 
   private AggregateParser(
       String name,
       Object value,
       LanguageVersion version,
       ExpressionPool expressions,
-      boolean hasFootprints) {
+      boolean hasOverlaps) {
     this.expressions = expressions;
-    this.hasFootprints = hasFootprints;
+    this.hasOverlaps = hasOverlaps;
     this.version = version;
     this.name = name;
     this.field = "aggregates." + name;
@@ -39,7 +39,7 @@ final class AggregateParser {
 
   static List<Aggregate> parseAll(
       Map<String, Object> objects, Grid grid, LanguageVersion version, ExpressionPool expressions) {
-    boolean hasFootprints = grid.hasFootprints();
+    boolean hasOverlaps = grid.hasFootprints() && !grid.samplesCentres();
     if (objects.isEmpty() || objects.size() > QueryLimits.MAX_AGGREGATE_COUNT) {
       throw createError(
           "aggregates must have 1 to %d entries, got %d",
@@ -56,8 +56,7 @@ final class AggregateParser {
     for (Map.Entry<String, Object> entry : objects.entrySet()) {
       checkName(entry.getKey());
       AggregateParser parser =
-          new AggregateParser(
-              entry.getKey(), entry.getValue(), version, expressions, hasFootprints);
+          new AggregateParser(entry.getKey(), entry.getValue(), version, expressions, hasOverlaps);
       Aggregate aggregate = parser.parse();
       for (String arrayName : aggregate.getArrayNames()) {
         checkName(arrayName);
@@ -116,14 +115,14 @@ final class AggregateParser {
 
   private KelvinException createUnknownOperationError(String op) {
     return createError(
-        "%s.op must be count, sum, mean, min, max, histogram, best, variance, std, percentile or"
-            + " median, got %s",
+        "%s.op must be count, sum, mean, min, max, histogram, best, variance, std, percentile,"
+            + " median or coverage, got %s",
         field, Json.describe(op));
   }
 
   private Aggregate parseCoverage() {
-    if (!hasFootprints) {
-      throw createUnknownOperationError("coverage");
+    if (!hasOverlaps) {
+      throw createError("%s.op is coverage, which requires \"footprints\": true", field);
     }
     checkKeys("value");
     Expression value = readOptionalExpression("value");
@@ -137,7 +136,7 @@ final class AggregateParser {
 
   private @Nullable Expression readWeight(Overlap.Fraction fraction) {
     Expression weight = readOptionalExpression("weight");
-    return hasFootprints
+    return hasOverlaps
         ? new Overlap(fraction, weight == null ? Expression.Constant.ONE : weight)
         : weight;
   }

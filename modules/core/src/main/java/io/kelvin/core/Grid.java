@@ -14,12 +14,19 @@ public final class Grid {
   /** The distance from a reading within which it can affect cells; 0 if readings are points. */
   private final double marginDegrees;
 
+  private final boolean samplesCentres;
+
   Grid(CellMapping mapping, long[] stepEdges, @Nullable Object timeStep) {
-    this(mapping, stepEdges, timeStep, 0);
+    this(mapping, stepEdges, timeStep, 0, false);
   }
 
   private Grid(
-      CellMapping mapping, long[] stepEdges, @Nullable Object timeStep, double marginDegrees) {
+      CellMapping mapping,
+      long[] stepEdges,
+      @Nullable Object timeStep,
+      double marginDegrees,
+      boolean samplesCentres) {
+    this.samplesCentres = samplesCentres;
     this.marginDegrees = marginDegrees;
     this.mapping = mapping;
     this.stepEdges = stepEdges;
@@ -30,7 +37,15 @@ public final class Grid {
   public Grid withFootprints(double radiusDegrees) {
     // The factor allows for the deviation of an outline's straight pieces from its sides.
     return new Grid(
-        mapping, stepEdges, timeStep, 1.1 * radiusDegrees + FootprintColumns.UNIT_DEGREES);
+        mapping,
+        stepEdges,
+        timeStep,
+        1.1 * radiusDegrees + FootprintColumns.UNIT_DEGREES,
+        samplesCentres);
+  }
+
+  Grid withCentreSampling() {
+    return new Grid(mapping, stepEdges, timeStep, marginDegrees, true);
   }
 
   /** Returns the text of {@code time_step}, or null. */
@@ -44,12 +59,18 @@ public final class Grid {
         mapping,
         TimeParser.parseStepEdges(Json.parse(timeJson), timeStep),
         timeStep,
-        marginDegrees);
+        marginDegrees,
+        samplesCentres);
   }
 
   /** Returns whether a reading is spread over the cells that its footprint overlaps. */
   public boolean hasFootprints() {
     return marginDegrees > 0;
+  }
+
+  /** Returns whether a footprint counts only in the cells whose centre it covers, unweighted. */
+  public boolean samplesCentres() {
+    return samplesCentres;
   }
 
   public CellMapping mapping() {
@@ -131,7 +152,8 @@ public final class Grid {
     }
   }
 
-  private Bounds addMargin(Bounds bounds) {
+  /** Returns bounds that contain the footprints of the readings within {@code bounds}. */
+  public Bounds addMargin(Bounds bounds) {
     return hasFootprints() ? bounds.widen(marginDegrees) : bounds;
   }
 
@@ -144,6 +166,7 @@ public final class Grid {
     return other instanceof Grid grid
         && mapping.equals(grid.mapping)
         && marginDegrees == grid.marginDegrees
+        && samplesCentres == grid.samplesCentres
         && hasTimeStep() == grid.hasTimeStep()
         && Arrays.equals(stepEdges, grid.stepEdges);
   }

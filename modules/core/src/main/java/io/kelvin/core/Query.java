@@ -128,6 +128,6 @@ public record Query(
 
   /** Returns false only if the grid and the mask select no reading within the bounds. */
   public boolean intersects(Bounds bounds) {
-    return grid.intersects(bounds) && (mask == null || mask.intersects(bounds));
+    return grid.intersects(bounds) && (mask == null || mask.intersects(grid.addMargin(bounds)));
   }
 }

@@ -29,7 +29,8 @@ public final class QueryIdentity {
 
   /** Returns whether {@code query} may start from a kept state, and keep its own. */
   public static boolean permitsReuse(Query query) {
-    return query.cache() && query.strategy() == Strategy.AUTO;
+    // The margin of footprints depends on the snapshot, so a base may have reached other cells.
+    return query.cache() && query.strategy() == Strategy.AUTO && !query.grid().hasFootprints();
   }
 
   /** Returns the value of the query's time key, for {@link Grid#withTime}. */

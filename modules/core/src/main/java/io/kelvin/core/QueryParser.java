@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,16 +27,13 @@ public final class QueryParser {
           "grid",
           "where",
           "mask",
+          FootprintRules.KEY,
           "aggregates",
           "strategy",
           "group_count",
           "disabled_optimizations",
           "snapshot_version",
           "cache");
-
-  /** No tile has footprints yet, so a new query cannot have this key; tests of the engine do. */
-  private static final List<String> KEYS_WITH_FOOTPRINTS =
-      Stream.concat(KEYS.stream(), Stream.of("footprints")).toList();
 
   private QueryParser() {}
 
@@ -74,13 +70,14 @@ public final class QueryParser {
    * edge tolerance may not be the query's.
    */
   public static Grid parseGrid(String json) {
-    return GridParser.parse(
-        Json.parseMembers(json, Set.of("bbox", "time", "grid")), LanguageVersion.CURRENT);
+    Map<String, Object> members =
+        Json.parseMembers(json, Set.of("bbox", "time", "grid", FootprintRules.KEY));
+    return FootprintRules.applyMode(members, GridParser.parse(members, LanguageVersion.CURRENT));
   }
 
   private static Query readQuery(String json, LanguageVersion languageVersion, boolean isAccepted) {
     Map<String, Object> object = Json.asObject(Json.parse(json), "the query");
-    QueryFields.checkKeys(object, "the query", isAccepted ? KEYS_WITH_FOOTPRINTS : KEYS);
+    QueryFields.checkKeys(object, "the query", KEYS);
     String dataset = Json.getString(object, "dataset");
     if (dataset.isEmpty()) {
       throw createError("dataset must be the name of a dataset, got \"\"");
@@ -89,11 +86,7 @@ public final class QueryParser {
     Object mask = object.get("mask");
     Object version = object.get("snapshot_version");
     ExpressionPool expressions = new ExpressionPool(languageVersion);
-    Grid grid = GridParser.parse(object, languageVersion);
-    if (Json.getBoolean(object, "footprints", false)) {
-      // The radius depends on the dataset, so it is set once the query is accepted.
-      grid = grid.withFootprints(0);
-    }
+    Grid grid = FootprintRules.applyMode(object, GridParser.parse(object, languageVersion));
     Query query =
         new Query(
             dataset,
@@ -113,6 +106,10 @@ public final class QueryParser {
             json,
             JsonFingerprint.hashValue(object));
     checkExpressionTotals(query);
+    FootprintRules.checkMask(query);
+    if (!isAccepted) {
+      FootprintRules.checkAggregates(query);
+    }
     return query;
   }
 

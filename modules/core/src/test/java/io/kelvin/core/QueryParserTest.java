@@ -83,8 +83,11 @@ class QueryParserTest {
       textBlock =
           """
           'wher': '1' | unknown key "wher"
-          'footprints': true | unknown key "footprints"
-          'aggregates': {'a': {'op': 'coverage'}} | percentile or median, got "coverage"
+          'footprints': 'center' | footprints must be true, false or "centre"
+          'footprints': true, 'aggregates': {'a': {'op': 'median', 'value': 'x'}} | cannot be weighted by overlap
+          'footprints': true, 'aggregates': {'a': {'op': 'std', 'value': 'x'}} | cannot be weighted by overlap
+          'footprints': 'centre', 'aggregates': {'a': {'op': 'coverage'}} | requires "footprints": true
+          'aggregates': {'a': {'op': 'coverage'}} | requires "footprints": true
           'dataset': 5 | dataset must be a string, got 5
           'bbox': [0, -3, 10, -7] | south (-3) must be less than north (-7)
           'bbox': [0, 0, 10] | [west, south, east, north], got [0,0,10]

@@ -6,6 +6,7 @@ import io.kelvin.core.TileMetadata;
 import io.kelvin.format.TileData;
 import io.kelvin.ingest.cf.CfTilePlan;
 import io.kelvin.ingest.cf.LayoutResolver;
+import io.kelvin.ingest.footprint.FootprintPlan;
 import io.kelvin.ingest.geotiff.GeoTiffPlan;
 import io.kelvin.ingest.hdf5.Hdf5Reader;
 import io.kelvin.ingest.layout.FileTraits;
@@ -56,6 +57,17 @@ public final class TileSource implements AutoCloseable {
     try {
       return new TileSource(
           name, file, translateFailures(name, () -> createPlan(file, path, request)));
+    } catch (RuntimeException e) {
+      file.close();
+      throw e;
+    }
+  }
+
+  /** Returns the source whose tile also has its readings' corners. It replaces this one. */
+  public TileSource addFootprints() {
+    try {
+      TilePlan extended = translateFailures(name, () -> new FootprintPlan(plan));
+      return new TileSource(name, file, new ResolvedPlan(extended, resolution));
     } catch (RuntimeException e) {
       file.close();
       throw e;

@@ -1,6 +1,7 @@
 package io.kelvin.protocol;
 
 import io.kelvin.core.FootprintColumns;
+import io.kelvin.core.Grid;
 import io.kelvin.core.Json;
 import io.kelvin.core.LanguageVersion;
 import io.kelvin.core.Query;
@@ -34,10 +35,17 @@ public final class QuerySpecs {
     Query query =
         QueryParser.parse(
             decodeQueryJson(spec), LanguageVersion.fromNumber(spec.getLanguageVersion()));
-    return query.grid().hasFootprints()
-        ? query.withGrid(
-            query.grid().withFootprints(getRadiusDegrees(spec, FootprintColumns.MAX_RADIUS_NAME)))
-        : query;
+    return query.grid().hasFootprints() ? query.withGrid(addMargin(query.grid(), spec)) : query;
+  }
+
+  /** Like {@link QueryParser#parseGrid}, with the margin that the dataset's footprints need. */
+  public static Grid parseGrid(QuerySpec spec) {
+    Grid grid = QueryParser.parseGrid(decodeQueryJson(spec));
+    return grid.hasFootprints() ? addMargin(grid, spec) : grid;
+  }
+
+  private static Grid addMargin(Grid grid, QuerySpec spec) {
+    return grid.withFootprints(getRadiusDegrees(spec, FootprintColumns.MAX_RADIUS_NAME));
   }
 
   /** Returns the dataset's greatest value of a radius column; 0 if the query has no footprints. */

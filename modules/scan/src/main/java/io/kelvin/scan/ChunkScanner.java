@@ -86,7 +86,6 @@ public final class ChunkScanner {
       }
     }
     if (spreader != null) {
-      applyMask();
       spreader.addPage(selection, count);
     } else if (!Page.isEmpty(selection)) {
       mapReadings(start, count);

@@ -31,7 +31,7 @@ final class FootprintSpreader {
   private final MapPolygon polygon;
   private final @Nullable DistortionLimiter limiter;
   private final OverlapBatches batches;
-  private final OverlapRasterizer rasterizer;
+  private final Rasterizer rasterizer;
 
   /** The page's values of {@link ScanPlan#footprintColumns}. */
   private final double[][] offsets = new double[2 * CORNER_COUNT][];
@@ -56,11 +56,14 @@ final class FootprintSpreader {
     selections = new long[plan.inputProgram.selectionCount()][Page.WORD_COUNT];
     tracer = new OutlineTracer(grid.mapping().getCutLongitude());
     locator = grid.mapping().newLocator();
-    polygon = new MapPolygon(grid.mapping());
+    polygon = new MapPolygon(grid.mapping(), /* snapsSides= */ !grid.samplesCentres());
     limiter =
         grid.mapping() instanceof GeographicMapping ? null : new DistortionLimiter(grid.mapping());
     batches = new OverlapBatches(plan.layout, plan.inputs);
-    rasterizer = new OverlapRasterizer(plan.layout, polygon, batches);
+    rasterizer =
+        grid.samplesCentres()
+            ? new CentreRasterizer(plan.layout, polygon, batches)
+            : new OverlapRasterizer(plan.layout, polygon, batches);
   }
 
   /** Returns the columns of the corners' latitudes, of their longitudes, and of the centre. */
@@ -77,6 +80,9 @@ final class FootprintSpreader {
   void beginChunk(ChunkPlan newPlan, BatchSink sink) {
     chunkPlan = newPlan;
     batches.beginChunk(sink);
+    if (rasterizer instanceof CentreRasterizer centres) {
+      centres.setMask(newPlan.needsMask() ? plan.findMaskIndex() : null);
+    }
   }
 
   void addPage(long[] selection, int count) {
@@ -144,8 +150,8 @@ final class FootprintSpreader {
             || limiter.tryConfine(
                 polygon, positions, ringEnds[ringOffset], ringEnds[ringOffset + MAX_RING_COUNT]))
         && !InvertedLobes.hasInvertedLobe(polygon)) {
-      rasterizer.addOverlaps(step);
-    } else {
+      rasterizer.addCells(step);
+    } else if (!grid.samplesCentres()) {
       addPoint(reading, step);
     }
   }

@@ -40,7 +40,11 @@ final class MapPolygon {
 
   private final @Nullable GeographicMapping geographicMapping;
 
-  MapPolygon(CellMapping mapping) {
+  private final double snapFraction;
+
+  /** A snapped side can part from a neighbour's, which would leave a cell's centre uncovered. */
+  MapPolygon(CellMapping mapping, boolean snapsSides) {
+    snapFraction = snapsSides ? SNAP_FRACTION : 0;
     geographicMapping = mapping instanceof GeographicMapping geographic ? geographic : null;
   }
 
@@ -70,8 +74,8 @@ final class MapPolygon {
     for (int ring = offset; ring < offset + OutlineTracer.MAX_RING_COUNT; ring++) {
       width += getExtent(cells.x, ringEnds[ring], ringEnds[ring + 1]);
     }
-    double columnTolerance = SNAP_FRACTION * Math.min(1, width);
-    double rowTolerance = SNAP_FRACTION * Math.min(1, getExtent(cells.y, first, last));
+    double columnTolerance = snapFraction * Math.min(1, width);
+    double rowTolerance = snapFraction * Math.min(1, getExtent(cells.y, first, last));
     starts.setCount(0);
     ends.setCount(0);
     signedArea = 0;

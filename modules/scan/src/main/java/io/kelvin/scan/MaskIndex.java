@@ -87,7 +87,7 @@ final class MaskIndex {
     }
   }
 
-  private boolean containsReading(double storedLatitude, double storedLongitude) {
+  boolean containsReading(double storedLatitude, double storedLongitude) {
     double latitude = storedLatitude == 90 ? MAX_LATITUDE : storedLatitude;
     double longitude = storedLongitude >= 180 ? storedLongitude - 360 : storedLongitude;
     return rows.overlaps(latitude, latitude)

@@ -1,7 +1,6 @@
 package io.kelvin.scan;
 
 import io.kelvin.core.BlockLayout;
-import io.kelvin.core.Grid;
 import java.util.Arrays;
 
 /**
@@ -11,7 +10,7 @@ import java.util.Arrays;
  * <p>The differences are integers, whose sums do not round. An overlap therefore has the same bits
  * wherever its block begins.
  */
-final class OverlapRasterizer {
+final class OverlapRasterizer extends Rasterizer {
   /** The area of one column, over the lesser of the polygon's and the row's height. */
   private static final double UNITS_PER_COLUMN = 0x1p52;
 
@@ -20,62 +19,16 @@ final class OverlapRasterizer {
 
   private static final int LEVEL_CACHE_SIZE = 256;
 
-  private final BlockLayout layout;
-  private final Grid grid;
-  private final MapPolygon polygon;
-  private final OverlapBatches batches;
   private final int[] cachedRows = new int[LEVEL_CACHE_SIZE];
   private final double[] cachedLevels = new double[LEVEL_CACHE_SIZE];
-
-  /** By column from {@link #firstColumn} on; all 0 between rows. */
-  private long[] differences = {};
-
-  // The columns of the current block that the polygon can overlap.
-  private int firstColumn;
-  private int endColumn;
 
   // The elements of differences that the current row has changed.
   private int minIndex;
   private int maxIndex;
 
   OverlapRasterizer(BlockLayout layout, MapPolygon polygon, OverlapBatches batches) {
-    this.layout = layout;
-    this.polygon = polygon;
-    this.batches = batches;
-    grid = layout.grid();
+    super(layout, polygon, batches);
     Arrays.fill(cachedRows, -1);
-  }
-
-  /** Adds the cells of the polygon, whose area must be finite and not 0, to the batches. */
-  void addOverlaps(int step) {
-    int minColumn = clampEdge(Math.floor(polygon.minColumn), grid.width());
-    int columnLimit = clampEdge(Math.ceil(polygon.maxColumn), grid.width());
-    int rowLimit = clampEdge(Math.ceil(polygon.maxRow), grid.height());
-    for (int firstRow = clampEdge(Math.floor(polygon.minRow), grid.height()), endRow;
-        firstRow < rowLimit;
-        firstRow = endRow) {
-      endRow = Math.min(rowLimit, getBlockEnd(firstRow, layout.heightLog2()));
-      for (firstColumn = minColumn; firstColumn < columnLimit; firstColumn = endColumn) {
-        endColumn = Math.min(columnLimit, getBlockEnd(firstColumn, layout.widthLog2()));
-        if (batches.selectBlock(step, firstRow, firstColumn)) {
-          if (differences.length < endColumn - firstColumn + 1) {
-            differences = new long[2 * (endColumn - firstColumn)];
-          }
-          for (int row = firstRow; row < endRow; row++) {
-            addRow(step, row);
-          }
-          batches.completeReading();
-        }
-      }
-    }
-  }
-
-  private static int clampEdge(double edge, int cellCount) {
-    return Math.clamp((long) edge, 0, cellCount);
-  }
-
-  private static int getBlockEnd(int index, int sizeLog2) {
-    return ((index >> sizeLog2) + 1) << sizeLog2;
   }
 
   private double getLevel(int row) {
@@ -87,7 +40,8 @@ final class OverlapRasterizer {
     return cachedLevels[slot];
   }
 
-  private void addRow(int step, int row) {
+  @Override
+  void addRow(int step, int row) {
     double low = getLevel(row);
     double high = getLevel(row + 1);
     if (high <= low) {

@@ -92,7 +92,7 @@ public final class TileScan {
     }
     MaskIndex mask = plan.findMaskIndex();
     MaskIndex.Coverage coverage =
-        mask == null ? MaskIndex.Coverage.INSIDE : mask.classifyBounds(bounds);
+        mask == null ? MaskIndex.Coverage.INSIDE : mask.classifyBounds(grid.addMargin(bounds));
     if (coverage == MaskIndex.Coverage.OUTSIDE) {
       return ChunkPlan.SKIPPED;
     }

@@ -41,6 +41,8 @@ final class FileFlags {
       new Flag("match-by-index", "Match bands and levels by index, whatever their labels");
   private static final Flag ASSUME_COMPLETE =
       new Flag("assume-complete", "Read a file that its writer seems not to have closed");
+  private static final Flag FOOTPRINTS =
+      new Flag("footprints", "Store each reading's corners, for queries with footprints");
   private static final Flag LAYOUT =
       new Flag(
           "layout", "FILE", "A layout in JSON, or that text itself; other flags take precedence");
@@ -59,6 +61,7 @@ final class FileFlags {
           LABEL_ALIAS,
           MATCH_BY_INDEX,
           ASSUME_COMPLETE,
+          FOOTPRINTS,
           LAYOUT);
 
   private FileFlags() {}
@@ -79,9 +82,17 @@ final class FileFlags {
       commandWords.addAll(arguments.formatFlag(flag));
     }
     commandWords.addAll(arguments.formatFlag(LAYOUT));
+    if (arguments.has(FOOTPRINTS)) {
+      commandWords.add(FOOTPRINTS.toString());
+    }
     commandWords.add(dataset);
     return new FileOpener(
-        parseFlags(arguments), readLayout(arguments), datasetLayouts, savesLayouts, commandWords);
+        parseFlags(arguments),
+        readLayout(arguments),
+        datasetLayouts,
+        savesLayouts,
+        arguments.has(FOOTPRINTS),
+        commandWords);
   }
 
   private static Layout parseFlags(Arguments arguments) {

@@ -23,6 +23,11 @@ final class QueryFlags {
   private static final Flag TIME_STEP = new Flag("time-step", "DURATION", "For example P1D");
   private static final Flag WHERE = new Flag("where", "EXPRESSION", "The readings to select");
   private static final Flag MASK = new Flag("mask", "FILE", "GeoJSON polygons to select");
+  private static final Flag FOOTPRINTS =
+      new Flag(
+          "footprints",
+          "true|centre",
+          "Count a reading in the cells that it overlaps, or whose centre it covers");
   private static final Flag AGGREGATE =
       new Flag("aggregate", "[NAME=]OP[:VALUE]", "For example mean:sst, p90:sst or count; repeats");
   private static final Flag STRATEGY =
@@ -45,6 +50,7 @@ final class QueryFlags {
           TIME_STEP,
           WHERE,
           MASK,
+          FOOTPRINTS,
           AGGREGATE,
           STRATEGY,
           GROUP_COUNT,
@@ -101,6 +107,10 @@ final class QueryFlags {
     }
     if (arguments.has(MASK)) {
       query.put("mask", Json.parseObject(TextFiles.readText(arguments.getString(MASK))));
+    }
+    if (arguments.has(FOOTPRINTS)) {
+      String mode = arguments.getString(FOOTPRINTS);
+      query.put("footprints", mode.matches("true|false") ? Boolean.valueOf(mode) : mode);
     }
     if (arguments.has(AGGREGATE)) {
       Map<String, Object> aggregates = new LinkedHashMap<>();

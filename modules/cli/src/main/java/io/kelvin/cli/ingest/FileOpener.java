@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param layoutFile what {@code --layout} states; the flags take precedence
  * @param datasetLayouts null if the command has no dataset
  * @param savesLayouts whether the command has {@code --save-layout}
+ * @param storesFootprints whether the command has {@code --footprints}
  * @param commandWords the start of the command that a refusal prints
  */
 public record FileOpener(
@@ -29,6 +30,7 @@ public record FileOpener(
     Layout layoutFile,
     @Nullable DatasetLayouts datasetLayouts,
     boolean savesLayouts,
+    boolean storesFootprints,
     List<String> commandWords) {
   /** Each removes one kind of flag that a saved layout can state. */
   private static final List<UnaryOperator<IngestOptions>> FLAG_REMOVALS =
@@ -49,11 +51,15 @@ public record FileOpener(
           options -> options.withScales(Map.of()));
 
   public TileSource openFile(Path file) {
-    return TileReader.open(file, createRequest());
+    return addFootprintsIfRequested(TileReader.open(file, createRequest()));
   }
 
   TileSource openFile(Path file, FileLabel label) {
-    return TileReader.open(file, label, createRequest());
+    return addFootprintsIfRequested(TileReader.open(file, label, createRequest()));
+  }
+
+  private TileSource addFootprintsIfRequested(TileSource source) {
+    return storesFootprints ? source.addFootprints() : source;
   }
 
   /** Returns this opener with each of {@code defaults} that no flag and no layout file states. */
@@ -64,7 +70,8 @@ public record FileOpener(
             .selectOmittedPacking(stated, _ -> true)
             .withTime(stated.time() == null ? defaults.time() : null);
     Layout merged = flags.withOptions(flags.options().withDefaults(omitted));
-    return new FileOpener(merged, layoutFile, datasetLayouts, savesLayouts, commandWords);
+    return new FileOpener(
+        merged, layoutFile, datasetLayouts, savesLayouts, storesFootprints, commandWords);
   }
 
   LayoutRequest createRequest() {

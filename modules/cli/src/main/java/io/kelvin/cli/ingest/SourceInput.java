@@ -100,7 +100,7 @@ final class SourceInput implements TileInput {
   private String computeFingerprint(String sourceRevision) {
     List<Object> parts =
         List.of(
-            sourceRevision,
+            getOpener().storesFootprints() ? sourceRevision + " footprints" : sourceRevision,
             getOpener().createRequest().options().toJson(),
             new TreeMap<>(context.options().units()));
     return HexFormat.of().toHexDigits(Sha256.computePrefix(Json.write(parts)));

@@ -9,7 +9,6 @@ import io.kelvin.core.Grid;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
 import io.kelvin.core.ProjectedMapping;
-import io.kelvin.core.QueryParser;
 import io.kelvin.protocol.BlockLayouts;
 import io.kelvin.protocol.DriverMethods;
 import io.kelvin.protocol.QuerySpecs;
@@ -86,7 +85,7 @@ final class SliceMapRoute {
 
   private static Map<String, Object> describeMap(
       ApiCall call, QueryRecord record, DescribeSlicesResponse response) {
-    Grid grid = QueryParser.parseGrid(QuerySpecs.decodeQueryJson(record.getSpec()));
+    Grid grid = QuerySpecs.parseGrid(record.getSpec());
     CellMapping.Extent extent = grid.mapping().getExtent();
     int step = call.getStep(grid);
     Map<String, Object> json =

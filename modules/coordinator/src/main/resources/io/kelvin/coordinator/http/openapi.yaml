@@ -717,6 +717,7 @@ components:
             time_step: {type: string, examples: [P7D]}
         where: {type: string, examples: ["quality >= 3"]}
         mask: {type: object, description: GeoJSON polygons}
+        footprints: {enum: [false, true, centre]}
         aggregates: {additionalProperties: {$ref: "#/components/schemas/Aggregate"}}
         strategy: {enum: [auto, replicated, partitioned, hybrid]}
         group_count: {type: integer}
@@ -726,7 +727,7 @@ components:
     Aggregate:
       required: [op]
       properties:
-        op: {enum: [count, sum, mean, min, max, histogram, best, variance, std, percentile, median]}
+        op: {enum: [count, sum, mean, min, max, histogram, best, variance, std, percentile, median, coverage]}
         value: {type: string}
         range: {type: array, items: {type: number}, minItems: 2, maxItems: 2}
         bins: {type: integer}

@@ -13,6 +13,7 @@ import io.kelvin.ingest.layout.LayoutRequest;
 import io.kelvin.ingest.layout.TimeExpression;
 import io.kelvin.ingest.layout.TimeExpression.Role;
 import io.kelvin.ingest.source.Attributes;
+import io.kelvin.ingest.source.CellBoundaries;
 import io.kelvin.ingest.source.Container;
 import io.kelvin.ingest.source.Dimension;
 import io.kelvin.ingest.source.Failures;
@@ -48,6 +49,7 @@ public final class CfTilePlan implements TilePlan {
   private final ComponentLabels componentLabels;
   private final Function<SourceVariable, double[]> decoder;
   private final Supplier<Map<String, Long>> coordinateHasher;
+  private final Supplier<Optional<CellBoundaries>> boundaryFinder;
 
   /** Plans to read {@code container} by {@code layout}, a result of {@link LayoutResolver}. */
   public CfTilePlan(Container container, String fileName, Layout layout, LayoutRequest request) {
@@ -121,6 +123,12 @@ public final class CfTilePlan implements TilePlan {
                   false));
     }
 
+    boundaryFinder =
+        () ->
+            CfBoundaries.find(
+                catalog,
+                space,
+                variable -> ColumnReader.create(variable, 1, conventions, overrides, true));
     addDimensionWarnings(warnings);
     description = createDescription(container.format(), skipped, warnings);
     componentLabels = new ComponentLabels(container, catalog, decoder);
@@ -173,6 +181,12 @@ public final class CfTilePlan implements TilePlan {
   @Override
   public FileDescription getDescription() {
     return description;
+  }
+
+  /** The bounds of another datum are ignored, since the positions are shifted and they are not. */
+  @Override
+  public Optional<CellBoundaries> findBoundaries() {
+    return datum.isPresent() ? Optional.empty() : boundaryFinder.get();
   }
 
   @Override

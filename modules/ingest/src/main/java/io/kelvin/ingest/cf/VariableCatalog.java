@@ -143,6 +143,19 @@ final class VariableCatalog {
         || new GridMapping("/", container.groupAttributes().getFirst().get()).isRotatedPole();
   }
 
+  Optional<SourceVariable> findBounds(SourceVariable coordinate) {
+    String reference = coordinate.attributes().getText("bounds");
+    return Stream.of(
+            getLastSegment(reference),
+            coordinate.getName() + "_bounds",
+            coordinate.getName() + "_bnds")
+        .map(name -> findAll(variable -> variable.getName().equals(name)))
+        .map(matches -> prefer(matches, variable -> variable.path().equals(reference)))
+        .map(matches -> preferHighest(matches, coordinate::countSharedGroups))
+        .flatMap(List::stream)
+        .findFirst();
+  }
+
   /** Returns whether {@code variable} holds the cell boundaries of a coordinate. */
   boolean isBounds(SourceVariable variable) {
     String name = getLowerCaseName(variable);

@@ -6,6 +6,7 @@ import io.kelvin.format.TileData;
 import io.kelvin.ingest.FileDescription;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /** The decisions about one file, made from its metadata alone. */
@@ -32,6 +33,11 @@ public interface TilePlan {
    */
   default List<String> getAlternatives() {
     return List.of();
+  }
+
+  /** Returns the corners or edges that the file gives for its readings. */
+  default Optional<CellBoundaries> findBoundaries() {
+    return Optional.empty();
   }
 
   /** Returns the number of readings in {@code shape}, or throws if a tile cannot have so many. */
