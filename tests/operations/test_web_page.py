@@ -95,6 +95,7 @@ def test_time_steps_and_legends(deployment: Deployment, browser: webdriver.Chrom
     Select(browser.find_element(By.ID, "array")).select_by_visible_text("latest")
     enter_step(browser, 7)
     wait_for_text(browser, "#preview figcaption", r"^(2026-01-01 01:[45]\d:\d\d UTC\s+){2}1st to 99th percentile")
+    wait_for_text(browser, "#step-time", "2026-01-01 01:45:00 UTC to 2026-01-01 02:00:00 UTC")
     enter_step(browser, 8)
     for figure in ("#slices", "#preview"):
         wait_for_text(browser, f"{figure} figcaption", "must be from 0 to 7")
@@ -129,3 +130,43 @@ def test_later_queries_change_neither_the_selection_nor_a_click(
     browser.execute_script("location.hash = 'not-an-id'")
     wait_for_text(browser, "#query-error", "not-an-id")
     assert not get_text(browser, "#query-title")
+
+
+def test_axes_of_a_projected_grid(deployment: Deployment, browser: webdriver.Chrome) -> None:
+    grid = {"crs": "EPSG:6931", "extent": [-9e6, -9e6, 9e6, 9e6], "resolution": 100_000}
+    body = {"dataset": "swath", "grid": grid, "aggregates": {"readings": {"op": "count"}}}
+    open_page(browser, deployment, deployment.create_client().submit(body).id)
+    wait_for_text(browser, "#preview figcaption", "sampled cells")
+    for selector in ("#preview .lon-axis", "#slices .lat-axis"):
+        wait_for_text(browser, selector, r"^-5,000\skm\s+0\skm\s+5,000\skm$")
+
+
+def test_list_has_pages_and_a_filter(deployment: Deployment, browser: webdriver.Chrome) -> None:
+    client = deployment.create_client(deployment.run_command("user", "add", "page-reader")["token"])
+    own_query = client.submit(create_query(width=2) | {"bbox": [0, 0, 1, 1]})
+    own_query.wait(progress=False)
+    other_ids = [run_small_query(deployment) for _ in range(51)]
+    open_page(browser, deployment)
+    wait_for_text(browser, "#queries", other_ids[1])
+    assert other_ids[0] not in get_text(browser, "#queries")
+    browser.find_element(By.ID, "older-page").click()
+    wait_for_text(browser, "#queries", rf"(?s)Progress\s+{other_ids[0]}.*{own_query.id}")
+    browser.find_element(By.ID, "newer-page").click()
+    wait_for_text(browser, "#queries", other_ids[1])
+    browser.find_element(By.ID, "user-filter").send_keys("page-reader")
+    wait_for_text(browser, "#queries", own_query.id)
+    assert "admin" not in get_text(browser, "#queries")
+    assert not browser.find_element(By.ID, "older-page").is_enabled()
+
+
+def test_narrow_screen_shows_the_remaining_time(deployment: Deployment, browser: webdriver.Chrome) -> None:
+    script = """for (const query of body.queries ?? (body.query ? [body] : [])) {
+            Object.assign(query, {state: "running", progress: 0.25, remaining_seconds: 150});
+        }"""
+    metrics = {"width": 390, "height": 844, "deviceScaleFactor": 1, "mobile": True}
+    browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", metrics)
+    open_page(browser, deployment, run_small_query(deployment), script)
+    wait_for_text(browser, "#queries", "25%, about 3 min left")
+    wait_for_text(browser, "#query-facts", r"Remaining\s+about 3 min")
+    script = "return [...document.querySelectorAll('#lists td')].map((cell) => cell.getBoundingClientRect().right)"
+    assert max(browser.execute_script(script)) <= 390

@@ -132,6 +132,8 @@ class RemoteQuery:
         if status["state"] == "cancelled":
             raise create_error("cancelled", f"query {self.id} was cancelled")
         bar.set_description(status["reason"] or status["state"], refresh=False)
+        remaining_seconds = status.get("remaining_seconds")
+        bar.set_postfix_str("" if remaining_seconds is None else f"about {remaining_seconds:.0f} s left", refresh=False)
         bar.update(status["progress"] - bar.n)
         return status
 
@@ -150,5 +152,5 @@ def _create_progress_bar(progress: bool | None) -> Any:
         disable=None if progress is None else not progress,
         delay=0.2,
         leave=False,
-        bar_format="{l_bar}{bar}| {elapsed}",
+        bar_format="{l_bar}{bar}| {elapsed}{postfix}",
     )

@@ -179,6 +179,9 @@ public final class QueryRunner {
             state.equals("queued")
                 ? "queued: " + reason
                 : (isDownloading ? "downloading" : state)
+                    + (status.get("remaining_seconds") instanceof Number seconds
+                        ? ", about " + seconds.longValue() + " s left"
+                        : "")
                     + (", " + ByteSize.format(downloadedBytes) + " received"));
   }
 }

@@ -31,7 +31,14 @@ final class QueryJson {
     json.put("queue_position", queue == null ? null : queue.position());
     json.put("progress", status.progress());
     json.put("strategy", status.strategy().isEmpty() ? null : status.strategy());
-    json.put("stats", status.statsJson().isEmpty() ? Map.of() : Json.parse(status.statsJson()));
+    Map<String, Object> stats =
+        status.statsJson().isEmpty() ? Map.of() : Json.parseObject(status.statsJson());
+    json.put("stats", stats);
+    boolean isAdvancing =
+        status.state() == QueryStatus.State.RUNNING && status.waitReason().isEmpty();
+    json.put(
+        "remaining_seconds",
+        isAdvancing ? RemainingTime.estimateSeconds(status.progress(), stats) : null);
     json.put(
         "error",
         status.state() == QueryStatus.State.FAILED

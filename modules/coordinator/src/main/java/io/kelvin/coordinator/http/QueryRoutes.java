@@ -148,14 +148,27 @@ final class QueryRoutes {
           ErrorCode.INVALID_INPUT,
           "parameter state must be one of %s, got %s".formatted(stateNames, Json.describe(state)));
     }
-    List<Map<String, Object>> queries =
-        call.leader().term().getCatalog().getQueries().reversed().stream()
+    String user = call.request().getParameter("user");
+    String beforeId = call.request().getParameter("before");
+    int limit = call.getLimit(DEFAULT_LIMIT, MAX_LIMIT);
+    Stream<QueryRecord> records =
+        call.leader().term().getCatalog().getQueries().reversed().stream();
+    if (beforeId != null) {
+      long queryId = table.getRecord(QueryIds.parse(beforeId)).getSpec().getQueryId();
+      records = records.dropWhile(record -> record.getSpec().getQueryId() != queryId).skip(1);
+    }
+    List<QueryStatus> statuses =
+        records
+            .filter(record -> user == null || record.getSpec().getUser().equals(user))
             .map(table::getStatus)
             .filter(status -> state == null || status.state().getWireName().equals(state))
-            .limit(call.getLimit(DEFAULT_LIMIT, MAX_LIMIT))
-            .map(QueryJson::describeStatus)
+            .limit(limit + 1L)
             .toList();
-    return Map.of("queries", queries);
+    return Json.createObject(
+        "queries",
+        statuses.stream().limit(limit).map(QueryJson::describeStatus).toList(),
+        "has_more",
+        statuses.size() > limit);
   }
 
   private static CompletableFuture<HttpResponse> getQuery(ApiCall call) {

@@ -20,6 +20,7 @@ import io.kelvin.protocol.proto.SliceProgress;
 import io.kelvin.protocol.proto.SliceResult;
 import io.kelvin.protocol.proto.UserRole;
 import io.kelvin.transport.http.HttpResponse;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -98,6 +99,13 @@ final class SliceMapRoute {
             grid.height(),
             "step_count",
             grid.getStepCount());
+    if (grid.hasTimeStep()) {
+      json.put(
+          "step_time",
+          List.of(
+              Instant.ofEpochMilli(grid.getStepStartMillis(step)).toString(),
+              Instant.ofEpochMilli(grid.getStepStartMillis(step + 1)).toString()));
+    }
     if (grid.mapping() instanceof ProjectedMapping mapping) {
       json.put("crs", mapping.crs().identifier());
       json.put("units", mapping.crs().formatUnits());

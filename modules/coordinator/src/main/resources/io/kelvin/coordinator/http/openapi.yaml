@@ -33,6 +33,8 @@ paths:
       x-role: query
       parameters:
         - {name: state, in: query, schema: {$ref: "#/components/schemas/QueryState"}}
+        - {name: user, in: query, schema: {type: string}}
+        - {name: before, in: query, description: The last query_id of the previous page, schema: {type: string}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 2000, default: 100}}
       responses:
         "200":
@@ -40,8 +42,9 @@ paths:
           content:
             application/json:
               schema:
-                required: [queries]
+                required: [queries, has_more]
                 properties:
+                  has_more: {type: boolean}
                   queries: {type: array, items: {$ref: "#/components/schemas/QueryStatus"}}
         default: {$ref: "#/components/responses/Error"}
   /v1/queries/{id}:
@@ -749,6 +752,7 @@ components:
       properties:
         reason: {type: [string, "null"], description: "Why the query waits, or why it failed"}
         queue_position: {type: [integer, "null"], minimum: 1}
+        remaining_seconds: {type: [number, "null"]}
         progress: {type: number, minimum: 0, maximum: 1}
         strategy: {type: [string, "null"]}
         stats:
@@ -802,6 +806,7 @@ components:
         width: {type: integer}
         height: {type: integer}
         step_count: {type: integer}
+        step_time: {type: array, description: The start and end of the time step, items: {type: string}}
         slices:
           description: Empty before the plan, after a failure, and some time after the result's release
           type: array

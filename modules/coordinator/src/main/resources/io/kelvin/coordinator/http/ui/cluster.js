@@ -1,15 +1,14 @@
-// The summary, and the lists of nodes and queries.
+// The summary, and the list of nodes.
 
-import { createBadge, createBar, createElement, createNote, fillFacts, fillTable, findElement } from "./elements.js";
-import { formatBytes, formatCount, formatElapsedTime, formatReason } from "./format.js";
+import { createBadge, createBar, createElement, fillFacts, fillTable, findElement } from "./elements.js";
+import { formatBytes, formatCount } from "./format.js";
 
 const ROLES = ["coordinator", "compute", "storage"];
 
-export function showCluster(cluster, queries, selectedId) {
+export function showCluster(cluster, activeQueries) {
   findElement("#leader").textContent = `leader ${cluster.leader} · catalog version ${cluster.version}`;
-  showSummary(cluster, queries);
+  showSummary(cluster, activeQueries);
   showNodes(cluster);
-  showQueries(queries, selectedId);
 }
 
 function showSummary(cluster, queries) {
@@ -56,29 +55,4 @@ function describeUsage(node, leaderId) {
     default:
       return ["", node.id === leaderId ? "catalog, leader" : "catalog"];
   }
-}
-
-/** Shows the running queries, then the queue in order, then the ended queries, newest first. */
-function showQueries(queries, selectedId) {
-  const getRank = (query) => ({ running: 0, queued: query.queue_position ?? 1e9 })[query.state] ?? 2e9;
-  const sortedQueries = queries.toSorted((left, right) => getRank(left) - getRank(right));
-  const rows = sortedQueries.map((query) => [
-    createElement("a", { href: `#${query.query_id}` }, query.query_id),
-    query.user,
-    createBadge(query.state),
-    formatElapsedTime(query),
-    describeProgress(query),
-  ]);
-  fillTable("#queries", ["Query", "User", "State", "Time", "Progress"], rows, sortedQueries.map((query) => query.query_id));
-  for (const row of findElement("#queries").rows) {
-    row.ariaCurrent = row.dataset.key === selectedId ? "true" : null;
-  }
-}
-
-function describeProgress(query) {
-  if (query.state === "running") {
-    return createBar(query.progress, `${Math.floor(100 * query.progress)}%`);
-  }
-  const position = query.queue_position ? `#${query.queue_position}: ` : "";
-  return createNote(position + (formatReason(query.reason) ?? query.strategy ?? ""));
 }

@@ -1,7 +1,9 @@
 // The polling of the selected query: its status, its slice map and its preview.
 
 import { fetchJson, Poller } from "./api.js";
+import { showAxes } from "./axes.js";
 import { createElement, findElement, setChildren } from "./elements.js";
+import { formatInstant } from "./format.js";
 import { assignNodeColors, showMessage, showPreview, showSlices } from "./maps.js";
 import { showQuery } from "./query.js";
 
@@ -72,6 +74,8 @@ async function refreshSlices(signal) {
   const map = await fetchJson(`v1/queries/${selectedId}/slice-map?step=${stepInput.valueAsNumber}`, signal);
   stepInput.max = map.step_count - 1;
   findElement("#step-control").hidden = map.step_count === 1;
+  setChildren(findElement("#step-time"), map.step_time?.map(formatInstant).join(" to ") ?? "");
+  showAxes(map);
   showSlices(map, nodeColors, findElement("#slice-coloring").value === "node");
   findElement("#slices").classList.remove("stale");
 }
@@ -88,6 +92,9 @@ async function loadPreview(signal) {
 
 /** Hides the figure at once, since it may be that of another step, array or query. */
 function reloadFigure(figureSelector, poller) {
+  if (poller === slicePoller) {
+    setChildren(findElement("#step-time"));
+  }
   if (stepInput.validity.valid) {
     showMessage(figureSelector, "Loading…");
     poller.restart();

@@ -31,6 +31,18 @@ export function formatSeconds(seconds) {
   return seconds < 1 ? `${Math.round(seconds * 1000)} ms` : `${formatNumber(seconds)} s`;
 }
 
+/** Rounds an estimate up, to seconds or minutes. */
+export function formatRemainingTime(seconds) {
+  if (seconds == null) {
+    return null;
+  }
+  return seconds < 120 ? `about ${Math.ceil(seconds)} s` : `about ${Math.ceil(seconds / 60)} min`;
+}
+
+export function formatPercent(fraction) {
+  return `${Math.floor(100 * fraction)}%`;
+}
+
 /** Formats milliseconds since 1970, or an ISO 8601 string. */
 export function formatInstant(instant) {
   return new Date(instant).toJSON()?.replace("T", " ").replace(/\.\d+Z$/, " UTC") ?? null;

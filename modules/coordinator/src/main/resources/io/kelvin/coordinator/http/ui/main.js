@@ -3,29 +3,30 @@
 import { fetchJson, Poller, TOKEN_KEY } from "./api.js";
 import { showCluster } from "./cluster.js";
 import { selectQuery, setComputeNodes } from "./detail.js";
-import { findElement, setChildren } from "./elements.js";
+import { createElement, findElement, setChildren } from "./elements.js";
 import { formatInstant } from "./format.js";
+import { fetchActiveQueries, fetchQueryPage, listenForPageChanges, showQueries } from "./list.js";
 
 const clusterPoller = new Poller(refreshCluster, showClusterError);
 /** The time of the figures on display, if there are any. */
 let refreshEpochMillis;
-
-/** Returns the recent queries, and all queued and running ones however old. */
-async function fetchQueries(signal) {
-  const filters = ["limit=50", "state=running&limit=2000", "state=queued&limit=2000"];
-  const pages = await Promise.all(filters.map((filter) => fetchJson(`v1/queries?${filter}`, signal)));
-  return [...new Map(pages.flatMap((page) => page.queries).map((query) => [query.query_id, query])).values()];
-}
+let endpoints = [];
 
 async function refreshCluster(signal) {
-  const [cluster, queries] = await Promise.all([fetchJson("v1/cluster", signal), fetchQueries(signal)]);
+  const [cluster, activeQueries, page] = await Promise.all([
+    fetchJson("v1/cluster", signal),
+    fetchActiveQueries(signal),
+    fetchQueryPage(signal),
+  ]);
   signal.throwIfAborted();
-  if (!location.hash && queries.length > 0) {
+  if (!location.hash && page.queries.length > 0) {
     // The address keeps the choice, so that later queries do not take the place of this one.
-    history.replaceState(null, "", `#${queries[0].query_id}`);
+    history.replaceState(null, "", `#${page.queries[0].query_id}`);
   }
   refreshEpochMillis = Date.now();
-  showCluster(cluster, queries, location.hash.slice(1));
+  endpoints = cluster.endpoints;
+  showCluster(cluster, activeQueries);
+  showQueries(page, activeQueries, location.hash.slice(1));
   setComputeNodes(cluster.nodes.filter((node) => node.role === "compute").map((node) => node.id));
   selectQuery(location.hash.slice(1));
   findElement("#error").hidden = true;
@@ -42,7 +43,11 @@ function showClusterError(error) {
     signOut();
   }
   const age = refreshEpochMillis ? `. The figures below are from ${formatInstant(refreshEpochMillis)}.` : "";
-  Object.assign(findElement("#error"), { hidden: false, textContent: error.message + age });
+  const links = endpoints
+    .filter((endpoint) => new URL(endpoint).origin !== location.origin)
+    .flatMap((endpoint) => [" ", createElement("a", { href: `${endpoint}/${location.hash}` }, endpoint)]);
+  setChildren(findElement("#error"), error.message + age + (links.length > 0 ? " Other coordinators:" : ""), ...links);
+  findElement("#error").hidden = false;
   setStale(true);
 }
 
@@ -62,6 +67,7 @@ function updatePolling() {
 function signOut() {
   sessionStorage.removeItem(TOKEN_KEY);
   refreshEpochMillis = undefined;
+  endpoints = [];
   findElement("main").hidden = true;
   findElement("#error").hidden = true;
   setChildren(findElement("#leader"));
@@ -75,6 +81,7 @@ findElement("#sign-in").addEventListener("submit", (event) => {
   updatePolling();
 });
 findElement("#sign-out").addEventListener("click", signOut);
+listenForPageChanges(updatePolling);
 window.addEventListener("hashchange", updatePolling);
 document.addEventListener("visibilitychange", () => {
   // A hidden tab is not refreshed.

@@ -19,7 +19,7 @@ export function assignNodeColors(nodeIds) {
 }
 
 export function showMessage(figureSelector, message) {
-  findElement(`${figureSelector} canvas`).hidden = true;
+  findElement(`${figureSelector} .map`).hidden = true;
   setChildren(findElement(`${figureSelector} figcaption`), message);
 }
 
@@ -104,5 +104,6 @@ function interpolateColor(fraction) {
 }
 
 function resetCanvas(figureSelector, width, height) {
-  return Object.assign(findElement(`${figureSelector} canvas`), { width, height, hidden: false }).getContext("2d");
+  findElement(`${figureSelector} .map`).hidden = false;
+  return Object.assign(findElement(`${figureSelector} canvas`), { width, height }).getContext("2d");
 }

@@ -1,7 +1,7 @@
 // One query's figures, load per node and plan.
 
 import { createBadge, createBar, createElement, createSwatch, fillFacts, fillTable, findElement, setChildren } from "./elements.js";
-import { formatBytes, formatCount, formatElapsedTime, formatInstant, formatReason, formatSeconds } from "./format.js";
+import { formatBytes, formatCount, formatElapsedTime, formatInstant, formatPercent, formatReason, formatRemainingTime, formatSeconds } from "./format.js";
 
 export function showQuery(query, nodeColors) {
   const { stats, plan } = query;
@@ -11,8 +11,10 @@ export function showQuery(query, nodeColors) {
   setChildren(findElement("#query-reason"), describeReason(query));
   setChildren(findElement("#query-text"), query.query ? JSON.stringify(query.query, null, 2) : "No longer kept.");
   fillFacts("#query-facts", {
-    Progress: isAborted ? null : createBar(query.progress, `${Math.floor(100 * query.progress)}%`),
+    Progress: isAborted ? null : createBar(query.progress, formatPercent(query.progress)),
     Time: formatElapsedTime(query),
+    Remaining: query.state === "running" ? (formatRemainingTime(query.remaining_seconds) ?? "unknown") : null,
+    "Queue position": query.queue_position,
     User: query.user,
     Dataset: query.query?.dataset,
     Snapshot: query.snapshot_version,
@@ -22,6 +24,7 @@ export function showQuery(query, nodeColors) {
     Tasks: formatCount(plan?.task_count),
     Slices: formatCount(plan?.slice_count),
     Readings: formatCount(stats.reading_count),
+    "Reused readings": stats.reused_reading_count ? formatCount(stats.reused_reading_count) : null,
     Read: formatBytes(stats.bytes_read),
     Shuffled: formatBytes(stats.bytes_shuffled),
     Merged: formatBytes(stats.bytes_merged),
@@ -64,5 +67,6 @@ function showPlan(plan) {
   if (plan) {
     rows.unshift(describeCandidate(plan, createBadge("chosen")));
   }
+  setChildren(findElement("#choice-reason"), plan?.choice_reason ?? "");
   fillTable("#plan", ["", "Strategy", "Nodes", "Passes", "Memory per node", "Time estimated before the run"], rows);
 }

@@ -1,10 +1,10 @@
-# The remaining time, and a page that does not mislead
+# The remaining time
 
-The page showed "Predicted time 573 ms" throughout a query of 14 s, and "8 of 8" nodes for 24 s after one was killed.
+The page showed only the time that was predicted before the run. The measurements below were made on commit 846ce79.
 
 ## The estimate
 
-The leader computes it in `QueryTimes`, so the page and both clients show one number. We recorded the status of 14 queries of 1.6 to 8.8 s
+The leader computes it in `RemainingTime`, so the page and both clients show one number. We recorded the status of 14 queries of 1.6 to 8.8 s
 every 0.1 s (costly conditions, a large grid, and bursts of four; three one-core compute nodes without warm-up, on an overloaded machine).
 Each estimator was then compared with the true remaining time at each tenth of each query: 126 samples. Errors are factors.
 
@@ -21,16 +21,5 @@ It was too high in 82 of its 119 estimates. Outside these samples, a query behin
 showed 5 s at 36%. Two likely causes remain: progress counts only finished tasks and slices, with equal weights, and the estimate does not
 know when other queries will end. Queries of minutes were not measured.
 
-## Stale data
-
-One loop fetched the cluster, the query and the preview in turn. Each now has its own `Poller`, which also aborts a superseded request,
-since a browser has six connections per host. With the preview blocked, a killed storage node showed as dead after 3.0 s. A paused
-coordinator gave the warning after 2.8 s, instead of 41 s. One run each.
-
-Comparing the whole table before replacing it had not kept the focus, since a running query's time changes at every refresh. Rows now
-have keys and are updated by cell. They are moved around the focused row, and not at all while a link is pressed.
-
-## Why the plan won
-
-The sentence compares the chosen plan with the fastest candidate, and names the terms of the score in which that one is worse. It showed
-that a forced plan can have a better score than any that the search tries (`partitioned` on 4 nodes, predicted 6% faster). The sentence says so.
+The merged estimator takes the run time from the driver's report, like the progress, so that it needs no clock on the leader. A later driver's report
+lacks the time of the work that it has adopted, so there is then no estimate. This variant was not measured again.
