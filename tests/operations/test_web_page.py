@@ -142,7 +142,7 @@ def test_axes_of_a_projected_grid(deployment: Deployment, browser: webdriver.Chr
 
 
 def test_list_has_pages_and_a_filter(deployment: Deployment, browser: webdriver.Chrome) -> None:
-    client = deployment.create_client(deployment.run_command("user", "add", "page-reader")["token"])
+    client = deployment.create_client(deployment.run_command("user", "add", "page-reader")[0]["token"])
     own_query = client.submit(create_query(width=2) | {"bbox": [0, 0, 1, 1]})
     own_query.wait(progress=False)
     other_ids = [run_small_query(deployment) for _ in range(51)]

@@ -83,6 +83,7 @@ class Client:
         replace: bool = False,
         keep_both: bool = False,
         footprints: bool = False,
+        scenes: Sequence[str] = (),
         assume_same_groups: bool = False,
         lat: str | None = None,
         lon: str | None = None,
@@ -108,6 +109,7 @@ class Client:
         """
         variable_list = variables if isinstance(variables, str) else ",".join(variables)
         values = {"lat": lat, "lon": lon, "time": time, "variables": variable_list}
+        values |= {"scenes": scenes if isinstance(scenes, str) else ",".join(scenes)}
         values |= {"calendar": calendar, "copied-scaling": copied_scaling}
         values |= {"asset": asset, "time-from-name": time_from_name, "shard": shard and f"{shard[0]}/{shard[1]}"}
         values |= {"memory": memory, "max-source-size": max_source_size}

@@ -64,6 +64,9 @@ final class FileFlags {
           FOOTPRINTS,
           LAYOUT);
 
+  /** Those that also apply to the files of a scene. */
+  static final List<Flag> SCENE_FLAGS = List.of(TIME, ASSUME_COMPLETE, FOOTPRINTS);
+
   private FileFlags() {}
 
   /**

@@ -54,6 +54,7 @@ final class IngestCommand implements Command {
 
   @Override
   public int run(Arguments arguments, Terminal terminal) throws IOException {
+    checkSceneFlags(arguments);
     Map<String, String> units = parseUnits(arguments);
     KelvinClient client = ConnectionFlags.createClient(arguments);
     List<String> operands = arguments.getOperands();
@@ -100,6 +101,25 @@ final class IngestCommand implements Command {
       urls.forEach(url -> loader.loadUrl(url, tileId));
       SourceFlags.loadLists(arguments, loader);
       return loader.finish();
+    }
+  }
+
+  private static void checkSceneFlags(Arguments arguments) {
+    if (!arguments.has(SourceFlags.SCENES)) {
+      return;
+    }
+    if (arguments.getList(SourceFlags.SCENES).isEmpty()) {
+      throw Arguments.createError(SourceFlags.SCENES + " needs at least one band");
+    }
+    List<Flag> excludedFlags = new ArrayList<>(FileFlags.ALL);
+    excludedFlags.removeAll(FileFlags.SCENE_FLAGS);
+    excludedFlags.addAll(List.of(TILE_ID, UNITS, SAVE_LAYOUT));
+    for (Flag flag : excludedFlags) {
+      if (arguments.has(flag)) {
+        throw Arguments.createError(
+            "%s cannot be combined with %s, whose product states the ids, bands and scaling"
+                .formatted(flag, SourceFlags.SCENES));
+      }
     }
   }
 

@@ -7,6 +7,7 @@ import io.kelvin.cli.ingest.FileOpener;
 import io.kelvin.cli.ingest.GroupedNames;
 import io.kelvin.cli.ingest.IngestPipeline;
 import io.kelvin.cli.ingest.NameTimePattern;
+import io.kelvin.cli.ingest.SceneJoiner;
 import io.kelvin.cli.ingest.Shard;
 import io.kelvin.cli.ingest.SourceLoader;
 import io.kelvin.cli.ingest.SourceOptions;
@@ -33,6 +34,9 @@ final class SourceFlags {
       new Flag("shard", "I/N", "Take the tiles whose id hashes to part I of N, from 0");
   private static final Flag TIME_FROM_NAME =
       new Flag("time-from-name", "PATTERN", "Take the time from each name, as in _%Y%m%d_");
+  static final Flag SCENES =
+      new Flag(
+          "scenes", "BAND,...", "Join these bands of each Landsat or HLS scene, as in red,nir");
   private static final Flag MEMORY =
       new Flag("memory", "SIZE", "The limit on the heap (4GiB, or more for one larger file)");
   private static final Flag STAGING_DIRECTORY =
@@ -48,6 +52,7 @@ final class SourceFlags {
           SKIP_UNCHANGED,
           SHARD,
           TIME_FROM_NAME,
+          SCENES,
           MEMORY,
           STAGING_DIRECTORY,
           MAX_SOURCE_SIZE);
@@ -95,6 +100,7 @@ final class SourceFlags {
         names,
         units,
         pattern == null ? null : new NameTimePattern(pattern),
+        new SceneJoiner(arguments.getList(SCENES)),
         arguments.has(SHARD) ? Shard.parse(arguments.getString(SHARD)) : Shard.ALL,
         arguments.has(SKIP_UNCHANGED),
         staging,

@@ -82,7 +82,7 @@ public final class InputFiles {
           source.isArchive()
               ? listing.createError(path, "an archive within an archive is not opened; extract it")
               : source.failure();
-      members.add(new Source(source.entry(), failure, member));
+      members.add(new Source(source.entry(), failure, member, null));
     }
     return members;
   }
@@ -128,7 +128,7 @@ public final class InputFiles {
                 "%s has the same tile id as %s, but other content or sidecars; ingest it with --tile-id"
                     .formatted(labels.apply(file), labels.apply(firstFile)));
       }
-      sources.add(new Source(entry, failure, null));
+      sources.add(new Source(entry, failure, null, null));
     }
     return sources;
   }

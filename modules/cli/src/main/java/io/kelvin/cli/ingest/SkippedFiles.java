@@ -25,6 +25,7 @@ final class SkippedFiles {
               new Source(
                   SourceEntry.ofFile(file),
                   FileKind.createUnsupportedError(file.getLocation()),
+                  null,
                   null));
       case OTHER -> Optional.empty();
     };

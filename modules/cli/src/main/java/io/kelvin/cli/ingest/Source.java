@@ -13,14 +13,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param failure why it cannot be ingested, if its listing has shown that
  * @param member set if the file was extracted from an archive
+ * @param scene set if the file is the first of several that make the tile
  */
 public record Source(
-    SourceEntry entry, @Nullable KelvinException failure, @Nullable Member member) {
+    SourceEntry entry,
+    @Nullable KelvinException failure,
+    @Nullable Member member,
+    @Nullable Scene scene) {
   /** The position of a file in the archive at {@code archiveLocation}. */
   record Member(String archiveLocation, Optional<String> archiveRevision, String path) {}
 
   static Source ofEntry(SourceEntry entry) {
-    return new Source(entry, null, null);
+    return new Source(entry, null, null, null);
   }
 
   SourceFile getFile() {

@@ -136,6 +136,9 @@ final class SourceInput implements TileInput {
 
   @Override
   public TileContent readData(LongConsumer reserveHeap, Consumer<String> warnings) {
+    if (source.scene() != null) {
+      return source.scene().readData(getOpener(), reserveHeap, warnings);
+    }
     FileLabel label = createLabel();
     try (TileSource tile = getOpener().openFile(Objects.requireNonNull(path), label)) {
       tile.getDescription().warnings().forEach(warnings);

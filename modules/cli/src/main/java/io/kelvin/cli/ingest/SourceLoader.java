@@ -62,7 +62,7 @@ public final class SourceLoader implements SourceListener {
 
   /** Ingests the result of {@link InputFiles#listSources}. */
   public void loadSources(List<Source> sources) {
-    pendingSources.addAll(sources);
+    pendingSources.addAll(options.scenes().joinSources(sources));
     flushSources();
   }
 
@@ -148,7 +148,8 @@ public final class SourceLoader implements SourceListener {
     return new Source(
         new SourceEntry(source.getFile(), source.entry().tileId(), parent.time(), parent.bands()),
         source.failure(),
-        source.member());
+        source.member(),
+        source.scene());
   }
 
   @Override
@@ -157,7 +158,7 @@ public final class SourceLoader implements SourceListener {
   }
 
   private void addSource(Source source) {
-    pendingSources.add(source);
+    pendingSources.add(options.scenes().refuseSingleFile(source));
     if (pendingSources.size() >= TileSubmitter.LOOKUP_SIZE) {
       flushSources();
     }
@@ -197,7 +198,10 @@ public final class SourceLoader implements SourceListener {
           InputFiles.listMembers(
               directory, location, staged.revision(), archive.entry().tileId(), terminal);
       submitter
-          .submitSources(members.stream().map(file -> inheritTime(file, archive.entry())).toList())
+          .submitSources(
+              options.scenes().joinSources(members).stream()
+                  .map(file -> inheritTime(file, archive.entry()))
+                  .toList())
           .join();
     }
   }

@@ -21,6 +21,7 @@ public record SourceOptions(
     GroupedNames groupedNames,
     Map<String, String> units,
     @Nullable NameTimePattern timePattern,
+    SceneJoiner scenes,
     Shard shard,
     boolean skipsUnchanged,
     StagingRoot stagingRoot,

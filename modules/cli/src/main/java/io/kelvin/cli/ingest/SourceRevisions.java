@@ -16,6 +16,9 @@ final class SourceRevisions {
 
   /** Reads no content. */
   static Optional<String> fetchRevision(Source source) {
+    if (source.scene() != null) {
+      return source.scene().fetchRevision();
+    }
     Source.Member member = source.member();
     return member != null
         ? member.archiveRevision().map(revision -> revision + " " + member.path())
