@@ -1,6 +1,6 @@
 # Journal of unreleased work
 
-These files are what remains of the journal of commit 846ce79, whose engine [was merged](../engine-merge.md): its scenes, shards, detached queries and
-bulk deletion, and its earlier forms of several fixes. The entries of merged designs are in [the parent directory](..).
+These files are what remains of the journal of commit 846ce79, whose engine [was merged](../engine-merge.md): its shards, its wider support of scenes,
+and its earlier forms of several fixes. The entries of merged designs are in [the parent directory](..).
 
 The files describe 846ce79 and not the product; their figures and links refer to that tree (`git show 846ce79:docs/reads.md`), as does the list in [index.md](index.md).

@@ -13,7 +13,7 @@ and the [open problems](open-problems.md).
 | [scan-structure](scan-structure.md) | Mapping from quanta and axes, and comparing packed keys |
 | [blob-identity](blob-identity.md) | Proving whose bytes a reader got |
 | [blob-store](blob-store.md) | Storing blobs, and relaying them |
-| [bulk-deletion](bulk-deletion.md) | Deleting tiles in bulk, and datasets |
+| [bulk-deletion](../bulk-deletion.md) | Deleting tiles in bulk, and datasets |
 | [catalog-layout](catalog-layout.md) | The catalog's layout in memory |
 | [cell-mapping](cell-mapping.md) | Cell mapping and splitting by block |
 | [coarse-coordinates](coarse-coordinates.md) | Coarse coordinates: half the bytes for grids in decimal degrees |
@@ -23,7 +23,7 @@ and the [open problems](open-problems.md).
 | [day-roofline](day-roofline.md) | The roofline of the archive day |
 | [deadlines](deadlines.md) | Deadlines instead of fair shares |
 | [degraded-nodes](degraded-nodes.md) | Nodes that run but are unfit |
-| [detached-queries](detached-queries.md) | Detached queries, resumed downloads, and retention |
+| [detached-queries](../detached-queries.md) | Detached queries, resumed downloads, and retention |
 | [disk-errors](disk-errors.md) | Read errors and failed disks |
 | [disks-and-hosts](disks-and-hosts.md) | Several disks per host, and full disks |
 | [exact-sums](exact-sums.md) | Exact sums and variances |
@@ -69,7 +69,7 @@ and the [open problems](open-problems.md).
 | [z-order-codes](z-order-codes.md) | Read volume: Z-order codes, bit summaries and shorter headers |
 | [recovery-time](recovery-time.md) | The time to recover from a silent compute node |
 | [regions](regions.md) | Stable regions |
-| [remaining-time](remaining-time.md) | The remaining time, and a page that does not mislead |
+| [remaining-time](../remaining-time.md) | The remaining time, and a page that does not mislead |
 | [repeated-uploads](repeated-uploads.md) | Acknowledging a repeated upload |
 | [restore-generations](restore-generations.md) | Fencing the disks from before a restore |
 | [result-codec](result-codec.md) | The codec of result chunks |
