@@ -113,4 +113,4 @@ longer column runs, which no queue can make.
 
 - A client that stalls inside a response from the page cache can make its network thread wait, if the rest is evicted meanwhile.
 - Direct reads are synchronous, and opens are serial within a batch, so a real disk gets little to reorder. Reads are not sorted by physical position across files.
-- Uploads' writes are not in the queue.
+- Uploads' writes are not in the queue; only [their admission](full-reads.md) waits there.

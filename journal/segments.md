@@ -64,7 +64,7 @@ This is not T19's set-up, and a 2° box was not measured.
 
 ## Next steps, by expected gain
 
-None of these was built. The gains are bounds from the trace.
+The gains are bounds from the trace. Step 3 has since been built, and 4 and 5 examined; see [full-size disk reads](full-reads.md).
 
 | | Step | Bound | Cost |
 |---|---|---|---|
