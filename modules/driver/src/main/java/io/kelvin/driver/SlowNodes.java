@@ -14,8 +14,8 @@ import java.util.function.ToDoubleFunction;
 
 /**
  * Marks the participants that are far slower than the others. Such a node gets tasks only while
- * many are queued, and gets no slices to hold or finish. It is evicted once waiting for it has cost
- * as much as redoing its partials. See journal/slow-nodes.md.
+ * many are unfinished, and gets no slices to hold or finish. It is evicted once waiting for it has
+ * cost as much as redoing its partials. See journal/slow-nodes.md.
  */
 final class SlowNodes {
   /** A node is sent a comparison for this much scan time, so a short query sends none. */

@@ -52,8 +52,8 @@ final class TaskDispatcher {
   /** A node that is this many times slower than the mean still ends its batch before the query. */
   private static final int QUEUED_TASKS_PER_BATCHED = 4;
 
-  /** A slow node gets tasks while the queues last this many times as long as a task takes there. */
-  private static final int SLOW_NODE_QUEUE_FACTOR = 3;
+  /** A slow node gets tasks while the unfinished ones last this many times as long as one there. */
+  private static final int SLOW_NODE_WORK_FACTOR = 2;
 
   private static final long MIN_STRAGGLER_MILLIS = 500;
   private static final double STRAGGLER_LATENCY_RATIO = 4;
@@ -307,9 +307,9 @@ final class TaskDispatcher {
   private int getSentTaskLimit(Participant runner) {
     int coreCount = runner.node.getCoreCount();
     if (runner.isSlow()) {
-      double minQueuedCount =
-          SLOW_NODE_QUEUE_FACTOR * runner.slowdown * coreCount * participants.size();
-      return queuedCount >= minQueuedCount ? coreCount + 1 : 0;
+      double minTaskCount =
+          SLOW_NODE_WORK_FACTOR * runner.slowdown * coreCount * participants.size();
+      return queuedCount + runningCounts.size() >= minTaskCount ? coreCount + 1 : 0;
     }
     boolean isEnding = queuedCount < FINAL_SENT_TASKS_PER_CORE * coreCount * participants.size();
     int queuedShare =
