@@ -1,0 +1,41 @@
+package io.kelvin.sources;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CredentialsTest {
+  @Test
+  void readsEachMachineOfNetrcButNotItsDefault() {
+    String text =
+        "\uFEFFmachine A.example login ada password \"two \\\"words\\\"\"\r\n"
+            + "# machine c.example login x password y\n"
+            + "machine b.example\n\tpassword default\n\tlogin bob\n"
+            + "machine d.example login carol\n"
+            + "default login anonymous password guest\n";
+    assertEquals(
+        Map.of("a.example", "ada:two \"words\"", "b.example", "bob:default"),
+        Netrc.parseCredentials(text).entrySet().stream()
+            .collect(
+                Collectors.toMap(
+                    Map.Entry::getKey,
+                    entry ->
+                        entry.getValue().getUserName()
+                            + ":"
+                            + new String(entry.getValue().getUserPassword()))));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "https://ada:p@ss@host/a@b.nc?signature=x#y, https://host/a@b.nc",
+    "http://host:8080/a.nc, http://host:8080/a.nc",
+    "/data/what?.nc, /data/what?.nc"
+  })
+  void removesCredentialsOfUrlsOnly(String text, String expected) {
+    assertEquals(expected, Urls.removeCredentials(text));
+  }
+}
