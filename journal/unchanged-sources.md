@@ -15,7 +15,7 @@ test that reads no file.
 | **A mutable column of 8 bytes, which the client sets in batches after the acknowledgements** | Chosen. The upload is unchanged, and a lost batch only costs one more read |
 
 The fingerprint is a hash of the size, the ETag or modification time, the same for each sidecar, and the options. It is taken before the file is read, so a change
-during the read gives another one. It omits the location, so a moved directory is still skipped. It also omits the saved layouts and the release: either
+during the read gives another one. It first omitted the location, so that a moved directory was still skipped. An independent tester then lost `002/data.nc`, which had the size and time of `001/data.nc`. It omits the saved layouts and the release: either
 would make one command reread an entire archive.
 
 ## Measurements

@@ -134,3 +134,27 @@ def test_refuses_bad_archives_and_unsupported_files(
 def test_refuses_invalid_flags(cluster: LocalCluster, tmp_path: Path, flag: str, value: str) -> None:
     (reply,) = cluster.run_command("ingest", "flags", write_granule(tmp_path / "a.nc", 0), flag, value, status=2)
     assert flag in reply["error"]["message"]
+
+
+def test_loses_no_file_that_resembles_another(cluster: LocalCluster, client: kelvin.Client, tmp_path: Path) -> None:
+    first, second = (write_granule(tmp_path / f"{day}/data.nc", day) for day in (1, 2))
+    os.utime(second, ns=(0, first.stat().st_mtime_ns))
+    client.ingest("twins", first)
+    (conflict,) = cluster.run_command("ingest", "twins", second, "--skip-unchanged", status=2)
+    assert conflict["error"]["code"] == "conflict"
+
+    raster = write_raster(tmp_path / "linked/r_20260102.tif", 1)
+    os.link(raster, raster.with_name("r_20260103.tif"))
+    raster.with_name("r_20260104.tif").symlink_to(raster.name)
+    with tarfile.open(path := tmp_path / "linked.tar", "w") as archive:
+        archive.add(raster.parent, "linked")
+    for dataset, source in (("linked", raster.parent), ("linked_tar", path)):
+        client.ingest(dataset, source, time_from_name="_%Y%m%d")
+        assert sum_by_day(client, dataset, "band_1") == {1: 11, 2: 11, 3: 11}
+
+    (directory := tmp_path / "others").mkdir()
+    (directory / "twice.tar").write_bytes(2 * path.read_bytes())
+    (directory / "B04.jp2").write_bytes(b"data")
+    errors = list_errors(cluster.run_command("ingest", "others", directory, status=2))
+    assert "concatenated" in errors[str(directory / "twice.tar")]
+    assert "not supported" in errors["B04.jp2"]

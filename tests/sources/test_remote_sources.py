@@ -53,6 +53,9 @@ def test_reads_sidecar_of_remote_raster(client: kelvin.Client, server: FileServe
         '<PAMDataset><PAMRasterBand band="1"><Scale>2</Scale></PAMRasterBand></PAMDataset>'
     )
     options = {"time": "2026-01-01", "skip_unchanged": True}
+    server.faults["/a.tif.aux.xml"] = [400]
+    with pytest.raises(kelvin.IngestError, match="status 400"):
+        client.ingest("raster", f"{server.url}/a.tif", **options)
     assert [client.ingest("raster", f"{server.url}/a.tif", **options)[0].skipped for _ in range(2)] == [False, True]
     assert sum_by_day(client, "raster", "band_1") == {0: 66}
 

@@ -4,10 +4,13 @@ import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.zip.CRC32;
 import java.util.zip.CheckedInputStream;
 import java.util.zip.ZipException;
@@ -17,14 +20,15 @@ import org.apache.commons.compress.archivers.zip.ZipArchiveEntry;
 import org.apache.commons.compress.archivers.zip.ZipFile;
 import org.apache.commons.io.input.BoundedInputStream;
 
-/** Extracts tar and zip archives. Links are omitted, since their targets are members too. */
+/** Extracts tar and zip archives. A link to another member becomes a hard link. */
 public final class Archives {
   private static final String MEMBERS_DIRECTORY = "members";
 
   /** Two empty blocks end a tar archive. */
   private static final int TAR_END_BYTES = 1024;
 
-  private static final int MAX_TAR_PADDING_BYTES = 64 << 20;
+  private static final int MAX_TAR_PADDING_BYTES = 4 << 20;
+  private static final int MAX_LINK_BYTES = 4096;
 
   private Archives() {}
 
@@ -33,10 +37,20 @@ public final class Archives {
     Packaging packaging = Packaging.findByName(name);
     try {
       Path directory = Files.createDirectories(staging.resolveName(MEMBERS_DIRECTORY));
+      Map<String, Path> linkTargets = new LinkedHashMap<>();
       if (packaging == Packaging.ZIP) {
-        extractZip(archive, staging);
+        extractZip(archive, staging, linkTargets);
       } else {
-        extractTar(archive, packaging, staging);
+        extractTar(archive, packaging, staging, linkTargets);
+      }
+      for (Map.Entry<String, Path> link : linkTargets.entrySet()) {
+        // Any other link stays an empty file, which is an error if it has the name of a data file.
+        Path target = directory.resolve(link.getValue()).normalize();
+        Path path = staging.resolveName(MEMBERS_DIRECTORY + "/" + link.getKey());
+        if (target.startsWith(directory) && Files.isRegularFile(target) && !target.equals(path)) {
+          Files.delete(path);
+          Files.createLink(path, target);
+        }
       }
       return directory;
     } catch (IOException | IllegalArgumentException failure) {
@@ -44,10 +58,17 @@ public final class Archives {
     }
   }
 
-  private static void extractZip(Path archive, StagingDirectory staging) throws IOException {
+  private static void extractZip(
+      Path archive, StagingDirectory staging, Map<String, Path> linkTargets) throws IOException {
     try (ZipFile zip = ZipFile.builder().setPath(archive).get()) {
       for (ZipArchiveEntry entry : Collections.list(zip.getEntriesInPhysicalOrder())) {
-        if (!entry.isDirectory() && !entry.isUnixSymlink()) {
+        if (entry.isUnixSymlink() && entry.getSize() <= MAX_LINK_BYTES) {
+          writeMember(entry.getName(), InputStream.nullInputStream(), staging);
+          try (InputStream stream = zip.getInputStream(entry)) {
+            String target = new String(stream.readNBytes(MAX_LINK_BYTES), StandardCharsets.UTF_8);
+            linkTargets.put(entry.getName(), Path.of(entry.getName()).resolveSibling(target));
+          }
+        } else if (!entry.isDirectory()) {
           try (var stream = new CheckedInputStream(zip.getInputStream(entry), new CRC32())) {
             writeMember(entry.getName(), stream, staging);
             if (stream.getChecksum().getValue() != entry.getCrc()) {
@@ -59,7 +80,8 @@ public final class Archives {
     }
   }
 
-  private static void extractTar(Path archive, Packaging packaging, StagingDirectory staging)
+  private static void extractTar(
+      Path archive, Packaging packaging, StagingDirectory staging, Map<String, Path> linkTargets)
       throws IOException {
     try (InputStream file = Files.newInputStream(archive);
         BoundedInputStream bytes =
@@ -70,7 +92,11 @@ public final class Archives {
         if (!entry.isCheckSumOK()) {
           throw new IOException("a header fails its checksum");
         }
-        if (entry.isFile() && !entry.isLink() && !entry.isSymbolicLink()) {
+        if (entry.isLink() || entry.isSymbolicLink()) {
+          writeMember(entry.getName(), tar, staging);
+          Path base = Path.of(entry.isLink() ? "" : entry.getName());
+          linkTargets.put(entry.getName(), base.resolveSibling(entry.getLinkName()));
+        } else if (entry.isFile()) {
           writeMember(entry.getName(), tar, staging);
         } else if (entry.getSize() > 0) {
           throw new IOException(entry.getName() + " has content, but is no file");
@@ -78,11 +104,11 @@ public final class Archives {
         membersEnd = bytes.getCount();
       }
       // The library takes a cut between two members for the end. A compressor's checksum follows.
-      BoundedInputStream.builder()
-          .setInputStream(bytes)
-          .setMaxCount(MAX_TAR_PADDING_BYTES)
-          .get()
-          .transferTo(OutputStream.nullOutputStream());
+      byte[] padding = bytes.readNBytes(MAX_TAR_PADDING_BYTES + 1);
+      if (padding.length > MAX_TAR_PADDING_BYTES
+          || !Arrays.equals(padding, new byte[padding.length])) {
+        throw new IOException("data follows its end marker, as in concatenated archives");
+      }
       if (bytes.getCount() - membersEnd < TAR_END_BYTES) {
         throw new IOException("it has no end marker");
       }

@@ -87,8 +87,8 @@ public final class ManifestReader {
     }
     return new SourceEntry(
         stores.getFile(Json.getString(json, "source")),
-        json.containsKey("tile_id") ? Json.getString(json, "tile_id") : null,
-        json.containsKey("time") ? Json.getString(json, "time") : null,
+        json.get("tile_id") != null ? Json.getString(json, "tile_id") : null,
+        json.get("time") != null ? Json.getString(json, "time") : null,
         List.of());
   }
 

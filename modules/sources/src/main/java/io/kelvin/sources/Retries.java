@@ -4,6 +4,7 @@ import io.kelvin.core.Backoff;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
@@ -69,7 +70,15 @@ public final class Retries {
       throw new BusyServerException(message, retryAfterMillis);
     }
     ErrorCode code = status == 404 || status == 410 ? ErrorCode.NOT_FOUND : ErrorCode.INVALID_INPUT;
-    return new KelvinException(code, location + ": " + message);
+    return status == 403
+        ? new KelvinException(code, location + ": " + message, new AccessDeniedException(location))
+        : new KelvinException(code, location + ": " + message);
+  }
+
+  /** A bucket that forbids listing answers 403 for an absent key. */
+  public static boolean mayBeAbsent(KelvinException failure) {
+    return failure.getCode() == ErrorCode.NOT_FOUND
+        || failure.getCause() instanceof AccessDeniedException;
   }
 
   private static void sleepMillis(long millis) {

@@ -92,7 +92,11 @@ record StacAssets(SourceStores stores, @Nullable String assetKey, Predicate<Stri
   private static SourceEntry.Band parseBand(Map<String, Object> band, String prefix) {
     boolean isScaled = band.get(prefix + "scale") != null || band.get(prefix + "offset") != null;
     // The texts "nan", "inf" and "-inf" name values that are always missing.
-    Double nodata = band.get("nodata") instanceof Number number ? number.doubleValue() : null;
+    Object stated = band.get("nodata");
+    Double nodata =
+        stated == null || String.valueOf(stated).matches("(?i)nan|[-+]?inf")
+            ? null
+            : Json.asDouble(stated, "nodata");
     return new SourceEntry.Band(
         isScaled ? Json.getDouble(band, prefix + "scale", 1) : null,
         Json.getDouble(band, prefix + "offset", 0),

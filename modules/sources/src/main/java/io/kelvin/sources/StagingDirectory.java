@@ -16,7 +16,7 @@ import org.apache.commons.io.file.PathUtils;
 
 /**
  * A temporary directory for the downloaded and unpacked files of one source, of bounded size. It
- * contains no links. One thread at a time may write to it.
+ * contains no symbolic links. One thread at a time may write to it.
  */
 public final class StagingDirectory implements AutoCloseable {
   /**

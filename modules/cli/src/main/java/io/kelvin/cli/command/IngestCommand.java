@@ -80,7 +80,10 @@ final class IngestCommand implements Command {
           "there is nothing to ingest; give a path, a URL, --manifest or --stac");
     }
     List<Source> localSources =
-        paths.isEmpty() ? List.of() : InputFiles.listSources(paths, tileId, terminal);
+        paths.isEmpty()
+            ? List.of()
+            : InputFiles.listSources(
+                paths, tileId, arguments.has(SourceFlags.TIME_FROM_NAME), terminal);
     GroupedNames names =
         arguments.has(ASSUME_SAME_GROUPS)
             ? GroupedNames.ignoreDataset()

@@ -32,7 +32,7 @@ final class SourceFlags {
       new Flag("skip-unchanged", "Do not read a file whose size, time and options are its tile's");
   private static final Flag SHARD =
       new Flag("shard", "I/N", "Take the tiles whose id hashes to part I of N, from 0");
-  private static final Flag TIME_FROM_NAME =
+  static final Flag TIME_FROM_NAME =
       new Flag("time-from-name", "PATTERN", "Take the time from each name, as in _%Y%m%d_");
   static final Flag SCENES =
       new Flag(

@@ -19,8 +19,11 @@ import java.util.Optional;
 final class FileAliases {
   private FileAliases() {}
 
-  /** Returns {@code paths} without aliases. A file keeps its own name in preference to a link's. */
-  static List<Path> removeAliases(List<Path> paths, Terminal terminal) {
+  /**
+   * Returns {@code paths} without aliases. A file keeps its own name in preference to a link's.
+   * With {@code namesGiveTimes}, it keeps one path of each name.
+   */
+  static List<Path> removeAliases(List<Path> paths, boolean namesGiveTimes, Terminal terminal) {
     Map<Object, List<Path>> pathsByFile = new LinkedHashMap<>();
     paths.forEach(
         path -> pathsByFile.computeIfAbsent(getFileKey(path), _ -> new ArrayList<>()).add(path));
@@ -29,11 +32,12 @@ final class FileAliases {
     for (List<Path> aliases :
         pathsByFile.values().stream().flatMap(links -> groupBySidecars(links).stream()).toList()) {
       // A deduplicated archive links the equal images of different days, whose names give the time.
-      Map<Optional<FileTime>, Path> pathsByTime = new LinkedHashMap<>();
-      aliases.forEach(
-          path ->
-              pathsByTime.putIfAbsent(
-                  FileTime.findInProductName(String.valueOf(path.getFileName())), path));
+      Map<Optional<?>, Path> pathsByTime = new LinkedHashMap<>();
+      for (Path path : aliases) {
+        String name = String.valueOf(path.getFileName());
+        pathsByTime.putIfAbsent(
+            namesGiveTimes ? Optional.of(name) : FileTime.findInProductName(name), path);
+      }
       List<Path> kept =
           pathsByTime.keySet().stream().filter(Optional::isPresent).count() > 1
               ? pathsByTime.entrySet().stream()

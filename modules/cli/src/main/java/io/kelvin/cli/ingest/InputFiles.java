@@ -29,12 +29,14 @@ import org.jspecify.annotations.Nullable;
 /** Expands local paths to one source per file. */
 public final class InputFiles {
   private final Function<Path, String> labels;
+  private final boolean namesGiveTimes;
   private final Terminal terminal;
   private final List<Path> listedFiles = new ArrayList<>();
   private final Set<Path> unsupportedFiles = new HashSet<>();
 
   /** {@code labels} gives the text for a path in a message. */
-  private InputFiles(Function<Path, String> labels, Terminal terminal) {
+  private InputFiles(Function<Path, String> labels, boolean namesGiveTimes, Terminal terminal) {
+    this.namesGiveTimes = namesGiveTimes;
     this.labels = labels;
     this.terminal = terminal;
   }
@@ -45,8 +47,9 @@ public final class InputFiles {
    * otherwise a conflict.
    */
   public static List<Source> listSources(
-      List<Path> paths, @Nullable String explicitTileId, Terminal terminal) throws IOException {
-    var listing = new InputFiles(Path::toString, terminal);
+      List<Path> paths, @Nullable String explicitTileId, boolean namesGiveTimes, Terminal terminal)
+      throws IOException {
+    var listing = new InputFiles(Path::toString, namesGiveTimes, terminal);
     for (Path path : paths) {
       // Java resolves the empty path to the working directory.
       if (path.toString().isEmpty()) {
@@ -67,10 +70,12 @@ public final class InputFiles {
       String archiveLocation,
       Optional<String> archiveRevision,
       @Nullable String explicitTileId,
+      boolean namesGiveTimes,
       Terminal terminal)
       throws IOException {
     var listing =
-        new InputFiles(path -> archiveLocation + "!/" + directory.relativize(path), terminal);
+        new InputFiles(
+            path -> archiveLocation + "!/" + directory.relativize(path), namesGiveTimes, terminal);
     listing.addDirectory(directory);
     List<Source> members = new ArrayList<>();
     for (Source source : listing.createSources(archiveLocation, explicitTileId)) {
@@ -93,7 +98,7 @@ public final class InputFiles {
 
   private List<Source> createSources(String location, @Nullable String explicitTileId)
       throws IOException {
-    List<Path> files = FileAliases.removeAliases(listedFiles, terminal);
+    List<Path> files = FileAliases.removeAliases(listedFiles, namesGiveTimes, terminal);
     if (files.isEmpty()) {
       throw createEmptyError(location);
     }

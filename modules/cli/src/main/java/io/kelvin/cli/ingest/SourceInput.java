@@ -100,6 +100,7 @@ final class SourceInput implements TileInput {
   private String computeFingerprint(String sourceRevision) {
     List<Object> parts =
         List.of(
+            getLocation(),
             getOpener().storesFootprints() ? sourceRevision + " footprints" : sourceRevision,
             getOpener().createRequest().options().toJson(),
             new TreeMap<>(context.options().units()));

@@ -109,7 +109,9 @@ public final class SourceLoader implements SourceListener {
         () -> {
           List<Source> sources = List.of(Source.ofEntry(entry));
           if (file instanceof LocalFile(Path path) && Files.isDirectory(path)) {
-            sources = InputFiles.listSources(List.of(path), entry.tileId(), terminal);
+            sources =
+                InputFiles.listSources(
+                    List.of(path), entry.tileId(), options.timePattern() != null, terminal);
             sources.forEach(source -> addSource(inheritTime(source, entry)));
           } else if (entry.tileId() != null
               || FileKind.classifyName(file.getName()) == FileKind.DATA
@@ -196,7 +198,12 @@ public final class SourceLoader implements SourceListener {
       Path directory = Archives.extractMembers(staged.path(), archive.getFile().getName(), staging);
       List<Source> members =
           InputFiles.listMembers(
-              directory, location, staged.revision(), archive.entry().tileId(), terminal);
+              directory,
+              location,
+              staged.revision(),
+              archive.entry().tileId(),
+              options.timePattern() != null,
+              terminal);
       submitter
           .submitSources(
               options.scenes().joinSources(members).stream()

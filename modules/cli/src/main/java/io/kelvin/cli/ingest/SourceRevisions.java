@@ -1,6 +1,5 @@
 package io.kelvin.cli.ingest;
 
-import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.ingest.geotiff.Sidecars;
 import io.kelvin.sources.LocalFile;
@@ -46,9 +45,7 @@ final class SourceRevisions {
         combined =
             combined.flatMap(text -> own.map(added -> text + " " + sidecar.getName() + added));
       } catch (KelvinException failure) {
-        // A bucket that forbids listing answers 403 for an absent key.
-        if (failure.getCode() != ErrorCode.NOT_FOUND
-            && (file instanceof LocalFile || failure.getCode() != ErrorCode.INVALID_INPUT)) {
+        if (!Retries.mayBeAbsent(failure)) {
           throw failure;
         }
       }

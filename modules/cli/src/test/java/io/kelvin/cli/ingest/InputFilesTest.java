@@ -34,7 +34,7 @@ class InputFilesTest {
   }
 
   private List<Source> listInputs(Path... paths) throws IOException {
-    return InputFiles.listSources(List.of(paths), null, terminal);
+    return InputFiles.listSources(List.of(paths), null, false, terminal);
   }
 
   private List<String> listTileIds(Path... paths) throws IOException {
