@@ -20,7 +20,7 @@ tasks and have under a quarter of the backlog. The victim gives back the last ha
 The driver then frees the task's pairs, so that the thief accumulates into its own partials. It does so only if no pair of the task was ever given to a second
 attempt, which might have applied it. Otherwise the bindings stay, and the thief sends its readings to their holders. [Exactly-once](exactly-once.md) is unchanged.
 
-While storage is the bottleneck nothing is recalled. The task would wait as long on any node, and lose its cached and shared input.
+While storage was the bottleneck nothing was recalled, on the guess that the task would wait as long on any node. [That is wrong for disks](batch-order.md).
 
 ## Measurements
 

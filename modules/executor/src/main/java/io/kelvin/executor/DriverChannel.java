@@ -34,6 +34,8 @@ import org.slf4j.LoggerFactory;
  * to the event loop.
  */
 final class DriverChannel {
+  private static final int MIN_RECALLED_BACKLOG = 3;
+
   private static final Logger LOG = LoggerFactory.getLogger(DriverChannel.class);
 
   private record Poll(CompletableFuture<SyncResponse> response, EventLoop.Timer timer) {}
@@ -161,11 +163,27 @@ final class DriverChannel {
     isResponseDue |= !runs.isEmpty();
   }
 
-  /** A task that waits for storage would wait on any node, and lose its cached and shared input. */
+  /**
+   * A node's buffers bound its reads from slow disks, so a long backlog delays all its queries. A
+   * short one is not worth the loss of cached and shared input.
+   */
   private Stream<TaskRun> streamRecallableTasks() {
-    return session.resources.chunkSource().isStorageSlow()
+    return session.resources.chunkSource().isStorageSlow() && countBacklog() < MIN_RECALLED_BACKLOG
         ? Stream.empty()
         : scheduler.streamWaitingTasks().filter(run -> run.session == session);
+  }
+
+  /** While storage is slow every node has waiting tasks, so those of later queries do not count. */
+  private int countBacklog() {
+    if (!session.resources.chunkSource().isStorageSlow()) {
+      return scheduler.getWaitingCount();
+    }
+    long deadlineMillis = session.createDeadlineMillis();
+    return (int)
+        scheduler
+            .streamWaitingTasks()
+            .filter(run -> run.getDeadlineMillis() <= deadlineMillis)
+            .count();
   }
 
   private static AttemptReport.Builder createReport(long attemptId) {
@@ -223,7 +241,7 @@ final class DriverChannel {
         .setOtherQueryCount(otherQueryCount.getAsInt())
         .setIsWaitingForDisks(session.resources.chunkSource().getDiskLoad().isWaiting())
         .setSlowdown(getSlowdown())
-        .setWaitingTaskCount(scheduler.getWaitingCount())
+        .setWaitingTaskCount(countBacklog())
         .setRecallableTaskCount((int) streamRecallableTasks().count())
         .setLongScanNanos(session.longScanNanos.sum())
         .setLongScanReadingCount(session.longScanReadingCount.sum())

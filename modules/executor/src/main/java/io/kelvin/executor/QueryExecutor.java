@@ -241,21 +241,16 @@ public final class QueryExecutor {
     }
   }
 
-  /**
-   * A user's earlier queries of at most twice the size add to a query's size, so that a burst ranks
-   * as one large query.
-   */
   private QueryPriority choosePriority(OpenQueryRequest request) {
+    String user = request.getSpec().getUser();
     double size = request.getReadingsPerCore();
-    for (DriverChannel channel : channels.values()) {
-      OpenQueryRequest other = channel.session.request;
-      if (channel.session.isOpen()
-          && other.getSpec().getUser().equals(request.getSpec().getUser())
-          && other.getReadingsPerCore() <= 2 * request.getReadingsPerCore()) {
-        size += other.getReadingsPerCore();
-      }
-    }
-    return new QueryPriority(request.getSpec().getUser(), size);
+    double[] otherSizes =
+        channels.values().stream()
+            .map(channel -> channel.session)
+            .filter(other -> other.isOpen() && other.request.getSpec().getUser().equals(user))
+            .mapToDouble(other -> other.request.getReadingsPerCore())
+            .toArray();
+    return QueryPriority.chooseBeside(user, size, otherSizes);
   }
 
   /** Returns where the largest other query of the dataset is scanning, or 0. */

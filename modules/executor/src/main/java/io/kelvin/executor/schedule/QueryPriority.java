@@ -1,5 +1,7 @@
 package io.kelvin.executor.schedule;
 
+import java.util.Arrays;
+
 /**
  * How far a query's work yields to that of smaller queries. Each queue of a node is ordered by
  * deadline: the time of arrival plus a deferral that grows with the query's size. Small queries
@@ -8,13 +10,18 @@ package io.kelvin.executor.schedule;
  *
  * @param user whose {@link UserShares share} can promote the work ahead of all deadlines
  * @param readingsPerCore the work on all nodes over all cores, so that every node ranks alike
+ * @param burstReadingsPerCore the size that decides whether the query is small; infinite if it is
+ *     part of a batch, whose queries run in order of arrival
  */
-public record QueryPriority(String user, double readingsPerCore) {
+public record QueryPriority(String user, double readingsPerCore, double burstReadingsPerCore) {
   /** A query is small well below this size, which is less than a task per core. */
   private static final double SMALL_READINGS_PER_CORE = 1 << 18;
 
   /** The time for which a query that is not small yields to small ones. */
   private static final double SMALL_QUERY_LEAD_MILLIS = 16_000;
+
+  /** With this many earlier queries of its user on a node, a query is part of a batch. */
+  private static final int MIN_BATCH_QUERY_COUNT = 3;
 
   private static final double DEFERRAL_MILLIS_PER_READING = 1e-4;
   private static final double MAX_DEFERRAL_MILLIS = 60_000;
@@ -25,8 +32,25 @@ public record QueryPriority(String user, double readingsPerCore) {
    */
   private static final long MAX_BACKDATING_MILLIS = 12_000;
 
+  public QueryPriority(String user, double readingsPerCore) {
+    this(user, readingsPerCore, readingsPerCore);
+  }
+
+  /**
+   * A user's earlier queries of at most twice the size add to a query's size, so that a burst is
+   * not small. In a batch, each small query that overtook would only let a larger one in sooner;
+   * see journal/batch-order.md.
+   */
+  public static QueryPriority chooseBeside(String user, double size, double... otherSizes) {
+    double burstSize =
+        otherSizes.length >= MIN_BATCH_QUERY_COUNT
+            ? Double.POSITIVE_INFINITY
+            : size + Arrays.stream(otherSizes).filter(other -> other <= 2 * size).sum();
+    return new QueryPriority(user, size, burstSize);
+  }
+
   public long getDeferralMillis() {
-    double ratio = readingsPerCore / SMALL_READINGS_PER_CORE;
+    double ratio = burstReadingsPerCore / SMALL_READINGS_PER_CORE;
     return (long)
         Math.min(
             MAX_DEFERRAL_MILLIS,

@@ -1,5 +1,6 @@
 package io.kelvin.executor.schedule;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import org.junit.jupiter.api.Test;
@@ -31,5 +32,26 @@ class QueryPriorityTest {
   private static long getDeadlineMillis(double readingsPerCore, long arrivalMillis) {
     return new QueryPriority("ada", readingsPerCore)
         .getDeadlineMillis(arrivalMillis, arrivalMillis);
+  }
+
+  @Test
+  void smallQueryOvertakesOneLargeQueryOfItsUserButNotABatch() {
+    long largeMillis = new QueryPriority("ada", 4e6).getDeadlineMillis(0, 0);
+    assertTrue(
+        QueryPriority.chooseBeside("ada", 1e4, 4e6).getDeadlineMillis(1000, 1000) < largeMillis);
+    QueryPriority inBatch = QueryPriority.chooseBeside("ada", 1e4, 4e6, 4e6, 4e6);
+    assertTrue(inBatch.getDeadlineMillis(1000, 1000) > largeMillis);
+    // It still overtakes the queries of hours.
+    assertTrue(
+        inBatch.getDeadlineMillis(60_000, 60_000)
+            < new QueryPriority("ada", 1e10).getDeadlineMillis(0, 60_000));
+  }
+
+  @Test
+  void earlierQueriesDoNotDeferALargeOne() {
+    assertEquals(
+        new QueryPriority("ada", 4e6).getDeferralMillis(),
+        QueryPriority.chooseBeside("ada", 4e6, 4e6, 4e6).getDeferralMillis(),
+        1);
   }
 }
