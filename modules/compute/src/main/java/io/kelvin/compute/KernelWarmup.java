@@ -44,6 +44,11 @@ public final class KernelWarmup {
   static boolean warmUpKernels(List<WarmupTiles.Tile> tiles, long deadlineNanos) {
     loadBufferClasses();
     List<WarmupQuery> queries = WarmupQueries.createQueries(tiles);
+    List<WarmupTiles.Tile> segments =
+        tiles.stream()
+            .takeWhile(_ -> System.nanoTime() - deadlineNanos < 0)
+            .map(WarmupTiles::transcodeTile)
+            .toList();
     CompilationMXBean compilers = ManagementFactory.getCompilationMXBean();
     for (int round = 0; round < ROUND_COUNT; round++) {
       for (int index = 0; index < queries.size(); index++) {
@@ -52,7 +57,8 @@ public final class KernelWarmup {
         }
         long startMillis = compilers.getTotalCompilationTime();
         WarmupQuery query = queries.get(index);
-        tiles.forEach(query::addLocally);
+        // Both formats from the first round on, so that no compilation omits a decoder.
+        ((round + index) % 2 == 0 ? tiles : segments).forEach(query::addLocally);
         if ((round + index) % FINISH_INTERVAL == 0) {
           WarmupQuery other = queries.get((index + 1) % queries.size());
           tiles.forEach(query::addAsRows);

@@ -14,7 +14,6 @@ import io.kelvin.protocol.proto.QuerySpec;
 import io.kelvin.protocol.proto.TilePage;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 
 /** The files of a {@link WarmupCluster}: tiles, and segments that each have all of those tiles. */
@@ -89,11 +88,7 @@ final class WarmupDataset {
   private WarmupTiles.Tile createSegment(int number, List<WarmupTiles.Tile> tiles) {
     List<SegmentInput> inputs = new ArrayList<>();
     for (WarmupTiles.Tile tile : tiles) {
-      version++;
-      var member = SegmentDescription.Member.ofTile("tile-" + version, version, "", tile.index());
-      BitSet chunks = new BitSet();
-      chunks.set(0, tile.index().getChunkCount());
-      inputs.add(new SegmentInput(tile.index(), List.of(member), chunks, tile.bytes()::slice));
+      inputs.add(WarmupTiles.createInput(tile, ++version));
     }
     var origin = new SegmentDescription.Origin(NAME, 1, number, SEGMENT_COUNT, List.of());
     SegmentWriter writer = new SegmentWriter(origin, inputs);

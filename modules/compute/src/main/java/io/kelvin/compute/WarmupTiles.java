@@ -5,6 +5,9 @@ import io.kelvin.core.VariableStats;
 import io.kelvin.format.PackedColumn;
 import io.kelvin.format.PackedType;
 import io.kelvin.format.Packing;
+import io.kelvin.format.SegmentDescription;
+import io.kelvin.format.SegmentInput;
+import io.kelvin.format.SegmentWriter;
 import io.kelvin.format.Strides;
 import io.kelvin.format.TileData;
 import io.kelvin.format.TileEncoder;
@@ -14,6 +17,7 @@ import io.kelvin.synthetic.Layout;
 import io.kelvin.synthetic.SyntheticDataset;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +57,27 @@ final class WarmupTiles {
             generateTrack(PackedType.INT32))
         .map(tile -> encodeTile(addFloat64Variables(tile)))
         .toList();
+  }
+
+  /** Returns a segment of format version 4 with the tile's chunks, and its only view. */
+  static Tile transcodeTile(Tile tile) {
+    ByteBuffer scratch = ByteBuffer.allocate(tile.bytes().remaining());
+    SegmentWriter writer =
+        new SegmentWriter(
+            new SegmentDescription.Origin("warmup", 1, 0, 1, List.of()),
+            List.of(createInput(tile, 1)),
+            new SegmentWriter.Scratch((_, range) -> scratch.put(range), scratch::slice));
+    ByteBuffer bytes = ByteBuffer.allocateDirect(writer.getLength());
+    writer.writeTo((_, range) -> bytes.put(range));
+    return new Tile(TileIndex.parse(bytes.flip()).findView(0), bytes);
+  }
+
+  /** Selects all chunks of a tile for a segment. */
+  static SegmentInput createInput(Tile tile, long version) {
+    var member = SegmentDescription.Member.ofTile("tile-" + version, version, "", tile.index());
+    BitSet chunks = new BitSet();
+    chunks.set(0, tile.index().getChunkCount());
+    return new SegmentInput(tile.index(), List.of(member), chunks, tile.bytes()::slice);
   }
 
   static DatasetStats summarizeTiles(List<Tile> tiles) {

@@ -17,7 +17,9 @@ class KernelWarmupTest {
   void everyQueryScansAndFinishesEveryTile() {
     var tiles = WarmupTiles.createTiles();
     var queries = WarmupQueries.createQueries(tiles);
+    var segments = tiles.stream().map(WarmupTiles::transcodeTile).toList();
     for (WarmupQuery query : queries) {
+      segments.forEach(query::addLocally);
       tiles.forEach(query::addLocally);
       tiles.forEach(query::addAsRows);
       tiles.forEach(
