@@ -29,6 +29,8 @@ One file per design decision, with every option, its numbers and the wrong guess
 - [The scan and the compilers on a mixed archive](archive-scan.md)
 - [Mapping from quanta and axes, and comparing packed keys](scan-structure.md)
 - [Footprints](footprints.md)
+- [Warming up whole queries](query-warm-up.md)
+- [Stopping early for the latest reading](early-stop.md)
 
 ## Planning and scheduling
 
@@ -47,6 +49,8 @@ One file per design decision, with every option, its numbers and the wrong guess
 - [Recalling tasks from a busy node](task-recall.md)
 - [Kept states: answering a query from an earlier one](kept-states.md)
 - [Whole tiles per task and region](tile-units.md)
+- [The order of a batch, and recall from nodes that wait for disks](batch-order.md)
+- [The remaining time](remaining-time.md)
 
 ## Failures
 
@@ -58,6 +62,7 @@ One file per design decision, with every option, its numbers and the wrong guess
 - [Promise audit](promise-audit.md)
 - [Failing in time when all replicas hang](hung-storage.md)
 - [Fault tests with a tile cache](caches-in-fault-tests.md)
+- [Outages, maintenance, and a node's status](outages.md)
 
 ## Ingest
 
@@ -74,6 +79,8 @@ One file per design decision, with every option, its numbers and the wrong guess
 - [Which map projections to trust](map-projections.md)
 - [The speed of ingest](ingest-speed.md)
 - [Acknowledging a repeated upload](repeated-uploads.md)
+- [Skipping unchanged sources](unchanged-sources.md)
+- [Scenes of several files](scenes.md)
 
 ## Storage
 
@@ -97,8 +104,10 @@ One file per design decision, with every option, its numbers and the wrong guess
 - [A queue per disk](disk-queue.md)
 - [The compaction job](compaction-job.md)
 - [Queries on segments](segment-queries.md)
-- [Segments, and why the cold day with large tiles gains nothing](segments.md)
+- [Segments](segments.md)
 - [The checks of compaction](compaction-checks.md)
+- [Compaction by default](compaction-by-default.md)
+- [Full-size disk reads](full-reads.md)
 
 ## The catalog
 
@@ -112,12 +121,14 @@ One file per design decision, with every option, its numbers and the wrong guess
 - [Automatic backups of the catalog](catalog-backups.md)
 - [Retention periods in the catalog](retention.md)
 - [Feature levels](feature-levels.md)
+- [Deleting tiles in bulk, and datasets](bulk-deletion.md)
 - [False deaths and resignations on congested storage links](lossy-links.md)
 
 ## Results and clients
 
 - [The codec of result chunks](result-codec.md)
 - [Converting results](export-speed.md)
+- [Detached queries and resumed downloads](detached-queries.md)
 - [GDAL over HTTP, ranges, and the token of a lazy result](gdal-over-http.md)
 - [Start-up of the command line](command-line-start-up.md)
 - [Deterministic projections, and pruning for them](projected-grids.md)
