@@ -5,10 +5,19 @@ import static io.kelvin.format.ColumnDecoder.OUTPUT_LENGTH;
 import static io.kelvin.format.CoordinateQuantizer.ROUNDING_ADDEND;
 import static io.kelvin.format.Simd.DOUBLES;
 import static io.kelvin.format.Simd.DOUBLE_LANES;
+import static io.kelvin.format.Simd.HALF_INTS;
 import static io.kelvin.format.Simd.INDEX_MASK;
+import static io.kelvin.format.Simd.INTS;
+import static io.kelvin.format.Simd.INT_LANES;
+import static io.kelvin.format.Simd.LONGS;
 import static io.kelvin.format.Surface.MAX_DEGREE;
+import static jdk.incubator.vector.VectorOperators.I2L;
+import static jdk.incubator.vector.VectorOperators.L2I;
+import static jdk.incubator.vector.VectorOperators.LSHR;
 
 import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.LongVector;
 
 /**
  * Evaluates a {@link Surface} a page at a time, by Horner's rule: first in v for each power of u,
@@ -136,8 +145,19 @@ final class SurfaceEvaluator {
   }
 
   private static void addIntegers(double[] predictions, int[] corrections, int count, int[] keys) {
-    for (int i = 0; i < count; i++) {
-      keys[i] = (int) Double.doubleToRawLongBits(predictions[i] + ROUNDING_ADDEND) + corrections[i];
+    for (int i = 0; i < count; i += DOUBLE_LANES) {
+      LongVector bits =
+          DoubleVector.fromArray(DOUBLES, predictions, i).add(ROUNDING_ADDEND).reinterpretAsLongs();
+      ((IntVector) bits.convertShape(L2I, HALF_INTS, 0)).intoArray(keys, i);
+    }
+    addKeys(corrections, count, keys);
+  }
+
+  private static void addKeys(int[] addends, int count, int[] keys) {
+    for (int i = 0; i < count; i += INT_LANES) {
+      IntVector.fromArray(INTS, keys, i)
+          .add(IntVector.fromArray(INTS, addends, i))
+          .intoArray(keys, i);
     }
   }
 
@@ -149,11 +169,15 @@ final class SurfaceEvaluator {
 
   private static void addDoubleBits(
       double[] predictions, int[] lows, int[] highs, int count, int[] keys, int[] highKeys) {
-    for (int i = 0; i < count; i++) {
-      long bits = Double.doubleToRawLongBits(predictions[i]) + lows[i];
-      keys[i] = (int) bits;
-      highKeys[i] = (int) (bits >>> Integer.SIZE) + highs[i];
+    for (int i = 0; i < count; i += DOUBLE_LANES) {
+      LongVector low =
+          (LongVector) IntVector.fromArray(HALF_INTS, lows, i).convertShape(I2L, LONGS, 0);
+      LongVector bits =
+          DoubleVector.fromArray(DOUBLES, predictions, i).reinterpretAsLongs().add(low);
+      ((IntVector) bits.convertShape(L2I, HALF_INTS, 0)).intoArray(keys, i);
+      ((IntVector) bits.lanewise(LSHR, 32).convertShape(L2I, HALF_INTS, 0)).intoArray(highKeys, i);
     }
+    addKeys(highs, count, highKeys);
   }
 
   private static double[] listDoubledRanks(int pageLength) {
