@@ -1,5 +1,27 @@
 # What the correctness fixes cost
 
+## From 0.3.0 to b13c865c
+
+The merged engine had not been timed on the full peer set-up, and it lacks the prefetch of indexes and the lower compile thresholds. 4cb9b28 and b13c865c
+ran alternately, three times each, on 16 of the 32 vCPUs of an otherwise idle AMD EPYC machine. Each commit ingested `swath` once. Each run then started new
+processes for `benchmarks/peer_setup.py GRANULES WORK QUERIES --steps concurrent`. No run was discarded, and all had the digest `c13d96c14165e98d`.
+
+| Seconds | Commit | Run 1 | Run 2 | Run 3 | Median |
+|---|---|---|---|---|---|
+| First round | 4cb9b28 | 8.09 | 6.72 | 6.76 | 6.76 |
+| | b13c865c | 5.37 | 5.02 | 5.19 | 5.19 |
+| Timed rounds | 4cb9b28 | 4.18, 3.61, 3.53 | 4.56, 4.38, 4.17 | 3.81, 3.52, 3.50 | 3.61 |
+| | b13c865c | 3.69, 3.36, 3.52 | 4.08, 3.85, 4.20 | 3.35, 3.31, 3.80 | 3.52 |
+| CPU time of the median round, all roles | 4cb9b28 | 52.4 | 60.6 | 51.4 | 52.4 |
+| | b13c865c | 47.4 | 53.4 | 46.3 | 47.4 |
+
+- **b13c865c is no slower.** It won each pair, but the ranges overlap, so its 3% is no gain. The medians are those of the runs' medians.
+- It takes a tenth less CPU time, but keeps the cores 84% busy instead of 91%. The workers take 30 core-seconds, so 2.28 s, a tenth of DuckDB's time, is out of reach
+  without a faster scan. DuckDB was not run again.
+- Neither the prefetch nor the thresholds were restored. The event loops take 3.5 core-seconds in both, and the network threads less than before.
+- Medium queries wait longer beside the large ones: query 06 took 3.1 to 3.6 s instead of 1.3 to 2.2, and query 08 2.7 to 2.9 s instead of 1.0 to 1.5.
+- The single ingests took 51.3 and 48.2 s. The data was not compacted, so none of it was in format 4.
+
 ## From 0.3.0 to 0.4.0
 
 The leader now decides duplicates, the catalog is backed up continuously, files are read by layouts, and cell edges have a tolerance. The first three
