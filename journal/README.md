@@ -50,6 +50,7 @@ One file per design decision, with every option, its numbers and the wrong guess
 - [Kept states: answering a query from an earlier one](kept-states.md)
 - [Whole tiles per task and region](tile-units.md)
 - [The order of a batch, and recall from nodes that wait for disks](batch-order.md)
+- [Fair shares on top of deadlines](fair-shares.md)
 - [The remaining time](remaining-time.md)
 
 ## Failures
@@ -108,6 +109,7 @@ One file per design decision, with every option, its numbers and the wrong guess
 - [The checks of compaction](compaction-checks.md)
 - [Compaction by default](compaction-by-default.md)
 - [Full-size disk reads](full-reads.md)
+- [A denser codec at compaction](dense-codec.md)
 
 ## The catalog
 

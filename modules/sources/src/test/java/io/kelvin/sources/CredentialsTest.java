@@ -12,11 +12,15 @@ class CredentialsTest {
   @Test
   void readsEachMachineOfNetrcButNotItsDefault() {
     String text =
-        "\uFEFFmachine A.example login ada password \"two \\\"words\\\"\"\r\n"
-            + "# machine c.example login x password y\n"
-            + "machine b.example\n\tpassword default\n\tlogin bob\n"
-            + "machine d.example login carol\n"
-            + "default login anonymous password guest\n";
+        """
+        \uFEFFmachine A.example login ada password "two \\"words\\""\r
+        # machine c.example login x password y
+        machine b.example
+        \tpassword default
+        \tlogin bob
+        machine d.example login carol
+        default login anonymous password guest
+        """;
     assertEquals(
         Map.of("a.example", "ada:two \"words\"", "b.example", "bob:default"),
         Netrc.parseCredentials(text).entrySet().stream()
