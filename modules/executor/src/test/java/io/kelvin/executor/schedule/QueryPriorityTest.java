@@ -50,8 +50,8 @@ class QueryPriorityTest {
   @Test
   void earlierQueriesDoNotDeferALargeOne() {
     assertEquals(
-        new QueryPriority("ada", 4e6).getDeferralMillis(),
-        QueryPriority.chooseBeside("ada", 4e6, 4e6, 4e6).getDeferralMillis(),
+        (double) new QueryPriority("ada", 4e6).getDeferralMillis(),
+        (double) QueryPriority.chooseBeside("ada", 4e6, 4e6, 4e6).getDeferralMillis(),
         1);
   }
 }
