@@ -1,5 +1,91 @@
 # Promise audit
 
+## The audit of 7bf4f6d1
+
+**Commit checked: `7bf4f6d1`, with caches, and with compaction into tile format 4. No run had a wrong grid or a lost tile. Two of six runs had one
+violation each: [a compaction did not end within 180 s](#finding-compaction-starves-under-faults-and-query-load), which is not fixed.**
+The check was made by a model that wrote none of the engine.
+
+### Counts
+
+Each run was made once, three at a time, on 4 of 32 cores each, at a load average of 90 to 130. The changes in parentheses were made by temporary drivers.
+
+| `tests/faults/run` | Faults | Requests | Commits | Results | With cache hits | From a kept state | Swaps | Violations |
+|---|---|---|---|---|---|---|---|---|
+| `random --dataset large --seconds 270 --seed 6201` | 134 | 12,283 | 717 | 90 | 83 | 7 | 2 | **1** |
+| `random --tls --replicas 3 --seconds 240 --seed 6205` | 93 | 10,133 | 378 | 105 | 96 | 11 | 3 | **1** |
+| `random --seconds 270 --seed 6202` (2 query clients for 12) | 132 | 6,238 | 686 | 67 | 61 | 7 | 46 | 0 |
+| `reuse --seconds 240 --seed 6204` (continuous compaction, no restore) | 84 | 24,436 | 183 | 1,026 | 766 | 708 | 95 | 0 |
+| `reuse --seconds 240 --seed 6203` | 103 | 27,980 | 172 | 1,209 | 861 | 821 | 0 | 0 |
+| `reuse --memory 16 --seconds 240 --seed 6206` | 121 | 16,157 | 136 | 315 | 266 | 159 | 0 | 0 |
+| **Total** | **667** | **97,227** | **2,272** | **2,812** | **2,133** | **1,713** | **146** | **2** |
+
+The driver of seed 6204 failed after its load had ended, since it lacked a main guard for the checker's processes. `tests/faults/run check` then checked its history.
+
+| Promise | Evidence |
+|---|---|
+| P1 | 2,812 results and 836 later reads have the reference's bits. 198 had lost a node and 146 their driver, 204 ran in passes, 60 spilled, and 112 were recomputed |
+| P2 | Every new tile's reply, and each final catalog and disk |
+| P3 | Every history, also across 146 swaps and 2 restores. 469 delayed retries undid nothing |
+| P4 | No partial grid, and no query failed for a fault. The checker files the two compactions under this rule |
+| P5 | 18 refusals, and 1,206 queries seen queued with a reason |
+
+### Finding: compaction starves under faults and query load
+
+With the 12 query clients of `random`, the first batch was not swapped until the faults had ended, in any of four runs. Three of them exceeded the checker's
+limit of 180 s: the two above, and seed 6101 before the last changes. Seed 6103 took 176 s.
+
+Each new leader starts the batch again. Elections are not the only cause, since one leader of seed 6201 lasted 68 s without a swap. The batches that did finish
+took 26 s for 17 MB and 62 s for 6 MB. With 2 query clients, the first batch of 6 MB took 1.4 s. The likely cause is the limit of one task with a pause of 1 s
+while a query waits for memory; that was not verified.
+
+So on a busy machine **`random` checks no swap under faults**, even when it passes. The evidence for swaps is from seeds 6202 and 6204, and from 6104 before
+the last changes (41 swaps, 89 faults, no violation).
+
+### Attempts to break compaction
+
+Temporary scripts used the Python client and the command line on local clusters. They ran on builds of the last 50 minutes before the audited commit, some of
+which had the transcoder merged in before it landed. They compare hashes of exact sums, counts and extremes before and after, with `"cache": false`. No hash differed.
+
+| Check | Size |
+|---|---|
+| Generated tiles: ten data types, extreme and subnormal values, gaps, eight encodings of coordinates, poles, the antimeridian, degenerate shapes | 600 tiles and 600 queries |
+| Published files | 15 files and 237 queries, twice; 5 of them also with footprints |
+| Tiles of 4cb9b28, and tiles and segments of 0.5.0; then deletions, replacements, and 3 kills during the compaction | 26 queries on each of two snapshots |
+| On that cluster: repeated ingests, duplicates, one sector zeroed in both copies of each segment, and a restore from before the compaction | Equal tile lists and duplicate lists, and those queries |
+| Segments written with AVX-512 and without AVX, read with those and with AVX2 | 60 queries each |
+| A dataset deleted and undeleted during its compaction; bulk deletion, purge and rewrite; the name used again | 10 queries at each of five steps |
+| `tests/random_queries/run --compact --seed 6102`, against NumPy | 89 results |
+| The early stop against the same query with a count, on tiles and segments, after deletions, and with 129 kills | 711 results, of which 377 read fewer readings |
+
+| Finding | State |
+|---|---|
+| One tile that exceeds a task's memory keeps the other tiles of its dataset uncompacted | A known issue |
+| A duplicate check takes 72 s for 40,000 readings within 0.00002°, on tiles and on segments | Not fixed |
+| The files of purged tiles and of emptied segments stay until `upload_timeout_seconds` has passed; the manual said "at once" | The manual is corrected |
+
+### Attempts to break sources and maintenance
+
+Five cases lost or misread data with exit status 0. `4ef731b0` fixed them, and the same script confirmed that.
+
+| Case | Before the fix |
+|---|---|
+| `.jp2`, `.h4` and `.he4` files and a Zarr store in a directory | Skipped with a note |
+| Two concatenated tar archives | The second one's members were dropped |
+| `--skip-unchanged` on another directory's file of the same name, size and modification time | Skipped as unchanged |
+| Hard links whose names give different times | One time was dropped |
+| A remote sidecar that answers 400 | The raster was ingested without its scale. 410 still counts as absent |
+
+A gzip file that is padded with zeros is still refused. Maintenance and outages behaved as documented: simultaneous requests, compaction and a leader's
+death during a maintenance, a second dead node, expiry, a wiped disk, and half of the storage nodes absent beyond the outage timeout.
+
+### Not covered
+
+- Real or emulated hard disks, power loss and torn writes: every disk of the fault runs was a tmpfs.
+- The directed scenarios, faults longer than 6 s or beyond the tolerance, racks, clock skew, several users, and a rolling upgrade.
+- Fair shares, detached queries, scenes and the web page. Footprints were only compared with themselves, without faults.
+- Ingest over HTTPS, and credentials across redirects.
+
 ## The audit of b18e284c
 
 **Commit checked: `b18e284c`, with compaction off, as by default. No run had a violation.** A first round on `318e0ad5` found two defects of the
