@@ -94,3 +94,9 @@ for memory. Parts of units are now sized by the share of the area that the grid 
 The busy scenes are 347 MB, or 265 full reads. Only the second run waited for the nodes' warm-up, so its tasks arrived at other times; the rise for `events` was not examined.
 
 The 12 queries over `swath`, from 4,476 compacted granules on 8 compute nodes, took 9.1 s and 8,300 requests for 7.5 GB. 4cb9b28 was not run again; its recorded time is 213 s.
+
+## The whole design against 4cb9b28
+
+With format 4, the warm-up of whole queries and the order of batches, `7bf4f6d1` had a p95 of 4.0 s and a total of 11.9 s on seed 31
+([the runs](../docs/benchmarks.md#cold-day)). The parts were not timed separately there. The total is within 8% of the 11.0 s that its requests take, at 0.98 MB each.
+A total of 7.3 s allows 8,760 requests and 11.7 GB. Residuals that are read whole are the largest known waste of bytes, about a fifth in the [codec's model](dense-codec.md).
