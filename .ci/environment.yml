@@ -18,6 +18,7 @@ dependencies:
   - pip
   - prometheus_client
   - psutil
+  - pyhdf
   - pyproj
   - pytest
   - pytest-xdist

@@ -38,7 +38,7 @@ class Tile:
     variables: list[Column]
 
 
-def read_tile(path: Path, instant: str | None = None) -> Tile:
+def read_tile(path: Path, instant: str = "", lat_path: str = "") -> Tile:
     command: list[str | Path] = [
         Path(os.environ["JAVA_HOME"]) / "bin" / "java",
         "--add-modules=jdk.incubator.vector",
@@ -46,7 +46,8 @@ def read_tile(path: Path, instant: str | None = None) -> Tile:
         *("-cp", ROOT / "build" / "current" / "lib" / "*"),
         Path(__file__).with_name("ColumnPrinter.java"),
         path,
-        *([instant] if instant else []),
+        instant,
+        lat_path,
     ]
     with tempfile.TemporaryFile() as output:
         process = subprocess.run(command, stdout=output, stderr=subprocess.PIPE, text=True, check=False)

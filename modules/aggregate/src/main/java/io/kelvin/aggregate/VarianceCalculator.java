@@ -78,10 +78,7 @@ record VarianceCalculator(
   }
 
   private double computeExactVariance(int cell, long count) {
-    ExactNumber squares = ExactNumber.ZERO;
-    for (SumAccumulator part : squareSums) {
-      squares = squares.add(part.getExactSum(cell));
-    }
+    ExactNumber squares = SumAccumulator.addExactSums(squareSums, cell);
     ExactNumber sum = sums.getExactSum(cell);
     return squares
         .multiply(ExactNumber.valueOf(count, 0))

@@ -78,6 +78,7 @@ final class DatasetSummary {
   private final LegacyClassTable legacySourceSchemaIds = new LegacyClassTable();
 
   private final DuplicateGroups groups = new DuplicateGroups();
+  private final SnapshotPins pins = new SnapshotPins();
 
   DatasetSummary(String name) {
     totals = DatasetRecord.newBuilder().setName(name);
@@ -156,6 +157,22 @@ final class DatasetSummary {
 
   DuplicateGroups getGroups() {
     return groups;
+  }
+
+  SnapshotPins getPins() {
+    return pins;
+  }
+
+  boolean hasTilesAt(long version) {
+    return variables.values().stream().anyMatch(variable -> variable.existsAt(version));
+  }
+
+  /** Returns the largest radius of a footprint at {@code version}, or ever if that is forgotten. */
+  double getMaxRadiusDegrees(long version) {
+    Variable variable = variables.get(FootprintColumns.MAX_RADIUS_NAME);
+    return variable == null
+        ? 0
+        : Math.clamp(variable.history.findStats(version).orElse(variable.stats).max(), 0, 180);
   }
 
   List<String> getVariableNames(TileDetails tile) {
@@ -353,7 +370,7 @@ final class DatasetSummary {
       } else {
         variable.history.addLegacyTile(stats);
       }
-      variable.history.recordPeriod(version, oldestVersion);
+      variable.history.recordPeriod(version, pins.extendOldestVersion(oldestVersion));
     }
     return classIds;
   }
@@ -389,7 +406,7 @@ final class DatasetSummary {
     for (VariableInfo info : infos) {
       VariableHistory history = Objects.requireNonNull(variables.get(info.getName())).history;
       classIds.add(history.classifyLegacyTile(StatsMessages.fromMessage(info)));
-      history.recordPeriod(nextVersion, oldestVersion);
+      history.recordPeriod(nextVersion, pins.extendOldestVersion(oldestVersion));
     }
     legacyClasses.addTile(tile.getVersion(), classIds);
   }
@@ -412,7 +429,7 @@ final class DatasetSummary {
         variable.history.removeLegacyTile(
             legacyClassIds == null ? null : legacyClassIds.get(index));
       }
-      variable.history.recordPeriod(endVersion, oldestVersion);
+      variable.history.recordPeriod(endVersion, pins.extendOldestVersion(oldestVersion));
       if (--variable.liveTileCount == 0) {
         variable.transitionVersions.add(endVersion);
       }
@@ -421,7 +438,8 @@ final class DatasetSummary {
 
   private void recordReadingCount(long version, long oldestVersion) {
     if (!exceedsUint32.isEmpty()) {
-      exceedsUint32.setValue(version, totals.getReadingCount() > MAX_UINT32, oldestVersion);
+      exceedsUint32.setValue(
+          version, totals.getReadingCount() > MAX_UINT32, pins.extendOldestVersion(oldestVersion));
     }
   }
 

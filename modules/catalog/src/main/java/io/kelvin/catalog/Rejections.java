@@ -26,4 +26,8 @@ final class Rejections {
           Json.describe(value));
     }
   }
+
+  static KelvinException createDatasetNotFound(String name) {
+    return create(ErrorCode.NOT_FOUND, "no dataset has the name %s", Json.describe(name));
+  }
 }

@@ -120,7 +120,9 @@ public final class ComputeNode {
                 config.dataDirectory().resolve("spill"), DataDirectory.SPILL_FILE_NAME),
             createCacheDisk(runtime, "cache", config.coreCount() + 1, config.cacheBytes()),
             createCacheDisk(runtime, "states", config.coreCount(), config.stateBytes()),
-            blobs::storePack));
+            blobs::storePack,
+            new ZoneReader(
+                blobs.getContext(), 1000 * config.cluster().get(Setting.OUTAGE_TIMEOUT_SECONDS))));
   }
 
   private static CacheDisk createCacheDisk(

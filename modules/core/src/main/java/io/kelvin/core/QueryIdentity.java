@@ -1,6 +1,7 @@
 package io.kelvin.core;
 
 import java.lang.reflect.RecordComponent;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -19,6 +20,7 @@ public final class QueryIdentity {
           "groupCount",
           "disabledOptimizations",
           "snapshotVersion",
+          "snapshotName",
           "cache",
           "json",
           "fingerprint");
@@ -58,10 +60,17 @@ public final class QueryIdentity {
 
   private static List<@Nullable Object> describeGrid(Grid grid) {
     Object cells =
-        grid.mapping() instanceof ProjectedMapping projected
-            ? List.of(
-                projected.crs().definition(), projected.getExtent(), grid.width(), grid.height())
-            : grid.mapping();
-    return Arrays.asList(cells, grid.getTimeStep(), grid.hasFootprints());
+        switch (grid.mapping()) {
+          case GeographicMapping geographic -> geographic;
+          case ProjectedMapping projected ->
+              List.of(
+                  projected.crs().definition(), projected.getExtent(), grid.width(), grid.height());
+          case ZoneMapping zones ->
+              List.of(zones.summary().hash(), zones.width(), zones.radiusMeters());
+        };
+    List<@Nullable Object> parts =
+        new ArrayList<>(Arrays.asList(cells, grid.getTimeStep(), grid.hasFootprints()));
+    grid.grouping().getAxes().forEach(axis -> parts.add(axis.describeGroups()));
+    return parts;
   }
 }

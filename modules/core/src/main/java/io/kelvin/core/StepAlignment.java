@@ -10,10 +10,12 @@ import java.util.stream.IntStream;
  */
 public final class StepAlignment {
   private final BitSet alignedGroups = new BitSet();
+  private final int stepsPerBlock;
   private final int groupShift;
   private double keptMillis;
 
-  public StepAlignment(Grid base, Grid grid, int stepsPerBlock) {
+  public StepAlignment(Grid base, Grid grid, int layersPerBlock) {
+    stepsPerBlock = Math.ceilDiv(layersPerBlock, grid.grouping().getGroupCount());
     long firstCommonMillis = Math.max(base.startMillis(), grid.startMillis());
     int stepShift = base.findStep(firstCommonMillis) - grid.findStep(firstCommonMillis);
     groupShift = stepShift / stepsPerBlock;
@@ -33,6 +35,11 @@ public final class StepAlignment {
   /** Returns a step group's index in the base, less its index in the grid. */
   public int getGroupShift() {
     return groupShift;
+  }
+
+  /** Returns the number of steps in a step group. */
+  public int getStepsPerBlock() {
+    return stepsPerBlock;
   }
 
   public IntStream getAlignedGroups() {

@@ -2,6 +2,7 @@ package io.kelvin.export;
 
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.ExportTrailer;
+import io.kelvin.core.Grid;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
 import java.io.IOException;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts a Zarr result to the format that the output's extension names, in bounded memory. */
 public final class Exporter {
-  /** Every format records this near the start of the file, as the name of its producer. */
+  /** Every binary format records this near the start of the file, as the name of its producer. */
   static final String PRODUCER = ExportTrailer.PRODUCER;
 
   private Exporter() {}
@@ -29,6 +30,7 @@ public final class Exporter {
   public static void export(Path zarr, Path output, @Nullable String arrayName) {
     ExportFormat format = ExportFormat.requireFormat(output);
     ResultView result = ResultView.open(zarr, arrayName);
+    format.checkGrid(result.grid());
     if (Files.isDirectory(output)) {
       throw new KelvinException(ErrorCode.INVALID_INPUT, "output " + output + " is a directory");
     }
@@ -43,7 +45,7 @@ public final class Exporter {
               StandardOpenOption.READ,
               StandardOpenOption.WRITE)) {
         format.writeResult(result, new FileOutput(channel));
-        ExportChecksum.appendTrailer(channel, format);
+        ExportChecksum.recordChecksum(temporary, channel, format);
         channel.force(true);
         Files.move(temporary, output, StandardCopyOption.ATOMIC_MOVE);
       } finally {
@@ -74,6 +76,11 @@ public final class Exporter {
     }
   }
 
+  /** Throws INVALID_INPUT if the format of {@code output} cannot hold a result of {@code grid}. */
+  public static void checkGrid(Path output, Grid grid) {
+    ExportFormat.requireFormat(output).checkGrid(grid);
+  }
+
   static void checkArrayName(@Nullable String arrayName, List<String> arrayNames) {
     if (arrayName != null && !arrayNames.contains(arrayName)) {
       throw new KelvinException(
@@ -91,7 +98,7 @@ public final class Exporter {
     try (FileChannel channel = FileChannel.open(file)) {
       // The target of a symbolic link can have any extension.
       for (ExportFormat format : ExportFormat.values()) {
-        if (ExportChecksum.hasValidTrailer(channel, format)) {
+        if (ExportChecksum.hasValidChecksum(file, channel, format)) {
           return true;
         }
       }

@@ -42,9 +42,11 @@ public final class BaseState {
     Grid baseGrid = query.grid().withTime(state.getTimeJson());
     baseBlocks = BlockLayouts.create(baseGrid, setBlocks(PlanShape.newBuilder()).build());
     StepAlignment alignment = new StepAlignment(baseGrid, query.grid(), state.getStepsPerBlock());
-    long groupBlockCount = baseBlocks.getSpatialBlockCount();
+    long groupBlockCount =
+        (long) baseBlocks.getSpatialBlockCount()
+            * Math.ceilDiv(baseGrid.grouping().getGroupCount(), baseBlocks.layersPerBlock());
     boolean hasTooManyBlocks =
-        groupBlockCount * Math.ceilDiv(query.grid().getStepCount(), state.getStepsPerBlock())
+        groupBlockCount * Math.ceilDiv(query.grid().getStepCount(), alignment.getStepsPerBlock())
             > ShapeChooser.MAX_BLOCK_COUNT;
     blockShift = hasTooManyBlocks ? 0 : (int) (alignment.getGroupShift() * groupBlockCount);
     if (!hasTooManyBlocks) {

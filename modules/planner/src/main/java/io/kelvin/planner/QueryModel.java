@@ -14,6 +14,7 @@ import io.kelvin.core.Optimization;
 import io.kelvin.core.ProjectedMapping;
 import io.kelvin.core.Query;
 import io.kelvin.core.VariableStats;
+import io.kelvin.core.ZoneMapping;
 import io.kelvin.protocol.QuerySpecs;
 import io.kelvin.protocol.StatsMessages;
 import io.kelvin.protocol.proto.QuerySpec;
@@ -72,11 +73,9 @@ public record QueryModel(
             + estimatePositionBytes(stats, mapping);
 
     double cost = 0;
-    for (Expression input : query.getInputs()) {
-      cost += ExpressionCost.estimate(input);
+    for (Expression expression : query.listExpressions()) {
+      cost += ExpressionCost.estimate(expression);
     }
-    Expression where = query.where();
-    cost += where == null ? 0 : ExpressionCost.estimate(where);
     return new QueryModel(
         spec,
         query,
@@ -84,7 +83,9 @@ public record QueryModel(
         storedBytes / (double) Math.max(1, stats.readingCount()),
         mappingCost + DECODING_COST_PER_COLUMN * (columns.size() + 2),
         cost,
-        estimateCellsPerReading(spec, query.grid().mapping()));
+        mapping instanceof ZoneMapping zones
+            ? (accumulator.getVariableBytesPerReading() > 0 ? zones.summary().overlapCount() : 1)
+            : estimateCellsPerReading(spec, mapping));
   }
 
   /** Takes a footprint for a square. Near a pole, a geographic grid has more columns across it. */

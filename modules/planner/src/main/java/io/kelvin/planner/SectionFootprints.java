@@ -4,6 +4,7 @@ import io.kelvin.core.BlockLayout;
 import io.kelvin.core.Bounds;
 import io.kelvin.core.CellMapping;
 import io.kelvin.core.Grid;
+import io.kelvin.core.Grouping;
 import io.kelvin.protocol.proto.PlanShape;
 import java.util.Arrays;
 
@@ -11,7 +12,7 @@ import java.util.Arrays;
  * The blocks that each section can touch, and the density of readings that follows from them.
  *
  * <p>A section's readings are taken to be uniform over its bounds. Blocks are addressed by their
- * <em>raster index</em> (step group, row, column), so that the curve is evaluated once per block.
+ * <em>raster index</em> (layer range, row, column), so that the curve is evaluated once per block.
  */
 final class SectionFootprints {
   /** Receives the estimated number of a section's readings in one block, which is positive. */
@@ -246,8 +247,14 @@ final class SectionFootprints {
     if (extents[extentOffset + COLUMNS] == ABSENT) {
       return false;
     }
-    extents[extentOffset + GROUPS] = toStepGroups(bounds.minTimeMillis());
-    extents[extentOffset + GROUPS + 1] = toStepGroups(bounds.maxTimeMillis());
+    if (grid.grouping().isEmpty()) {
+      extents[extentOffset + GROUPS] = toStepGroups(bounds.minTimeMillis());
+      extents[extentOffset + GROUPS + 1] = toStepGroups(bounds.maxTimeMillis());
+    } else {
+      Grouping.Range layers = grid.findLayers(bounds);
+      extents[extentOffset + GROUPS] = toLayerRanges(layers.first());
+      extents[extentOffset + GROUPS + 1] = toLayerRanges(layers.last() + 0.999);
+    }
     double share =
         Math.min(1, selectedAreaShare)
             * getShare(
@@ -288,15 +295,18 @@ final class SectionFootprints {
   }
 
   private float toStepGroups(long timeMillis) {
-    if (layout.getStepGroupCount() == 1) {
+    if (layout.getLayerRangeCount() == 1) {
       return 0;
     }
     int step = grid.getNearestStep(timeMillis);
     double start = (double) grid.getStepStartMillis(step);
     double fraction =
         ((double) timeMillis - start) / ((double) grid.getStepStartMillis(step + 1) - start);
-    return toBlocks(
-        step + Math.clamp(fraction, 0, 0.999), grid.getStepCount(), layout.stepsPerBlock());
+    return toLayerRanges(step + Math.clamp(fraction, 0, 0.999));
+  }
+
+  private float toLayerRanges(double layer) {
+    return toBlocks(layer, grid.getLayerCount(), layout.layersPerBlock());
   }
 
   /**

@@ -64,6 +64,9 @@ final class ShapeChooser {
   /** A box within a section still scans some whole chunks. */
   private static final double MIN_AREA_SHARE = 1.0 / 32;
 
+  /** A block gives up area for the groups of one instant, down to this many cells. */
+  private static final int MIN_LAYER_CELL_COUNT = 64;
+
   private static final int SLICES_PER_NODE = 8;
 
   /** A larger accumulator leaves no room for the replicas along the borders of regions. */
@@ -178,7 +181,7 @@ final class ShapeChooser {
         chooseBlock(grid, Math.max(1, blockBytes / model.getBufferBytesPerCell()));
     return (double) Math.ceilDiv(grid.width(), 1 << shape.getBlockWidthLog2())
         * Math.ceilDiv(grid.height(), 1 << shape.getBlockHeightLog2())
-        * Math.ceilDiv(grid.getStepCount(), shape.getStepsPerBlock());
+        * Math.ceilDiv(grid.getLayerCount(), shape.getStepsPerBlock());
   }
 
   /**
@@ -248,7 +251,8 @@ final class ShapeChooser {
     CellMapping.Extent extent = grid.mapping().getExtent();
     double gridArea =
         extent.spanX() * extent.getSpanY() * Math.pow(grid.mapping().getDegreesPerUnit(), 2);
-    return Math.max(1, gridArea / meanArea) * grid.getStepCount();
+    int layerCount = grid.getLayerCount() / grid.grouping().getSimultaneousGroupCount();
+    return Math.max(1, gridArea / meanArea) * layerCount;
   }
 
   /** Returns the size beyond which a tile unit is cut. Each part costs a disk read per column. */
@@ -314,7 +318,12 @@ final class ShapeChooser {
   private static PlanShape.Builder chooseBlock(Grid grid, long maxCellCount) {
     int widthLog2 = 0;
     int heightLog2 = 0;
-    while (2L << (widthLog2 + heightLog2) <= maxCellCount) {
+    // A page is then split among blocks only by position, and not by group too.
+    long minLayerCount =
+        grid.fitLayerCount(
+            Math.min(
+                grid.grouping().getSimultaneousGroupCount(), maxCellCount / MIN_LAYER_CELL_COUNT));
+    while ((2 * minLayerCount) << (widthLog2 + heightLog2) <= maxCellCount) {
       boolean canWiden = 1L << widthLog2 < grid.width();
       boolean canHeighten = 1L << heightLog2 < grid.height();
       if (canWiden && (widthLog2 <= heightLog2 || !canHeighten)) {
@@ -328,7 +337,6 @@ final class ShapeChooser {
     return PlanShape.newBuilder()
         .setBlockWidthLog2(widthLog2)
         .setBlockHeightLog2(heightLog2)
-        .setStepsPerBlock(
-            Math.clamp(maxCellCount >> (widthLog2 + heightLog2), 1, grid.getStepCount()));
+        .setStepsPerBlock(grid.fitLayerCount(maxCellCount >> (widthLog2 + heightLog2)));
   }
 }

@@ -45,11 +45,7 @@ public final class SlicePackIndex {
   public record Entry(String key, long offset, int length, int checksum) {
     /** Throws unless the remaining bytes of {@code value} are this entry's. */
     public void verify(ByteBuffer value) {
-      verifyChecksum(computeChecksum(value));
-    }
-
-    void verifyChecksum(int actualChecksum) {
-      if (actualChecksum != checksum) {
+      if (computeChecksum(value) != checksum) {
         throw createError("the value of " + key + " has a wrong checksum");
       }
     }

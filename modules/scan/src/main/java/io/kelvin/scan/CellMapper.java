@@ -8,6 +8,7 @@ import io.kelvin.core.CellMapping;
 import io.kelvin.core.GeographicMapping;
 import io.kelvin.core.Grid;
 import io.kelvin.core.ProjectedMapping;
+import io.kelvin.core.ZoneMapping;
 import io.kelvin.format.ChunkShape;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorOperators;
@@ -37,6 +38,7 @@ abstract class CellMapper {
     return switch (layout.grid().mapping()) {
       case GeographicMapping mapping -> new GeographicCellMapper(layout, mapping);
       case ProjectedMapping mapping -> new ProjectedCellMapper(layout, mapping);
+      case ZoneMapping _ -> throw new IllegalArgumentException("zones need their index");
     };
   }
 
@@ -51,7 +53,7 @@ abstract class CellMapper {
       ChunkPlan chunkPlan,
       PageColumn latitudes,
       PageColumn longitudes,
-      int step,
+      int layer,
       long[] selection,
       int start,
       int count);
@@ -80,18 +82,43 @@ abstract class CellMapper {
     }
   }
 
-  static int getBlockKey(BlockLayout layout, int step, int row, int column) {
-    return getFirstKey(layout, step)
+  /** Moves readings that were mapped to layer 0 to their {@code layers}. */
+  void applyLayers(int[] layers, int count) {
+    int layersPerBlock = layout.layersPerBlock();
+    int layerShift = layout.widthLog2() + layout.heightLog2();
+    int spatialBlockCount = layout.getSpatialBlockCount();
+    // Unlike a division, this product is vectorized. It is at least half a layer from an integer.
+    double rangesPerLayer = 1.0 / layersPerBlock;
+    int[] layerRanges = rows;
+    for (int index = 0; index < count; index++) {
+      layerRanges[index] = (int) ((layers[index] + 0.5) * rangesPerLayer);
+    }
+    for (int index = 0; index < count; index += INT_LANES) {
+      IntVector layerRange = IntVector.fromArray(INTS, layerRanges, index);
+      IntVector.fromArray(INTS, layers, index)
+          .sub(layerRange.mul(layersPerBlock))
+          .lanewise(VectorOperators.LSHL, layerShift)
+          .add(IntVector.fromArray(INTS, cells, index))
+          .intoArray(cells, index);
+      layerRange
+          .mul(spatialBlockCount)
+          .add(IntVector.fromArray(INTS, blockKeys, index))
+          .intoArray(blockKeys, index);
+    }
+  }
+
+  static int getBlockKey(BlockLayout layout, int layer, int row, int column) {
+    return getFirstKey(layout, layer)
         + (row >> layout.heightLog2()) * layout.getBlockColumnCount()
         + (column >> layout.widthLog2());
   }
 
-  static int getFirstKey(BlockLayout layout, int step) {
-    return step / layout.stepsPerBlock() * layout.getSpatialBlockCount();
+  static int getFirstKey(BlockLayout layout, int layer) {
+    return layer / layout.layersPerBlock() * layout.getSpatialBlockCount();
   }
 
   /** Computes {@link #cells} and {@link #blockKeys} from {@link #rows} and {@link #columns}. */
-  void combineIndices(int step, int count) {
+  void combineIndices(int layer, int count) {
     int lastColumn = grid.width() - 1;
     int lastRow = grid.height() - 1;
     int widthLog2 = layout.widthLog2();
@@ -99,8 +126,8 @@ abstract class CellMapper {
     int columnMask = (1 << widthLog2) - 1;
     int rowMask = (1 << heightLog2) - 1;
     int blockColumnCount = layout.getBlockColumnCount();
-    int firstCell = layout.getCellInBlock(step, 0, 0);
-    int firstKey = getFirstKey(layout, step);
+    int firstCell = layout.getCellInBlock(layer, 0, 0);
+    int firstKey = getFirstKey(layout, layer);
     for (int index = 0; index < count; index += INT_LANES) {
       IntVector column = IntVector.fromArray(INTS, columns, index).min(lastColumn);
       IntVector row = IntVector.fromArray(INTS, rows, index).min(lastRow);

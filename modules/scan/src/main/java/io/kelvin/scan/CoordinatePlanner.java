@@ -1,5 +1,6 @@
 package io.kelvin.scan;
 
+import io.kelvin.core.Bounds;
 import io.kelvin.core.BucketFilter;
 import io.kelvin.format.TileIndex;
 import org.jspecify.annotations.Nullable;
@@ -14,11 +15,16 @@ interface CoordinatePlanner {
       ChunkPlan.@Nullable Float32Axes float32Axes,
       int blockKey) {}
 
+  /** Returns false only if no position within bounds that intersect the grid is in a cell. */
+  default boolean reachesCells(Bounds bounds) {
+    return true;
+  }
+
   /**
    * Plans a chunk, and updates the elements LAT_COLUMN and LON_COLUMN of the three arrays, which
    * are indexed by the query's column.
    *
-   * @param step see {@link ChunkPlan#step}
+   * @param layer see {@link ChunkPlan#layer}
    * @param isNeeded whether a column is decoded; on entry, whether an expression reads it. A
    *     coordinate that is not decoded maps as its least value does
    * @param sourceColumns the tile's column to decode
@@ -27,7 +33,7 @@ interface CoordinatePlanner {
   Plan planChunk(
       TileIndex index,
       int chunk,
-      int step,
+      int layer,
       boolean needsMask,
       boolean[] isNeeded,
       int[] sourceColumns,

@@ -3,7 +3,6 @@ package io.kelvin.scan;
 import static io.kelvin.core.FootprintColumns.CORNER_COUNT;
 import static io.kelvin.format.TileIndex.LAT_COLUMN;
 import static io.kelvin.format.TileIndex.LON_COLUMN;
-import static io.kelvin.format.TileIndex.TIME_COLUMN;
 import static io.kelvin.scan.OutlineTracer.MAX_RING_COUNT;
 
 import io.kelvin.core.CellMapping;
@@ -51,8 +50,7 @@ final class FootprintSpreader {
     this.plan = plan;
     this.columns = columns;
     grid = plan.layout.grid();
-    registers = new double[plan.inputProgram.registerCount()][];
-    Arrays.setAll(registers, register -> new double[register < columns.length ? 0 : Page.LENGTH]);
+    registers = plan.inputProgram.createPageRegisters(columns.length);
     selections = new long[plan.inputProgram.selectionCount()][Page.WORD_COUNT];
     tracer = new OutlineTracer(grid.mapping().getCutLongitude());
     locator = grid.mapping().newLocator();
@@ -85,7 +83,8 @@ final class FootprintSpreader {
     }
   }
 
-  void addPage(long[] selection, int count) {
+  /** Reads {@code layers} only if the chunk has no {@link ChunkPlan#layer}. */
+  void addPage(long[] selection, int[] layers, int count) {
     if (Page.isEmpty(selection)) {
       return;
     }
@@ -107,7 +106,7 @@ final class FootprintSpreader {
       cells.setCount(positions.count);
       locator.locate(positions.y, positions.x, positions.count, cells.x, cells.y);
       for (int index = 0; index < readingCount; index++) {
-        spreadReading(readings[index], MAX_RING_COUNT * index);
+        spreadReading(readings[index], layers, MAX_RING_COUNT * index);
       }
     }
   }
@@ -132,14 +131,8 @@ final class FootprintSpreader {
     tracer.traceRings(cornerLatitudes, cornerLongitudes, positions, ringEnds, ringOffset);
   }
 
-  private void spreadReading(int reading, int ringOffset) {
-    int step =
-        chunkPlan.step() >= 0
-            ? chunkPlan.step()
-            : grid.findStep((long) columns[TIME_COLUMN].getValues()[reading]);
-    if (step < 0) {
-      return;
-    }
+  private void spreadReading(int reading, int[] layers, int ringOffset) {
+    int layer = chunkPlan.layer() >= 0 ? chunkPlan.layer() : layers[reading];
     for (int input = 0; input < batches.values.length; input++) {
       batches.values[input] = registers[plan.inputProgram.outputs()[input]][reading];
     }
@@ -150,22 +143,22 @@ final class FootprintSpreader {
             || limiter.tryConfine(
                 polygon, positions, ringEnds[ringOffset], ringEnds[ringOffset + MAX_RING_COUNT]))
         && !InvertedLobes.hasInvertedLobe(polygon)) {
-      rasterizer.addCells(step);
+      rasterizer.addCells(layer);
     } else if (!grid.samplesCentres()) {
-      addPoint(reading, step);
+      addPoint(reading, layer);
     }
   }
 
   /** Adds a reading without an area: all of it lies in one cell, of which it covers nothing. */
-  private void addPoint(int reading, int step) {
+  private void addPoint(int reading, int layer) {
     long cell =
         grid.mapping()
             .findCell(
                 columns[LAT_COLUMN].getValues()[reading], columns[LON_COLUMN].getValues()[reading]);
     int row = (int) (cell / grid.width());
     int column = (int) (cell % grid.width());
-    if (cell >= 0 && batches.selectBlock(step, row, column)) {
-      batches.addCell(plan.layout.getCellInBlock(step, row, column), 0, 1);
+    if (cell >= 0 && batches.selectBlock(layer, row, column)) {
+      batches.addCell(plan.layout.getCellInBlock(layer, row, column), 0, 1);
       batches.completeReading();
     }
   }

@@ -41,7 +41,7 @@ final class OverlapRasterizer extends Rasterizer {
   }
 
   @Override
-  void addRow(int step, int row) {
+  void addRow(int layer, int row) {
     double low = getLevel(row);
     double high = getLevel(row + 1);
     if (high <= low) {
@@ -68,7 +68,7 @@ final class OverlapRasterizer extends Rasterizer {
       }
     }
     emitRow(
-        layout.getCellInBlock(step, row, firstColumn),
+        layout.getCellInBlock(layer, row, firstColumn),
         unitArea / (high - low),
         unitArea / Math.abs(polygon.signedArea));
   }

@@ -34,8 +34,7 @@ final class PageFilter {
     where = conjunct.program();
     this.columns = columns;
     keyFilter = conjunct.keyCondition() == null ? null : new KeyFilter(conjunct.keyCondition());
-    registers = new double[where.registerCount()][];
-    Arrays.setAll(registers, register -> new double[register < columns.length ? 0 : Page.LENGTH]);
+    registers = where.createPageRegisters(columns.length);
     selections = new long[where.selectionCount()][Page.WORD_COUNT];
   }
 

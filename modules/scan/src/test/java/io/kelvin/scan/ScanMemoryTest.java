@@ -92,9 +92,9 @@ class ScanMemoryTest {
   void planWithAnAddedConditionSharesTheMaskIndex() {
     ScanPlan plan = createPlan(MASKED_GRID);
     ScanPlan filtered = plan.addCondition(Expression.parse("time < 5"));
-    plan.buildMaskIndex(() -> {});
+    plan.buildGeometryIndexes(null, () -> {});
 
-    assertFalse(filtered.needsMaskIndex());
+    assertFalse(filtered.needsGeometryIndexes());
     assertSame(plan.findMaskIndex(), filtered.findMaskIndex());
   }
 

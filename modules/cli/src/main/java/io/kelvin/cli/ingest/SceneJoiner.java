@@ -41,12 +41,13 @@ public record SceneJoiner(List<String> bandNames) {
         filesBySceneId
             .computeIfAbsent(match.get().sceneId(), _ -> new LinkedHashMap<>())
             .put(match.get(), source);
-      } else {
+      } else if (source.failure() != null
+          || !SceneProduct.isAncillaryName(source.getFile().getName())) {
         joined.add(refuseSingleFile(source));
       }
     }
     filesBySceneId.values().forEach(files -> joined.add(createSource(files)));
-    return joined;
+    return joined.isEmpty() ? sources.stream().map(this::refuseSingleFile).toList() : joined;
   }
 
   /** Returns {@code source}, which is in no scene, with a failure if the command joins scenes. */
@@ -57,7 +58,7 @@ public record SceneJoiner(List<String> bandNames) {
     KelvinException failure =
         Arguments.createError(
             source.getLocation()
-                + ": --scenes takes the GeoTIFFs of Landsat Collection 2 Level 2 and of HLS 2.0 under"
+                + ": --scenes takes the bands of Landsat Collection 2 Level 2, HLS 2.0 and Sentinel-2 Level 2A under"
                 + " their original names, as local operands or in archives");
     return new Source(source.entry(), failure, source.member(), null);
   }

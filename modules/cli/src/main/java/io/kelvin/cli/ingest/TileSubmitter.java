@@ -39,7 +39,11 @@ final class TileSubmitter {
   private List<Source> announceSources(List<Source> sources) {
     List<Source> selected =
         sources.stream()
-            .filter(source -> context.options().shard().containsTile(source.getTileId()))
+            .flatMap(source -> source.splitStore().stream())
+            .filter(
+                source ->
+                    source.isFailedStore()
+                        || context.options().shard().containsTile(source.getTileId()))
             .toList();
     synchronized (submittedByHash) {
       selected.forEach(

@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class QueryFlagsTest {
   @Test
-  void buildsQueryFromFlagsAlone() {
+  void buildsQueryFromFlagsAlone() throws IOException {
     assertEquals(
         Json.parse(
             """
@@ -52,13 +52,13 @@ class QueryFlagsTest {
   }
 
   @Test
-  void refusesTwoAggregatesOfOneName() {
+  void refusesTwoAggregatesOfOneName() throws IOException {
     assertThrows(
         KelvinException.class,
         () -> readQuery("--dataset d --size 1x1 --aggregate sum:a+b --aggregate sum:a-b"));
   }
 
-  private static Object readQuery(String words, String... operands) {
+  private static Object readQuery(String words, String... operands) throws IOException {
     List<String> arguments =
         Stream.concat(Stream.of(words.split(" ")), Stream.of(operands)).toList();
     return Json.parse(QueryFlags.readQuery(Arguments.parse(QueryFlags.ALL, arguments)));

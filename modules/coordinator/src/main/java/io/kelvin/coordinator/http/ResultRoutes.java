@@ -12,6 +12,8 @@ import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
 import io.kelvin.core.Query;
 import io.kelvin.protocol.BlockLayouts;
+import io.kelvin.protocol.CoordinatorMemory;
+import io.kelvin.protocol.CoordinatorMemory.Share;
 import io.kelvin.protocol.QueryIds;
 import io.kelvin.protocol.QuerySpecs;
 import io.kelvin.protocol.StatsMessages;
@@ -20,7 +22,7 @@ import io.kelvin.protocol.proto.QueryPhase;
 import io.kelvin.protocol.proto.QueryRecord;
 import io.kelvin.protocol.proto.QuerySpec;
 import io.kelvin.protocol.proto.SliceResult;
-import io.kelvin.result.ExplicitZeros;
+import io.kelvin.result.GroupMetadata;
 import io.kelvin.result.ResultSchema;
 import io.kelvin.result.SlicePackWriter;
 import io.kelvin.result.ZeroChunk;
@@ -50,8 +52,12 @@ final class ResultRoutes {
   private static final int MAX_CACHED_SCHEMA_COUNT = 32;
   private static final Pattern CHUNK_KEY = Pattern.compile(".+/c[./][0-9./]+");
 
-  /** A schema holds its query's text and mask, which take about four times the text's length. */
-  private static final long MAX_CACHED_TEXT_LENGTH = Runtime.getRuntime().maxMemory() / 128;
+  /**
+   * A schema holds its query's text and mask, which take about four times the text's length. The
+   * cache and the requests in progress each get this length.
+   */
+  private static final long MAX_CACHED_TEXT_LENGTH =
+      CoordinatorMemory.ofThisProcess().getBytes(Share.RESULT_SCHEMAS) / (2 * 4);
 
   private static final int MAX_UNCHARGED_TEXT_LENGTH = 4 << 10;
 
@@ -198,7 +204,7 @@ final class ResultRoutes {
       }
       throw createStateError(status, "has no plan");
     }
-    return getSchema(status.record().getSpec(), shape)
+    return getSchema(call, status.record().getSpec(), shape)
         .thenApplyAsync(
             schema -> {
               SlicePackWriter pack = new SlicePackWriter();
@@ -218,7 +224,7 @@ final class ResultRoutes {
       throw createReleasedError(queryId);
     }
     QueryRecord record = getRecordWithResult(call);
-    return getSchema(record.getSpec(), record.getShape())
+    return getSchema(call, record.getSpec(), record.getShape())
         .thenComposeAsync(
             schema -> {
               OptionalInt block = schema.findBlock(key);
@@ -240,7 +246,7 @@ final class ResultRoutes {
 
   private CompletableFuture<HttpResponse> getPreview(ApiCall call) {
     QueryRecord record = getRecordWithResult(call);
-    return getSchema(record.getSpec(), record.getShape())
+    return getSchema(call, record.getSpec(), record.getShape())
         .thenComposeAsync(
             schema -> Previews.fetchPreview(call, record, schema, worker),
             call.leader().term().getLoop());
@@ -278,8 +284,8 @@ final class ResultRoutes {
       return listGroup(queryId, objects.keySet());
     }
     objects.putAll(
-        ExplicitZeros.convertMetadata(
-            Objects.requireNonNull(objects.get(ResultSchema.METADATA_KEY))));
+        new GroupMetadata(Objects.requireNonNull(objects.get(ResultSchema.METADATA_KEY)))
+            .encodeChangedObjects());
     byte[] bytes = objects.get(key);
     if (bytes == null) {
       throw new KelvinException(ErrorCode.NOT_FOUND, "the result has no key " + Json.describe(key));
@@ -322,12 +328,13 @@ final class ResultRoutes {
     throw new KelvinException(ErrorCode.INTERNAL, "no slice of the result has block " + block);
   }
 
-  private CompletableFuture<ResultSchema> getSchema(QuerySpec spec, PlanShape shape) {
+  private CompletableFuture<ResultSchema> getSchema(ApiCall call, QuerySpec spec, PlanShape shape) {
     SchemaKey key =
         new SchemaKey(spec.getQueryId(), shape.getPlanHash(), spec.getQueryJsonBytes().size());
     CompletableFuture<ResultSchema> schema = schemas.get(key);
     if (schema == null) {
-      schema = CompletableFuture.supplyAsync(() -> createSchema(spec, shape), worker);
+      String clusterId = ProvenanceRoute.formatClusterId(call.leader().term().getCatalog());
+      schema = CompletableFuture.supplyAsync(() -> createSchema(spec, shape, clusterId), worker);
     }
     schemas.putLast(key, schema);
     while (schemas.size() > MAX_CACHED_SCHEMA_COUNT
@@ -347,13 +354,14 @@ final class ResultRoutes {
     return entry.getKey().textLength() + 2L * stepCount;
   }
 
-  private static ResultSchema createSchema(QuerySpec spec, PlanShape shape) {
+  private static ResultSchema createSchema(QuerySpec spec, PlanShape shape, String clusterId) {
     Query query = QuerySpecs.parseQuery(spec);
     return new ResultSchema(
         query,
         BlockLayouts.create(query.grid(), shape),
         AccumulatorLayout.create(query, StatsMessages.getDatasetStats(spec)).getResultArrays(),
-        spec.getSnapshotVersion());
+        spec.getSnapshotVersion(),
+        clusterId);
   }
 
   private static QueryStatus getStatus(ApiCall call) {

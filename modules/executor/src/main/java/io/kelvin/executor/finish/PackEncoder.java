@@ -27,7 +27,9 @@ final class PackEncoder {
             if (!ChunkEncoder.isEmpty(arrays.get(index), values[index])) {
               writer.add(
                   layout.schema().getChunkKey(index, block),
-                  ChunkEncoder.encode(arrays.get(index), values[index]));
+                  layout.allowsUnshuffledChunks()
+                      ? ChunkEncoder.encode(arrays.get(index), values[index])
+                      : ChunkEncoder.encodeShuffled(arrays.get(index), values[index]));
             }
           }
           AccumulatorLayout.releaseResults(values);

@@ -31,7 +31,8 @@ public record QueryLayout(
     int[] sliceStarts,
     Map<TaskKind, ScannerPool> scannerPools,
     AccumulatorLayout accumulator,
-    ResultSchema schema) {
+    ResultSchema schema,
+    boolean allowsUnshuffledChunks) {
 
   public static QueryLayout create(OpenQueryRequest request) {
     Query query = QuerySpecs.parseQuery(request.getSpec());
@@ -47,7 +48,8 @@ public record QueryLayout(
         ScannerPool.createPools(query, blocks, request.getShape()),
         accumulator,
         new ResultSchema(
-            query, blocks, accumulator.getResultArrays(), request.getSpec().getSnapshotVersion()));
+            query, blocks, accumulator.getResultArrays(), request.getSpec().getSnapshotVersion()),
+        request.getSpec().getAllowsUnshuffledChunks());
   }
 
   public ScannerPool getScannerPool(RunTask task) {

@@ -73,8 +73,13 @@ final class TaskScan implements BatchSink {
   }
 
   @Override
-  public boolean isBlockNeeded(int block) {
+  public void recordProgress() {
     run.session.resources.workers().recordStep();
+  }
+
+  @Override
+  public boolean isBlockNeeded(int block) {
+    recordProgress();
     return isActive() && router.isBlockNeeded(block);
   }
 

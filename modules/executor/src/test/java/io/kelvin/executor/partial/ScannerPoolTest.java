@@ -34,10 +34,10 @@ class ScannerPoolTest {
 
   @Test
   void plansOfAQueryWithABaseHaveOneMaskIndex() {
-    pool.getPlan().buildMaskIndex(() -> {});
+    pool.getPlan().buildGeometryIndexes(null, () -> {});
 
     assertEquals(3, pools.size());
-    pools.values().forEach(other -> assertFalse(other.getPlan().needsMaskIndex()));
+    pools.values().forEach(other -> assertFalse(other.getPlan().needsGeometryIndexes()));
   }
 
   private WeakReference<ChunkScanner> releaseNewScanner() {
