@@ -18,7 +18,6 @@ dependencies:
   - pip
   - prometheus_client
   - psutil
-  - pyhdf
   - pyproj
   - pytest
   - pytest-xdist

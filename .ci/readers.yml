@@ -1,9 +1,7 @@
-# The programs of ExternalToolsTest, GDAL's drivers and an S3 server, apart from environment.yml because they need other library versions.
+# The programs of ExternalToolsTest and an S3 server, apart from environment.yml because they need other library versions.
 channels: [conda-forge]
 dependencies:
   - cdo
-  - libgdal-hdf4
-  - libgdal-jp2openjpeg
   - libgdal-netcdf
   - nco
   - seaweedfs

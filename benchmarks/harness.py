@@ -55,9 +55,7 @@ class Cluster:
     def list_nodes(self) -> list[JsonObject]:
         return list(json.loads(self.run_command("cluster", "status"))["nodes"])
 
-    def run_queries(
-        self, queries: dict[str, JsonObject], output_directory: Path, flags: Sequence[str] = ()
-    ) -> tuple[float, list[QueryRun]]:
+    def run_queries(self, queries: dict[str, JsonObject], output_directory: Path) -> tuple[float, list[QueryRun]]:
         """Run all queries at once, one process each; return the seconds until the last has exited."""
         shutil.rmtree(output_directory, ignore_errors=True)
         output_directory.mkdir(parents=True)
@@ -67,7 +65,7 @@ class Cluster:
         start = time.perf_counter()
         processes = {
             name: subprocess.Popen(
-                self.create_command("query", output.with_suffix(".json"), "--output", output, *flags),
+                self.create_command("query", output.with_suffix(".json"), "--output", output),
                 stdout=subprocess.PIPE,
             )
             for name, output in outputs.items()
@@ -87,9 +85,7 @@ def start_cluster(
     cluster = Cluster(directory, kelvin=kelvin)
     try:
         sizes = ("--storage", storage_count, "--compute", compute_count, "--compute-memory", memory)
-        # The launcher skips the warm-up of up to two compute nodes.
-        options = ("--set", "node.warmup_seconds=60") if compute_count <= 2 else ()
-        cluster.run_command("cluster", "start", *sizes, *options)
+        cluster.run_command("cluster", "start", *sizes)
         yield cluster
     finally:
         cluster.run_command("cluster", "stop")

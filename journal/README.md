@@ -9,9 +9,6 @@ One file per design decision, with every option, its numbers and the wrong guess
 - [Expression evaluation](expression-evaluation.md)
 - [Cell mapping and splitting by block](cell-mapping.md)
 - [Polygon masks](polygon-masks.md)
-- [Group axes](group-axes.md)
-- [Zones and stations](zones.md)
-- [Regressions and modes](regression-and-mode.md)
 - [Exact sums and variances](exact-sums.md)
 - [Exact percentiles in bounded memory](percentiles.md)
 
@@ -23,13 +20,11 @@ One file per design decision, with every option, its numbers and the wrong guess
 - [Fewer passes over a page](scan-passes.md)
 - [Getting the scan compiled](scan-compilation.md)
 - [Warming up a compute node](jit-warm-up.md)
-- [No warm-up in a small local cluster](small-cluster-start.md)
 - [Shared scans](shared-scans.md)
 - [Sharing reads with tasks that arrive late](late-sharing.md)
 - [Sparse blocks, and the accumulators on a mixed archive](sparse-blocks.md)
 - [Bounding a compute node's heap and resident memory](heap-bounds.md)
 - [What locality costs on one machine](one-machine-cost.md)
-- [Where the time goes on 243 machines](observatory.md)
 - [Where the accumulators' time goes](accumulator-costs.md)
 - [The scan and the compilers on a mixed archive](archive-scan.md)
 - [Mapping from quanta and axes, and comparing packed keys](scan-structure.md)
@@ -82,9 +77,6 @@ One file per design decision, with every option, its numbers and the wrong guess
 - [Duplicates by granule identity and coinciding readings](duplicate-readings.md)
 - [Choosing coordinates, time and variables without flags](file-detection.md)
 - [Parsing NetCDF, HDF5 and TIFF directly](file-readers.md)
-- [Reading HDF4 and HDF-EOS2](hdf4.md)
-- [Ingesting Zarr stores](zarr-input.md)
-- [Decoding JPEG 2000](jpeg-2000.md)
 - [Packing outside CF, masks and sidecars](packing-conventions.md)
 - [Which map projections to trust](map-projections.md)
 - [The speed of ingest](ingest-speed.md)
@@ -117,15 +109,12 @@ One file per design decision, with every option, its numbers and the wrong guess
 - [Segments](segments.md)
 - [The checks of compaction](compaction-checks.md)
 - [Compaction by default](compaction-by-default.md)
-- [Compaction's minimum share](compaction-share.md)
 - [Full-size disk reads](full-reads.md)
-- [The read window: sharing reads in the disks' queues](read-window.md)
 - [A denser codec at compaction](dense-codec.md)
 
 ## The catalog
 
 - [The catalog's layout in memory](catalog-layout.md)
-- [Dividing a coordinator's heap](coordinator-memory.md)
 - [The leader decides on a commit, and the log holds the outcome](commit-decisions.md)
 - [Raft's transport, commit latency and timeouts](raft-latency.md)
 - [Linearizable reads](raft-reads.md)
@@ -134,7 +123,6 @@ One file per design decision, with every option, its numbers and the wrong guess
 - [The identity of a catalog](lineage.md)
 - [Automatic backups of the catalog](catalog-backups.md)
 - [Retention periods in the catalog](retention.md)
-- [Pinned snapshots and provenance](pins.md)
 - [Feature levels](feature-levels.md)
 - [Deleting tiles in bulk, and datasets](bulk-deletion.md)
 - [False deaths and resignations on congested storage links](lossy-links.md)
@@ -142,7 +130,6 @@ One file per design decision, with every option, its numbers and the wrong guess
 ## Results and clients
 
 - [The codec of result chunks](result-codec.md)
-- [Shards, empty regions and the end of a download](result-shards.md)
 - [Converting results](export-speed.md)
 - [Detached queries and resumed downloads](detached-queries.md)
 - [GDAL over HTTP, ranges, and the token of a lazy result](gdal-over-http.md)
@@ -158,7 +145,6 @@ One file per design decision, with every option, its numbers and the wrong guess
 - [What running the operator's procedures showed](operator-procedures.md)
 - [Bottlenecks beyond 30 nodes](scaling.md)
 - [What the correctness fixes cost](fix-costs.md)
-- [Earlier benchmark runs](benchmark-history.md)
 - [The first complete version against release 0.2.0](first-version.md)
 - [One queue for CI](ci-queue.md)
 - [The roofline of the archive day](day-roofline.md)

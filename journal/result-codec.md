@@ -78,5 +78,4 @@ tenth of the cells.
 
 Copying short literals as two words, with a branch-free length byte, gained nothing measurable, and was dropped.
 
-The clients of 0.4.0 and earlier cannot decode an unshuffled frame, so 0.5.0 shipped only the decoder, and 0.7.0 writes them. A frame with the shuffle flag and an element size of 1
-would suit 0.4.0, but 0.5.0 refuses it. The choice is a field of the query's spec, set from feature level 5: otherwise a slice that is recomputed during an upgrade would get other bytes under the same blob id.
+`GapCompressor` is not in the product: the clients of 0.4.0 and earlier cannot decode an unshuffled frame. 0.5.0 has the decoder, so a later release can write them. The code is in 846ce79.

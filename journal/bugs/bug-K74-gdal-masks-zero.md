@@ -19,8 +19,3 @@
 ## Retest
 
 An independent tester (a model): On 4232225, zeros were right and unmasked in GDAL and xarray on eight grids. It found a regression: a sparse count's Zarr output grew from 58 files and 1.9 MB to 81,035 files and 321 MB.
-
-## Fewer files
-
-A mostly empty result now gets chunks of up to 64 MiB, and `--shards` needs a file per 256 MiB; see [the decision](../result-shards.md#empty-regions). A like case went from 43,210 files to 730, or 190.
-`test_large_outputs.py` covers both. A result with few empty chunks keeps their files, so `test_count_has_no_more_files_than_mean` is still expected to fail.

@@ -4,27 +4,17 @@
   <parent>
     <groupId>io.kelvin</groupId>
     <artifactId>kelvin</artifactId>
-    <version>0.7.0</version>
+    <version>0.6.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>kelvin-ingest</artifactId>
-  <description>Readers of the formats that can be ingested</description>
+  <description>Readers of NetCDF, HDF5 and GeoTIFF files</description>
 
   <dependencies>
     <dependency>
       <groupId>io.kelvin</groupId>
       <artifactId>kelvin-format</artifactId>
       <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>io.kelvin</groupId>
-      <artifactId>kelvin-sources</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>at.yawk.lz4</groupId>
-      <artifactId>lz4-java</artifactId>
-      <version>1.14.1</version>
     </dependency>
     <dependency>
       <groupId>com.fulcrumgenomics</groupId>

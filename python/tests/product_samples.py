@@ -498,18 +498,6 @@ SAMPLES = {
         "HLS.S30.T11SPC.2020001T000140.v2.0.B04.tif",
         "HLS/S30/11SPC/2020001T000140",
     ),
-    "modis_temperature": Sample(
-        ("MODIS tile by its inventory", "MODIS land products"),
-        {**create_track(), "Day_view_time": Variable("time", "hrs", 10)},
-        {"ShortName": "MOD11A1", "LocalGranuleID": "MOD11A1.A2020001.h14v09.061.hdf", "start_time": FIRST_TIME},
-        "MOD/h14v09/2020001",
-    ),
-    "modis_swath": Sample(
-        ("MODIS swath granule",),
-        {**create_track(), "time": create_time("")},
-        {"LocalGranuleID": "MYD04_L2.A2020001.0000.061.hdf"},
-        "MYD/2020001.0000",
-    ),
     "modis": create_scene_sample(
         "MODIS and VIIRS land tile", "MOD09GA.A2020001.h08v05.061.2020324080000.tif", "MOD/h08v05/2020001"
     ),

@@ -8,7 +8,6 @@ from typing import Any
 
 import pytest
 import xarray as xr
-from clusters.local import LocalCluster
 
 import kelvin
 from kelvin.command import find_command
@@ -61,23 +60,6 @@ def test_download_resumes_after_a_local_write_error(cluster_directory: Path, tmp
     assert report["bytes_downloaded"] == 0 < report["bytes_resumed"]
     xr.testing.assert_equal(xr.load_dataset(tmp_path / "a.nc").sst_max, query.get_result().sst_max)
     assert [path.name for path in tmp_path.iterdir()] == ["a.nc"]
-
-
-def test_shards_resume_although_every_pack_is_lost(cluster: LocalCluster, tmp_path: Path) -> None:
-    query = cluster.create_client().get_query(run_command(cluster.directory, "query", "--detach", *QUERY_FLAGS))
-    expected = query.get_result()
-    query.save_result(tmp_path / "whole.zarr", shards=True)
-    limit_bytes = max(path.stat().st_size for path in tmp_path.glob("whole.zarr/*/c.0.0")) * 3 // 4
-    run_command(
-        *(cluster.directory, "queries", "download", query.id, "--shards", "--output", tmp_path / "a.zarr"),
-        expected_status=1,
-        preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_FSIZE, (limit_bytes, limit_bytes)),
-    )
-    for pack in cluster.list_packs():
-        pack.unlink(missing_ok=True)
-    report = query.save_result(tmp_path / "a.zarr", shards=True)["client"]
-    assert min(report["bytes_downloaded"], report["bytes_resumed"]) > 0
-    xr.testing.assert_equal(xr.open_zarr(tmp_path / "a.zarr", chunks=None), expected)
 
 
 def test_invalid_commands_leave_no_file(cluster_directory: Path, tmp_path: Path) -> None:

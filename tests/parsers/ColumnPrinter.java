@@ -23,12 +23,11 @@ import java.util.Map;
 public final class ColumnPrinter {
   private ColumnPrinter() {}
 
-  /** Takes the path of the file, and the values of {@code --time} and {@code --lat} or "". */
+  /** Takes the path of the file, and optionally the value of {@code --time}. */
   public static void main(String[] arguments) throws IOException {
-    String time = arguments[1].isEmpty() ? null : arguments[1];
-    String lat = arguments[2].isEmpty() ? null : arguments[2];
+    String time = arguments.length > 1 ? arguments[1] : null;
     IngestOptions options =
-        IngestOptions.parse(lat, null, time, List.of(), List.of(), List.of(), List.of());
+        IngestOptions.parse(null, null, time, List.of(), List.of(), List.of(), List.of());
     try (DataOutputStream output = new DataOutputStream(new BufferedOutputStream(System.out))) {
       try (TileSource source = TileReader.open(Path.of(arguments[0]), options)) {
         writeTile(source.getDescription(), source.read(), output);

@@ -1,54 +1,37 @@
-"""Compares every reading that Kelvin's parsers give with netCDF4, h5py, pyhdf and rasterio.
+"""Compares every reading that Kelvin's parsers give with netCDF4, h5py and rasterio.
 
 The exit status is 0 if a file was compared, and none has a difference that no documented rule explains.
 """
 
 import argparse
 import re
-import shlex
 import sys
 import warnings
 from collections import Counter
-from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
 
 from parsers.columns import RefusalError, Tile, read_tile
-from parsers.comparison import Report, compare_tile
+from parsers.comparison import compare_tile
 
-SUPPORTED_NAME = re.compile(r"[^.].*\.(nc[34]?|netcdf|cdf|h[45]|he[245]|hdf[45]?|tiff?|jp2|j2k)", re.IGNORECASE)
-OFFERED_POSITIONS = re.compile(r" {4}\S.*--lat ")
+SUPPORTED_NAME = re.compile(r"[^.].*\.(nc[34]?|netcdf|cdf|h5|he5|hdf5?|tiff?)", re.IGNORECASE)
 
 
-def read_tile_with_any_time(path: Path, lat_path: str = "") -> Tile:
+def read_tile_with_any_time(path: Path) -> Tile:
     try:
-        return read_tile(path, "", lat_path)
+        return read_tile(path)
     except RefusalError as refusal:
         if "--time" not in str(refusal):
             raise
-        return read_tile(path, "2000-01-01T00:00:00Z", lat_path)
-
-
-def read_tiles(path: Path) -> Iterator[Tile]:
-    """Yield the file's tile, or one for each pair of coordinates that its refusal offers."""
-    try:
-        yield read_tile_with_any_time(path)
-    except RefusalError as refusal:
-        commands = [shlex.split(line) for line in str(refusal).splitlines() if OFFERED_POSITIONS.match(line)]
-        if not commands:
-            raise
-        for lat_path in dict.fromkeys(words[words.index("--lat") + 1] for words in commands):
-            yield read_tile_with_any_time(path, lat_path)
+        return read_tile(path, "2000-01-01T00:00:00Z")
 
 
 def check_file(tolerance_meters: float, path: Path) -> tuple[str, int, list[str]]:
     """Return the outcome, the number of compared arrays and the messages."""
     warnings.simplefilter("ignore")  # netCDF4 warns of each attribute that it does not apply.
-    report = Report()
     try:
-        for tile in read_tiles(path):
-            compare_tile(path, tile, tolerance_meters, report)
+        report = compare_tile(path, read_tile_with_any_time(path), tolerance_meters)
     except RefusalError as refusal:
         return "refused", 0, [str(refusal)]
     except Exception as error:  # A library's failure on one file must not end the run.

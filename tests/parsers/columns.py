@@ -38,7 +38,7 @@ class Tile:
     variables: list[Column]
 
 
-def read_tile(path: Path, instant: str = "", lat_path: str = "") -> Tile:
+def read_tile(path: Path, instant: str | None = None) -> Tile:
     command: list[str | Path] = [
         Path(os.environ["JAVA_HOME"]) / "bin" / "java",
         "--add-modules=jdk.incubator.vector",
@@ -46,8 +46,7 @@ def read_tile(path: Path, instant: str = "", lat_path: str = "") -> Tile:
         *("-cp", ROOT / "build" / "current" / "lib" / "*"),
         Path(__file__).with_name("ColumnPrinter.java"),
         path,
-        instant,
-        lat_path,
+        *([instant] if instant else []),
     ]
     with tempfile.TemporaryFile() as output:
         process = subprocess.run(command, stdout=output, stderr=subprocess.PIPE, text=True, check=False)

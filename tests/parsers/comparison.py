@@ -2,7 +2,6 @@
 
 import itertools
 import re
-import tempfile
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -12,7 +11,7 @@ from pathlib import Path
 import netCDF4
 import numpy as np
 
-from parsers import deviations, hdf4, libraries
+from parsers import deviations, libraries
 from parsers.columns import Array, Column, Tile
 from parsers.libraries import Variable
 
@@ -121,36 +120,12 @@ def compare_pixel_positions(locate_pixels: PixelLocator, tile: Tile, tolerance_m
         )
 
 
-def compare_raster(path: Path, tile: Tile, tolerance_meters: float, report: Report) -> None:
-    compare_pixel_positions(partial(libraries.locate_pixels, path), tile, tolerance_meters, report)
-    for column in tile.variables:
-        compare_column(column, libraries.read_with_rasterio(path, column.source), report)
-
-
-def compare_hdf4_tile(path: Path, tile: Tile, tolerance_meters: float, report: Report) -> None:
-    columns = list(tile.variables)
-    if columns and (locator := hdf4.create_grid_locator(path, tile.lat.source, columns[0].source)):
-        compare_pixel_positions(locator, tile, tolerance_meters, report)
-    elif tile.lat.dtype == np.float64 and tile.lat.source.count("/") > 2:
-        report.notes.append(f"{tile.lat.source}: not compared, as it is interpolated")
-    else:
-        columns += [tile.lat, tile.lon]
-    for column in columns:
-        if variable := hdf4.read_with_pyhdf(path, column.source):
-            compare_column(column, variable, report)
-        else:
-            report.differences.append(f"{column.source}: pyhdf does not find this variable")
-
-
-def compare_tile(path: Path, tile: Tile, tolerance_meters: float, report: Report) -> None:
+def compare_tile(path: Path, tile: Tile, tolerance_meters: float) -> Report:
+    report = Report()
     if tile.file_format == "GeoTIFF":
-        compare_raster(path, tile, tolerance_meters, report)
-    elif tile.file_format == "JPEG 2000":
-        with tempfile.TemporaryDirectory() as directory:
-            libraries.run_gdal("gdal_translate", "-q", "-of", "GTiff", path, converted := Path(directory) / path.name)
-            compare_raster(converted, tile, tolerance_meters, report)
-    elif tile.file_format == "HDF4":
-        compare_hdf4_tile(path, tile, tolerance_meters, report)
+        compare_pixel_positions(partial(libraries.locate_pixels, path), tile, tolerance_meters, report)
+        for column in tile.variables:
+            compare_column(column, libraries.read_with_rasterio(path, column.source), report)
     elif tile.lat.decoded.size:
         compare_times(path, tile.time, report)
         columns = [tile.lat, tile.lon, *tile.variables]
@@ -177,3 +152,4 @@ def compare_tile(path: Path, tile: Tile, tolerance_meters: float, report: Report
                 report.notes.append(f"{column.source}: not compared, as it is computed")
             elif not variables:
                 report.differences.append(f"{column.source}: no library finds this variable")
+    return report

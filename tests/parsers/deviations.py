@@ -15,12 +15,7 @@ def explain_values(variable: Variable, has_other_signedness: bool) -> str | None
     """Return the rule that gives `variable` other values than the library's, if there is one."""
     attributes = variable.attributes
     if variable.library == "rasterio":
-        if attributes["product_packing"]:
-            return "Sentinel-2's scaling"
         return "scaling in metadata items" if attributes["unused_scaling"] else None
-    if variable.library == "pyhdf" and not has_other_signedness:
-        is_divisor = attributes.get("scale_factor") in [10**exponent for exponent in range(1, 7)]
-        return "the product's equation" if is_divisor or attributes.get("add_offset") else None
     if has_other_signedness and attributes.get("_Unsigned") not in ("true", b"true"):
         return "signedness outside CF"
     if any(OTHER_SCALING.fullmatch(name) for name in attributes.keys() - {"scale_factor", "add_offset"}):
@@ -34,8 +29,6 @@ def explain_mask(variable: Variable, is_missing_in_kelvin: bool) -> str | None:
     """Return the rule by which values of `variable` are missing only in Kelvin, or only in the library."""
     attributes, dtype = variable.attributes, variable.packed.dtype
     if variable.library == "rasterio":
-        if is_missing_in_kelvin and attributes["product_packing"]:
-            return "Sentinel-2's special values"
         return "all masks apply together" if is_missing_in_kelvin and attributes["unused_mask"] else None
     if is_missing_in_kelvin:
         if any(OTHER_MISSING.search(name) for name in attributes.keys() - {"_FillValue", "missing_value"}):

@@ -1,8 +1,5 @@
 """Reads a variable with netCDF4, h5py or rasterio."""
 
-import os
-import re
-import subprocess
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -15,9 +12,8 @@ import rasterio
 import rasterio.warp
 from rasterio.enums import ColorInterp, MaskFlags
 
-from parsers.columns import ROOT, Array
+from parsers.columns import Array
 
-SENTINEL_2_BAND = re.compile(r"T\w{5}_\d{8}T\d{6}_(B\w\w|AOT|WVP|SCL)(_\d0m)?\.jp2")
 CF_ATTRIBUTES = ("_Unsigned", "missing_value", "valid_min", "valid_max", "valid_range", "scale_factor", "add_offset")
 
 
@@ -29,15 +25,6 @@ class Variable:
     attributes: dict[str, Any]
     packed: Array
     decoded: Array
-
-
-def run_gdal(program: str, *arguments: str | Path) -> str:
-    """Run a program of .ci/readers.yml, whose GDAL has the drivers that rasterio's lacks."""
-    prefix = ROOT / "build/readers"
-    paths = {"GDAL_DRIVER_PATH": "lib/gdalplugins", "GDAL_DATA": "share/gdal", "PROJ_DATA": "share/proj"}
-    environment = os.environ | {name: str(prefix / path) for name, path in paths.items()}
-    command = [prefix / "bin" / program, *arguments]
-    return subprocess.run(command, env=environment, stdout=subprocess.PIPE, errors="replace", check=True).stdout
 
 
 def fill_with_nan(values: Any) -> Array:
@@ -99,7 +86,6 @@ def read_with_rasterio(path: Path, source: str) -> Variable:
             or (has_nodata and MaskFlags.nodata not in mask_flags),
             "unused_scaling": (scale, offset) == (1, 0) and bool({"scale_factor", "add_offset"} & set(attributes)),
         }
-        unused["product_packing"] = bool(SENTINEL_2_BAND.fullmatch(path.name))
         return Variable("rasterio", unused, packed.data, fill_with_nan(packed) * scale + offset)
 
 

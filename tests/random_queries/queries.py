@@ -5,7 +5,6 @@ from datetime import datetime, timedelta
 from random import Random
 from typing import Any
 
-from random_queries.extensions import add_extensions
 from random_queries.tiles import DAY_COUNT
 
 Query = dict[str, Any]
@@ -63,9 +62,9 @@ _STEP_HOURS = {"PT6H": 6, "P1D": 24, "P5D": 120, "P1M": 744}
 def create_burst(random: Random) -> list[Query]:
     """Return queries to submit together. In half of the bursts they overlap and are large enough to share scans."""
     if random.random() < 0.5:
-        return [add_extensions(_create_query(random)) for _ in range(random.randint(1, 6))]
+        return [_create_query(random) for _ in range(random.randint(1, 6))]
     boxes = [[-180.0, -90, 180, 90], *(_create_box(random, min_span=100) for _ in range(random.choice((0, 2, 6))))]
-    return [add_extensions(_create_large_query(random, random.choice(boxes))) for _ in range(random.randint(3, 7))]
+    return [_create_large_query(random, random.choice(boxes)) for _ in range(random.randint(3, 7))]
 
 
 def _create_query(random: Random) -> Query:

@@ -79,18 +79,6 @@ def test_manifest_names_each_failure_and_never_replaces_its_own_tile(
     assert sum_by_day(client, "lines") == {1: PIXEL_COUNT, 2: PIXEL_COUNT}
 
 
-def test_reads_cr_manifest_and_stac_item_with_nan(client: kelvin.Client, tmp_path: Path) -> None:
-    paths = [write_granule(tmp_path / f"{day}.nc", day) for day in (1, 2)]
-    (manifest := tmp_path / "manifest.txt").write_text("\r".join(map(str, ["# granules", *paths])))
-    assert len(client.ingest("returns", manifest=manifest)) == 2
-
-    asset = {"href": str(write_raster(tmp_path / "NaN.tif", 2)), "raster:bands": [{"scale": 3, "nodata": float("nan")}]}
-    item = {"type": "Feature", "id": "item", "properties": {"datetime": "2026-01-01T00:00:00Z"}, "assets": {"a": asset}}
-    (tmp_path / "item.json").write_text(json.dumps(item))
-    client.ingest("nan", stac=tmp_path / "item.json")
-    assert sum_by_day(client, "nan", "band_1") == {0: 66}
-
-
 def test_unpacks_compressed_files_and_archives(cluster: LocalCluster, client: kelvin.Client, tmp_path: Path) -> None:
     granules = [write_granule(tmp_path / f"{day}.nc", day).read_bytes() for day in range(6)]
     (directory := tmp_path / "in").mkdir()
@@ -166,7 +154,7 @@ def test_loses_no_file_that_resembles_another(cluster: LocalCluster, client: kel
 
     (directory := tmp_path / "others").mkdir()
     (directory / "twice.tar").write_bytes(2 * path.read_bytes())
-    (directory / "scene.ntf").write_bytes(b"data")
+    (directory / "B04.jp2").write_bytes(b"data")
     errors = list_errors(cluster.run_command("ingest", "others", directory, status=2))
     assert "concatenated" in errors[str(directory / "twice.tar")]
-    assert "not supported" in errors["scene.ntf"]
+    assert "not supported" in errors["B04.jp2"]

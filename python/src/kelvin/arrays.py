@@ -69,10 +69,6 @@ class _ChunkedArray:
         return self.values[tuple(slice(position * length, (position + 1) * length) for position, length in bounds)]
 
 
-def _decode_labels(metadata: JsonObject, chunk: bytes) -> xr.Variable:
-    return xr.Variable(metadata["dimension_names"], numcodecs.VLenUTF8().decode(chunk), metadata["attributes"])
-
-
 class ResultArrays:
     """The arrays of one result, unless they exceed `max_eager_bytes`. Threads may add distinct chunks."""
 
@@ -80,11 +76,6 @@ class ResultArrays:
         self.metadata_objects = {key: bytes(content) for key, content in metadata_objects.items()}
         group = json.loads(self.metadata_objects["zarr.json"])
         metadata: dict[str, JsonObject] = group["consolidated_metadata"]["metadata"]
-        labels = {
-            name: _decode_labels(metadata.pop(name), self.metadata_objects[f"{name}{_CHUNK_SEPARATOR}0"])
-            for name in list(metadata)
-            if metadata[name]["data_type"] == "string"
-        }
         byte_count = sum(
             math.prod(array["shape"]) * np.dtype(array["data_type"]).itemsize for array in metadata.values()
         )
@@ -92,9 +83,9 @@ class ResultArrays:
         if not self.needs_chunks:
             return
         self._arrays = {name: _ChunkedArray(array) for name, array in metadata.items()}
-        self.add_chunks({key: value for key, value in metadata_objects.items() if key.split("/")[0] not in labels})
+        self.add_chunks(metadata_objects)
         # The dataset is built while the query runs. Its data variables share the memory that chunks are copied to.
-        variables = labels | {
+        variables = {
             name: xr.Variable(array["dimension_names"], self._arrays[name].values, array["attributes"])
             for name, array in metadata.items()
         }

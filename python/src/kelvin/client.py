@@ -2,34 +2,28 @@
 
 import contextlib
 import json
-import operator
 import os
-import tempfile
 import uuid
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from datetime import UTC, date, datetime
 from functools import partial
 from pathlib import Path
-from typing import Any, Literal, cast
+from typing import Any, Literal
 from urllib.parse import quote
 
 import numpy as np
 import xarray as xr
 
 from kelvin.acknowledgement import Acknowledgement
-from kelvin.command import run_command
 from kelvin.deletion import Deletion, run_deletion
 from kelvin.directory_copies import check_endpoints
 from kelvin.errors import KelvinError, create_error
 from kelvin.ingest import run_ingest
-from kelvin.provenance import list_source_tiles
 from kelvin.query import RELEASE_TIMEOUT_SECONDS, RemoteQuery
 from kelvin.transport import JsonObject, Retry, Transport
 
 PathLike = str | os.PathLike[str]
 Query = Mapping[str, Any]
-
-_MAX_QUERY_BYTES = 1 << 20
 
 
 class Client:
@@ -54,7 +48,7 @@ class Client:
         """
         path = "/v1/queries" + (f"?timeout_seconds={quote(str(timeout_seconds), safe='')}" if timeout_seconds else "")
         send_query = partial(
-            self._transport.request_json, "POST", path, self._prepare_query(query), idempotency_key=uuid.uuid4().hex
+            self._transport.request_json, "POST", path, _encode_query(query), idempotency_key=uuid.uuid4().hex
         )
         try:
             return self.get_query(send_query()["query_id"])
@@ -70,40 +64,7 @@ class Client:
 
     def explain(self, query: Query) -> JsonObject:
         """Return the chosen strategy, and the predicted cost of each candidate."""
-        return self._transport.request_json("POST", "/v1/explain", self._prepare_query(query))
-
-    def upload_zones(self, features: Any, *, id: str | None = None, radius_m: float | None = None) -> JsonObject:
-        """Upload zones, and return the value of `grid.zones` that names them. Needs the role ingest.
-
-        Args:
-            features: the path of a GeoJSON file, or a FeatureCollection.
-            id: the property that labels a zone.
-            radius_m: the radius of zones that are points.
-        """
-        arguments = ["zones", "upload"]
-        arguments += [
-            f"--{flag}={value}" for flag, value in (("zone-id", id), ("radius-m", radius_m)) if value is not None
-        ]
-        if isinstance(features, str | os.PathLike):
-            return run_command(self._transport, arguments, os.path.expanduser(features))
-        with tempfile.NamedTemporaryFile(suffix=".geojson") as file:
-            file.write(_encode_query(features))
-            file.flush()
-            return run_command(self._transport, arguments, file.name)
-
-    def _prepare_query(self, query: Query) -> bytes:
-        """Return the request's body. Zones that are too large for it are uploaded."""
-        body = _encode_query(query)
-        match query:
-            case {"grid": {"zones": {"features": features, **options}} as grid} if (
-                len(body) > _MAX_QUERY_BYTES and options.keys() <= {"id", "radius_m"} and not isinstance(features, str)
-            ):
-                zones = self.upload_zones(features, **cast(JsonObject, options))
-                # The ids may need nearly all of the limit.
-                return _encode_query(
-                    {**query, "grid": {**grid, "zones": zones}}, separators=(",", ":"), ensure_ascii=False
-                )
-        return body
+        return self._transport.request_json("POST", "/v1/explain", _encode_query(query))
 
     def ingest(
         self,
@@ -240,32 +201,6 @@ class Client:
     def undelete_dataset(self, dataset: str) -> JsonObject:
         return self._transport.request_json("POST", f"{_get_dataset_path(dataset)}/undelete", b"")
 
-    def pin_snapshot(self, dataset: str, name: str, version: int | None = None) -> JsonObject:
-        """Keep the dataset's tiles of `version`, by default the latest, for queries with `"snapshot": name`."""
-        try:
-            body = json.dumps({} if version is None else {"version": operator.index(version)}).encode()
-        except TypeError as failure:
-            raise create_error("invalid_input", f"version must be an integer, got {version!r}") from failure
-        path = _get_snapshot_path(dataset, name)
-        return self._transport.request_json("PUT", path, body, idempotency_key=uuid.uuid4().hex)
-
-    def unpin_snapshot(self, dataset: str, name: str) -> None:
-        """Remove a pin. Tiles that only it has kept are purged within seconds, which cannot be undone."""
-        self._transport.request_json("DELETE", _get_snapshot_path(dataset, name), idempotency_key=uuid.uuid4().hex)
-
-    def list_snapshots(self, dataset: str | None = None) -> list[JsonObject]:
-        """Return the pins of `dataset`, or of all datasets."""
-        path = "/v1" if dataset is None else _get_dataset_path(dataset)
-        return list(self._transport.request_json("GET", f"{path}/snapshots")["snapshots"])
-
-    def list_provenance(self, result: xr.Dataset | PathLike) -> Iterator[JsonObject]:
-        """Yield the id, version, source and content hash of each tile that meets a result's area and time.
-
-        Args:
-            result: the Dataset of a query, or the path of an output.
-        """
-        return list_source_tiles(self._transport, result)
-
     def list_layouts(self, dataset: str) -> list[JsonObject]:
         """Return the name, user and layout of each layout that the dataset has saved, the oldest first."""
         return list(self._transport.request_json("GET", f"{_get_dataset_path(dataset)}/layouts")["layouts"])
@@ -350,10 +285,6 @@ def _get_dataset_path(dataset: str) -> str:
     return f"/v1/datasets/{quote(dataset, safe='')}"
 
 
-def _get_snapshot_path(dataset: str, name: str) -> str:
-    return f"{_get_dataset_path(dataset)}/snapshots/{quote(name, safe='')}"
-
-
 def _format_layout(layout: Mapping[str, Any] | PathLike) -> str:
     """Return the value of `--layout`. An absolute path cannot be mistaken for JSON text."""
     if not isinstance(layout, Mapping):
@@ -364,9 +295,9 @@ def _format_layout(layout: Mapping[str, Any] | PathLike) -> str:
         raise create_error("invalid_input", f"the layout has no JSON form: {failure}") from failure
 
 
-def _encode_query(query: Query, **options: Any) -> bytes:
+def _encode_query(query: Query) -> bytes:
     try:
-        return json.dumps(query, default=_encode_value, allow_nan=False, **options).encode()
+        return json.dumps(query, default=_encode_value, allow_nan=False).encode()
     except (TypeError, ValueError) as failure:
         raise create_error("invalid_query", f"the query has no JSON form: {failure}") from failure
 
@@ -389,8 +320,6 @@ def _encode_value(value: Any) -> Any:
         return value.item()
     if isinstance(value, Mapping):
         return dict(value)
-    if isinstance(value, range):
-        return list(value)
     if hasattr(value, "__geo_interface__"):
         return value.__geo_interface__
     raise TypeError(f"{value!r} is of type {type(value).__name__}")

@@ -39,26 +39,15 @@ def build_environment(transport: Transport) -> dict[str, str]:
     return os.environ | {"KELVIN_TOKEN": transport.token}
 
 
-def issue_warnings(error_output: str, stack_level: int = 4) -> None:
+def issue_warnings(error_output: str) -> None:
     """Issue the warnings among a command's notes, for the caller of the public method."""
     for note in re.split(r"\n(?! )", error_output):  # the further lines of a note are indented
         if note.startswith(("warning: ", "skipped ")):
-            warnings.warn(note.removeprefix("warning: "), stacklevel=stack_level)
+            warnings.warn(note.removeprefix("warning: "), stacklevel=4)
 
 
 def run_command(transport: Transport, arguments: Sequence[str], operand: str) -> JsonObject:
     """Return the reply of a command that prints one, or raise its error."""
-    return _run_process(transport, arguments, operand, min_reply_count=1)[-1]
-
-
-def run_listing_command(transport: Transport, arguments: Sequence[str], operand: str) -> list[JsonObject]:
-    """Return the replies of a command that prints one per line, or raise its error."""
-    return _run_process(transport, arguments, operand, min_reply_count=0)
-
-
-def _run_process(
-    transport: Transport, arguments: Sequence[str], operand: str, min_reply_count: int
-) -> list[JsonObject]:
     process = subprocess.run(
         [*build_command(transport, arguments), "--", operand],
         env=build_environment(transport),
@@ -69,13 +58,11 @@ def _run_process(
         check=False,
     )
     try:
-        replies: list[JsonObject] = [json.loads(line) for line in process.stdout.split("\n") if line]
+        reply: JsonObject = json.loads(process.stdout)
     except ValueError:
-        replies, min_reply_count = [], 1
-    if replies and "error" in replies[-1]:
-        raise parse_error(replies[-1]["error"])
-    if process.returncode != 0 or len(replies) < min_reply_count:
-        output = (process.stdout[-2000:] + process.stderr).strip()
-        raise KelvinError(f"`kelvin {arguments[0]}` ended early with status {process.returncode}: {output}")
-    issue_warnings(process.stderr, stack_level=5)
-    return replies
+        output = (process.stdout + process.stderr).strip()
+        raise KelvinError(f"`kelvin {arguments[0]}` ended early with status {process.returncode}: {output}") from None
+    if "error" in reply:
+        raise parse_error(reply["error"])
+    issue_warnings(process.stderr)
+    return reply

@@ -3,16 +3,14 @@
 import math
 import time
 from collections.abc import Callable, Mapping
-from concurrent.futures import Future
+from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass
-from functools import partial
 from typing import Generic, Protocol, TypeVar
 from urllib.parse import urlsplit
 
 from kelvin.connections import Response
 from kelvin.errors import KelvinError, create_error
 from kelvin.packs import Content, parse_pack
-from kelvin.transfers import TransferQueue
 from kelvin.transport import JsonObject, Retry, Transport
 
 _CONNECTION_COUNT = 8
@@ -49,13 +47,13 @@ class SliceDownloader(Generic[Sink]):
         self._create_sink = create_sink
         self._retry: Retry | None = None  # its deadline counts from the last progress or recomputation
         self._failure_times: dict[str, float] = {}
-        self._queue = TransferQueue(_CONNECTION_COUNT)
+        self._workers = ThreadPoolExecutor(_CONNECTION_COUNT)
 
     def run(self, poll_slices: Callable[[dict[str, str]], JsonObject]) -> Download[Sink]:
         try:
             return self._download_slices(poll_slices)
         finally:
-            self._queue.close()
+            self._workers.shutdown(wait=False, cancel_futures=True)
 
     def _download_slices(self, poll_slices: Callable[[dict[str, str]], JsonObject]) -> Download[Sink]:
         plan_hash, cursor, success_time, downloaded_count = None, "", 0.0, 0
@@ -75,8 +73,10 @@ class SliceDownloader(Generic[Sink]):
                 if status["plan_hash"] != plan_hash:
                     cursor = ""
                     continue
-            if sink.needs_chunks:
-                self._start_transfers(status["slices"], sink, transfers)
+            for entry in status["slices"] if sink.needs_chunks else ():
+                transfer = transfers.get(entry["slice"])
+                if transfer is None or (transfer.done() and isinstance(transfer.exception(), KelvinError)):
+                    transfers[entry["slice"]] = self._workers.submit(self._download_slice, entry["urls"], sink)
             if not has_succeeded:
                 continue
             error = _remove_failed_transfers(transfers)
@@ -94,16 +94,6 @@ class SliceDownloader(Generic[Sink]):
                     raise
                 self._retry = self._transport.create_retry()
             cursor = ""  # lists every slice again, with fresh URLs
-
-    def _start_transfers(self, slices: list[JsonObject], sink: Sink, transfers: dict[int, Future[None]]) -> None:
-        """Start the slices that have no entry in `transfers`, or one that has failed."""
-        for entry in slices:
-            transfer = transfers.get(entry["slice"])
-            if transfer is None or (transfer.done() and isinstance(transfer.exception(), KelvinError)):
-                urls = entry["urls"]
-                host = urlsplit(urls[0]).netloc if urls else ""
-                transfers[entry["slice"]] = self._queue.add_transfer(host, partial(self._download_slice, urls, sink))
-        self._queue.start_transfers()
 
     def _download_slice(self, urls: list[str], sink: Sink) -> None:
         timeout_seconds = (self._retry or Retry(0)).attempt_timeout_seconds

@@ -89,23 +89,20 @@ class RemoteQuery:
                 threading.Thread(target=self.try_cancel).start()
 
     def save_result(
-        self, path: str | os.PathLike[str], *, array: str | None = None, shards: bool = False, release: bool = False
+        self, path: str | os.PathLike[str], *, array: str | None = None, release: bool = False
     ) -> JsonObject:
         """Wait for the result, write it with `kelvin queries download`, and return that command's reply.
 
         `path` appears complete or not at all, and a repeated call resumes an interrupted one.
 
         Args:
-            path: ends in .zarr, .nc, .csv, .tif or .png.
-            array: the only array to write to a .nc, .csv, .tif or .png.
-            shards: whether to write a .zarr as few large files, which GDAL reads from version 3.13.
+            path: ends in .zarr, .nc, .tif or .png.
+            array: the only array to write to a .nc, .tif or .png.
             release: whether to release the cluster's copy once `path` exists.
         """
         arguments = ["queries", "download", f"--output={os.path.expanduser(path)}"]
         if array is not None:
             arguments.append(f"--array={array}")
-        if shards:
-            arguments.append("--shards")
         if release:
             arguments.append("--release")
         return run_command(self._transport, arguments, self.id)

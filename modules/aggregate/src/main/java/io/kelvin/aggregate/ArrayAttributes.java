@@ -7,7 +7,6 @@ import io.kelvin.core.Grid;
 import io.kelvin.core.Json;
 import io.kelvin.core.Operator;
 import io.kelvin.core.VariableStats;
-import io.kelvin.core.ZoneMapping;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +23,6 @@ final class ArrayAttributes {
 
   private final String dimensionNames;
   private final Aggregate aggregate;
-  private final boolean hasDistances;
   private final boolean hasFootprints;
   private final boolean samplesCentres;
 
@@ -34,7 +32,6 @@ final class ArrayAttributes {
   ArrayAttributes(Aggregate aggregate, Grid grid) {
     this.aggregate = aggregate;
     dimensionNames = String.join(": ", grid.mapping().getDimensionNames());
-    hasDistances = grid.hasDistances();
     hasFootprints = grid.hasFootprints();
     samplesCentres = grid.samplesCentres();
     Expression weight = aggregate instanceof Aggregate.Weighted weighted ? weighted.weight() : null;
@@ -48,17 +45,24 @@ final class ArrayAttributes {
   Map<String, Object> describeArray(int arrayIndex, DatasetStats stats) {
     List<Expression> inputs =
         aggregate instanceof Aggregate.Best best ? best.values() : aggregate.getInputs();
-    Quantity quantity =
-        inputs.isEmpty()
-            ? new Quantity("readings", "")
-            : describeInput(
-                aggregate instanceof Aggregate.Regression regression
-                    ? regression.y()
-                    : inputs.get(arrayIndex),
-                stats);
-    String subject = quantity.subject();
-    String units = quantity.units();
-    String differenceUnits = quantity.getDifferenceUnits();
+    String subject = "readings";
+    String units = "";
+    if (!inputs.isEmpty()) {
+      subject = "an expression";
+      Expression input = inputs.get(arrayIndex).removeFilter();
+      if (input instanceof Expression.Operation(var operator, var operands, var _)
+          && operator == Operator.WRAP_LONGITUDE) {
+        input = operands.getFirst();
+      }
+      if (input instanceof Expression.Variable(String name)) {
+        subject = name;
+        units = getVariableUnits(name, stats);
+      } else if (aggregate instanceof Aggregate.Count && input instanceof Expression.Constant) {
+        subject = "readings";
+      }
+    }
+    // A sum or a spread of instants has no epoch.
+    String differenceUnits = units.split(" after ", 2)[0];
     Map<String, Object> attributes =
         switch (aggregate) {
           case Aggregate.Count _ -> create("count of " + subject, DIMENSIONLESS, null);
@@ -81,55 +85,12 @@ final class ArrayAttributes {
               create("variance of " + subject, squareUnits(differenceUnits), "variance");
           case Aggregate.Std _ ->
               create("standard deviation of " + subject, differenceUnits, "standard_deviation");
-          case Aggregate.Mode _ -> create("mode of " + subject, units, "mode");
-          case Aggregate.Regression regression ->
-              describeRegression(
-                  Aggregate.Regression.Output.values()[arrayIndex],
-                  describeInput(regression.x(), stats),
-                  quantity);
           case Aggregate.Percentile(var _, var _, double percent, var _) ->
               percent == 50
                   ? create("median of " + subject, units, "median")
                   : create("percentile " + percent + " of " + subject, units, null);
         };
     return Collections.unmodifiableMap(attributes);
-  }
-
-  private record Quantity(String subject, String units) {
-    /** A sum or a spread of instants has no epoch. */
-    String getDifferenceUnits() {
-      return units.split(" after ", 2)[0];
-    }
-  }
-
-  private Quantity describeInput(Expression filteredInput, DatasetStats stats) {
-    Expression input = filteredInput.removeFilter();
-    if (input instanceof Expression.Operation(var operator, var operands, var _)
-        && operator == Operator.WRAP_LONGITUDE) {
-      input = operands.getFirst();
-    }
-    if (input instanceof Expression.Variable(String name)) {
-      boolean isDistance = hasDistances && name.equals(ZoneMapping.DISTANCE);
-      return new Quantity(name, isDistance ? "m" : getVariableUnits(name, stats));
-    }
-    boolean countsAll =
-        aggregate instanceof Aggregate.Count && input instanceof Expression.Constant;
-    return new Quantity(countsAll ? "readings" : "an expression", "");
-  }
-
-  private Map<String, Object> describeRegression(
-      Aggregate.Regression.Output output, Quantity x, Quantity y) {
-    String subject = " of the regression of " + y.subject() + " on " + x.subject();
-    String slopeUnits =
-        x.units().isEmpty() || y.units().isEmpty()
-            ? ""
-            : "(" + y.getDifferenceUnits() + ")/(" + x.getDifferenceUnits() + ")";
-    return switch (output) {
-      case SLOPE -> create("slope" + subject, slopeUnits, null);
-      case INTERCEPT -> create("intercept" + subject, y.units(), null);
-      case R2 -> create("coefficient of determination" + subject, DIMENSIONLESS, null);
-      case COUNT -> create("count of the readings" + subject, DIMENSIONLESS, null);
-    };
   }
 
   private Map<String, Object> create(String longName, String units, @Nullable String cellMethod) {

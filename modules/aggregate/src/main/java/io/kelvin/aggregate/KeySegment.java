@@ -25,25 +25,15 @@ final class KeySegment {
   private static final int HAS_LONG_KEYS = 1;
   private static final int HAS_REPEAT_COUNTS = 2;
   private static final int MAX_ROW_BYTES = Integer.BYTES + Long.BYTES + Character.BYTES;
-  private static final ThreadLocal<KeySegment> INSTANCES =
-      ThreadLocal.withInitial(() -> new KeySegment(Batch.CAPACITY));
+  private static final ThreadLocal<KeySegment> INSTANCES = ThreadLocal.withInitial(KeySegment::new);
 
-  final int[] cells;
-  final long[] keys;
-  final char[] repeatCounts;
+  final int[] cells = new int[Workspace.LENGTH];
+  final long[] keys = new long[Workspace.LENGTH];
+  final char[] repeatCounts = new char[Workspace.LENGTH];
   int rowCount;
 
-  private final int[] intKeys;
-  private final ByteBuffer encoded;
-
-  KeySegment(int maxRowCount) {
-    int length = maxRowCount + Batch.PADDING;
-    cells = new int[length];
-    keys = new long[length];
-    repeatCounts = new char[length];
-    intKeys = new int[length];
-    encoded = Buffers.allocate((long) length * MAX_ROW_BYTES);
-  }
+  private final int[] intKeys = new int[Workspace.LENGTH];
+  private final ByteBuffer encoded = Buffers.allocate((long) Workspace.LENGTH * MAX_ROW_BYTES);
 
   static KeySegment getForCurrentThread() {
     return INSTANCES.get();
@@ -63,20 +53,15 @@ final class KeySegment {
       System.arraycopy(batch.cells, 0, cells, 0, batch.count);
       rowCount = batch.count;
     }
+    encoded.clear();
     if (rowCount == 0) {
-      return encoded.limit(0);
+      return encoded.flip();
     }
     // Repeat counts make a row at most half as large again.
     boolean hasRepeatCounts = countRepeatedRows() * 3 > rowCount;
     if (hasRepeatCounts) {
       combineRepeatedRows();
     }
-    return encodeRows(field, hasRepeatCounts);
-  }
-
-  /** Returns the encoding of the rows, of which there must be one, in a reused buffer. */
-  ByteBuffer encodeRows(KeyField field, boolean hasRepeatCounts) {
-    encoded.clear();
     int flags = (field.isFloat32() ? 0 : HAS_LONG_KEYS) | (hasRepeatCounts ? HAS_REPEAT_COUNTS : 0);
     encoded.putChar((char) rowCount).put((byte) flags);
     CellCodec.writeCells(cells, rowCount, encoded);

@@ -84,14 +84,6 @@ final class LayoutBuilder {
       case Aggregate.Best best -> addBest(best);
       case Aggregate.Variance variance -> addVariance(aggregate, input, variance.ddof());
       case Aggregate.Std std -> addVariance(aggregate, input, std.ddof());
-      case Aggregate.Regression regression ->
-          addRegression(regression, input, inputs.indexOf(regression.y()));
-      case Aggregate.Mode _ -> {
-        KeyField field = createField(input, /* isNegated= */ false);
-        int values = addSpec(new AccumulatorSpec.Values(field));
-        addFinisher(states -> ((ValueCollector) states[values]).finishModes());
-        addArray(aggregate, 0, field.getDataType(), 0, Double.NaN);
-      }
       case Aggregate.Percentile percentile -> {
         KeyField field = createField(input, /* isNegated= */ false);
         percentilesBySpec
@@ -179,33 +171,6 @@ final class LayoutBuilder {
                     ddof)
                 .finishCells(aggregate instanceof Aggregate.Std));
     addArray(aggregate, 0, DataType.FLOAT64, 0, Double.NaN);
-  }
-
-  private void addRegression(Aggregate aggregate, int xInput, int yInput) {
-    int counts = addCountSpec(xInput);
-    List<List<Integer>> moments =
-        List.of(
-            List.of(addSumSpec(xInput)),
-            List.of(addSumSpec(yInput)),
-            addProductSpecs(xInput, xInput),
-            addProductSpecs(xInput, yInput),
-            addProductSpecs(yInput, yInput));
-    int firstArray = resultArrays.size();
-    finishers.add(
-        (states, results) -> {
-          ByteBuffer[] arrays =
-              new RegressionCalculator(
-                      (Counters) states[counts],
-                      moments.stream().map(parts -> getSums(states, parts)).toList())
-                  .finishCells();
-          System.arraycopy(arrays, 0, results, firstArray, arrays.length);
-        });
-    for (int index = 0; index < RegressionCalculator.ARRAY_COUNT; index++) {
-      addArray(aggregate, index, DataType.FLOAT64, 0, Double.NaN);
-    }
-    DataType dataType = countType;
-    addFinisher(states -> ((Counters) states[counts]).finishCounts(dataType));
-    addArray(aggregate, RegressionCalculator.ARRAY_COUNT, dataType, 0, 0);
   }
 
   private void addPercentileFinisher(int values, List<PercentileOutput> outputs) {

@@ -1,6 +1,8 @@
 package io.kelvin.aggregate;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.function.Consumer;
 
 /**
  * Finds the keys of some ranks in every cell, with memory that is independent of the row count.
@@ -106,10 +108,22 @@ final class RankSelector {
     work = new long[(int) length];
   }
 
+  private void forEachSegment(Consumer<KeySegment> action) {
+    KeySegment segment = KeySegment.getForCurrentThread();
+    for (int piece = 0; piece < store.getPieceCount(); piece++) {
+      context.recordStep();
+      ByteBuffer segments = store.readPiece(piece);
+      while (segments.hasRemaining()) {
+        segment.decodeSegment(segments);
+        action.accept(segment);
+      }
+    }
+  }
+
   private void measureCells() {
     Arrays.fill(minKeys, Long.MAX_VALUE);
     Arrays.fill(maxKeys, Long.MIN_VALUE);
-    store.forEachSegment(
+    forEachSegment(
         segment -> {
           for (int row = 0; row < segment.rowCount; row++) {
             int cell = segment.cells[row];
@@ -166,7 +180,7 @@ final class RankSelector {
     }
     long[] buckets = work;
     Arrays.fill(buckets, 0, length, 0);
-    store.forEachSegment(
+    forEachSegment(
         segment -> {
           intervals.filterRows(segment, firstCell);
           for (int row = 0; row < segment.rowCount; row++) {
@@ -225,7 +239,7 @@ final class RankSelector {
       return;
     }
     long[] candidates = work;
-    store.forEachSegment(
+    forEachSegment(
         segment -> {
           intervals.filterRows(segment, firstCell);
           for (int row = 0; row < segment.rowCount; row++) {

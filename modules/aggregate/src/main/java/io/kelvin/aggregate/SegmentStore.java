@@ -12,7 +12,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -123,19 +122,6 @@ final class SegmentStore implements VariableState {
     ByteBuffer segments = readPiece(pieceIndex);
     ByteBuffer piece = Buffers.allocate((long) headerBytes + segments.remaining());
     return piece.position(headerBytes).put(segments).flip();
-  }
-
-  /** Decodes each segment into the {@link KeySegment} of this thread. */
-  void forEachSegment(Consumer<KeySegment> action) {
-    KeySegment segment = KeySegment.getForCurrentThread();
-    for (int piece = 0; piece < getPieceCount(); piece++) {
-      context.recordStep();
-      ByteBuffer segments = readPiece(piece);
-      while (segments.hasRemaining()) {
-        segment.decodeSegment(segments);
-        action.accept(segment);
-      }
-    }
   }
 
   /** Returns the segments of one piece, which the caller must not modify. */

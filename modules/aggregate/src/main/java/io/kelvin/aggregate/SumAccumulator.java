@@ -4,7 +4,6 @@ import static io.kelvin.aggregate.Species.DOUBLES;
 import static io.kelvin.aggregate.Species.DOUBLE_LANES;
 
 import java.nio.ByteBuffer;
-import java.util.List;
 import jdk.incubator.vector.DoubleVector;
 
 /** Exact sums: a cell's sum is that of its compact element and its overflow. */
@@ -30,14 +29,6 @@ abstract sealed class SumAccumulator implements Accumulator permits FixedPointSu
 
   final ExactNumber getExactSum(int cell) {
     return getExactElement(cell).add(overflow.getSum(cell));
-  }
-
-  static ExactNumber addExactSums(List<SumAccumulator> parts, int cell) {
-    ExactNumber sum = ExactNumber.ZERO;
-    for (SumAccumulator part : parts) {
-      sum = sum.add(part.getExactSum(cell));
-    }
-    return sum;
   }
 
   final ByteBuffer finishSums() {

@@ -4,9 +4,7 @@ import io.kelvin.core.Aggregate;
 import java.nio.ByteBuffer;
 import java.util.List;
 
-/**
- * Keeps every value of an input with its cell, for exact percentiles and modes. It has no elements.
- */
+/** Keeps every value of an input with its cell, for exact percentiles. It has no elements. */
 final class ValueCollector implements Accumulator {
   private final KeyField field;
   private int cellCount;
@@ -33,10 +31,6 @@ final class ValueCollector implements Accumulator {
     PercentileSelector selector = new PercentileSelector(percentiles, field, cellCount);
     new RankSelector(store, selector, cellCount, context).selectRanks();
     return selector.getResults();
-  }
-
-  ByteBuffer finishModes() {
-    return new ModeSelector(field, cellCount, context).selectModes(store);
   }
 
   @Override

@@ -78,7 +78,10 @@ record VarianceCalculator(
   }
 
   private double computeExactVariance(int cell, long count) {
-    ExactNumber squares = SumAccumulator.addExactSums(squareSums, cell);
+    ExactNumber squares = ExactNumber.ZERO;
+    for (SumAccumulator part : squareSums) {
+      squares = squares.add(part.getExactSum(cell));
+    }
     ExactNumber sum = sums.getExactSum(cell);
     return squares
         .multiply(ExactNumber.valueOf(count, 0))

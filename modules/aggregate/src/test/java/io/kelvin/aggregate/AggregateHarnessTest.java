@@ -46,15 +46,13 @@ final class AggregateHarnessTest {
       'filtered_mean': {'op': 'mean', 'value': 'tie / 3', 'weight': 'x', 'where': 'tie != 0'},
       'filtered_count': {'op': 'count', 'where': 'tie < 0'},
       'filtered_min': {'op': 'min', 'value': 'x', 'where': 'tie'},
-      'filtered_best': {'op': 'best', 'score': 'x', 'values': ['x'], 'where': 'tie < 0'},
-      'line': {'op': 'regression', 'x': 'tie', 'y': 'x'}
+      'filtered_best': {'op': 'best', 'score': 'x', 'values': ['x'], 'where': 'tie < 0'}
       """;
   private static final String PERCENTILES =
       """
       , 'median': {'op': 'median', 'value': 'x'}, 'p0': {'op': 'percentile', 'value': 'x', 'q': 0},
       'p97': {'op': 'percentile', 'value': 'x', 'q': 97.3},
-      'ties': {'op': 'percentile', 'value': 'tie', 'q': 100},
-      'mode': {'op': 'mode', 'value': 'x'}, 'tie_mode': {'op': 'mode', 'value': 'tie'}
+      'ties': {'op': 'percentile', 'value': 'tie', 'q': 100}
       """;
 
   /** A block of this many cells can be sparse, if its query has no percentiles. */

@@ -49,54 +49,9 @@ final class ReferenceAggregator {
           case Aggregate.Std std -> Math.sqrt(computeVariance(values, std.ddof()));
           case Aggregate.Percentile percentile ->
               computePercentile(values, percentile.percent(), percentile.method());
-          case Aggregate.Mode _ -> findMode(values);
-          case Aggregate.Regression _ -> computeRegression(present)[arrayIndex];
           case Aggregate.Histogram _, Aggregate.Coverage _ -> throw new AssertionError(aggregate);
         };
     return new double[] {result + 0.0};
-  }
-
-  private static double findMode(double[] sortedValues) {
-    double mode = Double.NaN;
-    for (int start = 0, end = 0, maxCount = 0; start < sortedValues.length; start = end) {
-      while (end < sortedValues.length && sortedValues[end] == sortedValues[start]) {
-        end++;
-      }
-      if (end - start > maxCount) {
-        maxCount = end - start;
-        mode = sortedValues[start];
-      }
-    }
-    return mode;
-  }
-
-  private static double[] computeRegression(List<double[]> readings) {
-    BigDecimal count = BigDecimal.valueOf(readings.size());
-    BigDecimal x = Fixtures.sumExactly(readings.stream().mapToDouble(row -> row[0]).toArray(), 1);
-    BigDecimal y = Fixtures.sumExactly(readings.stream().mapToDouble(row -> row[1]).toArray(), 1);
-    BigDecimal xx = BigDecimal.ZERO;
-    BigDecimal xy = BigDecimal.ZERO;
-    BigDecimal yy = BigDecimal.ZERO;
-    for (double[] row : readings) {
-      // The deviations from the means, times the count.
-      BigDecimal xDeviation = new BigDecimal(row[0]).multiply(count).subtract(x);
-      BigDecimal yDeviation = new BigDecimal(row[1]).multiply(count).subtract(y);
-      xx = xx.add(xDeviation.pow(2));
-      xy = xy.add(xDeviation.multiply(yDeviation));
-      yy = yy.add(yDeviation.pow(2));
-    }
-    return new double[] {
-      divideOrNan(xy, xx),
-      divideOrNan(y.multiply(xx).subtract(x.multiply(xy)), xx.multiply(count)),
-      divideOrNan(xy.pow(2), xx.multiply(yy)),
-      readings.size()
-    };
-  }
-
-  private static double divideOrNan(BigDecimal dividend, BigDecimal divisor) {
-    return divisor.signum() == 0
-        ? Double.NaN
-        : dividend.divide(divisor, QUOTIENT_CONTEXT).doubleValue();
   }
 
   private static double computeWeighted(Aggregate.Weighted aggregate, List<double[]> readings) {

@@ -2,10 +2,10 @@ package io.kelvin.catalog;
 
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
+import io.kelvin.core.KelvinException;
 import io.kelvin.core.TileFilter;
 import io.kelvin.protocol.proto.DeleteTiles;
 import io.kelvin.protocol.proto.DeletedTiles;
-import io.kelvin.protocol.proto.PinRecord;
 import io.kelvin.protocol.proto.SetDatasetDeleted;
 import java.util.Comparator;
 import java.util.List;
@@ -25,7 +25,7 @@ final class BulkDeletion {
   /** See {@link Catalog#selectDeletionBatch}. No command may call this. */
   DeletionBatch selectBatch(
       String datasetName, TileFilter filter, long afterVersion, long baseVersion) {
-    Dataset dataset = tiles.getUndeletedDataset(datasetName);
+    Dataset dataset = getUndeletedDataset(datasetName);
     List<String> tileIds = filter.getTileIds();
     List<Tile> candidates =
         (tileIds == null
@@ -56,7 +56,7 @@ final class BulkDeletion {
           "DeleteTiles needs a request_id and at most %d versions",
           DeletionBatch.MAX_TILE_COUNT);
     }
-    Dataset dataset = tiles.getUndeletedDataset(command.getDataset());
+    Dataset dataset = getUndeletedDataset(command.getDataset());
     List<Tile> named =
         command.getVersionsList().stream()
             .distinct()
@@ -75,16 +75,7 @@ final class BulkDeletion {
   void setDatasetDeleted(SetDatasetDeleted command, long timeMillis) {
     Dataset dataset = tiles.getDatasets().get(command.getDataset());
     if (dataset == null || dataset.summary().isDeletedAt(history.getOldestVersion())) {
-      throw Rejections.createDatasetNotFound(command.getDataset());
-    }
-    List<PinRecord> pins = dataset.summary().getPins().getPins();
-    if (command.getIsDeleted() && !pins.isEmpty()) {
-      throw Rejections.create(
-          ErrorCode.CONFLICT,
-          "dataset %s has %d pinned snapshots, such as %s; remove them with `kelvin snapshot unpin` first",
-          Json.describe(command.getDataset()),
-          pins.size(),
-          Json.describe(pins.getFirst().getName()));
+      throw createNotFoundError(command.getDataset());
     }
     if (command.getIsDeleted() != dataset.summary().isDeletedAt(history.getVersion())) {
       long version = history.incrementVersion(timeMillis);
@@ -119,6 +110,19 @@ final class BulkDeletion {
       tiles.markEnded(tile, endVersion, history.getOldestVersion(), requestHash);
       tile.getSummary().getGroups().removeMember(tile.getDetails().tileId());
     }
+  }
+
+  private Dataset getUndeletedDataset(String name) {
+    Dataset dataset = tiles.getDatasets().get(name);
+    if (dataset == null || dataset.summary().isDeletedAt(history.getVersion())) {
+      throw createNotFoundError(name);
+    }
+    return dataset;
+  }
+
+  private static KelvinException createNotFoundError(String name) {
+    return Rejections.create(
+        ErrorCode.NOT_FOUND, "no dataset has the name %s", Json.describe(name));
   }
 
   private static Stream<Tile> streamTiles(Dataset dataset, long afterVersion) {

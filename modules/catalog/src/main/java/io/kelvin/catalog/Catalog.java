@@ -1,7 +1,6 @@
 package io.kelvin.catalog;
 
 import com.google.protobuf.ByteString;
-import io.kelvin.core.Query;
 import io.kelvin.core.TileFilter;
 import io.kelvin.protocol.proto.AcceptQuery;
 import io.kelvin.protocol.proto.CatalogPosition;
@@ -12,7 +11,6 @@ import io.kelvin.protocol.proto.LayoutRecord;
 import io.kelvin.protocol.proto.Lineage;
 import io.kelvin.protocol.proto.ListTilesRequest;
 import io.kelvin.protocol.proto.NodeRecord;
-import io.kelvin.protocol.proto.PinRecord;
 import io.kelvin.protocol.proto.QueryRecord;
 import io.kelvin.protocol.proto.QuerySpec;
 import io.kelvin.protocol.proto.RequestReply;
@@ -25,10 +23,8 @@ import io.kelvin.protocol.proto.UserRecord;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.LongPredicate;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reads of the replicated state, on the event loop that applies its commands. A read is current
@@ -57,22 +53,6 @@ public interface Catalog {
 
     boolean isDone();
   }
-
-  /** Follows the numbers of tiles of the replica sets. */
-  interface ReplicaSetWatcher {
-    /**
-     * Passes each change since the previous call to {@code visitor}, as a set and a difference.
-     * Returns false, and passes none, at the first call or if there were too many.
-     */
-    boolean visitChanges(ObjIntConsumer<int[]> visitor);
-  }
-
-  /**
-   * One step of a search of segments.
-   *
-   * @param lastBlobId after which the search continues, or null at its end
-   */
-  record SegmentPage(List<SegmentRecord> segments, @Nullable Long lastBlobId) {}
 
   /** Every id below {@code blobId} had been allocated at {@code runningTimeMillis}. */
   record Allocation(long runningTimeMillis, long blobId) {}
@@ -121,19 +101,6 @@ public interface Catalog {
    */
   DeletionBatch selectDeletionBatch(
       String dataset, TileFilter filter, long afterVersion, long baseVersion);
-
-  /** Returns the pins of {@code dataset}, in order of name. */
-  List<PinRecord> listPins(String dataset);
-
-  /** Returns the version of a pin, or fails with INVALID_QUERY. */
-  long getPinnedVersion(String dataset, String snapshotName);
-
-  /**
-   * Returns at most {@code limit} tiles above {@code afterVersion}, after bounded work. Ignores the
-   * snapshot that {@code query} names. Fails with INVALID_INPUT if tiles of {@code snapshotVersion}
-   * may have been purged.
-   */
-  ProvenancePage listProvenance(Query query, long snapshotVersion, long afterVersion, int limit);
 
   /** Returns the layouts that are saved with {@code dataset}, the oldest first. */
   List<LayoutRecord> getLayouts(String dataset);
@@ -185,11 +152,9 @@ public interface Catalog {
 
   /**
    * Returns at most {@code limit} segments of the present layout above {@code afterBlobId}, in
-   * order of id and after bounded work: those that have a purged member, or whose earliest time
-   * passes {@code minTimeFilter}.
+   * order of id.
    */
-  SegmentPage findSegments(
-      String dataset, long afterBlobId, LongPredicate minTimeFilter, int limit);
+  List<SegmentRecord> listSegments(String dataset, long afterBlobId, int limit);
 
   /**
    * Returns at most {@code limit} tiles above {@code afterVersion} that count in {@code
@@ -241,17 +206,6 @@ public interface Catalog {
 
   /** Passes each distinct replica set of the retained tiles, with its number of tiles. */
   void visitReplicaSets(ObjIntConsumer<int[]> visitor);
-
-  /** Returns the number of distinct replica sets of the retained tiles. */
-  int getReplicaSetCount();
-
-  ReplicaSetWatcher createReplicaSetWatcher();
-
-  /**
-   * Estimates the heap of the retained tiles and segments, and of the segments that compacting the
-   * tiles into files of {@code segmentBytes} would add.
-   */
-  long estimateHeapBytes(long segmentBytes);
 
   /** Returns the first blob id that has not been reserved. */
   long getNextBlobId();

@@ -6,7 +6,6 @@ import io.kelvin.catalog.Dataset.NumberedBlock;
 import io.kelvin.consensus.ReplicatedState;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
-import io.kelvin.core.Query;
 import io.kelvin.core.TileFilter;
 import io.kelvin.protocol.FeatureLevels;
 import io.kelvin.protocol.proto.AcceptQuery;
@@ -21,7 +20,6 @@ import io.kelvin.protocol.proto.LayoutRecord;
 import io.kelvin.protocol.proto.Lineage;
 import io.kelvin.protocol.proto.ListTilesRequest;
 import io.kelvin.protocol.proto.NodeRecord;
-import io.kelvin.protocol.proto.PinRecord;
 import io.kelvin.protocol.proto.QueryRecord;
 import io.kelvin.protocol.proto.QuerySpec;
 import io.kelvin.protocol.proto.RequestReply;
@@ -40,7 +38,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongConsumer;
-import java.util.function.LongPredicate;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -100,10 +97,6 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
               tables.bulkDeletion.deleteTiles(command.getDeleteTiles(), retentionTime));
       case SET_DATASET_DELETED ->
           tables.bulkDeletion.setDatasetDeleted(command.getSetDatasetDeleted(), retentionTime);
-      case PIN_SNAPSHOT ->
-          result.setPin(
-              tables.pinCommands.pinSnapshot(command.getPinSnapshot(), time, retentionTime));
-      case UNPIN_SNAPSHOT -> tables.pinCommands.unpinSnapshot(command.getUnpinSnapshot());
       case CLASSIFY_TILES -> tiles.classifyTiles(command.getClassifyTiles());
       case SET_SOURCES -> tiles.setSources(command.getSetSources());
       case SET_FINGERPRINTS -> tiles.setFingerprints(command.getSetFingerprints());
@@ -204,9 +197,8 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
             expire, query -> timeMillis - getEndMillis.applyAsLong(query)));
     tables.history.expireVersions(timeMillis - expire.getSnapshotRetentionMillis());
     result.setHasMore(tables.bulkDeletion.endExpiredTiles());
-    tables.pinCommands.releaseVersions(tables.queries.groupPinnedVersions());
     tables.tileCommands.purgeTiles(
-        Math.min(getOldestVersion(), tables.queries.getOldestOpenVersion()),
+        Math.min(getOldestVersion(), tables.queries.getOldestPinnedVersion()),
         expire.getExactPurgeCount(),
         result);
   }
@@ -214,11 +206,6 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
   @Override
   public CatalogSnapshot captureSnapshot() {
     return tables.captureSnapshot();
-  }
-
-  @Override
-  public void discardState() {
-    tables = new CatalogTables();
   }
 
   @Override
@@ -324,23 +311,6 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
   }
 
   @Override
-  public List<PinRecord> listPins(String dataset) {
-    return tables.pinCommands.listPins(dataset);
-  }
-
-  @Override
-  public long getPinnedVersion(String dataset, String snapshotName) {
-    return tables.pinCommands.getPinnedVersion(dataset, snapshotName);
-  }
-
-  @Override
-  public ProvenancePage listProvenance(
-      Query query, long snapshotVersion, long afterVersion, int limit) {
-    return new ProvenanceLister(tables.tiles, tables.history)
-        .listTiles(query, snapshotVersion, afterVersion, limit);
-  }
-
-  @Override
   public List<LayoutRecord> getLayouts(String dataset) {
     return tables.layouts.getLayouts(dataset);
   }
@@ -413,22 +383,24 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
   @Override
   public long countMembersLostInRestore() {
     return tables.tiles.getDatasets().values().stream()
-        .flatMap(dataset -> dataset.files().getSegments().streamSegments())
+        .flatMap(dataset -> dataset.files().getSegmentsFrom(Long.MIN_VALUE).stream())
         .filter(Segment::hasPurgedMember)
-        .flatMap(segment -> segment.toContent().getMemberVersionsList().stream())
+        .flatMap(segment -> segment.getContent().getMemberVersionsList().stream())
         .filter(tables.history::isLostInRestore)
         .distinct()
         .count();
   }
 
   @Override
-  public SegmentPage findSegments(
-      String dataset, long afterBlobId, LongPredicate minTimeFilter, int limit) {
+  public List<SegmentRecord> listSegments(String dataset, long afterBlobId, int limit) {
     return lookUpDataset(dataset)
-        .map(
-            found ->
-                tables.tiles.getSegments().findSegments(found, afterBlobId, minTimeFilter, limit))
-        .orElse(new SegmentPage(List.of(), null));
+        .map(found -> found.files().getSegmentsFrom(afterBlobId + 1))
+        .orElse(List.of())
+        .stream()
+        .filter(segment -> segment.getRetiredVersion() == 0)
+        .limit(limit)
+        .map(tables.tiles.getSegments()::toRecord)
+        .toList();
   }
 
   @Override
@@ -467,7 +439,7 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
 
   @Override
   public List<TileRecord> listLiveTiles(String dataset, long afterVersion, int limit) {
-    return findTiles(dataset, afterVersion, limit, _ -> true, Tile::isLive).stream()
+    return findTiles(dataset, afterVersion, limit, Tile::isLive).stream()
         .map(tables.tiles::toRecord)
         .toList();
   }
@@ -475,11 +447,7 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
   @Override
   public List<TileRecord> listUncompactedTiles(String dataset, long afterVersion, int limit) {
     return findTiles(
-            dataset,
-            afterVersion,
-            limit,
-            RowBlock::hasFiles,
-            tile -> tile.hasFile() && tile.awaitsCompaction())
+            dataset, afterVersion, limit, tile -> tile.hasFile() && tile.awaitsCompaction())
         .stream()
         .map(
             tile ->
@@ -488,20 +456,13 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
   }
 
   private List<Tile> findTiles(
-      String datasetName,
-      long afterVersion,
-      int limit,
-      Predicate<RowBlock> blockFilter,
-      Predicate<Tile> filter) {
+      String datasetName, long afterVersion, int limit, Predicate<Tile> filter) {
     List<Tile> found = new ArrayList<>();
     Dataset dataset = tables.tiles.getDatasets().get(datasetName);
     if (dataset == null || afterVersion >= getVersion()) {
       return found;
     }
     for (NumberedBlock owner : dataset.getBlocksFrom(afterVersion)) {
-      if (!blockFilter.test(owner.block())) {
-        continue;
-      }
       for (int row = owner.block().findRow(afterVersion + 1);
           row < owner.block().getRowCount();
           row++) {
@@ -554,21 +515,6 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
   @Override
   public void visitReplicaSets(ObjIntConsumer<int[]> visitor) {
     tables.tiles.getReplicaSets().visitSets(visitor);
-  }
-
-  @Override
-  public int getReplicaSetCount() {
-    return tables.tiles.getReplicaSets().getUsedSetCount();
-  }
-
-  @Override
-  public ReplicaSetWatcher createReplicaSetWatcher() {
-    return new ReplicaSetChanges.Watcher(() -> tables.tiles.getReplicaSets());
-  }
-
-  @Override
-  public long estimateHeapBytes(long segmentBytes) {
-    return tables.tiles.estimateHeapBytes(segmentBytes);
   }
 
   @Override
@@ -662,13 +608,24 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
 
   /** A replay calls this, so a new rejection here would drop queries that were accepted. */
   private QuerySpec buildSpec(AcceptQuery command) {
-    Dataset dataset = tables.tiles.getDatasets().get(command.getDataset());
     long version = command.hasSnapshotVersion() ? command.getSnapshotVersion() : getVersion();
-    if (dataset != null && !command.getSnapshotName().isEmpty()) {
-      version = getPinnedVersion(command.getDataset(), command.getSnapshotName());
+    if (tables.history.isLostInRestore(version)) {
+      throw Rejections.create(
+          ErrorCode.INVALID_QUERY,
+          "snapshot_version %d does not exist; the catalog was restored from a backup, which lacks"
+              + " the versions after it. The latest version is %d",
+          version,
+          getVersion());
     }
-    boolean isPinned = dataset != null && dataset.summary().getPins().isPinned(version);
-    tables.history.checkVersion(version, isPinned, ErrorCode.INVALID_QUERY);
+    if (version < getOldestVersion() || version > getVersion()) {
+      throw Rejections.create(
+          ErrorCode.INVALID_QUERY,
+          "snapshot_version must be among the retained versions %d to %d, got %d",
+          getOldestVersion(),
+          getVersion(),
+          version);
+    }
+    Dataset dataset = tables.tiles.getDatasets().get(command.getDataset());
     if (dataset == null) {
       throw Rejections.create(
           ErrorCode.INVALID_QUERY,
@@ -689,8 +646,6 @@ public final class CatalogState implements Catalog, ReplicatedState<Command, Com
             .setQueryJson(command.getQueryJson())
             .setLanguageVersion(command.getLanguageVersion())
             .setSnapshotVersion(version)
-            .setAllowsUnshuffledChunks(getFeatureLevel() >= FeatureLevels.UNSHUFFLED_CHUNKS)
-            .setIsPinned(isPinned)
             .setUser(command.getUser());
     if (getFeatureLevel() >= FeatureLevels.SEGMENTS) {
       spec.setDataset(command.getDataset()).setLayoutVersion(dataset.files().getVersion());

@@ -1,7 +1,5 @@
 package io.kelvin.catalog;
 
-import com.google.protobuf.MessageLite;
-import io.kelvin.protocol.FeatureLevels;
 import io.kelvin.protocol.proto.QueryRecord;
 import io.kelvin.protocol.proto.Retention;
 import io.kelvin.protocol.proto.StoredCatalog;
@@ -11,6 +9,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * Everything that the catalog stores, and its snapshot format. The {@link SnapshotFrames frames} of
@@ -28,7 +27,6 @@ final class CatalogTables {
   final ReplyTable replies = new ReplyTable();
   final TileCommands tileCommands = new TileCommands(tiles, history, nodes, blobIds);
   final BulkDeletion bulkDeletion = new BulkDeletion(tiles, history);
-  final PinCommands pinCommands = new PinCommands(tiles, history);
   final SwapCommands swapCommands = new SwapCommands(tiles, history, nodes, blobIds);
   final AdoptionCommands adoptionCommands =
       new AdoptionCommands(tiles, history, nodes, blobIds, swapCommands);
@@ -53,27 +51,22 @@ final class CatalogTables {
     nodes.save(stored);
     tiles.getReplicaSets().save(stored);
 
-    List<CatalogSnapshot.Frame> frames = new ArrayList<>();
-    frames.add(createFrame(stored.build()));
-    queryRecords.forEach(query -> frames.add(createFrame(query)));
+    List<Supplier<byte[]>> frames = new ArrayList<>();
+    frames.add(stored.build()::toByteArray);
+    queryRecords.forEach(query -> frames.add(query::toByteArray));
     for (Dataset dataset : tiles.getDatasets().values()) {
       StoredDataset.Builder header =
           dataset.summary().save().setSegmentCount(dataset.blocks().size());
       if (dataset.files().getVersion() != 0) {
         header.setFileLayout(dataset.files().save());
       }
-      if (nodes.getFeatureLevel() >= FeatureLevels.PINS) {
-        header.setPins(dataset.summary().getPins().save());
-      }
-      frames.add(createFrame(header.build()));
+      frames.add(header.build()::toByteArray);
       dataset.blocks().values().forEach(owner -> frames.add(owner.block().capture()));
-      dataset.files().getSegments().copyTo(frames);
+      for (Segment segment : dataset.files().getSegmentsFrom(Long.MIN_VALUE)) {
+        frames.add(() -> segment.save().toByteArray());
+      }
     }
     return new CatalogSnapshot(nodes.getFeatureLevel(), frames);
-  }
-
-  private static CatalogSnapshot.Frame createFrame(MessageLite message) {
-    return _ -> message.toByteArray();
   }
 
   /** Reads a snapshot; fails with CORRUPT_DATA if it is damaged or of another format version. */
@@ -95,11 +88,6 @@ final class CatalogTables {
     for (int index = 0; index < stored.getDatasetCount(); index++) {
       StoredDataset storedDataset = StoredDataset.parseFrom(SnapshotFrames.readFrame(input));
       Dataset dataset = new Dataset(new DatasetSummary(storedDataset));
-      if (storedDataset.hasPins()) {
-        dataset.summary().getPins().load(storedDataset.getPins());
-      } else {
-        dataset.summary().getPins().recordPurge(tables.history.getOldestCompleteVersion());
-      }
       dataset.files().load(storedDataset.getFileLayout());
       for (int block = 0; block < storedDataset.getSegmentCount(); block++) {
         tables.tiles.loadBlock(dataset, RowBlock.decode(SnapshotFrames.readFrame(input)));

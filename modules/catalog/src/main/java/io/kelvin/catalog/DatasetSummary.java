@@ -78,7 +78,6 @@ final class DatasetSummary {
   private final LegacyClassTable legacySourceSchemaIds = new LegacyClassTable();
 
   private final DuplicateGroups groups = new DuplicateGroups();
-  private final SnapshotPins pins = new SnapshotPins();
 
   DatasetSummary(String name) {
     totals = DatasetRecord.newBuilder().setName(name);
@@ -157,22 +156,6 @@ final class DatasetSummary {
 
   DuplicateGroups getGroups() {
     return groups;
-  }
-
-  SnapshotPins getPins() {
-    return pins;
-  }
-
-  boolean hasTilesAt(long version) {
-    return variables.values().stream().anyMatch(variable -> variable.existsAt(version));
-  }
-
-  /** Returns the largest radius of a footprint at {@code version}, or ever if that is forgotten. */
-  double getMaxRadiusDegrees(long version) {
-    Variable variable = variables.get(FootprintColumns.MAX_RADIUS_NAME);
-    return variable == null
-        ? 0
-        : Math.clamp(variable.history.findStats(version).orElse(variable.stats).max(), 0, 180);
   }
 
   List<String> getVariableNames(TileDetails tile) {
@@ -370,7 +353,7 @@ final class DatasetSummary {
       } else {
         variable.history.addLegacyTile(stats);
       }
-      variable.history.recordPeriod(version, pins.extendOldestVersion(oldestVersion));
+      variable.history.recordPeriod(version, oldestVersion);
     }
     return classIds;
   }
@@ -406,7 +389,7 @@ final class DatasetSummary {
     for (VariableInfo info : infos) {
       VariableHistory history = Objects.requireNonNull(variables.get(info.getName())).history;
       classIds.add(history.classifyLegacyTile(StatsMessages.fromMessage(info)));
-      history.recordPeriod(nextVersion, pins.extendOldestVersion(oldestVersion));
+      history.recordPeriod(nextVersion, oldestVersion);
     }
     legacyClasses.addTile(tile.getVersion(), classIds);
   }
@@ -429,7 +412,7 @@ final class DatasetSummary {
         variable.history.removeLegacyTile(
             legacyClassIds == null ? null : legacyClassIds.get(index));
       }
-      variable.history.recordPeriod(endVersion, pins.extendOldestVersion(oldestVersion));
+      variable.history.recordPeriod(endVersion, oldestVersion);
       if (--variable.liveTileCount == 0) {
         variable.transitionVersions.add(endVersion);
       }
@@ -438,8 +421,7 @@ final class DatasetSummary {
 
   private void recordReadingCount(long version, long oldestVersion) {
     if (!exceedsUint32.isEmpty()) {
-      exceedsUint32.setValue(
-          version, totals.getReadingCount() > MAX_UINT32, pins.extendOldestVersion(oldestVersion));
+      exceedsUint32.setValue(version, totals.getReadingCount() > MAX_UINT32, oldestVersion);
     }
   }
 

@@ -25,8 +25,6 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * The query records, and the snapshots that they pin. A record is open while its query is active or
@@ -272,30 +270,13 @@ final class QueryTable {
     return expired;
   }
 
-  /**
-   * Returns the lowest snapshot version of the open queries, or {@code Long.MAX_VALUE}. It omits
-   * those of pins, which would stop the purges of all datasets since that version.
-   */
-  long getOldestOpenVersion() {
-    return streamOpenSpecs()
-        .filter(spec -> !spec.getIsPinned())
-        .mapToLong(QuerySpec::getSnapshotVersion)
+  /** Returns the lowest pinned snapshot version, or {@code Long.MAX_VALUE} if there is none. */
+  long getOldestPinnedVersion() {
+    return queries.values().stream()
+        .filter(QueryTable::isOpen)
+        .mapToLong(query -> query.getSpec().getSnapshotVersion())
         .min()
         .orElse(Long.MAX_VALUE);
-  }
-
-  /** Returns the snapshot versions of the open queries of pins, by dataset. */
-  Map<String, List<Long>> groupPinnedVersions() {
-    return streamOpenSpecs()
-        .filter(QuerySpec::getIsPinned)
-        .collect(
-            Collectors.groupingBy(
-                QuerySpec::getDataset,
-                Collectors.mapping(QuerySpec::getSnapshotVersion, Collectors.toList())));
-  }
-
-  private Stream<QuerySpec> streamOpenSpecs() {
-    return queries.values().stream().filter(QueryTable::isOpen).map(QueryRecord::getSpec);
   }
 
   QueryRecord putQuery(QueryRecord query) {

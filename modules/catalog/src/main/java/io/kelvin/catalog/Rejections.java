@@ -26,8 +26,4 @@ final class Rejections {
           Json.describe(value));
     }
   }
-
-  static KelvinException createDatasetNotFound(String name) {
-    return create(ErrorCode.NOT_FOUND, "no dataset has the name %s", Json.describe(name));
-  }
 }

@@ -8,9 +8,9 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.IntConsumer;
 import java.util.function.ObjIntConsumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,18 +29,11 @@ final class RowBlock {
   /** The replica set id of a compacted tile whose file has been released. */
   private static final int RELEASED = -2;
 
-  /** The end request hash of an {@link #isExpired expired} row. */
-  private static final long EXPIRED = -1;
-
   private static final long[] NO_VALUES = {};
   private static final int BYTES_PER_ROW = 5 * Long.BYTES + 2 * Integer.BYTES;
 
-  /** A row's part of the search index and of four hash indexes, and the end of its record. */
-  private static final int INDEX_BYTES_PER_ROW = 76;
-
   private int rowCount;
   private int purgedCount;
-  private int fileCount;
   private long[] versions = NO_VALUES;
   private long[] blobIds = NO_VALUES;
   private long[] boxes = NO_VALUES;
@@ -87,7 +80,6 @@ final class RowBlock {
     tileIdHashes[row] = tileIdHash;
     replicaSetIds[row] = replicaSetId;
     records.append(record);
-    fileCount += hasFile(row) ? 1 : 0;
     if (rowCount == CAPACITY) {
       seal();
     }
@@ -154,7 +146,7 @@ final class RowBlock {
   }
 
   /** Passes each section of the row to {@code visitor}, and returns the tile's index length. */
-  int visitSections(int row, SectionedFile.SectionVisitor visitor) {
+  int visitSections(int row, TileDetails.SectionVisitor visitor) {
     return TileDetails.decodeSections(records.openRecord(row), minTimes[row], visitor);
   }
 
@@ -164,7 +156,6 @@ final class RowBlock {
 
   void setReplicaSetId(int row, int replicaSetId) {
     unshareColumns();
-    fileCount += (replicaSetId >= 0 ? 1 : 0) - (hasFile(row) ? 1 : 0);
     replicaSetIds[row] = replicaSetId;
   }
 
@@ -189,21 +180,6 @@ final class RowBlock {
     endRequestHashes[row] = endRequestHash;
   }
 
-  /** Returns whether the row would have been purged without a pin. */
-  boolean isExpired(int row) {
-    return getEndRequestHash(row) == EXPIRED;
-  }
-
-  void markExpired(int row) {
-    setEndVersion(row, endVersions[row], EXPIRED);
-  }
-
-  /** Returns the rows that are expired and not purged. */
-  IntStream streamExpiredRows() {
-    return IntStream.range(0, endRequestHashes.length)
-        .filter(row -> isExpired(row) && !isPurged(row));
-  }
-
   /** Returns the fingerprint of the row's source, or 0. */
   long getFingerprint(int row) {
     return row < fingerprints.length ? fingerprints[row] : 0;
@@ -226,35 +202,8 @@ final class RowBlock {
     return replicaSetIds[row] >= 0;
   }
 
-  /** Returns whether some row {@link #hasFile}. */
-  boolean hasFiles() {
-    return fileCount > 0;
-  }
-
-  void markReleased(BitSet rows) {
-    rows.stream().forEach(row -> setReplicaSetId(row, RELEASED));
-    mergeSections(rows.stream());
-  }
-
-  /** Nothing reads a released file, so its row needs only the sections' totals and their union. */
-  private void mergeSections(IntStream releasedRows) {
-    BitSet rows = new BitSet();
-    releasedRows
-        .filter(row -> TileDetails.decodeSectionCount(records.openRecord(row)) > 1)
-        .forEach(rows::set);
-    if (!rows.isEmpty()) {
-      records.replaceRecords(
-          rows,
-          row ->
-              TileDetails.mergeSections(
-                  records.openRecord(row), Objects.requireNonNull(getBounds(row))));
-    }
-  }
-
-  long estimateHeapBytes() {
-    return (long) rowCount * (BYTES_PER_ROW + INDEX_BYTES_PER_ROW)
-        + (2L * endVersions.length + fingerprints.length) * Long.BYTES
-        + records.getByteCount();
+  void markReleased(int row) {
+    setReplicaSetId(row, RELEASED);
   }
 
   void markPurged(int row) {
@@ -349,7 +298,7 @@ final class RowBlock {
    * count, the length of the end columns, and then each column, in little-endian order. The
    * fingerprints take the rest of the bytes.
    */
-  CatalogSnapshot.Frame capture() {
+  Supplier<byte[]> capture() {
     isShared = true;
     int count = rowCount;
     RecordColumn capturedRecords = records.capture();
@@ -358,7 +307,7 @@ final class RowBlock {
     List<long[]> endColumns = List.of(endVersions, endRequestHashes);
     int endLength = endVersions.length;
     long[] capturedFingerprints = fingerprints;
-    return _ -> {
+    return () -> {
       int length =
           8
               + count * BYTES_PER_ROW
@@ -400,10 +349,6 @@ final class RowBlock {
     block.fingerprints = new long[input.remaining() / Long.BYTES];
     input.asLongBuffer().get(block.fingerprints);
     block.purgedCount = (int) IntStream.range(0, count).filter(block::isPurged).count();
-    block.fileCount = (int) IntStream.range(0, count).filter(block::hasFile).count();
-    // Earlier releases kept those sections.
-    block.mergeSections(
-        IntStream.range(0, count).filter(row -> block.replicaSetIds[row] == RELEASED));
     block.seal();
     return block;
   }

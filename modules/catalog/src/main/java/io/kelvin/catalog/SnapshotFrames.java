@@ -18,7 +18,7 @@ import java.util.zip.CRC32C;
  */
 final class SnapshotFrames {
   /** The format version at each feature level, from the first. */
-  private static final List<Integer> VERSIONS_BY_LEVEL = List.of(4, 5, 6, 7, 8);
+  private static final List<Integer> VERSIONS_BY_LEVEL = List.of(4, 5, 6, 7);
 
   private static final int FORMAT_VERSION = VERSIONS_BY_LEVEL.getLast();
 

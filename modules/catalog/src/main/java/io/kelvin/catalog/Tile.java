@@ -2,6 +2,8 @@ package io.kelvin.catalog;
 
 import io.kelvin.core.Bounds;
 import io.kelvin.protocol.proto.TileSection;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A reference to one row of a block, which is valid until the next purge. */
@@ -39,8 +41,24 @@ record Tile(Dataset.NumberedBlock owner, int row) implements SectionedFile {
   }
 
   @Override
-  public int visitSections(SectionVisitor visitor) {
+  public int visitSections(TileDetails.SectionVisitor visitor) {
     return getBlock().visitSections(row, visitor);
+  }
+
+  List<TileSection> listSections() {
+    List<TileSection> sections = new ArrayList<>();
+    visitSections(
+        (firstChunk, chunkCount, readingCount, box, minTimeMillis, maxTimeMillis) ->
+            sections.add(
+                TileSection.newBuilder()
+                    .setFirstChunk(firstChunk)
+                    .setChunkCount(chunkCount)
+                    .setReadingCount(readingCount)
+                    .setBox(box)
+                    .setMinTimeMillis(minTimeMillis)
+                    .setMaxTimeMillis(maxTimeMillis)
+                    .build()));
+    return sections;
   }
 
   /** Excludes the readings that ingest has dropped for their invalid coordinates. */
@@ -58,15 +76,6 @@ record Tile(Dataset.NumberedBlock owner, int row) implements SectionedFile {
 
   long getEndVersion() {
     return getBlock().getEndVersion(row);
-  }
-
-  /** Returns whether the ended tile is of a version that its dataset holds. */
-  boolean isHeld() {
-    return SnapshotPins.isVisible(this, getSummary().getPins().getHeldVersions());
-  }
-
-  boolean isExpired() {
-    return getBlock().isExpired(row);
   }
 
   boolean isLive() {

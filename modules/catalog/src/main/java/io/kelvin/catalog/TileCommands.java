@@ -246,29 +246,18 @@ final class TileCommands {
     return changedIds;
   }
 
-  /**
-   * Purges a bounded number of the tiles that neither a held version nor one from {@code
-   * oldestVersion} on sees.
-   */
+  /** Purges a bounded number of the tiles that no version from {@code oldestVersion} on sees. */
   void purgeTiles(long oldestVersion, int exactPurgeCount, CommandResult.Builder result) {
     long repackCount = tiles.getRepackCount();
-    int heldCount = 0;
     for (Tile tile; (tile = tiles.findPurgeable(oldestVersion)) != null; ) {
       // Repacking a block takes milliseconds, so one command does only a few.
-      if (result.getPurgedTilesCount() + heldCount >= MAX_PURGED_TILE_COUNT
+      if (result.getPurgedTilesCount() >= MAX_PURGED_TILE_COUNT
           || tiles.getRepackCount() > repackCount + 8) {
         result.setHasMore(true);
         return;
       }
-      if (!tile.isExpired()) {
-        history.recordPurge(tile.getTileIdHash(), tile.getEndVersion(), exactPurgeCount);
-      }
-      if (tile.isHeld()) {
-        tiles.expireHeldTile(tile);
-        heldCount++;
-        continue;
-      }
       result.addPurgedTiles(describePurge(tile.getBlobId(), tiles.getReplicas(tile)));
+      history.recordPurge(tile.getTileIdHash(), tile.getEndVersion(), exactPurgeCount);
       for (Segment segment : tiles.purge(tile)) {
         result.addPurgedTiles(
             describePurge(segment.getBlobId(), tiles.getSegments().getReplicas(segment)));

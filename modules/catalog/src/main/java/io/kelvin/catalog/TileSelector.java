@@ -5,8 +5,6 @@ import io.kelvin.core.ErrorCode;
 import io.kelvin.core.FootprintColumns;
 import io.kelvin.core.Grid;
 import io.kelvin.core.Json;
-import io.kelvin.protocol.CoordinatorMemory;
-import io.kelvin.protocol.CoordinatorMemory.Share;
 import io.kelvin.protocol.QuerySpecs;
 import io.kelvin.protocol.proto.BaseListing;
 import io.kelvin.protocol.proto.BaseRef;
@@ -38,7 +36,7 @@ final class TileSelector {
 
   private static final int MAX_CACHED_SELECTION_COUNT = 64;
   private static final long MAX_CACHED_BYTES =
-      CoordinatorMemory.ofThisProcess().getBytes(Share.TILE_SELECTIONS);
+      Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 16);
 
   private record SelectionKey(
       ByteString queryDigest, long snapshotVersion, long layoutVersion, long repackCount) {}
@@ -51,8 +49,7 @@ final class TileSelector {
       String dataset, Grid grid, int[] handles, long[] segmentIds, long tileHash, int pageCount) {
     long estimateBytes() {
       return (long) handles.length * Integer.BYTES
-          + (long) segmentIds.length * Long.BYTES
-          + grid.estimateBytes();
+          + ((long) segmentIds.length + grid.getStepCount()) * Long.BYTES;
     }
   }
 
@@ -130,7 +127,7 @@ final class TileSelector {
           version,
           spec.getLayoutVersion());
     }
-    if (version < history.getOldestCompleteVersion() && !isHeld(spec)) {
+    if (version < history.getOldestCompleteVersion()) {
       throw Rejections.create(
           ErrorCode.INVALID_QUERY, "snapshot_version %d is no longer retained", version);
     }
@@ -154,12 +151,6 @@ final class TileSelector {
       checkLayout(selection.dataset(), spec.getLayoutVersion());
     }
     return selection;
-  }
-
-  private boolean isHeld(QuerySpec spec) {
-    Dataset dataset = tiles.getDatasets().get(spec.getDataset());
-    return dataset != null
-        && dataset.summary().getPins().getHeldVersions().contains(spec.getSnapshotVersion());
   }
 
   private void cacheSelection(SelectionKey key, Selection selection) {
@@ -196,7 +187,8 @@ final class TileSelector {
           Arrays.stream(handles)
               .filter(handle -> tiles.getTile(handle).isFileInLayout(layoutVersion))
               .toArray();
-      segments = dataset.files().selectSegments(grid, spec.getSnapshotVersion(), layoutVersion);
+      segments =
+          dataset.files().selectSegments(grid, spec.getSnapshotVersion(), layoutVersion).toList();
     }
     long weight = handles.length + segments.stream().mapToLong(TileSelector::getWeight).sum();
     int pageCount =
@@ -215,7 +207,7 @@ final class TileSelector {
   }
 
   private static long getWeight(Segment segment) {
-    return (long) Math.ceilDiv(segment.getSectionCount(), SECTIONS_PER_TILE)
+    return (long) Math.ceilDiv(segment.getContent().getSectionsCount(), SECTIONS_PER_TILE)
         + segment.getMemberCount() / MEMBERS_PER_TILE;
   }
 }

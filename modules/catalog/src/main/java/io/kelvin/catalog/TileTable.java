@@ -11,11 +11,9 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.Deque;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -38,33 +36,20 @@ final class TileTable {
   private final Deque<Integer> freeBlockNumbers = new ArrayDeque<>();
   private final HandleIndex blobIndex = new HandleIndex();
 
-  /** Holds the latest version of each tile id, unless that is expired. */
+  /** Holds the latest version of each tile id. */
   private final HandleIndex tileIdIndex = new HandleIndex();
 
   private final PositionIndex positionIndex = new PositionIndex(this::getTile);
   private final SampleIndex sampleIndex = new SampleIndex(this::getTile);
   private final ReplicaSets replicaSets = new ReplicaSets();
   private final SegmentTable segments = new SegmentTable(replicaSets);
-
-  /** Lacks the expired tiles while they are held. A reload must not change its order. */
   private final Queue<EndedTile> endedTiles =
-      new PriorityQueue<>(
-          Comparator.comparingLong(EndedTile::endVersion).thenComparingLong(EndedTile::blobId));
-
+      new PriorityQueue<>(Comparator.comparingLong(EndedTile::endVersion));
   private long repackCount;
   private long lostEndedTileCount;
 
   NavigableMap<String, Dataset> getDatasets() {
     return datasets;
-  }
-
-  /** Fails with NOT_FOUND if the dataset is absent or deleted. */
-  Dataset getUndeletedDataset(String name) {
-    Dataset dataset = datasets.get(name);
-    if (dataset == null || dataset.summary().getDeletedVersion() != 0) {
-      throw Rejections.createDatasetNotFound(name);
-    }
-    return dataset;
   }
 
   PositionIndex getPositionIndex() {
@@ -180,7 +165,8 @@ final class TileTable {
       int[] nodeNumbers,
       @Nullable Tile previous) {
     Dataset dataset =
-        datasets.computeIfAbsent(commit.getDataset(), name -> createDataset(name, oldestVersion));
+        datasets.computeIfAbsent(
+            commit.getDataset(), name -> new Dataset(new DatasetSummary(name)));
     List<Integer> classIds = dataset.summary().addTile(commit, bounds, version, oldestVersion);
     TileDetails details =
         new TileDetails(
@@ -223,13 +209,6 @@ final class TileTable {
     return tile;
   }
 
-  private static Dataset createDataset(String name, long oldestVersion) {
-    Dataset dataset = new Dataset(new DatasetSummary(name));
-    // An earlier dataset can have had the name.
-    dataset.summary().getPins().recordPurge(oldestVersion);
-    return dataset;
-  }
-
   private NumberedBlock addBlock(Dataset dataset, long firstVersion, RowBlock block) {
     if (freeBlockNumbers.isEmpty()) {
       freeBlockNumbers.push(blocksByNumber.size());
@@ -252,7 +231,7 @@ final class TileTable {
         .dataset()
         .summary()
         .removeTile(tile.getDetails(), tile.getVersion(), endVersion, oldestVersion);
-    queueEndedTile(tile);
+    endedTiles.add(new EndedTile(endVersion, tile.getBlobId()));
     if (tile.isCompacted()) {
       segments.setEndVersion(tile, endVersion);
     }
@@ -264,27 +243,10 @@ final class TileTable {
     updateCounts(tile, 1);
   }
 
-  void releaseFiles(List<Tile> releasedTiles) {
-    Map<RowBlock, BitSet> rowsByBlock = new LinkedHashMap<>();
-    for (Tile tile : releasedTiles) {
-      updateCounts(tile, -1);
-      tile.getFiles().removeRetiredTile(tile.getBlobId());
-      rowsByBlock.computeIfAbsent(tile.getBlock(), _ -> new BitSet()).set(tile.row());
-    }
-    rowsByBlock.forEach(RowBlock::markReleased);
-  }
-
-  /** See {@link Catalog#estimateHeapBytes}. */
-  long estimateHeapBytes(long segmentBytes) {
-    long byteCount = replicaSets.estimateHeapBytes() + segments.getHeapBytes();
-    for (Dataset dataset : datasets.values()) {
-      byteCount +=
-          dataset.files().getUncompactedBytes() / segmentBytes * Segment.TYPICAL_HEAP_BYTES;
-      for (NumberedBlock owner : dataset.blocks().values()) {
-        byteCount += owner.block().estimateHeapBytes();
-      }
-    }
-    return byteCount;
+  void releaseFile(Tile tile) {
+    updateCounts(tile, -1);
+    tile.getFiles().removeRetiredTile(tile.getBlobId());
+    tile.getBlock().markReleased(tile.row());
   }
 
   /** Returns the files in which the present layout has the readings of {@code tile}. */
@@ -342,39 +304,12 @@ final class TileTable {
   }
 
   /**
-   * Keeps the tile that {@link #findPurgeable} returned for its held versions. To uploads and
-   * deletions of its tile id, it is purged.
-   */
-  void expireHeldTile(Tile tile) {
-    endedTiles.remove();
-    tileIdIndex.remove(tile.getTileIdHash(), tile.getHandle());
-    tile.getBlock().markExpired(tile.row());
-  }
-
-  /** Queues the expired tiles that {@code earlierVersions} held, and that are no longer held. */
-  void queueReleasedTiles(Dataset dataset, NavigableSet<Long> earlierVersions) {
-    for (NumberedBlock owner : dataset.blocks().values()) {
-      owner
-          .block()
-          .streamExpiredRows()
-          .mapToObj(row -> new Tile(owner, row))
-          .filter(tile -> SnapshotPins.isVisible(tile, earlierVersions) && !tile.isHeld())
-          .forEach(this::queueEndedTile);
-    }
-  }
-
-  private void queueEndedTile(Tile tile) {
-    endedTiles.add(new EndedTile(tile.getEndVersion(), tile.getBlobId()));
-  }
-
-  /**
    * Removes the tile that {@link #findPurgeable} returned, and returns the segments that go with
    * it.
    */
   List<Segment> purge(Tile tile) {
     endedTiles.remove();
     updateCounts(tile, -1);
-    tile.getSummary().getPins().recordPurge(tile.getEndVersion());
     List<Segment> removedSegments =
         tile.isCompacted() ? segments.setEndVersion(tile, Segment.PURGED) : List.of();
     tile.getFiles().removeRetiredTile(tile.getBlobId());
@@ -430,12 +365,6 @@ final class TileTable {
       Tile tile = new Tile(owner, row);
       updateCounts(tile, 1);
       blobIndex.add(Hashes.hashBlobId(tile.getBlobId()), tile.getHandle());
-      if (tile.isExpired()) {
-        if (!tile.isHeld()) {
-          queueEndedTile(tile);
-        }
-        continue;
-      }
       Tile previous =
           find(
               tileIdIndex,
@@ -449,7 +378,7 @@ final class TileTable {
         positionIndex.addTile(tile);
         sampleIndex.addTile(tile);
       } else {
-        queueEndedTile(tile);
+        endedTiles.add(new EndedTile(tile.getEndVersion(), tile.getBlobId()));
       }
     }
   }

@@ -7,7 +7,6 @@ import io.kelvin.protocol.proto.StoredVariable;
 import io.kelvin.protocol.proto.StoredVariablePeriod;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -70,10 +69,6 @@ final class VariableHistory {
                     legacyStats == null ? ValueClass.createEmpty(name, "") : legacyStats,
                     false,
                     false));
-  }
-
-  Optional<VariableStats> findStats(long version) {
-    return periods.findValue(version).map(Period::stats);
   }
 
   /** Counts a tile, and returns the id of its value class. */

@@ -1,6 +1,5 @@
 package io.kelvin.catalog;
 
-import io.kelvin.core.ErrorCode;
 import io.kelvin.protocol.proto.StoredCatalog;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -91,26 +90,6 @@ final class VersionHistory {
         || (candidate > version && skippedVersions.getEnd() > 0);
   }
 
-  /** Fails with {@code code} unless {@code candidate} exists, and is retained if that matters. */
-  void checkVersion(long candidate, boolean ignoresRetention, ErrorCode code) {
-    if (isLostInRestore(candidate)) {
-      throw Rejections.create(
-          code,
-          "snapshot_version %d does not exist; the catalog was restored from a backup, which lacks"
-              + " the versions after it. The latest version is %d",
-          candidate,
-          version);
-    }
-    if ((candidate < oldestVersion && !ignoresRetention) || candidate > version) {
-      throw Rejections.create(
-          code,
-          "snapshot_version must be among the retained versions %d to %d, got %d",
-          oldestVersion,
-          version,
-          candidate);
-    }
-  }
-
   /** Assigns the later versions under {@code branchId}, unless that is 0. */
   void startBranch(long branchId) {
     if (branchId != 0) {
@@ -151,7 +130,7 @@ final class VersionHistory {
       Map.Entry<Integer, Long> oldest = exactEndVersions.pollFirstEntry();
       purgedEndVersions[oldest.getKey() & (PURGE_BUCKET_COUNT - 1)] = oldest.getValue();
     }
-    maxPurgedEndVersion = Math.max(maxPurgedEndVersion, endVersion);
+    maxPurgedEndVersion = endVersion;
   }
 
   /** Returns an upper bound on the end version of any purged tile with this hash. */
@@ -160,7 +139,7 @@ final class VersionHistory {
         tileIdHash, purgedEndVersions[tileIdHash & (PURGE_BUCKET_COUNT - 1)]);
   }
 
-  /** Returns the lowest version none of whose tiles has been purged, or is kept only for a pin. */
+  /** Returns the lowest version none of whose tiles has been purged. */
   long getOldestCompleteVersion() {
     return maxPurgedEndVersion;
   }

@@ -44,12 +44,6 @@ class FeatureLevelTest {
     assertEquals(5, getSnapshotFormatVersion());
     catalog.reloadState();
     assertEquals(2, catalog.state.getFeatureLevel());
-    raiseLevel(4);
-    assertEquals(7, getSnapshotFormatVersion());
-    raiseLevel(5);
-    assertEquals(8, getSnapshotFormatVersion());
-    catalog.reloadState();
-    assertEquals(5, catalog.state.getFeatureLevel());
   }
 
   @Test
@@ -72,7 +66,7 @@ class FeatureLevelTest {
 
   private static void assertNamesLevels(RuntimeException failure) {
     assertTrue(
-        failure.getMessage().contains("feature level 6, and this build supports levels 1 to 5"),
+        failure.getMessage().contains("feature level 5, and this build supports levels 1 to 4"),
         failure.getMessage());
   }
 

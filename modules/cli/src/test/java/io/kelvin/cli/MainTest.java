@@ -54,7 +54,7 @@ class MainTest {
         "cluster stop | holds no cluster",
         "query absent.json --output a.zarr | absent.json",
         "query --dataset d --output a.zarr | give a query file",
-        "query --dataset d --size 2x2 --aggregate count --output a.xlsx | a.xlsx",
+        "query --dataset d --size 2x2 --aggregate count --output a.csv | a.csv",
         "generate d --tiles 10 --tile-range 5:11 | --tile-range '11'",
         "dataset list --endpoint http://127.0.0.1:1 | exclude each other",
       })

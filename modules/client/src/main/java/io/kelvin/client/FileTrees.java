@@ -9,11 +9,18 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 
 /** Operations on directory trees. */
 public final class FileTrees {
+  /** Concurrent calls of fsync share one commit of the file system's journal. */
+  private static final int SYNC_THREAD_COUNT = 16;
+
   /** An operation on one file or directory. */
   @FunctionalInterface
   public interface PathAction {
@@ -66,11 +73,22 @@ public final class FileTrees {
 
   /** Runs {@code sync} on {@code root} and on every path below it, concurrently. */
   static void syncTree(Path root, PathAction sync) throws IOException {
-    var backgroundSync = new BackgroundSync(sync);
-    for (Path path : listTree(root)) {
-      backgroundSync.addPath(path, 0);
+    List<Future<?>> calls = new ArrayList<>();
+    try (ExecutorService threads = Executors.newFixedThreadPool(SYNC_THREAD_COUNT)) {
+      for (Path path : listTree(root)) {
+        calls.add(
+            threads.submit(
+                () -> {
+                  sync.accept(path);
+                  return path;
+                }));
+      }
     }
-    backgroundSync.awaitCompletion();
+    for (Future<?> call : calls) {
+      if (call.state() != Future.State.SUCCESS) {
+        throw new IOException("cannot sync " + root + ": " + call.exceptionNow());
+      }
+    }
   }
 
   /** Deletes a file or directory tree if it exists, without following symbolic links. */

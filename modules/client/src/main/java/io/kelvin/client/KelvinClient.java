@@ -114,10 +114,6 @@ public final class KelvinClient {
     return coordinators.sendJson("DELETE", getLayoutPath(dataset, name), null);
   }
 
-  public SnapshotClient getSnapshots() {
-    return new SnapshotClient(coordinators);
-  }
-
   /** Returns the requests that need the role admin. */
   public AdminClient getAdmin() {
     return new AdminClient(coordinators);
@@ -141,7 +137,7 @@ public final class KelvinClient {
     return getDatasetPath(dataset) + "/layouts/" + encode(name);
   }
 
-  static String getDatasetPath(String dataset) {
+  private static String getDatasetPath(String dataset) {
     return "/v1/datasets/" + encode(dataset);
   }
 }

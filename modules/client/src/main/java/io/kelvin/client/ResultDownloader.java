@@ -3,7 +3,7 @@ package io.kelvin.client;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
-import io.kelvin.result.SlicePackReader;
+import io.kelvin.result.SlicePackIndex;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -21,7 +21,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
@@ -49,22 +48,16 @@ public final class ResultDownloader {
    * @param successNanos the {@link System#nanoTime} at which the query was seen to have succeeded
    */
   public record Download(
-      ZarrWriter writer,
+      Path zarrDirectory,
       Map<String, Object> status,
       long byteCount,
       long resumedByteCount,
-      long successNanos) {
-    /** Returns the directory of the chunks as they are in slice packs. */
-    public Path zarrDirectory() {
-      return writer.files.getRoot();
-    }
-  }
+      long successNanos) {}
 
   /** The downloads under one plan. A new plan has other slices, and starts a new directory. */
   private static final class PlanDownload {
     final String planHash;
-    final ZarrWriter writer;
-    final TransferQueue queue = new TransferQueue();
+    final PackExtractor extractor;
     final @Nullable SliceJournal journal;
     final Map<Long, Future<?>> transfers = new HashMap<>();
     final Set<Long> sliceIndices = new HashSet<>();
@@ -72,16 +65,15 @@ public final class ResultDownloader {
     final AtomicLong resumedBytes = new AtomicLong();
     long listedBytes;
 
-    PlanDownload(String planHash, Path directory, ZarrLayout layout, boolean isResumable) {
+    PlanDownload(String planHash, Path directory, boolean isResumable) {
       this.planHash = planHash;
-      this.writer = ZarrWriter.create(directory, layout);
+      this.extractor = new PackExtractor(directory);
       this.journal = isResumable ? new SliceJournal(directory) : null;
     }
   }
 
   private final RemoteQuery query;
   private final Path stagingDirectory;
-  private final ZarrLayout layout;
   private final ProgressListener listener;
   private final int connectionCount;
   private final SuspectHosts suspectHosts = new SuspectHosts();
@@ -91,14 +83,9 @@ public final class ResultDownloader {
 
   /** The result will be a subdirectory of {@code stagingDirectory}, which must exist. */
   public ResultDownloader(
-      RemoteQuery query,
-      Path stagingDirectory,
-      ZarrLayout layout,
-      int connectionCount,
-      ProgressListener listener) {
+      RemoteQuery query, Path stagingDirectory, int connectionCount, ProgressListener listener) {
     this.query = query;
     this.stagingDirectory = stagingDirectory;
-    this.layout = layout;
     this.listener = listener;
     this.connectionCount = connectionCount;
     this.workers = createWorkers(connectionCount);
@@ -147,7 +134,11 @@ public final class ResultDownloader {
         long sliceCount = Json.getLong(status, "slice_count");
         if (plan.sliceIndices.size() == sliceCount) {
           return new Download(
-              plan.writer, status, plan.listedBytes, plan.resumedBytes.get(), successNanos);
+              plan.extractor.getRoot(),
+              status,
+              plan.listedBytes,
+              plan.resumedBytes.get(),
+              successNanos);
         }
         failure =
             new KelvinException(
@@ -190,21 +181,14 @@ public final class ResultDownloader {
       plan.transfers.values().forEach(transfer -> transfer.cancel(true));
     }
     if (!isResumable) {
-      return new PlanDownload(
-          planHash, stagingDirectory.resolve("plan-" + planCount++), layout, false);
+      return new PlanDownload(planHash, stagingDirectory.resolve("plan-" + planCount++), false);
     }
     if (plan != null) {
       restartWorkers(); // a transfer of the earlier plan must not add files during the cleanup
     }
-    String identity =
-        SliceJournal.FORMAT_VERSION
-            + " "
-            + query.getId()
-            + " "
-            + planHash
-            + (layout == ZarrLayout.SHARDS ? " shards" : "");
+    String identity = SliceJournal.FORMAT_VERSION + " " + query.getId() + " " + planHash;
     String name = "plan-" + UUID.nameUUIDFromBytes(identity.getBytes(StandardCharsets.UTF_8));
-    return new PlanDownload(planHash, stagingDirectory.resolve(name), layout, true);
+    return new PlanDownload(planHash, stagingDirectory.resolve(name), true);
   }
 
   private void restartWorkers() {
@@ -217,10 +201,9 @@ public final class ResultDownloader {
   }
 
   private void startTransfers(PlanDownload plan, Map<String, Object> status, int timeoutMillis) {
-    Future<?> metadata =
-        plan.transfers.computeIfAbsent(
-            METADATA_INDEX, _ -> workers.submit(() -> downloadMetadata(plan)));
-    int newCount = 0;
+    if (!plan.transfers.containsKey(METADATA_INDEX)) {
+      plan.transfers.put(METADATA_INDEX, workers.submit(() -> downloadMetadata(plan)));
+    }
     for (Object element : Json.getList(status, "slices")) {
       Map<String, Object> slice = Json.asObject(element, "slices");
       long index = Json.getLong(slice, "slice");
@@ -233,24 +216,9 @@ public final class ResultDownloader {
         for (Object url : Json.getList(slice, "urls")) {
           urls.add(Json.asString(url, "urls"));
         }
-        var transfer =
-            new FutureTask<>(
-                () -> {
-                  if (layout == ZarrLayout.SHARDS) {
-                    metadata.get();
-                  }
-                  downloadSlice(plan, index, urls, length, timeoutMillis);
-                  return index;
-                });
-        plan.transfers.put(index, transfer);
-        plan.queue.addTransfer(
-            urls.isEmpty() ? "" : HttpCall.getAuthority(urls.getFirst()), transfer);
-        newCount++;
+        plan.transfers.put(
+            index, workers.submit(() -> downloadSlice(plan, index, urls, length, timeoutMillis)));
       }
-    }
-    // The first transfers are chosen from the whole page.
-    for (; newCount > 0; newCount--) {
-      workers.execute(plan.queue::runTransfer);
     }
   }
 
@@ -299,8 +267,7 @@ public final class ResultDownloader {
 
   private void downloadMetadata(PlanDownload plan) {
     try {
-      var pack = new ByteArrayInputStream(query.fetchMetadata(plan.planHash));
-      plan.writer.writeMetadata(SlicePackReader.readObjects(pack));
+      plan.extractor.extractPack(new ByteArrayInputStream(query.fetchMetadata(plan.planHash)));
     } catch (IOException failure) {
       throw new KelvinException(ErrorCode.CORRUPT_DATA, "result metadata: " + failure, failure);
     }
@@ -308,10 +275,7 @@ public final class ResultDownloader {
 
   private void downloadSlice(
       PlanDownload plan, long index, List<String> urls, long length, int timeoutMillis) {
-    List<StoredChunk> intactChunks =
-        plan.journal == null ? null : plan.journal.findIntactSlice(index).orElse(null);
-    if (intactChunks != null) {
-      intactChunks.forEach(plan.writer::adoptChunk);
+    if (plan.journal != null && plan.journal.verifySlice(index)) {
       plan.resumedBytes.addAndGet(length);
       plan.downloadedBytes.addAndGet(length);
       return;
@@ -320,9 +284,9 @@ public final class ResultDownloader {
     for (String url : suspectHosts.filterUrls(urls)) {
       try (InputStream pack =
           query.getCoordinators().createCall("GET", url, timeoutMillis).send(null)) {
-        List<StoredChunk> chunks = plan.writer.writePack(pack);
+        List<SlicePackIndex.Entry> entries = plan.extractor.extractPack(pack);
         if (plan.journal != null) {
-          plan.journal.appendSlice(index, chunks);
+          plan.journal.appendSlice(index, entries);
         }
         plan.downloadedBytes.addAndGet(length);
         return;

@@ -1,5 +1,6 @@
 package io.kelvin.client;
 
+import io.kelvin.result.SlicePackIndex;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -8,7 +9,7 @@ import java.io.EOFException;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.RandomAccessFile;
+import java.io.OutputStream;
 import java.io.UTFDataFormatException;
 import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
@@ -22,7 +23,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
@@ -37,18 +37,19 @@ import java.util.zip.CheckedOutputStream;
  *
  * <pre>
  * i64 slice index, i32 chunk count
- * per chunk: key and file key (modified UTF-8), u8 is in a shard, i64 offset, i32 length,
- *   i32 CRC32C
+ * per chunk: key (modified UTF-8), i32 length, i32 CRC32C
  * i32 CRC32C of the record
  * </pre>
  */
 final class SliceJournal {
   /** Part of the directory's name, so that a journal of another format is discarded. */
-  static final int FORMAT_VERSION = 2;
+  static final int FORMAT_VERSION = 1;
+
+  private record Chunk(String key, int length, int checksum) {}
 
   private final Path journalFile;
   private final Path zarrDirectory;
-  private final Map<Long, List<StoredChunk>> recoveredSlices = new HashMap<>();
+  private final Map<Long, List<Chunk>> recoveredSlices = new HashMap<>();
 
   /**
    * Reads the journal of {@code zarrDirectory}, which must exist. Deletes every other entry of its
@@ -65,14 +66,14 @@ final class SliceJournal {
     }
   }
 
-  /** Returns the chunks of a slice if an earlier process has written it, and they are intact. */
-  Optional<List<StoredChunk>> findIntactSlice(long sliceIndex) {
-    return Optional.ofNullable(recoveredSlices.get(sliceIndex))
-        .filter(chunks -> chunks.stream().allMatch(this::verifyChunk));
+  /** Returns whether an earlier process has written the slice, and its files are intact. */
+  boolean verifySlice(long sliceIndex) {
+    List<Chunk> chunks = recoveredSlices.get(sliceIndex);
+    return chunks != null && chunks.stream().allMatch(this::verifyChunk);
   }
 
-  /** Records a slice once all {@code chunks} of its pack have been written. */
-  synchronized void appendSlice(long sliceIndex, List<StoredChunk> chunks) {
+  /** Records a slice once all {@code entries} of its pack have been written. */
+  synchronized void appendSlice(long sliceIndex, List<SlicePackIndex.Entry> entries) {
     var checksum = new CRC32C();
     try (var output =
         new DataOutputStream(
@@ -80,14 +81,11 @@ final class SliceJournal {
                 new BufferedOutputStream(new FileOutputStream(journalFile.toFile(), true)),
                 checksum))) {
       output.writeLong(sliceIndex);
-      output.writeInt(chunks.size());
-      for (StoredChunk chunk : chunks) {
-        output.writeUTF(chunk.key());
-        output.writeUTF(chunk.fileKey());
-        output.writeBoolean(chunk.isInShard());
-        output.writeLong(chunk.offset());
-        output.writeInt((int) chunk.digest().length());
-        output.writeInt(chunk.digest().checksum());
+      output.writeInt(entries.size());
+      for (SlicePackIndex.Entry entry : entries) {
+        output.writeUTF(entry.key());
+        output.writeInt(entry.length());
+        output.writeInt(entry.checksum());
       }
       output.writeInt((int) checksum.getValue());
     } catch (IOException failure) {
@@ -118,15 +116,9 @@ final class SliceJournal {
     var input = new DataInputStream(new CheckedInputStream(records, checksum));
     try {
       long sliceIndex = input.readLong();
-      List<StoredChunk> chunks = new ArrayList<>();
+      List<Chunk> chunks = new ArrayList<>();
       for (int remaining = input.readInt(); remaining > 0; remaining--) {
-        chunks.add(
-            new StoredChunk(
-                input.readUTF(),
-                input.readUTF(),
-                input.readBoolean(),
-                input.readLong(),
-                new FileDigest(input.readInt(), input.readInt())));
+        chunks.add(new Chunk(input.readUTF(), input.readInt(), input.readInt()));
       }
       if ((int) checksum.getValue() != input.readInt()) {
         return false;
@@ -141,7 +133,7 @@ final class SliceJournal {
   /** An interrupted conversion leaves truncated chunks of zeros, which no slice overwrites. */
   private void deleteUnlistedFiles() throws IOException {
     Set<String> keys = new HashSet<>();
-    recoveredSlices.values().forEach(chunks -> chunks.forEach(chunk -> keys.add(chunk.fileKey())));
+    recoveredSlices.values().forEach(chunks -> chunks.forEach(chunk -> keys.add(chunk.key())));
     for (Path path : FileTrees.listTree(zarrDirectory.resolveSibling("")).reversed()) {
       boolean isKept =
           path.startsWith(zarrDirectory)
@@ -154,13 +146,13 @@ final class SliceJournal {
     }
   }
 
-  private boolean verifyChunk(StoredChunk chunk) {
-    try (var file = new RandomAccessFile(zarrDirectory.resolve(chunk.fileKey()).toFile(), "r")) {
-      byte[] bytes = new byte[(int) chunk.digest().length()];
-      file.seek(chunk.offset());
-      file.readFully(bytes);
-      return FileDigest.of(bytes).checksum() == chunk.digest().checksum()
-          && (chunk.isInShard() || file.length() == bytes.length);
+  private boolean verifyChunk(Chunk chunk) {
+    var checksum = new CRC32C();
+    try (var input =
+        new CheckedInputStream(
+            Files.newInputStream(zarrDirectory.resolve(chunk.key())), checksum)) {
+      return input.transferTo(OutputStream.nullOutputStream()) == chunk.length()
+          && (int) checksum.getValue() == chunk.checksum();
     } catch (IOException _) {
       return false;
     }

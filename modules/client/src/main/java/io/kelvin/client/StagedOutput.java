@@ -113,13 +113,8 @@ public final class StagedOutput implements Closeable {
    * @return a warning if the previous output was replaced but could not be deleted
    */
   public Optional<String> publish(Path source) throws IOException {
+    // These two are slow, so close() must not wait for them.
     FileTrees.syncTree(source, sync);
-    return publishSynced(source);
-  }
-
-  /** Like {@link #publish}, for a {@code source} that is already durable. */
-  public Optional<String> publishSynced(Path source) throws IOException {
-    // This is slow, like the sync, so close() must not wait for it.
     checkReplaceable();
     return replaceTarget(source);
   }

@@ -121,7 +121,7 @@ class ResultDownloaderTest {
             }
           };
       RemoteQuery query = FakeServer.createClientWithLongTimeout(server.getUrl()).getQuery("q");
-      var downloader = new ResultDownloader(query, directory, ZarrLayout.CHUNKS, 2, listener);
+      var downloader = new ResultDownloader(query, directory, 2, listener);
       assertEquals(
           "compute-0 is draining",
           assertThrows(CancellationException.class, downloader::download).getMessage());
@@ -184,8 +184,7 @@ class ResultDownloaderTest {
 
   private ResultDownloader.Download resumeDownload() {
     RemoteQuery query = FakeServer.createClientWithLongTimeout(server.getUrl()).getQuery("q");
-    return new ResultDownloader(query, directory, ZarrLayout.CHUNKS, 2, (_, _, _) -> {})
-        .resumeDownload();
+    return new ResultDownloader(query, directory, 2, (_, _, _) -> {}).resumeDownload();
   }
 
   private long countRequests(String path) {
@@ -221,7 +220,7 @@ class ResultDownloaderTest {
     var client =
         new KelvinClient(new ConnectionOptions(List.of(server.getUrl()), "t", null, false, 500));
     Path root =
-        new ResultDownloader(client.getQuery("q"), directory, ZarrLayout.CHUNKS, 2, listener)
+        new ResultDownloader(client.getQuery("q"), directory, 2, listener)
             .download()
             .zarrDirectory();
     return readFiles(root);

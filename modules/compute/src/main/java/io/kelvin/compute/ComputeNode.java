@@ -120,9 +120,7 @@ public final class ComputeNode {
                 config.dataDirectory().resolve("spill"), DataDirectory.SPILL_FILE_NAME),
             createCacheDisk(runtime, "cache", config.coreCount() + 1, config.cacheBytes()),
             createCacheDisk(runtime, "states", config.coreCount(), config.stateBytes()),
-            blobs::storePack,
-            new ZoneReader(
-                blobs.getContext(), 1000 * config.cluster().get(Setting.OUTAGE_TIMEOUT_SECONDS))));
+            blobs::storePack));
   }
 
   private static CacheDisk createCacheDisk(

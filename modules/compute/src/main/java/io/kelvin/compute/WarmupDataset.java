@@ -45,7 +45,6 @@ final class WarmupDataset {
 
   QuerySpec createSpec(long queryId, String queryJson) {
     return QuerySpec.newBuilder()
-        .setAllowsUnshuffledChunks(true)
         .setQueryId(queryId)
         .setQueryJson(queryJson)
         .setDataset(NAME)

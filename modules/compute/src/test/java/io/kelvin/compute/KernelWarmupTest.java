@@ -1,6 +1,5 @@
 package io.kelvin.compute;
 
-import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -16,10 +15,9 @@ class KernelWarmupTest {
   /** With assertions on, the accumulators check every value against the tiles' statistics. */
   @Test
   void everyQueryScansAndFinishesEveryTile() {
-    var tiles = WarmupTiles.loadTiles();
+    var tiles = WarmupTiles.createTiles();
     var queries = WarmupQueries.createQueries(tiles);
-    var segments = WarmupTiles.loadSegments();
-    assertEquals(tiles.size(), segments.size());
+    var segments = tiles.stream().map(WarmupTiles::transcodeTile).toList();
     for (WarmupQuery query : queries) {
       segments.forEach(query::addLocally);
       tiles.forEach(query::addLocally);

@@ -164,7 +164,6 @@ final class LoopStateMachine<C extends MessageLite, R> extends BaseStateMachine 
   @Override
   public void reinitialize() throws IOException {
     store.refreshLatest();
-    runOnLoop(state::discardState);
     loadLatestSnapshot();
   }
 

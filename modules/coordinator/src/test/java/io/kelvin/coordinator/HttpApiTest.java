@@ -10,8 +10,6 @@ import io.kelvin.catalog.CatalogState;
 import io.kelvin.cluster.NodeConfig;
 import io.kelvin.coordinator.http.HttpApi;
 import io.kelvin.core.Json;
-import io.kelvin.protocol.CoordinatorMemory;
-import io.kelvin.protocol.CoordinatorMemory.Share;
 import io.kelvin.protocol.DriverMethods;
 import io.kelvin.protocol.FeatureLevels;
 import io.kelvin.protocol.LeaderMethods;
@@ -499,8 +497,7 @@ class HttpApiTest {
     HttpRequest request =
         HttpRequest.of("GET", getPath(query) + "/result.zarr/sst_max/c.0.0", headers, new byte[0]);
     List<HttpResponse> unreadResponses = new ArrayList<>();
-    while ((long) unreadResponses.size() * chunk.size()
-        <= TestCluster.MEMORY.getBytes(Share.RESPONSES)) {
+    while ((long) unreadResponses.size() * chunk.size() <= TestCluster.HEAP_BYTES / 8) {
       unreadResponses.add(cluster.await(handlers.getFirst().handle(request)));
     }
     for (var handler : handlers) {
@@ -759,13 +756,12 @@ class HttpApiTest {
   void largeBodiesAreReadWithinABudgetAndATimeout() {
     List<CompletableFuture<Payload>> reads = new ArrayList<>();
     List<CompletableFuture<HttpResponse>> responses = new ArrayList<>();
-    long maxBodyCount =
-        CoordinatorMemory.ofThisProcess().getBytes(Share.REQUEST_BODIES) / (3 << 20);
-    for (int index = 0; index < 2 * maxBodyCount; index++) {
+    long heapMebibytes = Runtime.getRuntime().maxMemory() >> 20;
+    for (int index = 0; index < heapMebibytes / 16; index++) {
       responses.add(startLargeRequest(handlers.get(1), reads));
     }
     submitQuery();
-    assertEquals(maxBodyCount, reads.size());
+    assertEquals(heapMebibytes / 32, reads.size());
     responses.forEach(response -> assertEquals(503, cluster.await(response).status()));
   }
 

@@ -1,9 +1,7 @@
 package io.kelvin.core;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** One named reduction of the readings in each cell. */
@@ -104,32 +102,6 @@ public sealed interface Aggregate {
   record Variance(String name, Expression value, int ddof) implements OfValue {}
 
   record Std(String name, Expression value, int ddof) implements OfValue {}
-
-  /** The most frequent value, and the least on a tie. */
-  record Mode(String name, Expression value) implements OfValue {}
-
-  /** The least-squares line. Each of {@code x} and {@code y} is missing where the other is. */
-  record Regression(String name, Expression x, Expression y) implements Aggregate {
-    /** The aggregate's arrays, in order. */
-    public enum Output {
-      SLOPE,
-      INTERCEPT,
-      R2,
-      COUNT
-    }
-
-    @Override
-    public List<Expression> getInputs() {
-      return List.of(x, y);
-    }
-
-    @Override
-    public List<String> getArrayNames() {
-      return Arrays.stream(Output.values())
-          .map(output -> name + "_" + output.name().toLowerCase(Locale.ROOT))
-          .toList();
-    }
-  }
 
   /** The methods of {@code numpy.percentile} of the same names. */
   enum PercentileMethod {

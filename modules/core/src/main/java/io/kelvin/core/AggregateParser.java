@@ -7,10 +7,15 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Parses the {@code aggregates} of a query, and checks the names of their arrays. */
 final class AggregateParser {
+  /** The characters that Zarr v3 recommends; they are also safe in paths and URLs. */
+  private static final Pattern NODE_NAME =
+      Pattern.compile("(?!__|\\.|zarr\\.json$)[A-Za-z0-9_.-]+");
+
   private final String name;
   private final String field;
   private final Map<String, Object> object;
@@ -41,22 +46,20 @@ final class AggregateParser {
           QueryLimits.MAX_AGGREGATE_COUNT, objects.size());
     }
     Map<String, String> nameSources = new HashMap<>();
-    nameSources.put(Expression.TIME, "a coordinate of the result");
-    for (String coordinate : grid.mapping().getDimensionNames()) {
+    List<String> dimensionNames = grid.mapping().getDimensionNames();
+    for (String coordinate :
+        List.of(dimensionNames.getFirst(), dimensionNames.getLast(), Expression.TIME)) {
       nameSources.put(coordinate, "a coordinate of the result");
-    }
-    for (GroupAxis axis : grid.grouping().getAxes()) {
-      reserveName(nameSources, axis.getName(), "an axis of group_by");
     }
     List<Aggregate> aggregates = new ArrayList<>();
     int arrayCount = 0;
     for (Map.Entry<String, Object> entry : objects.entrySet()) {
-      QueryFields.checkArrayName("aggregates", entry.getKey());
+      checkName(entry.getKey());
       AggregateParser parser =
           new AggregateParser(entry.getKey(), entry.getValue(), version, expressions, hasOverlaps);
       Aggregate aggregate = parser.parse();
       for (String arrayName : aggregate.getArrayNames()) {
-        QueryFields.checkArrayName("aggregates", arrayName);
+        checkName(arrayName);
         reserveName(nameSources, arrayName, "an array of " + parser.field);
         arrayCount++;
       }
@@ -67,6 +70,15 @@ final class AggregateParser {
     }
     QueryFields.checkCount("result arrays", arrayCount, QueryLimits.MAX_COLUMN_COUNT);
     return List.copyOf(aggregates);
+  }
+
+  private static void checkName(String name) {
+    if (name.length() > QueryLimits.MAX_NAME_LENGTH || !NODE_NAME.matcher(name).matches()) {
+      throw createError(
+          "aggregates: the array name %s must be 1 to %d of the characters A-Z a-z 0-9 _ - . and"
+              + " must not start with \".\" or \"__\" or be \"zarr.json\"",
+          Json.describe(name), QueryLimits.MAX_NAME_LENGTH);
+    }
   }
 
   private static void reserveName(Map<String, String> sources, String name, String source) {
@@ -97,8 +109,6 @@ final class AggregateParser {
       case "percentile" ->
           new Aggregate.Percentile(name, readValue("q", "method"), readPercent(), readMethod());
       case "median" -> new Aggregate.Percentile(name, readValue("method"), 50, readMethod());
-      case "mode" -> new Aggregate.Mode(name, readValue());
-      case "regression" -> parseRegression();
       default -> throw createUnknownOperationError(op);
     };
   }
@@ -106,7 +116,7 @@ final class AggregateParser {
   private KelvinException createUnknownOperationError(String op) {
     return createError(
         "%s.op must be count, sum, mean, min, max, histogram, best, variance, std, percentile,"
-            + " median, mode, regression or coverage, got %s",
+            + " median or coverage, got %s",
         field, Json.describe(op));
   }
 
@@ -116,24 +126,12 @@ final class AggregateParser {
     }
     checkKeys("value");
     Expression value = readOptionalExpression("value");
-    Expression isPresent = value == null ? Expression.Constant.ONE : createPresenceTest(value);
+    Expression isPresent =
+        value == null
+            ? Expression.Constant.ONE
+            : new Expression.Operation(
+                Operator.NOT, List.of(new Expression.Operation(Operator.ISNAN, List.of(value))));
     return new Aggregate.Coverage(name, applyWhere(isPresent));
-  }
-
-  private static Expression createPresenceTest(Expression value) {
-    return new Expression.Operation(
-        Operator.NOT, List.of(new Expression.Operation(Operator.ISNAN, List.of(value))));
-  }
-
-  private Aggregate parseRegression() {
-    checkKeys("x", "y");
-    Expression x = readExpression("x");
-    Expression y = readExpression("y");
-    Expression hasBoth =
-        new Expression.Operation(
-            Operator.AND, List.of(createPresenceTest(x), createPresenceTest(y)));
-    Expression condition = applyWhere(hasBoth);
-    return new Aggregate.Regression(name, x.filterBy(condition), y.filterBy(condition));
   }
 
   private @Nullable Expression readWeight(Overlap.Fraction fraction) {

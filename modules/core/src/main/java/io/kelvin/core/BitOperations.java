@@ -34,7 +34,10 @@ public final class BitOperations {
   /** Throws {@link ErrorCode#INVALID_QUERY} if a bit operation of the query can be inexact. */
   public static void checkExactness(Query query, DatasetStats stats) {
     BitOperations analysis = new BitOperations(stats);
-    query.listExpressions().forEach(analysis::analyzeExpression);
+    if (query.where() != null) {
+      analysis.analyzeExpression(query.where());
+    }
+    query.getInputs().forEach(analysis::analyzeExpression);
   }
 
   private Bits analyzeExpression(Expression expression) {

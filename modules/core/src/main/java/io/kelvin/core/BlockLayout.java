@@ -5,10 +5,9 @@ import java.util.function.IntConsumer;
 /**
  * Cuts a grid into equal blocks, and numbers them. Immutable and thread-safe.
  *
- * <p>A block covers {@code layersPerBlock} layers, {@code 2^heightLog2} rows and {@code
- * 2^widthLog2} columns; blocks at the edges are padded. Its index is {@code layerRange *
- * getSpatialBlockCount()} plus its position along a Hilbert curve, so a range of indices is a
- * compact area.
+ * <p>A block covers {@code stepsPerBlock} steps, {@code 2^heightLog2} rows and {@code 2^widthLog2}
+ * columns; blocks at the edges are padded. Its index is {@code stepGroup * getSpatialBlockCount()}
+ * plus its position along a Hilbert curve, so a range of indices is a compact area.
  */
 public final class BlockLayout {
   private static final int MAX_COUNT = 1 << 30;
@@ -16,24 +15,24 @@ public final class BlockLayout {
   private final Grid grid;
   private final int widthLog2;
   private final int heightLog2;
-  private final int layersPerBlock;
+  private final int stepsPerBlock;
   private final int blockColumnCount;
   private final int blockRowCount;
   private final RectangleCurve curve;
 
-  public BlockLayout(Grid grid, int widthLog2, int heightLog2, int layersPerBlock) {
+  public BlockLayout(Grid grid, int widthLog2, int heightLog2, int stepsPerBlock) {
     if (widthLog2 < 0
         || heightLog2 < 0
-        || layersPerBlock < 1
-        || Math.scalb((double) layersPerBlock, widthLog2 + heightLog2) > MAX_COUNT) {
+        || stepsPerBlock < 1
+        || Math.scalb((double) stepsPerBlock, widthLog2 + heightLog2) > MAX_COUNT) {
       throw new IllegalArgumentException(
-          "invalid block shape: widthLog2=%d, heightLog2=%d, layersPerBlock=%d"
-              .formatted(widthLog2, heightLog2, layersPerBlock));
+          "invalid block shape: widthLog2=%d, heightLog2=%d, stepsPerBlock=%d"
+              .formatted(widthLog2, heightLog2, stepsPerBlock));
     }
     this.grid = grid;
     this.widthLog2 = widthLog2;
     this.heightLog2 = heightLog2;
-    this.layersPerBlock = layersPerBlock;
+    this.stepsPerBlock = stepsPerBlock;
     blockColumnCount = Math.ceilDiv(grid.width(), 1 << widthLog2);
     blockRowCount = Math.ceilDiv(grid.height(), 1 << heightLog2);
     curve = new RectangleCurve(blockColumnCount, blockRowCount);
@@ -41,7 +40,7 @@ public final class BlockLayout {
         "the block count of the result",
         (double) blockColumnCount
             * blockRowCount
-            * Math.ceilDiv(grid.getLayerCount(), layersPerBlock),
+            * Math.ceilDiv(grid.getStepCount(), stepsPerBlock),
         MAX_COUNT);
   }
 
@@ -57,8 +56,8 @@ public final class BlockLayout {
     return heightLog2;
   }
 
-  public int layersPerBlock() {
-    return layersPerBlock;
+  public int stepsPerBlock() {
+    return stepsPerBlock;
   }
 
   public int getBlockColumnCount() {
@@ -69,39 +68,39 @@ public final class BlockLayout {
     return blockRowCount;
   }
 
-  public int getLayerRangeCount() {
-    return Math.ceilDiv(grid.getLayerCount(), layersPerBlock);
+  public int getStepGroupCount() {
+    return Math.ceilDiv(grid.getStepCount(), stepsPerBlock);
   }
 
-  /** Returns the number of blocks in one layer range. */
+  /** Returns the number of blocks in one step group. */
   public int getSpatialBlockCount() {
     return blockColumnCount * blockRowCount;
   }
 
   public int getBlockCount() {
-    return getSpatialBlockCount() * getLayerRangeCount();
+    return getSpatialBlockCount() * getStepGroupCount();
   }
 
   public int getCellsPerBlock() {
-    return layersPerBlock << (widthLog2 + heightLog2);
+    return stepsPerBlock << (widthLog2 + heightLog2);
   }
 
-  public int getBlockIndex(int layerRange, int blockRow, int blockColumn) {
-    return layerRange * getSpatialBlockCount() + curve.getIndex(blockColumn, blockRow);
+  public int getBlockIndex(int stepGroup, int blockRow, int blockColumn) {
+    return stepGroup * getSpatialBlockCount() + curve.getIndex(blockColumn, blockRow);
   }
 
   /** Returns the block that contains a cell of the grid. */
-  public int getBlockOfCell(int layer, int row, int column) {
-    return getBlockIndex(layer / layersPerBlock, row >> heightLog2, column >> widthLog2);
+  public int getBlockOfCell(int step, int row, int column) {
+    return getBlockIndex(step / stepsPerBlock, row >> heightLog2, column >> widthLog2);
   }
 
   /** Returns the index, within its block, of a cell of the grid. */
-  public int getCellInBlock(int layer, int row, int column) {
-    int rowInBlock = ((layer % layersPerBlock) << heightLog2) | (row & ((1 << heightLog2) - 1));
+  public int getCellInBlock(int step, int row, int column) {
+    int rowInBlock = ((step % stepsPerBlock) << heightLog2) | (row & ((1 << heightLog2) - 1));
     return (rowInBlock << widthLog2) | (column & ((1 << widthLog2) - 1));
   }
 
-  public int getLayerRange(int block) {
+  public int getStepGroup(int block) {
     return block / getSpatialBlockCount();
   }
 
@@ -118,9 +117,8 @@ public final class BlockLayout {
    * particular order, and none unless {@link Grid#intersects} holds.
    */
   public void forEachBlock(Bounds bounds, IntConsumer action) {
-    Grouping.Range layers = grid.findLayers(bounds);
-    int firstRange = layers.first() / layersPerBlock;
-    int lastRange = layers.last() / layersPerBlock;
+    int firstGroup = grid.getNearestStep(bounds.minTimeMillis()) / stepsPerBlock;
+    int lastGroup = grid.getNearestStep(bounds.maxTimeMillis()) / stepsPerBlock;
     grid.forEachRectangle(
         bounds,
         new CellMapping.RectangleVisitor() {
@@ -136,8 +134,8 @@ public final class BlockLayout {
             for (column = Math.max(column, firstColumn); column <= lastColumn; column++) {
               for (int row = firstRow; row <= lastRow; row++) {
                 int position = curve.getIndex(column, row);
-                for (int range = firstRange; range <= lastRange; range++) {
-                  action.accept(range * getSpatialBlockCount() + position);
+                for (int group = firstGroup; group <= lastGroup; group++) {
+                  action.accept(group * getSpatialBlockCount() + position);
                 }
               }
             }

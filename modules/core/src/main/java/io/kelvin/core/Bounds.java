@@ -62,20 +62,6 @@ public record Bounds(
         maxTimeMillis);
   }
 
-  /** Returns false only if no position is in both, for a box with longitudes in [-360, 540]. */
-  boolean intersectsBox(double boxWest, double boxSouth, double boxEast, double boxNorth) {
-    if (north < boxSouth || south > boxNorth) {
-      return false;
-    }
-    for (int shift = -720; shift <= 360; shift += 360) {
-      if (east + shift + GeographicMapping.LONGITUDE_MARGIN >= boxWest
-          && west + shift - GeographicMapping.LONGITUDE_MARGIN <= boxEast) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   /** Returns the narrowest bounds that contain both. */
   public Bounds union(Bounds other) {
     double eastFromThis = getEastCovering(other);

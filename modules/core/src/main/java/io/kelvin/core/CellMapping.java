@@ -9,7 +9,7 @@ import java.util.List;
  * <p>Cell {@code (row, column)} covers the fractional rows {@code [row, row + 1)} and columns
  * {@code [column, column + 1)}.
  */
-public sealed interface CellMapping permits GeographicMapping, ProjectedMapping, ZoneMapping {
+public sealed interface CellMapping permits GeographicMapping, ProjectedMapping {
   /** A grid's area in degrees, or in the units of its projection. */
   record Extent(double minX, double minY, double spanX, double maxY) {
     public double getMaxX() {
@@ -44,7 +44,7 @@ public sealed interface CellMapping permits GeographicMapping, ProjectedMapping,
 
   Extent getExtent();
 
-  /** Returns the names of a result's dimensions of rows, if it has one, and of columns. */
+  /** Returns the names of a result's dimensions of rows and of columns. */
   List<String> getDimensionNames();
 
   /** Returns {@code row * width + column} of a position, or -1 if it is not selected. */

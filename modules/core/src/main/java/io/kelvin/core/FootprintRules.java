@@ -15,8 +15,6 @@ final class FootprintRules {
     Object mode = query.get(KEY);
     if (mode == null || mode.equals(false)) {
       return grid;
-    } else if (grid.mapping() instanceof ZoneMapping) {
-      throw createError("footprints cannot be spread over grid.zones; omit footprints");
     } else if (mode.equals(true)) {
       return grid.withFootprints(0);
     } else if (mode.equals("centre")) {
@@ -45,8 +43,6 @@ final class FootprintRules {
       if (aggregate instanceof Aggregate.Variance
           || aggregate instanceof Aggregate.Std
           || aggregate instanceof Aggregate.Percentile
-          || aggregate instanceof Aggregate.Mode
-          || aggregate instanceof Aggregate.Regression
           || aggregate instanceof Aggregate.Histogram) {
         throw createError(
             "aggregates.%s cannot be weighted by overlap; use \"footprints\": \"centre\", where each"

@@ -3,10 +3,7 @@ package io.kelvin.core;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The output grid of a query: its cells, its time steps and its groups. A <em>layer</em> is the
- * cells of one step and one group, and has the index {@code step * groupCount + group}.
- */
+/** The output grid of a query: its cells and its time steps. */
 public final class Grid {
   private final CellMapping mapping;
   private final long[] stepEdges;
@@ -18,10 +15,9 @@ public final class Grid {
   private final double marginDegrees;
 
   private final boolean samplesCentres;
-  private final Grouping grouping;
 
   Grid(CellMapping mapping, long[] stepEdges, @Nullable Object timeStep) {
-    this(mapping, stepEdges, timeStep, 0, false, Grouping.NONE);
+    this(mapping, stepEdges, timeStep, 0, false);
   }
 
   private Grid(
@@ -29,9 +25,7 @@ public final class Grid {
       long[] stepEdges,
       @Nullable Object timeStep,
       double marginDegrees,
-      boolean samplesCentres,
-      Grouping grouping) {
-    this.grouping = grouping;
+      boolean samplesCentres) {
     this.samplesCentres = samplesCentres;
     this.marginDegrees = marginDegrees;
     this.mapping = mapping;
@@ -47,20 +41,11 @@ public final class Grid {
         stepEdges,
         timeStep,
         1.1 * radiusDegrees + FootprintColumns.UNIT_DEGREES,
-        samplesCentres,
-        grouping);
+        samplesCentres);
   }
 
   Grid withCentreSampling() {
-    return new Grid(mapping, stepEdges, timeStep, marginDegrees, true, grouping);
-  }
-
-  Grid withGrouping(Grouping newGrouping) {
-    return new Grid(mapping, stepEdges, timeStep, marginDegrees, samplesCentres, newGrouping);
-  }
-
-  public Grouping grouping() {
-    return grouping;
+    return new Grid(mapping, stepEdges, timeStep, marginDegrees, true);
   }
 
   /** Returns the text of {@code time_step}, or null. */
@@ -75,30 +60,12 @@ public final class Grid {
         TimeParser.parseStepEdges(Json.parse(timeJson), timeStep),
         timeStep,
         marginDegrees,
-        samplesCentres,
-        grouping);
+        samplesCentres);
   }
 
   /** Returns whether a reading is spread over the cells that its footprint overlaps. */
   public boolean hasFootprints() {
     return marginDegrees > 0;
-  }
-
-  /** Returns whether one reading can count in several cells. */
-  public boolean canRepeatReadings() {
-    return hasFootprints() || mapping instanceof ZoneMapping;
-  }
-
-  /** Returns whether {@link ZoneMapping#DISTANCE} is an operand, and no variable of the dataset. */
-  public boolean hasDistances() {
-    return mapping instanceof ZoneMapping zones && zones.hasPoints();
-  }
-
-  /** Returns a bound on the heap of the time steps, the groups and the zones. */
-  public long estimateBytes() {
-    return (long) getStepCount() * Long.BYTES
-        + grouping.estimateBytes()
-        + (mapping instanceof ZoneMapping zones ? zones.estimateBytes() : 0);
   }
 
   /** Returns whether a footprint counts only in the cells whose centre it covers, unweighted. */
@@ -148,30 +115,7 @@ public final class Grid {
   }
 
   public long getCellCount() {
-    return (long) width() * height() * getLayerCount();
-  }
-
-  public int getLayerCount() {
-    return getStepCount() * grouping.getGroupCount();
-  }
-
-  /** Returns the most layers, up to {@code maxCount}, that a block can have: at least 1. */
-  public int fitLayerCount(long maxCount) {
-    int groupCount = grouping.getGroupCount();
-    return grouping.fitGroupCount(maxCount) * Math.clamp(maxCount / groupCount, 1, getStepCount());
-  }
-
-  /** Returns a range that contains the layer of every selected reading within the bounds. */
-  public Grouping.Range findLayers(Bounds bounds) {
-    Grouping.Range groups = findGroups(bounds);
-    int groupCount = grouping.getGroupCount();
-    return new Grouping.Range(
-        getNearestStep(bounds.minTimeMillis()) * groupCount + groups.first(),
-        getNearestStep(bounds.maxTimeMillis()) * groupCount + groups.last());
-  }
-
-  private Grouping.Range findGroups(Bounds bounds) {
-    return grouping.findGroups(bounds.minTimeMillis(), bounds.maxTimeMillis());
+    return (long) width() * height() * getStepCount();
   }
 
   /** Returns the step of a time, or -1 if it is not selected. */
@@ -198,12 +142,12 @@ public final class Grid {
 
   /** Returns false only if no reading within the bounds is selected. */
   public boolean intersects(Bounds bounds) {
-    return intersectsLayers(bounds) && mapping.intersects(addMargin(bounds));
+    return intersectsSteps(bounds) && mapping.intersects(addMargin(bounds));
   }
 
-  /** As {@link CellMapping#forEachRectangle}; visits none outside the time range or the groups. */
+  /** As {@link CellMapping#forEachRectangle}; visits none outside the time range. */
   public void forEachRectangle(Bounds bounds, CellMapping.RectangleVisitor visitor) {
-    if (intersectsLayers(bounds)) {
+    if (intersectsSteps(bounds)) {
       mapping.forEachRectangle(addMargin(bounds), visitor);
     }
   }
@@ -213,17 +157,14 @@ public final class Grid {
     return hasFootprints() ? bounds.widen(marginDegrees) : bounds;
   }
 
-  private boolean intersectsLayers(Bounds bounds) {
-    return bounds.maxTimeMillis() >= startMillis()
-        && bounds.minTimeMillis() < endMillis()
-        && (grouping.isEmpty() || !findGroups(bounds).isEmpty());
+  private boolean intersectsSteps(Bounds bounds) {
+    return bounds.maxTimeMillis() >= startMillis() && bounds.minTimeMillis() < endMillis();
   }
 
   @Override
   public boolean equals(@Nullable Object other) {
     return other instanceof Grid grid
         && mapping.equals(grid.mapping)
-        && grouping.equals(grid.grouping)
         && marginDegrees == grid.marginDegrees
         && samplesCentres == grid.samplesCentres
         && hasTimeStep() == grid.hasTimeStep()

@@ -37,17 +37,7 @@ final class GridParser implements GridArea {
   static Grid parse(Map<String, Object> query, LanguageVersion version) {
     Map<String, Object> grid = Json.getObject(query, "grid");
     QueryFields.checkKeys(
-        grid,
-        "grid",
-        List.of("width", "height", "resolution", "time_step", "crs", "extent", ZoneParser.KEY));
-    Object zones = grid.get(ZoneParser.KEY);
-    if (zones != null) {
-      QueryFields.checkKeys(grid, "a grid of zones", List.of(ZoneParser.KEY, "time_step"));
-      return new Grid(
-          ZoneParser.parseZones(zones),
-          TimeParser.parseStepEdges(query.get("time"), grid.get("time_step")),
-          grid.get("time_step"));
-    }
+        grid, "grid", List.of("width", "height", "resolution", "time_step", "crs", "extent"));
     GridArea area =
         grid.get("crs") != null || grid.get("extent") != null
             ? new ProjectedArea(grid)

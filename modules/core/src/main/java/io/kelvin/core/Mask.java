@@ -34,8 +34,14 @@ public record Mask(List<Polygon> polygons) {
   /** Returns false only if no point within the bounds is in the mask. */
   public boolean intersects(Bounds bounds) {
     for (Polygon polygon : polygons) {
-      if (bounds.intersectsBox(polygon.west(), polygon.south(), polygon.east(), polygon.north())) {
-        return true;
+      if (bounds.north() < polygon.south() || bounds.south() > polygon.north()) {
+        continue;
+      }
+      for (int shift = -720; shift <= 360; shift += 360) {
+        if (bounds.east() + shift + GeographicMapping.LONGITUDE_MARGIN >= polygon.west()
+            && bounds.west() + shift - GeographicMapping.LONGITUDE_MARGIN <= polygon.east()) {
+          return true;
+        }
       }
     }
     return false;

@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Parses the GeoJSON polygons of a mask or of zones. Members that it does not need are ignored. */
+/** Parses the GeoJSON {@code mask} of a query. Members that it does not need are ignored. */
 final class MaskParser {
   /** WGS 84, and the geographic systems that PROJ moves by at most 2 m to reach it. */
   private static final Pattern WGS_84_NAME =
@@ -22,40 +22,20 @@ final class MaskParser {
   private final boolean checksCrs;
   private final double snapDistanceDegrees;
   private final List<Mask.Polygon> polygons = new ArrayList<>();
-  private final String subject;
-  private final int maxVertexCount;
   private int vertexCount;
 
-  /** Errors that concern all of the polygons name {@code subject}. */
-  MaskParser(String subject, int maxVertexCount, boolean checksCrs, LanguageVersion version) {
-    this.subject = subject;
-    this.maxVertexCount = maxVertexCount;
+  private MaskParser(boolean checksCrs, LanguageVersion version) {
     snapDistanceDegrees = version.isAtLeast(LanguageVersion.V2) ? SNAP_DISTANCE_DEGREES : 0;
     this.checksCrs = checksCrs;
   }
 
   static Mask parse(Object geoJson, boolean checksCrs, LanguageVersion version) {
-    MaskParser parser = new MaskParser("mask", QueryLimits.MAX_VERTEX_COUNT, checksCrs, version);
-    List<Mask.Polygon> polygons = parser.readPolygons(geoJson, "mask");
-    if (polygons.isEmpty()) {
+    MaskParser parser = new MaskParser(checksCrs, version);
+    parser.addObject(geoJson, "mask");
+    if (parser.polygons.isEmpty()) {
       throw createError("mask has no polygon: %s", Json.describe(geoJson));
     }
-    return new Mask(polygons);
-  }
-
-  List<Mask.Polygon> readPolygons(Object geoJson, String field) {
-    polygons.clear();
-    addObject(geoJson, field);
-    return List.copyOf(polygons);
-  }
-
-  /** Returns the longitude and latitude of a position. */
-  double[] readPoint(@Nullable Object position, String field) {
-    double[] point = new double[2];
-    if (!tryReadPosition(position, point, 0)) {
-      throw createPositionError(position, field);
-    }
-    return point;
+    return new Mask(List.copyOf(parser.polygons));
   }
 
   private void addObject(@Nullable Object value, String field) {
@@ -87,7 +67,7 @@ final class MaskParser {
     }
   }
 
-  static void checkCrs(@Nullable Object crs, String field) {
+  private static void checkCrs(@Nullable Object crs, String field) {
     Object name = crs;
     if (crs instanceof Map<?, ?> object
         && object.get("properties") instanceof Map<?, ?> properties) {
@@ -101,7 +81,7 @@ final class MaskParser {
             && text.length() <= 100
             && WGS_84_NAME.matcher(text).matches())) {
       throw createError(
-          "%s is %s, but the geometry must be in WGS 84. Convert it with `ogr2ogr -t_srs EPSG:4326`, or"
+          "%s is %s, but a mask must be in WGS 84. Convert it with `ogr2ogr -t_srs EPSG:4326`, or"
               + " remove crs if the difference does not matter",
           field, Json.describe(name));
     }
@@ -139,8 +119,9 @@ final class MaskParser {
   private double[] readRing(Object value, String field) {
     List<Object> positions = Json.asList(value, field);
     vertexCount += positions.size();
-    if (vertexCount > maxVertexCount) {
-      throw createError("%s has more than %d vertices; simplify it", subject, maxVertexCount);
+    if (vertexCount > QueryLimits.MAX_VERTEX_COUNT) {
+      throw createError(
+          "mask has more than %d vertices; simplify it", QueryLimits.MAX_VERTEX_COUNT);
     }
     if (positions.size() < 3) {
       throw createError("%s must have at least 3 positions, got %s", field, Json.describe(value));
@@ -148,9 +129,8 @@ final class MaskParser {
     double[] ring = new double[2 * positions.size() + 2];
     for (int index = 0; index <= positions.size(); index++) {
       int positionIndex = index % positions.size();
-      if (!tryReadPosition(positions.get(positionIndex), ring, 2 * index)) {
-        throw createPositionError(positions.get(positionIndex), field + "[" + positionIndex + "]");
-      }
+      readPosition(
+          positions.get(positionIndex), field + "[" + positionIndex + "]", ring, 2 * index);
       double extent = index == 0 ? 0 : Math.abs(ring[2 * index] - ring[2 * index - 2]);
       // Tools disagree on which way round the globe such an edge runs.
       if (extent > 180 && Math.abs(extent - 360) > 1e-6) {
@@ -164,20 +144,18 @@ final class MaskParser {
     return ring;
   }
 
-  private boolean tryReadPosition(@Nullable Object value, double[] ring, int offset) {
+  private void readPosition(Object value, String field, double[] ring, int offset) {
     if (value instanceof List<?> position
         && position.size() >= 2
         && position.get(0) instanceof Number longitude
         && position.get(1) instanceof Number latitude) {
       ring[offset] = snapDegrees(snapDegrees(longitude.doubleValue(), 180), 360);
       ring[offset + 1] = snapDegrees(latitude.doubleValue(), 90) + 0.0;
-      return Math.abs(ring[offset]) <= 360 && Math.abs(ring[offset + 1]) <= 90;
+      if (Math.abs(ring[offset]) <= 360 && Math.abs(ring[offset + 1]) <= 90) {
+        return;
+      }
     }
-    return false;
-  }
-
-  private static KelvinException createPositionError(@Nullable Object value, String field) {
-    return createError(
+    throw createError(
         "%s must be [longitude, latitude] in degrees, within [-360, 360] and [-90, 90]; got %s",
         field, Json.describe(value));
   }

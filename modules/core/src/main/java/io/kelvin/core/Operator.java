@@ -63,12 +63,7 @@ public enum Operator {
   TANH(1, 150, true),
   HYPOT(2, 60, true),
   RADIANS(1, 5, true),
-  DEGREES(1, 5, true),
-  YEAR(1, 10, true),
-  MONTH(1, 10, true),
-  DAY(1, 10, true),
-  DAYOFYEAR(1, 10, true),
-  HOUR(1, 10, true);
+  DEGREES(1, 5, true);
 
   private final int operandCount;
   private final int cost;
@@ -172,7 +167,6 @@ public enum Operator {
       case HYPOT -> StrictMath.hypot(first, second);
       case RADIANS -> StrictMath.toRadians(first);
       case DEGREES -> StrictMath.toDegrees(first);
-      case YEAR, MONTH, DAY, DAYOFYEAR, HOUR -> CalendarFunctions.computeField(this, first);
       case ISNAN, AND, OR, CONDITIONAL -> throw new AssertionError(this);
     };
   }

@@ -1,10 +1,8 @@
 package io.kelvin.core;
 
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
@@ -14,7 +12,6 @@ import org.jspecify.annotations.Nullable;
  * A valid query, as {@link QueryParser} returns it.
  *
  * @param groupCount the number of groups of {@link Strategy#HYBRID}; 0 for the default
- * @param snapshotName the name of a pinned snapshot, or null
  * @param cache whether the query may use caches and kept states
  * @param json the text of the query, without a byte order mark
  * @param fingerprint equal for texts that are the same JSON value
@@ -28,7 +25,6 @@ public record Query(
     int groupCount,
     Set<Optimization> disabledOptimizations,
     OptionalLong snapshotVersion,
-    @Nullable String snapshotName,
     boolean cache,
     @Nullable Mask mask,
     String json,
@@ -45,8 +41,7 @@ public record Query(
   public boolean keepsOnlyLatestReadings() {
     Expression time = new Expression.Variable(Expression.TIME);
     return isEnabled(Optimization.EARLY_STOP)
-        && !grid.canRepeatReadings()
-        && grid.grouping().isEmpty()
+        && !grid.hasFootprints()
         && aggregates.stream()
             .allMatch(
                 aggregate ->
@@ -64,7 +59,6 @@ public record Query(
         groupCount,
         disabledOptimizations,
         snapshotVersion,
-        snapshotName,
         cache,
         mask,
         json,
@@ -89,7 +83,6 @@ public record Query(
         groupCount,
         disabledOptimizations,
         snapshotVersion,
-        snapshotName,
         cache,
         mask,
         json,
@@ -105,29 +98,16 @@ public record Query(
     return List.copyOf(inputs);
   }
 
-  /** Returns {@code where}, the keys of the group axes, and the inputs. */
-  public List<Expression> listExpressions() {
-    List<Expression> expressions = new ArrayList<>();
-    if (where != null) {
-      expressions.add(where);
-    }
-    for (GroupAxis axis : grid.grouping().getAxes()) {
-      expressions.add(axis.getKey());
-    }
-    expressions.addAll(getInputs());
-    return expressions;
-  }
-
   /** Returns the sorted names of the variables that the query reads, without lat, lon and time. */
   public Set<String> getVariableNames() {
     Set<String> names = new TreeSet<>();
-    for (Expression expression : listExpressions()) {
-      expression.collectVariableNames(names);
+    if (where != null) {
+      where.collectVariableNames(names);
+    }
+    for (Expression input : getInputs()) {
+      input.collectVariableNames(names);
     }
     names.removeAll(Expression.COORDINATE_NAMES);
-    if (grid.hasDistances()) {
-      names.remove(ZoneMapping.DISTANCE);
-    }
     if (grid.hasFootprints()) {
       names.addAll(FootprintColumns.NAMES);
     }
@@ -136,35 +116,14 @@ public record Query(
 
   /** Returns the number of distinct operations in all expressions. */
   public int countOperations() {
-    return collectOperations().size();
-  }
-
-  /** Names a part of the query that release 0.6.0 cannot run, if there is one. */
-  public Optional<String> findExtension() {
-    if (grid.mapping() instanceof ZoneMapping) {
-      return Optional.of("grid.zones");
-    }
-    for (Aggregate aggregate : aggregates) {
-      if (aggregate instanceof Aggregate.Mode || aggregate instanceof Aggregate.Regression) {
-        return Optional.of("the op of aggregates." + aggregate.name());
-      }
-    }
-    if (!Json.parseMembers(json, Set.of(GroupingParser.KEY)).isEmpty()) {
-      return Optional.of(GroupingParser.KEY);
-    }
-    return collectOperations().stream()
-        .map(Expression.Operation::operator)
-        .filter(CalendarFunctions::isCalendarFunction)
-        .map(operator -> "the function " + operator.getFunctionName())
-        .findAny();
-  }
-
-  private Set<Expression.Operation> collectOperations() {
     Set<Expression.Operation> operations = new HashSet<>();
-    for (Expression expression : listExpressions()) {
-      ExpressionCost.collectOperations(expression, operations);
+    if (where != null) {
+      ExpressionCost.collectOperations(where, operations);
     }
-    return operations;
+    for (Expression input : getInputs()) {
+      ExpressionCost.collectOperations(input, operations);
+    }
+    return operations.size();
   }
 
   /** Returns false only if the grid and the mask select no reading within the bounds. */

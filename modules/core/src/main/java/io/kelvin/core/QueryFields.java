@@ -3,25 +3,11 @@ package io.kelvin.core;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Checks and errors that the parsers of a query's parts share. */
 final class QueryFields {
-  /** The characters that Zarr v3 recommends; they are also safe in paths and URLs. */
-  private static final Pattern NODE_NAME =
-      Pattern.compile("(?!__|\\.|zarr\\.json$)[A-Za-z0-9_.-]+");
-
   private QueryFields() {}
-
-  static void checkArrayName(String field, String name) {
-    if (name.length() > QueryLimits.MAX_NAME_LENGTH || !NODE_NAME.matcher(name).matches()) {
-      throw createError(
-          "%s: the array name %s must be 1 to %d of the characters A-Z a-z 0-9 _ - . and"
-              + " must not start with \".\" or \"__\" or be \"zarr.json\"",
-          field, Json.describe(name), QueryLimits.MAX_NAME_LENGTH);
-    }
-  }
 
   @SuppressWarnings("AnnotateFormatMethod")
   static KelvinException createError(String format, Object... arguments) {

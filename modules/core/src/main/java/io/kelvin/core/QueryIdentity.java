@@ -1,7 +1,6 @@
 package io.kelvin.core;
 
 import java.lang.reflect.RecordComponent;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -20,7 +19,6 @@ public final class QueryIdentity {
           "groupCount",
           "disabledOptimizations",
           "snapshotVersion",
-          "snapshotName",
           "cache",
           "json",
           "fingerprint");
@@ -60,17 +58,10 @@ public final class QueryIdentity {
 
   private static List<@Nullable Object> describeGrid(Grid grid) {
     Object cells =
-        switch (grid.mapping()) {
-          case GeographicMapping geographic -> geographic;
-          case ProjectedMapping projected ->
-              List.of(
-                  projected.crs().definition(), projected.getExtent(), grid.width(), grid.height());
-          case ZoneMapping zones ->
-              List.of(zones.summary().hash(), zones.width(), zones.radiusMeters());
-        };
-    List<@Nullable Object> parts =
-        new ArrayList<>(Arrays.asList(cells, grid.getTimeStep(), grid.hasFootprints()));
-    grid.grouping().getAxes().forEach(axis -> parts.add(axis.describeGroups()));
-    return parts;
+        grid.mapping() instanceof ProjectedMapping projected
+            ? List.of(
+                projected.crs().definition(), projected.getExtent(), grid.width(), grid.height())
+            : grid.mapping();
+    return Arrays.asList(cells, grid.getTimeStep(), grid.hasFootprints());
   }
 }

@@ -22,18 +22,9 @@ public final class QueryLimits {
   public static final int MAX_NAME_LENGTH = 200;
   public static final int MAX_BIN_COUNT = 1 << 16;
   public static final int MAX_STEP_COUNT = 100_000;
-  public static final int MAX_GROUP_AXIS_COUNT = 4;
-  public static final int MAX_GROUP_AXIS_LENGTH = 1 << 16;
-
-  /** Bounds the time steps times the groups. */
-  public static final int MAX_LAYER_COUNT = 1 << 24;
-
   public static final int MAX_GRID_SIDE = 4_000_000;
   public static final long MAX_CELL_COUNT = 1L << 36;
   public static final int MAX_VERTEX_COUNT = 50_000;
-
-  public static final int MAX_ZONE_COUNT = 100_000;
-  public static final int MAX_ZONE_VERTEX_COUNT = 10_000_000;
 
   private QueryLimits() {}
 }

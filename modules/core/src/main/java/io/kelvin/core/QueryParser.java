@@ -25,7 +25,6 @@ public final class QueryParser {
           "bbox",
           "time",
           "grid",
-          GroupingParser.KEY,
           "where",
           "mask",
           FootprintRules.KEY,
@@ -33,7 +32,6 @@ public final class QueryParser {
           "strategy",
           "group_count",
           "disabled_optimizations",
-          "snapshot",
           "snapshot_version",
           "cache");
 
@@ -73,15 +71,8 @@ public final class QueryParser {
    */
   public static Grid parseGrid(String json) {
     Map<String, Object> members =
-        Json.parseMembers(
-            json, Set.of("bbox", "time", "grid", FootprintRules.KEY, GroupingParser.KEY));
-    return readGrid(members, LanguageVersion.CURRENT, new ExpressionPool(LanguageVersion.CURRENT));
-  }
-
-  private static Grid readGrid(
-      Map<String, Object> query, LanguageVersion version, ExpressionPool expressions) {
-    Grid grid = FootprintRules.applyMode(query, GridParser.parse(query, version));
-    return GroupingParser.addGrouping(query, grid, expressions);
+        Json.parseMembers(json, Set.of("bbox", "time", "grid", FootprintRules.KEY));
+    return FootprintRules.applyMode(members, GridParser.parse(members, LanguageVersion.CURRENT));
   }
 
   private static Query readQuery(String json, LanguageVersion languageVersion, boolean isAccepted) {
@@ -95,7 +86,7 @@ public final class QueryParser {
     Object mask = object.get("mask");
     Object version = object.get("snapshot_version");
     ExpressionPool expressions = new ExpressionPool(languageVersion);
-    Grid grid = readGrid(object, languageVersion, expressions);
+    Grid grid = FootprintRules.applyMode(object, GridParser.parse(object, languageVersion));
     Query query =
         new Query(
             dataset,
@@ -110,7 +101,6 @@ public final class QueryParser {
                 ? OptionalLong.empty()
                 : OptionalLong.of(
                     QueryFields.readInteger(version, "snapshot_version", 0, Long.MAX_VALUE)),
-            readSnapshotName(object),
             Json.getBoolean(object, "cache", true),
             mask == null ? null : MaskParser.parse(mask, !isAccepted, languageVersion),
             json,
@@ -123,7 +113,7 @@ public final class QueryParser {
     return query;
   }
 
-  /** The {@code bbox} of a projected grid or of zones selects readings, as a further condition. */
+  /** The {@code bbox} of a projected grid selects readings, as a further condition. */
   private static @Nullable Expression readWhere(
       Map<String, Object> object, Grid grid, ExpressionPool expressions) {
     Object text = object.get("where");
@@ -144,22 +134,6 @@ public final class QueryParser {
         "distinct input expressions", inputs.size(), QueryLimits.MAX_COLUMN_COUNT);
     QueryFields.checkCount(
         "variables", query.getVariableNames().size(), QueryLimits.MAX_COLUMN_COUNT);
-  }
-
-  private static @Nullable String readSnapshotName(Map<String, Object> object) {
-    Object name = object.get("snapshot");
-    if (name == null) {
-      return null;
-    }
-    if (!(name instanceof String text) || text.isEmpty()) {
-      throw createError(
-          "snapshot must be the name of a pinned snapshot, got %s; a number belongs in snapshot_version",
-          Json.describe(name));
-    }
-    if (object.get("snapshot_version") != null) {
-      throw createError("give either snapshot or snapshot_version, not both");
-    }
-    return text;
   }
 
   private static int readGroupCount(Map<String, Object> object, Strategy strategy) {

@@ -16,12 +16,6 @@ public final class ScanMemory {
   /** A page's projected coordinates, and the intermediate values of the projection. */
   private static final long PROJECTION_BYTES = 128 << 10;
 
-  /** The layers and group indices of a page, and the lookup table of an axis. */
-  private static final long GROUP_AXIS_BYTES = 16 << 10;
-
-  /** The zones of a page's readings. Each zone adds an int and a boolean. */
-  private static final long ZONE_BYTES = 64 << 10;
-
   /** A page of a constant, as float32 and as float64. */
   private static final long CONSTANT_BYTES = 14 << 10;
 
@@ -50,8 +44,6 @@ public final class ScanMemory {
       Grid grid, int columnCount, int inputColumnCount, int registerCount) {
     return SCANNER_BASE_BYTES
         + (grid.mapping() instanceof ProjectedMapping ? PROJECTION_BYTES : 0)
-        + grid.grouping().getAxes().size() * GROUP_AXIS_BYTES
-        + (grid.mapping() instanceof ZoneMapping ? ZONE_BYTES + 5L * grid.width() : 0)
         + columnCount * CONSTANT_BYTES
         + (inputColumnCount * REGISTERS_PER_INPUT_COLUMN + registerCount) * REGISTER_BYTES;
   }

@@ -10,12 +10,10 @@ import java.util.stream.IntStream;
  */
 public final class StepAlignment {
   private final BitSet alignedGroups = new BitSet();
-  private final int stepsPerBlock;
   private final int groupShift;
   private double keptMillis;
 
-  public StepAlignment(Grid base, Grid grid, int layersPerBlock) {
-    stepsPerBlock = Math.ceilDiv(layersPerBlock, grid.grouping().getGroupCount());
+  public StepAlignment(Grid base, Grid grid, int stepsPerBlock) {
     long firstCommonMillis = Math.max(base.startMillis(), grid.startMillis());
     int stepShift = base.findStep(firstCommonMillis) - grid.findStep(firstCommonMillis);
     groupShift = stepShift / stepsPerBlock;
@@ -35,11 +33,6 @@ public final class StepAlignment {
   /** Returns a step group's index in the base, less its index in the grid. */
   public int getGroupShift() {
     return groupShift;
-  }
-
-  /** Returns the number of steps in a step group. */
-  public int getStepsPerBlock() {
-    return stepsPerBlock;
   }
 
   public IntStream getAlignedGroups() {

@@ -30,23 +30,16 @@ final class ValueHasher {
       case null -> hashParts("null", List.of());
       case Record record -> hashRecord(record);
       case List<?> list -> hashParts("list", list.stream().map(this::hashValue).toList());
-      case double[] numbers -> hashNumbers(numbers);
+      case double[] numbers -> {
+        ByteBuffer bytes = ByteBuffer.allocate(numbers.length * Double.BYTES);
+        bytes.asDoubleBuffer().put(numbers);
+        yield hashParts("doubles", List.of(bytes.array()));
+      }
       case Enum<?> constant -> hashText(constant.getDeclaringClass(), constant.name());
       case String _, Boolean _, Integer _, Long _, Double _ ->
           hashText(value.getClass(), value.toString());
       default -> throw new IllegalArgumentException("cannot hash a " + value.getClass().getName());
     };
-  }
-
-  static byte[] hashNumbers(double[] numbers) {
-    MessageDigest digest = createDigest("doubles");
-    ByteBuffer bytes = ByteBuffer.allocate(Math.min(numbers.length, 4096) * Double.BYTES);
-    for (int index = 0; index < numbers.length; digest.update(bytes.flip())) {
-      for (bytes.clear(); bytes.hasRemaining() && index < numbers.length; index++) {
-        bytes.putLong(Double.doubleToLongBits(numbers[index]));
-      }
-    }
-    return digest.digest();
   }
 
   private byte[] hashRecord(Record record) {
@@ -78,16 +71,11 @@ final class ValueHasher {
 
   /** There is one part, or all are hashes. */
   private static byte[] hashParts(String tag, List<byte[]> parts) {
-    MessageDigest digest = createDigest(tag);
-    parts.forEach(digest::update);
-    return digest.digest();
-  }
-
-  private static MessageDigest createDigest(String tag) {
     try {
       MessageDigest digest = MessageDigest.getInstance("SHA-256");
       digest.update((tag + '\0').getBytes(StandardCharsets.UTF_8));
-      return digest;
+      parts.forEach(digest::update);
+      return digest.digest();
     } catch (NoSuchAlgorithmException failure) {
       throw new AssertionError(failure);
     }

@@ -393,8 +393,7 @@ final class QueryDriver implements Execution.Listener {
         && stats.preemptionCount == 0
         && !request.hasShape()) {
       finish.setObservation(
-          planner.createObservation(
-              stats.getActualSeconds(), stats.queriesPerNode.getAverage(), members.getAll()));
+          planner.createObservation(stats.getActualSeconds(), stats.queriesPerNode.getAverage()));
     }
     if (error != null) {
       finish.setErrorCode(error.getCode().getWireName()).setErrorMessage(error.getMessage());

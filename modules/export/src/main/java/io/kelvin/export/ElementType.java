@@ -5,8 +5,6 @@ import java.nio.ByteBuffer;
 
 /** The element types of exported files. */
 enum ElementType {
-  /** A byte of the UTF-8 of a label. */
-  CHAR(1),
   UINT32(4),
   FLOAT32(4),
   FLOAT64(8);
@@ -42,7 +40,6 @@ enum ElementType {
   ByteBuffer encodeElements(double[] values, double fillValue) {
     ByteBuffer bytes = ByteBuffer.allocate(values.length * byteCount);
     switch (this) {
-      case CHAR -> throw new UnsupportedOperationException("labels are no numbers");
       case UINT32 -> {
         int[] elements = new int[values.length];
         for (int index = 0; index < values.length; index++) {
@@ -70,7 +67,6 @@ enum ElementType {
 
   void putElement(ByteBuffer buffer, double value) {
     switch (this) {
-      case CHAR -> throw new UnsupportedOperationException("labels are no numbers");
       case UINT32 -> buffer.putInt((int) (long) value);
       case FLOAT32 -> buffer.putFloat((float) value);
       case FLOAT64 -> buffer.putDouble(value);

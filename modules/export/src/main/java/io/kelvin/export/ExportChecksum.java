@@ -5,47 +5,26 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.FileSystemException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.zip.CRC32C;
 
 /**
  * The trailer of an exported file, which holds the checksum of all bytes before it. It tells an
  * unchanged export from a file that a user has derived from one, or has edited; tools copy the
- * attributes to those. NetCDF and TIFF readers ignore trailing bytes. CSV readers would take them
- * for a row, so a CSV file has the text in an extended attribute.
+ * attributes to those. NetCDF and TIFF readers ignore trailing bytes.
  */
 final class ExportChecksum {
   private static final int BUFFER_BYTES = 1 << 20;
 
-  private static final String ATTRIBUTE_NAME = "user:kelvin.checksum";
-
   private ExportChecksum() {}
 
   /** Completes a file that {@code format} has written; the channel must be readable too. */
-  static void recordChecksum(Path path, FileChannel file, ExportFormat format) throws IOException {
-    if (format == ExportFormat.CSV) {
-      ByteBuffer trailer = createTrailer(format, computeChecksum(file, file.size()));
-      try {
-        Files.setAttribute(path, ATTRIBUTE_NAME, trailer);
-      } catch (FileSystemException unsupported) {
-        // The file is complete. Without the attribute, it is only protected from replacement.
-      }
-      return;
-    }
+  static void appendTrailer(FileChannel file, ExportFormat format) throws IOException {
     long bodyLength = file.size() - (format == ExportFormat.PNG ? PngWriter.END_CHUNK_BYTES : 0);
     new FileOutput(file)
         .writeBytes(bodyLength, createTrailer(format, computeChecksum(file, bodyLength)));
   }
 
-  /** Throws for {@link ExportFormat#CSV} if the file lacks the attribute. */
-  static boolean hasValidChecksum(Path path, FileChannel file, ExportFormat format)
-      throws IOException {
-    if (format == ExportFormat.CSV) {
-      return ByteBuffer.wrap((byte[]) Files.getAttribute(path, ATTRIBUTE_NAME))
-          .equals(createTrailer(format, computeChecksum(file, file.size())));
-    }
+  static boolean hasValidTrailer(FileChannel file, ExportFormat format) throws IOException {
     int trailerLength = createTrailer(format, 0).remaining();
     long bodyLength = file.size() - trailerLength;
     if (bodyLength < 0) {

@@ -1,9 +1,7 @@
 package io.kelvin.export;
 
 import io.kelvin.core.ErrorCode;
-import io.kelvin.core.Grid;
 import io.kelvin.core.KelvinException;
-import io.kelvin.core.ZoneMapping;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Locale;
@@ -13,8 +11,7 @@ import java.util.Optional;
 enum ExportFormat {
   NETCDF,
   GEOTIFF,
-  PNG,
-  CSV;
+  PNG;
 
   static Optional<ExportFormat> findFormat(Path file) {
     String name = String.valueOf(file.getFileName()).toLowerCase(Locale.ROOT);
@@ -22,7 +19,6 @@ enum ExportFormat {
       case ".nc" -> Optional.of(NETCDF);
       case ".tif", ".tiff" -> Optional.of(GEOTIFF);
       case ".png" -> Optional.of(PNG);
-      case ".csv" -> Optional.of(CSV);
       default -> Optional.empty();
     };
   }
@@ -33,27 +29,14 @@ enum ExportFormat {
             () ->
                 new KelvinException(
                     ErrorCode.INVALID_INPUT,
-                    "cannot export to "
-                        + file
-                        + ": its extension must be .nc, .csv, .tif or .png"));
-  }
-
-  void checkGrid(Grid grid) {
-    if ((this == GEOTIFF || this == PNG) && grid.mapping() instanceof ZoneMapping) {
-      throw new KelvinException(
-          ErrorCode.INVALID_INPUT,
-          "a result of zones is no raster; write it as .csv, .nc or .zarr");
-    }
+                    "cannot export to " + file + ": its extension must be .nc, .tif or .png"));
   }
 
   void writeResult(ResultView result, FileOutput output) throws IOException {
     switch (this) {
       case NETCDF -> NetcdfWriter.writeResult(result, output, NetcdfWriter.MAX_CDF2_VARIABLE_BYTES);
       case GEOTIFF -> GeoTiffWriter.writeResult(result, output, GeoTiffWriter.MAX_CLASSIC_BYTES);
-      case CSV -> CsvWriter.writeResult(result, output);
-      case PNG ->
-          PngWriter.writeImage(
-              MapFigure.drawResult(result), result.reader().getAttributes(), output);
+      case PNG -> PngWriter.writeImage(MapFigure.drawResult(result), output);
     }
   }
 }

@@ -2,7 +2,6 @@ package io.kelvin.export;
 
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.ExportTrailer;
-import io.kelvin.core.Grid;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
 import java.io.IOException;
@@ -17,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts a Zarr result to the format that the output's extension names, in bounded memory. */
 public final class Exporter {
-  /** Every binary format records this near the start of the file, as the name of its producer. */
+  /** Every format records this near the start of the file, as the name of its producer. */
   static final String PRODUCER = ExportTrailer.PRODUCER;
 
   private Exporter() {}
@@ -30,7 +29,6 @@ public final class Exporter {
   public static void export(Path zarr, Path output, @Nullable String arrayName) {
     ExportFormat format = ExportFormat.requireFormat(output);
     ResultView result = ResultView.open(zarr, arrayName);
-    format.checkGrid(result.grid());
     if (Files.isDirectory(output)) {
       throw new KelvinException(ErrorCode.INVALID_INPUT, "output " + output + " is a directory");
     }
@@ -45,7 +43,7 @@ public final class Exporter {
               StandardOpenOption.READ,
               StandardOpenOption.WRITE)) {
         format.writeResult(result, new FileOutput(channel));
-        ExportChecksum.recordChecksum(temporary, channel, format);
+        ExportChecksum.appendTrailer(channel, format);
         channel.force(true);
         Files.move(temporary, output, StandardCopyOption.ATOMIC_MOVE);
       } finally {
@@ -76,11 +74,6 @@ public final class Exporter {
     }
   }
 
-  /** Throws INVALID_INPUT if the format of {@code output} cannot hold a result of {@code grid}. */
-  public static void checkGrid(Path output, Grid grid) {
-    ExportFormat.requireFormat(output).checkGrid(grid);
-  }
-
   static void checkArrayName(@Nullable String arrayName, List<String> arrayNames) {
     if (arrayName != null && !arrayNames.contains(arrayName)) {
       throw new KelvinException(
@@ -98,7 +91,7 @@ public final class Exporter {
     try (FileChannel channel = FileChannel.open(file)) {
       // The target of a symbolic link can have any extension.
       for (ExportFormat format : ExportFormat.values()) {
-        if (ExportChecksum.hasValidChecksum(file, channel, format)) {
+        if (ExportChecksum.hasValidTrailer(channel, format)) {
           return true;
         }
       }

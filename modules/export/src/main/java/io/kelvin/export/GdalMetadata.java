@@ -1,8 +1,5 @@
 package io.kelvin.export;
 
-import java.util.ArrayList;
-import java.util.List;
-
 /** Builds the XML in which GDAL expects a GeoTIFF's attributes, band descriptions and units. */
 final class GdalMetadata {
   private final StringBuilder xml = new StringBuilder("<GDALMetadata>\n");
@@ -10,18 +7,18 @@ final class GdalMetadata {
 
   private GdalMetadata() {}
 
-  /** Describes one band per array, layer and bin, in that order. */
+  /** Describes one band per array, time step and bin, in that order. */
   static String describeResult(ResultView result) {
     GdalMetadata metadata = new GdalMetadata();
     result.reader().getAttributes().forEach((name, value) -> metadata.addItem(name, "", value));
     for (GridArray array : result.arrays()) {
       double[] binCenters = array.hasBins() ? array.getBinCoordinate().readAll() : new double[1];
-      for (int layer = 0; layer < array.getLayerCount(); layer++) {
-        List<String> labels = new ArrayList<>(result.describeLayer(layer, "time="));
-        labels.addFirst(array.getName());
+      for (int step = 0; step < array.getStepCount(); step++) {
         for (double binCenter : binCenters) {
           metadata.addBand(
-              String.join(" ", labels) + (array.hasBins() ? " bin=" + binCenter : ""),
+              array.getName()
+                  + (result.grid().hasTimeStep() ? " time=" + result.formatStep(step) : "")
+                  + (array.hasBins() ? " bin=" + binCenter : ""),
               array.getUnits());
         }
       }

@@ -11,8 +11,8 @@ import java.util.stream.IntStream;
 
 /**
  * The bands, tiles and fields of a result as a north-up, tiled, deflated GeoTIFF in the grid's
- * coordinate system, with one band per array, layer and bin. A band's tiles are numbered row by row
- * from the north.
+ * coordinate system, with one band per array, time step and bin. A band's tiles are numbered row by
+ * row from the north.
  */
 final class GeoTiffLayout {
   static final int TILE_OFFSETS = 324;
@@ -69,7 +69,7 @@ final class GeoTiffLayout {
   private static int countBands(ResultView result) {
     long count =
         result.arrays().stream()
-            .mapToLong(array -> (long) array.getLayerCount() * array.getBinCount())
+            .mapToLong(array -> (long) array.getStepCount() * array.getBinCount())
             .sum();
     if (count > MAX_BAND_COUNT) {
       throw new KelvinException(
@@ -101,12 +101,12 @@ final class GeoTiffLayout {
     return getPixelsPerTile() * type.getByteCount();
   }
 
-  /** Returns the window of one tile in the bands of {@code layers} and {@code bins}. */
-  Window createWindow(int tile, Range layers, Range bins) {
+  /** Returns the window of one tile in the bands of {@code steps} and {@code bins}. */
+  Window createWindow(int tile, Range steps, Range bins) {
     int endRow = grid.height() - tile / tileColumnCount * tileHeight;
     Range rows = Range.clip(Math.max(0, endRow - tileHeight), tileHeight, endRow);
     Range columns = Range.clip(tile % tileColumnCount * tileWidth, tileWidth, grid.width());
-    return new Window(layers, rows, columns, bins);
+    return new Window(steps, rows, columns, bins);
   }
 
   /** Returns the tile of a window of {@link #createWindow}. */
@@ -115,8 +115,8 @@ final class GeoTiffLayout {
     return tileRow * tileColumnCount + window.columns().start() / tileWidth;
   }
 
-  /** Returns an uncompressed tile; {@code layer} and {@code bin} are relative to the window. */
-  byte[] encodePixels(Window window, double[] elements, int layer, int bin) {
+  /** Returns an uncompressed tile; {@code step} and {@code bin} are relative to the window. */
+  byte[] encodePixels(Window window, double[] elements, int step, int bin) {
     int rowBytes = tileWidth * type.getByteCount();
     byte[] bytes = new byte[tileHeight * rowBytes];
     ByteBuffer pixels = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
@@ -124,7 +124,7 @@ final class GeoTiffLayout {
     for (int row = 0; row < rowCount; row++) {
       pixels.position((rowCount - 1 - row) * rowBytes);
       for (int column = 0; column < window.columns().length(); column++) {
-        type.putElement(pixels, elements[window.getElementIndex(layer, row, column, bin)]);
+        type.putElement(pixels, elements[window.getElementIndex(step, row, column, bin)]);
       }
     }
     return bytes;

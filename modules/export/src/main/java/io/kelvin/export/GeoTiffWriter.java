@@ -37,7 +37,7 @@ final class GeoTiffWriter {
     int firstBand = 0;
     for (GridArray array : result.arrays()) {
       writer.writeBands(array, firstBand);
-      firstBand += array.getLayerCount() * array.getBinCount();
+      firstBand += array.getStepCount() * array.getBinCount();
     }
     writer.writeDirectory(output.getLength() > maxClassicBytes);
   }
@@ -56,19 +56,19 @@ final class GeoTiffWriter {
   /** Covers one tile of each of the array's bands, with as many bands in a window as fit. */
   private void addWindows(GridArray array, int tile, List<Window> windows) {
     int maxBandCount = GridArray.MAX_WINDOW_ELEMENTS / layout.getPixelsPerTile();
-    int maxLayerCount = Math.max(1, maxBandCount / array.getBinCount());
-    for (int layer = 0; layer < array.getLayerCount(); layer += maxLayerCount) {
+    int maxStepCount = Math.max(1, maxBandCount / array.getBinCount());
+    for (int step = 0; step < array.getStepCount(); step += maxStepCount) {
       for (int bin = 0; bin < array.getBinCount(); bin += maxBandCount) {
-        Range layers = Range.clip(layer, maxLayerCount, array.getLayerCount());
+        Range steps = Range.clip(step, maxStepCount, array.getStepCount());
         Range bins = Range.clip(bin, maxBandCount, array.getBinCount());
-        windows.add(layout.createWindow(tile, layers, bins));
+        windows.add(layout.createWindow(tile, steps, bins));
       }
     }
   }
 
   private byte[][] encodeTiles(Window window, double[] elements) {
     int binCount = window.bins().length();
-    return IntStream.range(0, window.layers().length() * binCount)
+    return IntStream.range(0, window.steps().length() * binCount)
         .mapToObj(i -> layout.encodePixels(window, elements, i / binCount, i % binCount))
         .map(pixels -> Zlib.compressBytes(pixels, Deflater.BEST_SPEED))
         .toArray(byte[][]::new);
@@ -79,8 +79,8 @@ final class GeoTiffWriter {
     int tile = layout.getTile(window);
     int binCount = window.bins().length();
     for (int i = 0; i < encoded.length; i++) {
-      int layer = window.layers().start() + i / binCount;
-      int band = firstBand + layer * array.getBinCount() + window.bins().start() + i % binCount;
+      int step = window.steps().start() + i / binCount;
+      int band = firstBand + step * array.getBinCount() + window.bins().start() + i % binCount;
       tileOffsets[band * tilesPerBand + tile] = output.appendBytes(ByteBuffer.wrap(encoded[i]));
       tileByteCounts[band * tilesPerBand + tile] = encoded[i].length;
     }

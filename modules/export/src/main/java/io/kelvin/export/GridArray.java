@@ -12,8 +12,6 @@ import io.kelvin.result.ZarrReader;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
@@ -21,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiFunction;
 
-/** A result array seen as layers x rows x columns x bins; an absent dimension has length 1. */
+/** A result array seen as steps x rows x columns x bins; an absent dimension has length 1. */
 final class GridArray {
   /** The elements read at once, unless one chunk has more: 16 MiB. */
   static final int MAX_WINDOW_ELEMENTS = 1 << 21;
@@ -42,12 +40,7 @@ final class GridArray {
 
   private final ZarrReader reader;
   private final ZarrArray array;
-
-  /** The time and the group axes, which {@link #layers} flattens. */
-  private final List<Dimension> layerDimensions;
-
-  private final Dimension layers;
-  private final boolean hasRows;
+  private final Dimension steps;
   private final Dimension rows;
   private final Dimension columns;
   private final Dimension bins;
@@ -56,28 +49,18 @@ final class GridArray {
     this.reader = reader;
     array = reader.getArray(name);
     List<Dimension> dimensions = new ArrayList<>(array.getDimensions());
-    hasRows = grid.mapping().getDimensionNames().size() > 1;
-    int layerRank = (grid.hasTimeStep() ? 1 : 0) + grid.grouping().getAxes().size();
-    if (!hasRows) {
-      dimensions.add(Math.min(layerRank, dimensions.size()), ABSENT);
+    if (!grid.hasTimeStep()) {
+      dimensions.addFirst(ABSENT);
     }
-    int rank = dimensions.size();
-    dimensions.addAll(Collections.nCopies(layerRank + 3, ABSENT));
-    layerDimensions = List.copyOf(dimensions.subList(0, layerRank));
-    layers =
-        new Dimension(
-            "layer",
-            layerDimensions.stream().mapToInt(Dimension::length).reduce(1, Math::multiplyExact),
-            layerDimensions.stream()
-                .mapToInt(Dimension::chunkLength)
-                .reduce(1, Math::multiplyExact));
-    rows = dimensions.get(layerRank);
-    columns = dimensions.get(layerRank + 1);
-    bins = dimensions.get(layerRank + 2);
-    if (layers.length() != grid.getLayerCount()
+    dimensions.addAll(List.of(ABSENT, ABSENT));
+    steps = dimensions.get(0);
+    rows = dimensions.get(1);
+    columns = dimensions.get(2);
+    bins = dimensions.get(3);
+    if (steps.length() != grid.getStepCount()
         || rows.length() != grid.height()
         || columns.length() != grid.width()
-        || rank != layerRank + 2 + (hasBins() ? 1 : 0)) {
+        || array.getDimensions().size() != (grid.hasTimeStep() ? 3 : 2) + (hasBins() ? 1 : 0)) {
       throw new KelvinException(
           ErrorCode.INVALID_INPUT,
           "array " + name + " does not have the shape of its query's grid");
@@ -101,8 +84,8 @@ final class GridArray {
     return Json.getString(array.getAttributes(), "units", "");
   }
 
-  int getLayerCount() {
-    return layers.length();
+  int getStepCount() {
+    return steps.length();
   }
 
   int getBinCount() {
@@ -139,36 +122,9 @@ final class GridArray {
   }
 
   double[] readWindow(Window window) {
-    int endLayer = window.layers().start() + window.layers().length();
-    int layerLength = window.getElementIndex(1, 0, 0, 0);
-    double[] first = readBox(window, window.layers().start(), endLayer);
-    if (first.length == window.layers().length() * layerLength) {
-      return first;
-    }
-    double[] elements = Arrays.copyOf(first, window.layers().length() * layerLength);
-    for (int offset = first.length; offset < elements.length; ) {
-      double[] box = readBox(window, window.layers().start() + offset / layerLength, endLayer);
-      System.arraycopy(box, 0, elements, offset, box.length);
-      offset += box.length;
-    }
-    return elements;
-  }
-
-  /** Reads the most layers, from {@code startLayer} on, that form a box of the Zarr array. */
-  private double[] readBox(Window window, int startLayer, int endLayer) {
-    List<Range> ranges = new ArrayList<>(List.of(window.columns()));
-    if (hasRows) {
-      ranges.addFirst(window.rows());
-    }
-    int stride = 1;
-    boolean hasWholeAxes = true;
-    for (Dimension dimension : layerDimensions.reversed()) {
-      int maxLength = hasWholeAxes ? (endLayer - startLayer) / stride : 1;
-      Range range =
-          Range.clip(startLayer / stride % dimension.length(), maxLength, dimension.length());
-      ranges.addFirst(range);
-      hasWholeAxes &= range.length() == dimension.length();
-      stride *= dimension.length();
+    List<Range> ranges = new ArrayList<>(List.of(window.rows(), window.columns()));
+    if (!steps.equals(ABSENT)) {
+      ranges.addFirst(window.steps());
     }
     if (hasBins()) {
       ranges.add(window.bins());
@@ -178,20 +134,20 @@ final class GridArray {
         ranges.stream().mapToInt(Range::length).toArray());
   }
 
-  /** Divides a range of layers into windows that have all bins and decode each chunk once. */
-  List<Window> listWindows(Range layerRange) {
+  /** Divides a range of steps into windows that have all bins and decode each chunk once. */
+  List<Window> listWindows(Range stepRange) {
     List<Window> windows = new ArrayList<>();
     long chunkElementCount =
-        (long) layers.chunkLength() * rows.chunkLength() * columns.chunkLength() * bins.length();
+        (long) steps.chunkLength() * rows.chunkLength() * columns.chunkLength() * bins.length();
     int columnCount =
         (int) Math.max(1, MAX_WINDOW_ELEMENTS / chunkElementCount) * columns.chunkLength();
-    int endLayer = layerRange.start() + layerRange.length();
-    for (int layer = layerRange.start(); layer < endLayer; layer += layers.chunkLength()) {
+    int endStep = stepRange.start() + stepRange.length();
+    for (int step = stepRange.start(); step < endStep; step += steps.chunkLength()) {
       for (int row = 0; row < rows.length(); row += rows.chunkLength()) {
         for (int column = 0; column < columns.length(); column += columnCount) {
           windows.add(
               new Window(
-                  Range.clip(layer, layers.chunkLength(), endLayer),
+                  Range.clip(step, steps.chunkLength(), endStep),
                   Range.clip(row, rows.chunkLength(), rows.length()),
                   Range.clip(column, columnCount, columns.length()),
                   new Range(0, bins.length())));

@@ -14,9 +14,9 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Draws the first array of a result as maps, one per layer, above a shared colour bar. */
+/** Draws the first array of a result as maps, one per time step, above a shared colour bar. */
 final class MapFigure {
-  /** With more layers than this, evenly spaced ones are drawn. */
+  /** With more steps than this, evenly spaced ones are drawn. */
   private static final int MAX_PANEL_COUNT = 16;
 
   private static final int MAX_MAPS_WIDTH = 1440;
@@ -48,7 +48,6 @@ final class MapFigure {
   private final int panelWidth;
   private final int panelHeight;
   private final int columnPitch;
-  private final boolean hasCaptions;
   private final int captionHeight;
   private final int mapsLeft;
   private final Canvas canvas;
@@ -59,7 +58,7 @@ final class MapFigure {
     extent = grid.mapping().getExtent();
     crs = grid.mapping() instanceof ProjectedMapping mapping ? mapping.crs() : null;
     array = result.arrays().getFirst();
-    panelCount = Math.min(array.getLayerCount(), MAX_PANEL_COUNT);
+    panelCount = Math.min(array.getStepCount(), MAX_PANEL_COUNT);
     columnCount = (int) Math.ceil(Math.sqrt(panelCount));
     int rowCount = Math.ceilDiv(panelCount, columnCount);
     double pixelsPerUnit =
@@ -68,9 +67,8 @@ final class MapFigure {
             MAX_MAPS_HEIGHT / (rowCount * extent.getSpanY()));
     panelWidth = Math.max(MIN_PANEL_SIDE, (int) Math.round(pixelsPerUnit * extent.spanX()));
     panelHeight = Math.max(MIN_PANEL_SIDE, (int) Math.round(pixelsPerUnit * extent.getSpanY()));
-    hasCaptions = grid.hasTimeStep() || !grid.grouping().isEmpty();
-    captionHeight = hasCaptions ? GAP + TICK_LENGTH : 0;
-    columnPitch = Math.max(panelWidth, hasCaptions ? MIN_CAPTIONED_WIDTH : 0) + GAP;
+    captionHeight = grid.hasTimeStep() ? GAP + TICK_LENGTH : 0;
+    columnPitch = Math.max(panelWidth, grid.hasTimeStep() ? MIN_CAPTIONED_WIDTH : 0) + GAP;
     int mapsWidth = columnCount * columnPitch - GAP;
     int width = Math.max(mapsWidth, MIN_MAPS_WIDTH) + 2 * SIDE_MARGIN;
     mapsLeft = (width - mapsWidth) / 2;
@@ -83,10 +81,10 @@ final class MapFigure {
     List<double[]> panels = new ArrayList<>();
     for (int panel = 0; panel < figure.panelCount; panel++) {
       panels.add(
-          PanelSampler.sampleLayer(
+          PanelSampler.sampleStep(
               figure.array,
               figure.grid,
-              figure.getLayer(panel),
+              figure.getStep(panel),
               figure.panelWidth,
               figure.panelHeight));
     }
@@ -99,8 +97,8 @@ final class MapFigure {
     return figure.canvas;
   }
 
-  private int getLayer(int panel) {
-    return (int) ((long) panel * (array.getLayerCount() - 1) / Math.max(1, panelCount - 1));
+  private int getStep(int panel) {
+    return (int) ((long) panel * (array.getStepCount() - 1) / Math.max(1, panelCount - 1));
   }
 
   private void drawTitle() {
@@ -137,15 +135,10 @@ final class MapFigure {
       canvas.fillRectangle(
           left + i % panelWidth, top + i / panelWidth, 1, 1, scale.getColor(values[i]));
     }
-    if (hasCaptions) {
-      int layer = getLayer(panel);
+    if (grid.hasTimeStep()) {
+      int step = getStep(panel);
       String caption =
-          String.join(" ", result.describeLayer(layer, ""))
-              + " ("
-              + (layer + 1)
-              + "/"
-              + array.getLayerCount()
-              + ")";
+          result.formatStep(step) + " (" + (step + 1) + "/" + array.getStepCount() + ")";
       canvas.drawText(caption, center, top - TEXT_HEIGHT - 4, 0.5, FOREGROUND);
     }
     if (panel % columnCount == 0) {

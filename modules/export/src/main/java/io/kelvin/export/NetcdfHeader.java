@@ -78,7 +78,6 @@ final class NetcdfHeader {
     writeAttributes(variable.attributes());
     output.writeInt(
         switch (variable.type()) {
-          case CHAR -> CHAR;
           case UINT32 -> INT;
           case FLOAT32 -> FLOAT;
           case FLOAT64 -> DOUBLE;

@@ -2,7 +2,6 @@ package io.kelvin.export;
 
 import io.kelvin.core.Grid;
 import io.kelvin.core.Json;
-import io.kelvin.core.ZoneMapping;
 import io.kelvin.export.Window.Range;
 import io.kelvin.result.Dimension;
 import io.kelvin.result.GridMapping;
@@ -50,10 +49,9 @@ final class NetcdfWriter {
       throws IOException {
     ZarrReader reader = result.reader();
     Grid grid = result.grid();
-    NetcdfLabels labels = NetcdfLabels.findLabels(result);
-    List<NetcdfVariable> coordinates = describeFixedCoordinates(result, labels != null);
+    List<NetcdfVariable> coordinates = describeFixedCoordinates(result);
     List<NetcdfVariable> timeAndBounds =
-        grid.hasTimeStep() ? describeTimeAndBounds(result) : List.of();
+        grid.hasTimeStep() ? describeTimeAndBounds(reader, grid) : List.of();
     List<NetcdfVariable> arrays =
         result.arrays().stream()
             .map(array -> NetcdfVariable.describeGridArray(array, grid))
@@ -61,9 +59,6 @@ final class NetcdfWriter {
     List<NetcdfVariable> variables =
         new ArrayList<>(
             Stream.of(coordinates, timeAndBounds, arrays).flatMap(List::stream).toList());
-    if (labels != null) {
-      variables.addFirst(labels.variable());
-    }
     Map<String, Object> attributes = Json.createObject("history", Exporter.PRODUCER);
     attributes.putAll(reader.getAttributes());
     if (grid.hasTimeStep()) {
@@ -74,9 +69,6 @@ final class NetcdfWriter {
     }
     boolean isCdf5 = arrays.stream().anyMatch(array -> array.getByteCount() > maxCdf2VariableBytes);
     output.appendBytes(ByteBuffer.wrap(NetcdfHeader.encodeHeader(attributes, variables, isCdf5)));
-    if (labels != null) {
-      output.appendBytes(labels.bytes());
-    }
     for (NetcdfVariable coordinate : coordinates) {
       output.appendBytes(
           coordinate.dimensions().isEmpty()
@@ -109,12 +101,8 @@ final class NetcdfWriter {
     }
   }
 
-  /**
-   * Describes the grid mapping and every coordinate of the exported arrays but time and text
-   * labels.
-   */
-  private static List<NetcdfVariable> describeFixedCoordinates(
-      ResultView result, boolean hasLabels) {
+  /** Describes the grid mapping and every coordinate of the exported arrays but time. */
+  private static List<NetcdfVariable> describeFixedCoordinates(ResultView result) {
     Set<String> names = new LinkedHashSet<>();
     for (GridArray array : result.arrays()) {
       array.getZarrArray().getDimensions().forEach(dimension -> names.add(dimension.name()));
@@ -124,9 +112,6 @@ final class NetcdfWriter {
       }
     }
     names.remove(NetcdfVariable.RECORD_DIMENSION);
-    if (hasLabels) {
-      names.remove(ZoneMapping.DIMENSION_NAME);
-    }
     return names.stream()
         .map(result.reader()::getArray)
         .map(NetcdfVariable::describeArray)
@@ -156,13 +141,12 @@ final class NetcdfWriter {
   }
 
   /** The unit is seconds, because CDO does not know the milliseconds of the Zarr result. */
-  private static List<NetcdfVariable> describeTimeAndBounds(ResultView result) {
-    ZarrReader reader = result.reader();
-    Grid grid = result.grid();
+  private static List<NetcdfVariable> describeTimeAndBounds(ZarrReader reader, Grid grid) {
     NetcdfVariable time =
         NetcdfVariable.describeArray(reader.getArray(NetcdfVariable.RECORD_DIMENSION));
-    String boundsName = result.chooseUnusedName("time_bnds");
-    Dimension ends = new Dimension(result.chooseUnusedName("bnds"), 2, 2);
+    String boundsName = ResultSchema.chooseUnusedName("time_bnds", reader.getArrayNames());
+    Dimension ends =
+        new Dimension(ResultSchema.chooseUnusedName("bnds", reader.getArrayNames()), 2, 2);
     Map<String, Object> attributes = new LinkedHashMap<>(time.attributes());
     int epochMillis = getEpochMillis(grid);
     String fraction = epochMillis == 0 ? "" : String.format(Locale.ROOT, ".%03d", epochMillis);
@@ -201,7 +185,7 @@ final class NetcdfWriter {
       throws IOException {
     AtomicBoolean hasFillValue = new AtomicBoolean();
     array.convertWindows(
-        array.listWindows(new Range(0, array.getLayerCount())),
+        array.listWindows(new Range(0, array.getStepCount())),
         (_, elements) -> {
           if (variable.containsFillValue(elements)) {
             hasFillValue.set(true);
@@ -212,22 +196,20 @@ final class NetcdfWriter {
     return !hasFillValue.get();
   }
 
-  /** Writes the window's rows: one at a time, or a layer at a time if they are whole. */
+  /** Writes the window's rows: one at a time, or a step at a time if they are whole. */
   private void writeWindow(Window window, ByteBuffer bytes, long variableOffset)
       throws IOException {
     int rowCount = window.rows().length();
-    int rowBytes = bytes.remaining() / (window.layers().length() * rowCount);
+    int rowBytes = bytes.remaining() / (window.steps().length() * rowCount);
     int cellBytes = rowBytes / window.columns().length();
     int runRowCount = window.columns().length() == grid.width() ? rowCount : 1;
-    int groupCount = grid.grouping().getGroupCount();
-    for (int index = 0; index < window.layers().length(); index++) {
-      int layer = window.layers().start() + index;
-      long stepOffset = variableOffset + layer / groupCount * recordBytes;
+    for (int step = 0; step < window.steps().length(); step++) {
+      long stepOffset = variableOffset + (window.steps().start() + step) * recordBytes;
       for (int row = 0; row < rowCount; row += runRowCount) {
-        long fileRow = (long) (layer % groupCount) * grid.height() + window.rows().start() + row;
+        long fileRow = (long) window.rows().start() + row;
         output.writeBytes(
             stepOffset + (fileRow * grid.width() + window.columns().start()) * cellBytes,
-            bytes.slice((index * rowCount + row) * rowBytes, runRowCount * rowBytes));
+            bytes.slice((step * rowCount + row) * rowBytes, runRowCount * rowBytes));
       }
     }
   }

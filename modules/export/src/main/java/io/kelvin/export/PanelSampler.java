@@ -5,7 +5,7 @@ import io.kelvin.export.Window.Range;
 import java.io.IOException;
 import java.util.Arrays;
 
-/** Reduces one layer of an array to the pixels of a map. */
+/** Reduces one time step of an array to the pixels of a map. */
 final class PanelSampler {
   private PanelSampler() {}
 
@@ -13,7 +13,7 @@ final class PanelSampler {
    * Returns the pixels' values from the north-west: the mean of the cells that a pixel covers, or
    * NaN if all are missing. The value of a histogram's cell is the centre of its fullest bin.
    */
-  static double[] sampleLayer(GridArray array, Grid grid, int layer, int width, int height)
+  static double[] sampleStep(GridArray array, Grid grid, int step, int width, int height)
       throws IOException {
     int binnedWidth = Math.min(width, grid.width());
     int binnedHeight = Math.min(height, grid.height());
@@ -21,7 +21,7 @@ final class PanelSampler {
     int[] counts = new int[means.length];
     double[] binCenters = array.hasBins() ? array.getBinCoordinate().readAll() : new double[0];
     array.convertWindows(
-        array.listWindows(new Range(layer, 1)),
+        array.listWindows(new Range(step, 1)),
         (_, elements) -> array.hasBins() ? findModes(elements, binCenters) : elements,
         (window, values) -> {
           int[] pixelColumns = new int[window.columns().length()];

@@ -3,7 +3,6 @@ package io.kelvin.export;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.util.Map;
 import java.util.zip.CRC32;
 import java.util.zip.Deflater;
 
@@ -11,14 +10,13 @@ import java.util.zip.Deflater;
 final class PngWriter {
   static final int END_CHUNK_BYTES = 3 * Integer.BYTES;
 
-  static final long SIGNATURE = 0x89504E470D0A1A0AL;
+  private static final long SIGNATURE = 0x89504E470D0A1A0AL;
   private static final byte TRUECOLOR = 2;
   private static final int HEADER_BYTES = 13;
 
   private PngWriter() {}
 
-  static void writeImage(Canvas canvas, Map<String, Object> attributes, FileOutput output)
-      throws IOException {
+  static void writeImage(Canvas canvas, FileOutput output) throws IOException {
     output.appendBytes(ByteBuffer.allocate(Long.BYTES).putLong(0, SIGNATURE));
     ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
     header
@@ -29,13 +27,6 @@ final class PngWriter {
     writeChunk("IHDR", header.array(), output);
     writeChunk(
         "tEXt", ("Software\0" + Exporter.PRODUCER).getBytes(StandardCharsets.US_ASCII), output);
-    for (Map.Entry<String, Object> attribute : attributes.entrySet()) {
-      writeChunk(
-          PngText.CHUNK_TYPE,
-          PngText.encodeAttribute(attribute.getKey(), attribute.getValue()),
-          output);
-    }
-
     ByteBuffer rows = ByteBuffer.allocate(canvas.getHeight() * (1 + 3 * canvas.getWidth()));
     for (int y = 0; y < canvas.getHeight(); y++) {
       rows.put((byte) 0); // The row is not filtered.

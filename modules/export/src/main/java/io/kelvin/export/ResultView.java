@@ -3,11 +3,9 @@ package io.kelvin.export;
 import io.kelvin.core.Grid;
 import io.kelvin.core.Json;
 import io.kelvin.core.QueryParser;
-import io.kelvin.result.ResultSchema;
 import io.kelvin.result.ZarrReader;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,24 +24,11 @@ record ResultView(ZarrReader reader, Grid grid, List<GridArray> arrays) {
         reader, grid, names.stream().map(name -> new GridArray(reader, name, grid)).toList());
   }
 
-  /** Returns {@code name}, changed until no array and no group axis has it. */
-  String chooseUnusedName(String name) {
-    List<String> names = new ArrayList<>(reader.getArrayNames());
-    grid.grouping().getAxes().forEach(axis -> names.add(axis.getName()));
-    return ResultSchema.chooseUnusedName(name, names);
+  /** Returns the start of a time step in ISO 8601, without a time of day if that is midnight. */
+  String formatStep(int step) {
+    return formatTime(grid.getStepStartMillis(step));
   }
 
-  /** Returns {@code timePrefix} with the start of the time step, and the label on each axis. */
-  List<String> describeLayer(int layer, String timePrefix) {
-    int groupCount = grid.grouping().getGroupCount();
-    List<String> labels = new ArrayList<>(grid.grouping().describeGroup(layer % groupCount));
-    if (grid.hasTimeStep()) {
-      labels.addFirst(timePrefix + formatTime(grid.getStepStartMillis(layer / groupCount)));
-    }
-    return labels;
-  }
-
-  /** Returns ISO 8601, without a time of day if that is midnight. */
   static String formatTime(long unixMillis) {
     return Instant.ofEpochMilli(unixMillis).toString().replace("T00:00:00Z", "");
   }

@@ -34,7 +34,6 @@ public final class VirtualGeoTiff {
   /** Throws INVALID_INPUT if the result lacks the array, or if that needs too many bands. */
   public VirtualGeoTiff(ZarrReader reader, String arrayName) {
     ResultView result = ResultView.create(reader, arrayName);
-    ExportFormat.GEOTIFF.checkGrid(result.grid());
     layout = new GeoTiffLayout(result);
     array = result.arrays().getFirst();
     int tilesPerBand = layout.getTilesPerBand();

@@ -1,7 +1,7 @@
 package io.kelvin.export;
 
 /** A box of an array's elements; rows ascend from the south. */
-record Window(Range layers, Range rows, Range columns, Range bins) {
+record Window(Range steps, Range rows, Range columns, Range bins) {
   /** A range of indices along one dimension. */
   record Range(int start, int length) {
     /** Returns the range of at most {@code maxLength} indices that stays below {@code limit}. */
@@ -11,7 +11,7 @@ record Window(Range layers, Range rows, Range columns, Range bins) {
   }
 
   /** Returns the row-major index of an element, from indices relative to the window. */
-  int getElementIndex(int layer, int row, int column, int bin) {
-    return ((layer * rows.length() + row) * columns.length() + column) * bins.length() + bin;
+  int getElementIndex(int step, int row, int column, int bin) {
+    return ((step * rows.length() + row) * columns.length() + column) * bins.length() + bin;
   }
 }

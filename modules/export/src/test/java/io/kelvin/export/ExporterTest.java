@@ -180,8 +180,7 @@ class ExporterTest {
     Path zarr = SampleResults.writeResult(directory, 2, 2, 0);
     Path output = directory.resolve("out.nc");
     assertInvalid(
-        "must be .nc, .csv, .tif or .png",
-        () -> Exporter.export(zarr, directory.resolve("a.jpg"), null));
+        "must be .nc, .tif or .png", () -> Exporter.export(zarr, directory.resolve("a.jpg"), null));
     assertInvalid("its arrays are peak, total, spread", () -> Exporter.export(zarr, output, "lat"));
     assertInvalid("not a Kelvin result", () -> Exporter.export(directory, output, null));
     assertInvalid(

@@ -106,7 +106,7 @@ final class SampleResults {
             .order(ByteOrder.LITTLE_ENDIAN);
     for (int cell = 0; cell < layout.getCellsPerBlock(); cell++) {
       int step =
-          layout.getLayerRange(block) * layout.layersPerBlock() + cell / (BLOCK_SIDE * BLOCK_SIDE);
+          layout.getStepGroup(block) * layout.stepsPerBlock() + cell / (BLOCK_SIDE * BLOCK_SIDE);
       int row = layout.getBlockRow(block) * BLOCK_SIDE + cell / BLOCK_SIDE % BLOCK_SIDE;
       int column = layout.getBlockColumn(block) * BLOCK_SIDE + cell % BLOCK_SIDE;
       for (int bin = 0; bin < Math.max(1, array.binCount()); bin++) {

@@ -2,20 +2,17 @@ package io.kelvin.ingest;
 
 import io.kelvin.format.TileData;
 import io.kelvin.ingest.layout.LayoutRequest;
-import io.kelvin.ingest.zarr.ZarrSlice;
-import io.kelvin.sources.SourceFile;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
 
 /**
- * Reads NetCDF, HDF4, HDF5, GeoTIFF, JPEG 2000 and Zarr as tiles. Thread-safe. Every failure is a
- * {@link io.kelvin.core.KelvinException} whose message starts with the file's path.
+ * Reads NetCDF, HDF5 and GeoTIFF files as tiles. Thread-safe. Every failure is a {@link
+ * io.kelvin.core.KelvinException} whose message starts with the file's path.
  */
 public final class TileReader {
   private static final Pattern SUPPORTED_NAME =
-      Pattern.compile("[^.].*\\.(nc[34]?|netcdf|cdf|h[45]|he[245]|hdf[45]?|tiff?|jp2|j2k|zarr)");
+      Pattern.compile("[^.].*\\.(nc[34]?|netcdf|cdf|h5|he5|hdf5?|tiff?)");
 
   private TileReader() {}
 
@@ -51,14 +48,5 @@ public final class TileReader {
 
   public static TileSource open(Path path, FileLabel label, LayoutRequest request) {
     return TileSource.open(path, label.name(), request.withFile(label.operand()));
-  }
-
-  /** Returns the tiles of the Zarr store at {@code root}. Opening its path gives the first. */
-  public static List<ZarrSlice> listSlices(SourceFile root, String name) {
-    return TileSource.listSlices(root, name);
-  }
-
-  public static TileSource open(ZarrSlice slice, FileLabel label, LayoutRequest request) {
-    return TileSource.open(slice, label.name(), request.withFile(label.operand()));
   }
 }

@@ -8,9 +8,7 @@ import io.kelvin.ingest.cf.CfTilePlan;
 import io.kelvin.ingest.cf.LayoutResolver;
 import io.kelvin.ingest.footprint.FootprintPlan;
 import io.kelvin.ingest.geotiff.GeoTiffPlan;
-import io.kelvin.ingest.hdf4.Hdf4Reader;
 import io.kelvin.ingest.hdf5.Hdf5Reader;
-import io.kelvin.ingest.hdfeos.EosFile;
 import io.kelvin.ingest.layout.FileTraits;
 import io.kelvin.ingest.layout.Layout;
 import io.kelvin.ingest.layout.LayoutRequest;
@@ -21,10 +19,6 @@ import io.kelvin.ingest.source.Failures;
 import io.kelvin.ingest.source.InputFile;
 import io.kelvin.ingest.source.RepeatedMeridians;
 import io.kelvin.ingest.source.TilePlan;
-import io.kelvin.ingest.zarr.ZarrSlice;
-import io.kelvin.ingest.zarr.ZarrStore;
-import io.kelvin.sources.LocalFile;
-import io.kelvin.sources.SourceFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.BufferOverflowException;
@@ -38,7 +32,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** An open file whose metadata has been parsed. One thread at a time may use it. */
 public final class TileSource implements AutoCloseable {
@@ -46,16 +39,13 @@ public final class TileSource implements AutoCloseable {
   private static final double MAX_HEAP_FRACTION = 0.7;
 
   private final String name;
-
-  /** Null for a Zarr store, which holds nothing open. */
-  private final @Nullable InputFile file;
-
+  private final InputFile file;
   private final TilePlan plan;
   private final Resolution resolution;
 
   private record ResolvedPlan(TilePlan plan, Resolution resolution) {}
 
-  private TileSource(String name, @Nullable InputFile file, ResolvedPlan resolved) {
+  private TileSource(String name, InputFile file, ResolvedPlan resolved) {
     this.name = name;
     this.file = file;
     plan = resolved.plan();
@@ -63,30 +53,14 @@ public final class TileSource implements AutoCloseable {
   }
 
   static TileSource open(Path path, String name, LayoutRequest request) {
-    if (ZarrStore.isStore(new LocalFile(path))) {
-      return open(
-          listSlices(ZarrStore.findRoot(new LocalFile(path)), name).getFirst(), name, request);
-    }
     InputFile file = translateFailures(name, () -> openFile(path));
     try {
       return new TileSource(
-          name, file, translateFailures(name, () -> createPlan(file, path, name, request)));
+          name, file, translateFailures(name, () -> createPlan(file, path, request)));
     } catch (RuntimeException e) {
       file.close();
       throw e;
     }
-  }
-
-  static List<ZarrSlice> listSlices(SourceFile root, String name) {
-    return translateFailures(name, () -> ZarrStore.open(root).listSlices());
-  }
-
-  static TileSource open(ZarrSlice slice, String name, LayoutRequest request) {
-    return new TileSource(
-        name,
-        null,
-        translateFailures(
-            name, () -> createCfPlan(slice.createContainer(), slice.getStoreName(), request)));
   }
 
   /** Returns the source whose tile also has its readings' corners. It replaces this one. */
@@ -95,7 +69,7 @@ public final class TileSource implements AutoCloseable {
       TilePlan extended = translateFailures(name, () -> new FootprintPlan(plan));
       return new TileSource(name, file, new ResolvedPlan(extended, resolution));
     } catch (RuntimeException e) {
-      close();
+      file.close();
       throw e;
     }
   }
@@ -140,7 +114,7 @@ public final class TileSource implements AutoCloseable {
                     .formatted(neededBytes >> 20, availableBytes >> 20));
           }
           TileData data = RepeatedMeridians.removeColumns(plan.read(), warnings);
-          checkUnchanged();
+          file.checkUnchanged();
           return data;
         });
   }
@@ -151,7 +125,7 @@ public final class TileSource implements AutoCloseable {
         name,
         () -> {
           TileMetadata metadata = plan.readMetadata(data);
-          checkUnchanged();
+          file.checkUnchanged();
           return metadata;
         });
   }
@@ -161,17 +135,9 @@ public final class TileSource implements AutoCloseable {
     return translateFailures(name, () -> plan.findUnlabelledVariables(componentNames));
   }
 
-  private void checkUnchanged() {
-    if (file != null) {
-      file.checkUnchanged();
-    }
-  }
-
   @Override
   public void close() {
-    if (file != null) {
-      file.close();
-    }
+    file.close();
   }
 
   private static InputFile openFile(Path path) {
@@ -185,8 +151,7 @@ public final class TileSource implements AutoCloseable {
     }
   }
 
-  private static ResolvedPlan createPlan(
-      InputFile file, Path path, String name, LayoutRequest request) {
+  private static ResolvedPlan createPlan(InputFile file, Path path, LayoutRequest request) {
     IngestOptions options = request.options().options();
     if (!options.assumesComplete()) {
       file.checkNoWriter();
@@ -196,36 +161,21 @@ public final class TileSource implements AutoCloseable {
         StandardCharsets.ISO_8859_1
             .decode(file.readMetadata(0, Math.min(file.getSize(), 16)))
             .toString();
-    if (GeoTiffPlan.hasRasterSignature(file)) {
-      return createGeoTiffPlan(
-          file,
-          path,
-          name.equals(path.toString()) ? path.toAbsolutePath().toString() : name,
-          request);
+    if (GeoTiffPlan.hasTiffSignature(file)) {
+      return createGeoTiffPlan(file, path, request);
     }
+    Container container =
+        magic.startsWith("CDF")
+            ? ClassicReader.parse(file, options.assumesComplete())
+            : Hdf5Reader.parse(file)
+                .orElseThrow(() -> Failures.createInvalid(describeUnsupported(magic)));
     String fileName = String.valueOf(path.getFileName());
-    Container container;
-    if (magic.startsWith("CDF")) {
-      container = ClassicReader.parse(file, options.assumesComplete());
-    } else if (magic.startsWith(Hdf4Reader.SIGNATURE)) {
-      container = EosFile.createContainer(Hdf4Reader.parse(file), fileName);
-    } else {
-      container =
-          Hdf5Reader.parse(file)
-              .orElseThrow(() -> Failures.createInvalid(describeUnsupported(magic)));
-    }
-    return createCfPlan(container, fileName, request);
-  }
-
-  private static ResolvedPlan createCfPlan(
-      Container container, String fileName, LayoutRequest request) {
     Resolution resolution = new LayoutResolver(container, fileName, request).resolve();
     return new ResolvedPlan(
         new CfTilePlan(container, fileName, resolution.layout(), request), resolution);
   }
 
-  private static ResolvedPlan createGeoTiffPlan(
-      InputFile file, Path path, String location, LayoutRequest request) {
+  private static ResolvedPlan createGeoTiffPlan(InputFile file, Path path, LayoutRequest request) {
     FileTraits traits =
         new FileTraits(Layout.GEOTIFF, String.valueOf(path.getFileName()), List.of(), List.of());
     Layout profile = LayoutRequest.findProfileLayout(traits, _ -> true);
@@ -233,7 +183,7 @@ public final class TileSource implements AutoCloseable {
         saved -> {
           Layout stated = request.options().withDefaults(saved);
           Layout layout = stated.withDefaults(profile);
-          TilePlan plan = new GeoTiffPlan(file, path, location, layout, request);
+          TilePlan plan = new GeoTiffPlan(file, path, layout, request);
           return new ResolvedPlan(
               plan,
               Resolution.create(layout, stated, Layout.GEOTIFF, plan.getAlternatives())
@@ -259,6 +209,8 @@ public final class TileSource implements AutoCloseable {
   private static String describeUnsupported(String magic) {
     if (magic.isEmpty()) {
       return "file is empty";
+    } else if (magic.startsWith("\016\003\023\001")) {
+      return "HDF4 is not supported; convert the file with h4toh5 or gdal_translate";
     } else if (magic.startsWith("GRIB")) {
       return "GRIB is not supported; convert the file to NetCDF";
     } else if (Stream.of("\037\213", "BZh", "PK\003\004").anyMatch(magic::startsWith)) {
@@ -268,11 +220,11 @@ public final class TileSource implements AutoCloseable {
     } else if (magic.stripLeading().startsWith("<")) {
       return "file is HTML or XML, as a failed download may leave";
     }
-    return "unsupported format: expected NetCDF, HDF4, HDF5, GeoTIFF or JPEG 2000";
+    return "unsupported format: expected NetCDF, HDF5 or GeoTIFF";
   }
 
   /** Names the file in every failure. The parsers rely on bounds checks to detect bad fields. */
-  static <T> T translateFailures(String name, Supplier<T> action) {
+  private static <T> T translateFailures(String name, Supplier<T> action) {
     try {
       return action.get();
     } catch (KelvinException e) {

@@ -1,2 +1,2 @@
-/** Readers of NetCDF, HDF4, HDF5, GeoTIFF, JPEG 2000 and Zarr. */
+/** Readers of NetCDF, HDF5 and GeoTIFF files. */
 package io.kelvin.ingest;

@@ -42,11 +42,9 @@ public final class BaseState {
     Grid baseGrid = query.grid().withTime(state.getTimeJson());
     baseBlocks = BlockLayouts.create(baseGrid, setBlocks(PlanShape.newBuilder()).build());
     StepAlignment alignment = new StepAlignment(baseGrid, query.grid(), state.getStepsPerBlock());
-    long groupBlockCount =
-        (long) baseBlocks.getSpatialBlockCount()
-            * Math.ceilDiv(baseGrid.grouping().getGroupCount(), baseBlocks.layersPerBlock());
+    long groupBlockCount = baseBlocks.getSpatialBlockCount();
     boolean hasTooManyBlocks =
-        groupBlockCount * Math.ceilDiv(query.grid().getStepCount(), alignment.getStepsPerBlock())
+        groupBlockCount * Math.ceilDiv(query.grid().getStepCount(), state.getStepsPerBlock())
             > ShapeChooser.MAX_BLOCK_COUNT;
     blockShift = hasTooManyBlocks ? 0 : (int) (alignment.getGroupShift() * groupBlockCount);
     if (!hasTooManyBlocks) {

@@ -4,7 +4,6 @@ import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.core.Query;
 import io.kelvin.core.Strategy;
-import io.kelvin.core.ZoneMapping;
 import io.kelvin.protocol.MemoryBudget;
 import io.kelvin.protocol.proto.NodeInfo;
 import java.util.List;
@@ -86,17 +85,6 @@ public final class Feasibility {
 
   private static void checkMinimalPass(QueryModel model, MemoryBudget budget) {
     long maxSliceBytes = ShapeChooser.getMaxSliceBytes(budget);
-    if (model.query().grid().mapping() instanceof ZoneMapping zones) {
-      long zoneBytes = zones.estimateBytes() + zones.estimateIndexBytes();
-      long maxZoneBytes = budget.getAccumulatorBytes() / 8 * 7;
-      if (zoneBytes > maxZoneBytes) {
-        throw createRefusal(
-            format(
-                "the zones and their index need %d bytes on each node, and %d bytes are available;"
-                    + " use fewer zones or vertices, or a larger compute memory budget",
-                zoneBytes, maxZoneBytes));
-      }
-    }
     if (model.getBufferBytesPerCell() > maxSliceBytes) {
       throw createRefusal(
           format(

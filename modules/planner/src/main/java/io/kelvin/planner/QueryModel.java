@@ -14,7 +14,6 @@ import io.kelvin.core.Optimization;
 import io.kelvin.core.ProjectedMapping;
 import io.kelvin.core.Query;
 import io.kelvin.core.VariableStats;
-import io.kelvin.core.ZoneMapping;
 import io.kelvin.protocol.QuerySpecs;
 import io.kelvin.protocol.StatsMessages;
 import io.kelvin.protocol.proto.QuerySpec;
@@ -73,9 +72,11 @@ public record QueryModel(
             + estimatePositionBytes(stats, mapping);
 
     double cost = 0;
-    for (Expression expression : query.listExpressions()) {
-      cost += ExpressionCost.estimate(expression);
+    for (Expression input : query.getInputs()) {
+      cost += ExpressionCost.estimate(input);
     }
+    Expression where = query.where();
+    cost += where == null ? 0 : ExpressionCost.estimate(where);
     return new QueryModel(
         spec,
         query,
@@ -83,9 +84,7 @@ public record QueryModel(
         storedBytes / (double) Math.max(1, stats.readingCount()),
         mappingCost + DECODING_COST_PER_COLUMN * (columns.size() + 2),
         cost,
-        mapping instanceof ZoneMapping zones
-            ? (accumulator.getVariableBytesPerReading() > 0 ? zones.summary().overlapCount() : 1)
-            : estimateCellsPerReading(spec, mapping));
+        estimateCellsPerReading(spec, query.grid().mapping()));
   }
 
   /** Takes a footprint for a square. Near a pole, a geographic grid has more columns across it. */

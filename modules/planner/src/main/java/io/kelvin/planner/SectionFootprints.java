@@ -4,7 +4,6 @@ import io.kelvin.core.BlockLayout;
 import io.kelvin.core.Bounds;
 import io.kelvin.core.CellMapping;
 import io.kelvin.core.Grid;
-import io.kelvin.core.Grouping;
 import io.kelvin.protocol.proto.PlanShape;
 import java.util.Arrays;
 
@@ -12,7 +11,7 @@ import java.util.Arrays;
  * The blocks that each section can touch, and the density of readings that follows from them.
  *
  * <p>A section's readings are taken to be uniform over its bounds. Blocks are addressed by their
- * <em>raster index</em> (layer range, row, column), so that the curve is evaluated once per block.
+ * <em>raster index</em> (step group, row, column), so that the curve is evaluated once per block.
  */
 final class SectionFootprints {
   /** Receives the estimated number of a section's readings in one block, which is positive. */
@@ -247,14 +246,8 @@ final class SectionFootprints {
     if (extents[extentOffset + COLUMNS] == ABSENT) {
       return false;
     }
-    if (grid.grouping().isEmpty()) {
-      extents[extentOffset + GROUPS] = toStepGroups(bounds.minTimeMillis());
-      extents[extentOffset + GROUPS + 1] = toStepGroups(bounds.maxTimeMillis());
-    } else {
-      Grouping.Range layers = grid.findLayers(bounds);
-      extents[extentOffset + GROUPS] = toLayerRanges(layers.first());
-      extents[extentOffset + GROUPS + 1] = toLayerRanges(layers.last() + 0.999);
-    }
+    extents[extentOffset + GROUPS] = toStepGroups(bounds.minTimeMillis());
+    extents[extentOffset + GROUPS + 1] = toStepGroups(bounds.maxTimeMillis());
     double share =
         Math.min(1, selectedAreaShare)
             * getShare(
@@ -295,18 +288,15 @@ final class SectionFootprints {
   }
 
   private float toStepGroups(long timeMillis) {
-    if (layout.getLayerRangeCount() == 1) {
+    if (layout.getStepGroupCount() == 1) {
       return 0;
     }
     int step = grid.getNearestStep(timeMillis);
     double start = (double) grid.getStepStartMillis(step);
     double fraction =
         ((double) timeMillis - start) / ((double) grid.getStepStartMillis(step + 1) - start);
-    return toLayerRanges(step + Math.clamp(fraction, 0, 0.999));
-  }
-
-  private float toLayerRanges(double layer) {
-    return toBlocks(layer, grid.getLayerCount(), layout.layersPerBlock());
+    return toBlocks(
+        step + Math.clamp(fraction, 0, 0.999), grid.getStepCount(), layout.stepsPerBlock());
   }
 
   /**

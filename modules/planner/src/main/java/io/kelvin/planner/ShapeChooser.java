@@ -64,9 +64,6 @@ final class ShapeChooser {
   /** A box within a section still scans some whole chunks. */
   private static final double MIN_AREA_SHARE = 1.0 / 32;
 
-  /** A block gives up area for the groups of one instant, down to this many cells. */
-  private static final int MIN_LAYER_CELL_COUNT = 64;
-
   private static final int SLICES_PER_NODE = 8;
 
   /** A larger accumulator leaves no room for the replicas along the borders of regions. */
@@ -181,7 +178,7 @@ final class ShapeChooser {
         chooseBlock(grid, Math.max(1, blockBytes / model.getBufferBytesPerCell()));
     return (double) Math.ceilDiv(grid.width(), 1 << shape.getBlockWidthLog2())
         * Math.ceilDiv(grid.height(), 1 << shape.getBlockHeightLog2())
-        * Math.ceilDiv(grid.getLayerCount(), shape.getStepsPerBlock());
+        * Math.ceilDiv(grid.getStepCount(), shape.getStepsPerBlock());
   }
 
   /**
@@ -251,8 +248,7 @@ final class ShapeChooser {
     CellMapping.Extent extent = grid.mapping().getExtent();
     double gridArea =
         extent.spanX() * extent.getSpanY() * Math.pow(grid.mapping().getDegreesPerUnit(), 2);
-    int layerCount = grid.getLayerCount() / grid.grouping().getSimultaneousGroupCount();
-    return Math.max(1, gridArea / meanArea) * layerCount;
+    return Math.max(1, gridArea / meanArea) * grid.getStepCount();
   }
 
   /** Returns the size beyond which a tile unit is cut. Each part costs a disk read per column. */
@@ -318,12 +314,7 @@ final class ShapeChooser {
   private static PlanShape.Builder chooseBlock(Grid grid, long maxCellCount) {
     int widthLog2 = 0;
     int heightLog2 = 0;
-    // A page is then split among blocks only by position, and not by group too.
-    long minLayerCount =
-        grid.fitLayerCount(
-            Math.min(
-                grid.grouping().getSimultaneousGroupCount(), maxCellCount / MIN_LAYER_CELL_COUNT));
-    while ((2 * minLayerCount) << (widthLog2 + heightLog2) <= maxCellCount) {
+    while (2L << (widthLog2 + heightLog2) <= maxCellCount) {
       boolean canWiden = 1L << widthLog2 < grid.width();
       boolean canHeighten = 1L << heightLog2 < grid.height();
       if (canWiden && (widthLog2 <= heightLog2 || !canHeighten)) {
@@ -337,6 +328,7 @@ final class ShapeChooser {
     return PlanShape.newBuilder()
         .setBlockWidthLog2(widthLog2)
         .setBlockHeightLog2(heightLog2)
-        .setStepsPerBlock(grid.fitLayerCount(maxCellCount >> (widthLog2 + heightLog2)));
+        .setStepsPerBlock(
+            Math.clamp(maxCellCount >> (widthLog2 + heightLog2), 1, grid.getStepCount()));
   }
 }

@@ -33,22 +33,7 @@ public final class FeatureLevels {
   /** Compaction transcodes chunks, and writes segments of format version 4. */
   public static final int TILE_FORMAT_4 = 4;
 
-  /** The first level of release 0.7.0, whose catalog snapshots have format version 8. */
-  public static final int SNAPSHOT_FORMAT_8 = 5;
-
-  /** Queries have group axes, calendar functions, zones, regressions and modes. */
-  public static final int QUERY_EXTENSIONS = 5;
-
-  /** Catalog snapshots have their segments in packed form. */
-  public static final int PACKED_SEGMENTS = 5;
-
-  /** Result chunks with scattered values are not shuffled. */
-  public static final int UNSHUFFLED_CHUNKS = 5;
-
-  /** Datasets have pinned snapshots, which queries can name. */
-  public static final int PINS = 5;
-
-  public static final int LATEST = 5;
+  public static final int LATEST = 4;
 
   /** The levels of this build. */
   public static final FeatureRange SUPPORTED = createRange(INITIAL, LATEST);

@@ -6,7 +6,6 @@ import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.CheckTicketRequest;
 import io.kelvin.protocol.proto.CheckTicketResponse;
 import io.kelvin.protocol.proto.CommitUploadRequest;
-import io.kelvin.protocol.proto.CompareTilesRequest;
 import io.kelvin.protocol.proto.Empty;
 import io.kelvin.protocol.proto.FinishQueryRequest;
 import io.kelvin.protocol.proto.GetCoordinatorsResponse;
@@ -45,15 +44,6 @@ public final class LeaderMethods {
       new Method<>(208, "list_tiles", ListTilesRequest.parser(), TilePage.parser());
   public static final Method<LocateTilesRequest, LocateTilesResponse> LOCATE_TILES =
       new Method<>(203, "locate_tiles", LocateTilesRequest.parser(), LocateTilesResponse.parser());
-
-  /** Takes the tile id of uploaded zones, and adds the tile's files and their live replicas. */
-  public static final Method<CompareTilesRequest.Tile, CompareTilesRequest.Tile> LOCATE_ZONES =
-      new Method<>(
-          287,
-          "locate_zones",
-          CompareTilesRequest.Tile.parser(),
-          CompareTilesRequest.Tile.parser());
-
   public static final Method<ReserveMemoryRequest, ReserveMemoryResponse> RESERVE_MEMORY =
       new Method<>(
           204, "reserve_memory", ReserveMemoryRequest.parser(), ReserveMemoryResponse.parser());

@@ -3,7 +3,6 @@ package io.kelvin.protocol;
 import io.kelvin.core.Mask;
 import io.kelvin.core.Query;
 import io.kelvin.core.ScanMemory;
-import io.kelvin.core.ZoneMapping;
 import io.kelvin.protocol.proto.PlanShape;
 
 /** Estimates the heap that a query holds on each of its nodes beside its accumulators. */
@@ -43,7 +42,7 @@ public final class SessionMemory {
 
   private SessionMemory() {}
 
-  /** Returns the size of the query's definitions, its geometry's indexes and its queued tasks. */
+  /** Returns the size of the query's definitions, its mask's index and its queued tasks. */
   public static long estimateStateBytes(
       Query query, PlanShape shape, int sliceCount, int coreCount) {
     long scanPlanBytes = query.countOperations() * OPERATION_BYTES;
@@ -52,8 +51,7 @@ public final class SessionMemory {
         + query.json().length() * BYTES_PER_CHARACTER
         + scanPlanBytes
         + (shape.hasBase() ? FILTERED_PLAN_COUNT * (FILTERED_PLAN_BYTES + scanPlanBytes) : 0)
-        + query.grid().estimateBytes()
-        + (query.grid().mapping() instanceof ZoneMapping zones ? zones.estimateIndexBytes() : 0)
+        + (long) query.grid().getStepCount() * Long.BYTES
         + sliceCount * SLICE_BYTES
         + (query.mask() == null ? 0 : estimateMaskBytes(query.mask()));
   }

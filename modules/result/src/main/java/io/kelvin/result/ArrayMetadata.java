@@ -19,9 +19,6 @@ record ArrayMetadata(
     List<?> codecs,
     Map<String, Object> attributes) {
 
-  /** The data type of labels, whose fill value is the empty string. */
-  static final String STRING = "string";
-
   static final Map<String, Object> BYTES_CODEC = createExtension("bytes", "endian", "little");
   static final Map<String, Object> KEY_ENCODING = createExtension("default", "separator", ".");
 
@@ -30,24 +27,16 @@ record ArrayMetadata(
     return Json.createObject("name", name, "configuration", Json.createObject(keysAndValues));
   }
 
-  ArrayMetadata withDimensions(List<Dimension> newDimensions) {
-    return new ArrayMetadata(newDimensions, dataType, fillValue, codecs, attributes);
-  }
-
-  Map<String, Object> describeChunkGrid() {
-    List<Integer> chunkShape = dimensions.stream().map(Dimension::chunkLength).toList();
-    return createExtension("regular", "chunk_shape", chunkShape);
-  }
-
   Map<String, Object> toJson() {
+    List<Integer> chunkShape = dimensions.stream().map(Dimension::chunkLength).toList();
     Map<String, Object> json = new LinkedHashMap<>();
     json.put("zarr_format", 3);
     json.put("node_type", "array");
     json.put("shape", dimensions.stream().map(Dimension::length).toList());
     json.put("data_type", dataType);
-    json.put("chunk_grid", describeChunkGrid());
+    json.put("chunk_grid", createExtension("regular", "chunk_shape", chunkShape));
     json.put("chunk_key_encoding", KEY_ENCODING);
-    json.put("fill_value", dataType.equals(STRING) ? "" : Double.isNaN(fillValue) ? "NaN" : 0);
+    json.put("fill_value", Double.isNaN(fillValue) ? "NaN" : 0);
     json.put("codecs", codecs);
     json.put("dimension_names", dimensions.stream().map(Dimension::name).toList());
     json.put("attributes", attributes);

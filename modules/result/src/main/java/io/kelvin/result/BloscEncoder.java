@@ -1,39 +1,30 @@
 package io.kelvin.result;
 
+import static io.kelvin.result.BloscFrame.FORMAT_VERSION;
 import static io.kelvin.result.BloscFrame.HEADER_BYTES;
 import static io.kelvin.result.BloscFrame.LZ4_FLAGS;
 import static io.kelvin.result.BloscFrame.SHUFFLE_FLAG;
 import static io.kelvin.result.BloscFrame.UNCOMPRESSED_FLAG;
 
-import io.kelvin.core.ResultArray;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /** Writes the frames that {@link BloscFrame} describes, in buffers that each thread reuses. */
 final class BloscEncoder {
+  static final byte LZ4_VERSION = 1;
+
   /** Blosc readers split a block into planes only if it has this many elements. */
   static final int MIN_PLANE_BYTES = 128;
 
   /** A block of planes of this size stays in the L2 cache between shuffle and compression. */
   static final int MAX_PLANE_BYTES = 32 << 10;
 
-  /** The shuffle pays once the mean run has this many values per byte of an element. */
-  private static final int MAX_RUN_LENGTH_PER_BYTE = 2;
-
-  /**
-   * Only one byte plane of small counts varies, so the shuffle suits them unless they are this
-   * rare.
-   */
-  private static final int MIN_ELEMENTS_PER_COUNT = 16;
-
   private static final ThreadLocal<BloscEncoder> INSTANCES =
       ThreadLocal.withInitial(BloscEncoder::new);
 
   private final ByteShuffle shuffle = new ByteShuffle();
   private final RunShortener shortener = new RunShortener(MAX_PLANE_BYTES);
-  private final GapCompressor gaps = new GapCompressor();
   private byte[] frameBytes = new byte[0];
 
   /**
@@ -42,44 +33,6 @@ final class BloscEncoder {
    */
   static byte[] encodeFrame(ByteBuffer source, int elementBytes) {
     return INSTANCES.get().writeFrame(source.slice(), elementBytes);
-  }
-
-  /**
-   * Like {@link #encodeFrame}, but without the shuffle. Returns null unless values and gaps
-   * alternate often.
-   */
-  static byte @Nullable [] tryEncodeSparseFrame(ByteBuffer source, ResultArray array) {
-    return INSTANCES.get().tryWriteSparseFrame(source.slice(), array);
-  }
-
-  private byte @Nullable [] tryWriteSparseFrame(ByteBuffer input, ResultArray array) {
-    int length = input.remaining();
-    int elementBytes = array.dataType().getByteCount();
-    if (length < MIN_PLANE_BYTES * elementBytes) {
-      return null;
-    }
-    long fillBits =
-        elementBytes == Long.BYTES
-            ? Double.doubleToLongBits(array.fillValue())
-            : Float.floatToIntBits((float) array.fillValue());
-    gaps.findValues(input.array(), input.arrayOffset(), length, elementBytes, fillBits);
-    long valueCount = gaps.getValueCount();
-    if (valueCount > (long) MAX_RUN_LENGTH_PER_BYTE * elementBytes * gaps.getRunCount()
-        || (!array.dataType().isFloatingPoint()
-            && valueCount * MIN_ELEMENTS_PER_COUNT > length / elementBytes)) {
-      return null;
-    }
-    int streamOffset = HEADER_BYTES + 2 * Integer.BYTES;
-    ByteBuffer frame = getFrameBuffer(streamOffset + RunCompressor.getMaxCompressedLength(length));
-    int frameLength = gaps.compressGaps(frameBytes, streamOffset);
-    if (frameLength >= length) {
-      return null;
-    }
-    frame
-        .position(HEADER_BYTES)
-        .putInt(HEADER_BYTES + Integer.BYTES)
-        .putInt(frameLength - streamOffset);
-    return finishFrame(frame.position(frameLength), LZ4_FLAGS, 1, length, length);
   }
 
   private ByteBuffer getFrameBuffer(int capacity) {
@@ -93,7 +46,8 @@ final class BloscEncoder {
   private byte[] finishFrame(
       ByteBuffer frame, int flags, int elementBytes, int length, int blockBytes) {
     int frameLength = frame.position();
-    BloscFrame.putHeader(frame.rewind(), flags, elementBytes, length, blockBytes, frameLength);
+    frame.rewind().put(FORMAT_VERSION).put(LZ4_VERSION).put((byte) flags).put((byte) elementBytes);
+    frame.putInt(length).putInt(blockBytes).putInt(frameLength);
     return Arrays.copyOf(frameBytes, frameLength);
   }
 

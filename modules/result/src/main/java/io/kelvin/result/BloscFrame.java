@@ -6,8 +6,7 @@ import net.jpountz.lz4.LZ4Exception;
 import net.jpountz.lz4.LZ4Factory;
 
 /**
- * Blosc 1 frames with LZ4, and mostly with byte shuffle; journal/result-codec.md has the
- * alternatives.
+ * Blosc 1 frames with byte shuffle and LZ4; journal/result-codec.md has the alternatives.
  *
  * <pre>
  * uint8   format version, 2
@@ -22,8 +21,8 @@ import net.jpountz.lz4.LZ4Factory;
  * </pre>
  *
  * <p>A last block that is shorter than the others is one stream, not one per plane. Input that is
- * tiny or incompressible follows the header unchanged. An unshuffled frame has an element size of
- * 1.
+ * tiny or incompressible follows the header unchanged. An unshuffled frame, with one block and an
+ * element size of 1, is read but not written, since clients of 0.4.0 cannot decode it.
  */
 @SuppressWarnings(
     "ByteBufferBackingArray") // This class allocates the buffers whose arrays it uses.
@@ -33,16 +32,8 @@ public final class BloscFrame {
   static final byte LZ4_FLAGS = 0x20;
   static final byte SHUFFLE_FLAG = 0x01;
   static final byte UNCOMPRESSED_FLAG = 0x02;
-  private static final byte LZ4_VERSION = 1;
 
   private BloscFrame() {}
-
-  /** Writes the header at the position of the little-endian {@code frame}, and advances it. */
-  static void putHeader(
-      ByteBuffer frame, int flags, int elementBytes, int length, int blockBytes, int frameLength) {
-    frame.put(FORMAT_VERSION).put(LZ4_VERSION).put((byte) flags).put((byte) elementBytes);
-    frame.putInt(length).putInt(blockBytes).putInt(frameLength);
-  }
 
   /**
    * Decodes a frame of {@link BloscEncoder}.
@@ -60,7 +51,7 @@ public final class BloscFrame {
           || frame.getInt(4) != length
           || frame.getInt(12) != bytes.length
           || elementBytes < 1
-          || blockBytes < elementBytes
+          || blockBytes < (elementBytes > 1 ? elementBytes : length)
           || blockBytes > length
           || blockBytes % elementBytes != 0) {
         throw new IllegalArgumentException("it is not a Blosc LZ4 frame of " + length + " bytes");
@@ -85,8 +76,7 @@ public final class BloscFrame {
       int position = frame.getInt(HEADER_BYTES + block * Integer.BYTES);
       int length = Math.min(blockBytes, decoded.length - block * blockBytes);
       int streamBytes = length == blockBytes ? length / elementBytes : length;
-      int offset = isShuffled ? 0 : block * blockBytes;
-      for (int start = offset; start < offset + length; start += streamBytes) {
+      for (int start = 0; start < length; start += streamBytes) {
         int size = frame.getInt(position);
         position += Integer.BYTES;
         if (size == streamBytes) {

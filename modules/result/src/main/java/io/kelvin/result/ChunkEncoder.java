@@ -14,14 +14,6 @@ public final class ChunkEncoder {
 
   /** Encodes the remaining bytes of {@code dense}, whose position does not change. */
   public static byte[] encode(ResultArray array, ByteBuffer dense) {
-    byte[] sparseFrame = BloscEncoder.tryEncodeSparseFrame(dense, array);
-    return sparseFrame != null ? sparseFrame : encodeShuffled(array, dense);
-  }
-
-  /**
-   * Like {@link #encode}, but gives the bytes of releases up to 0.6.0, even for scattered values.
-   */
-  public static byte[] encodeShuffled(ResultArray array, ByteBuffer dense) {
     return BloscEncoder.encodeFrame(dense, array.dataType().getByteCount());
   }
 

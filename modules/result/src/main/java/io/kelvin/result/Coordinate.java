@@ -3,39 +3,29 @@ package io.kelvin.result;
 import io.kelvin.core.Aggregate;
 import io.kelvin.core.CellMapping;
 import io.kelvin.core.Grid;
-import io.kelvin.core.GroupAxis;
 import io.kelvin.core.Json;
 import io.kelvin.core.ProjectedMapping;
-import io.kelvin.core.ZoneMapping;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntToLongFunction;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A one-dimensional CF coordinate, stored as one uncompressed chunk. */
+/**
+ * A one-dimensional CF coordinate of 64-bit elements, stored as one uncompressed chunk.
+ *
+ * @param elementBits gives the bit pattern of each element
+ */
 record Coordinate(
     String name,
     int length,
     String dataType,
-    Supplier<byte[]> chunkEncoder,
+    IntToLongFunction elementBits,
     Map<String, Object> attributes) {
   static final String TIME = "time";
   static final String INT64 = "int64";
   private static final String FLOAT64 = "float64";
-
-  /** Creates a coordinate of 64-bit elements, whose bit patterns {@code elementBits} gives. */
-  private Coordinate(
-      String name,
-      int length,
-      String dataType,
-      IntToLongFunction elementBits,
-      Map<String, Object> attributes) {
-    this(name, length, dataType, () -> encodeNumbers(length, elementBits), attributes);
-  }
 
   static String getBinName(String arrayName) {
     return arrayName + "_bin";
@@ -45,31 +35,7 @@ record Coordinate(
     Map<String, Object> attributes = describeAxis("time", "milliseconds since 1970-01-01", "T");
     attributes.put("long_name", "start of the time step");
     attributes.put("calendar", "proleptic_gregorian");
-    return new Coordinate(
-        TIME, grid.getStepCount(), INT64, step -> grid.getStepStartMillis(step), attributes);
-  }
-
-  static Coordinate createGroups(GroupAxis axis) {
-    Map<String, Object> attributes =
-        axis.hasEdges()
-            ? Json.createObject("long_name", "centre of the interval", "edges", axis.getConstants())
-            : Json.createObject("long_name", axis.getName());
-    boolean isInteger = axis.hasIntegerLabels();
-    IntToLongFunction labelBits =
-        index ->
-            isInteger ? (long) axis.getLabel(index) : Double.doubleToLongBits(axis.getLabel(index));
-    return new Coordinate(
-        axis.getName(), axis.getLength(), isInteger ? INT64 : FLOAT64, labelBits, attributes);
-  }
-
-  static Coordinate createZones(ZoneMapping zones) {
-    String name = ZoneMapping.DIMENSION_NAME;
-    List<Object> ids = zones.ids();
-    Map<String, Object> attributes = Json.createObject("long_name", name);
-    return zones.hasIntegerIds()
-        ? new Coordinate(name, ids.size(), INT64, zone -> (Long) ids.get(zone), attributes)
-        : new Coordinate(
-            name, ids.size(), ArrayMetadata.STRING, () -> encodeStrings(ids), attributes);
+    return new Coordinate(TIME, grid.getStepCount(), INT64, grid::getStepStartMillis, attributes);
   }
 
   static Coordinate createRows(CellMapping mapping) {
@@ -116,29 +82,11 @@ record Coordinate(
         List.of(new Dimension(name, length, length)),
         dataType,
         dataType.equals(FLOAT64) ? Double.NaN : 0,
-        List.of(
-            dataType.equals(ArrayMetadata.STRING)
-                ? ArrayMetadata.createExtension("vlen-utf8")
-                : ArrayMetadata.BYTES_CODEC),
+        List.of(ArrayMetadata.BYTES_CODEC),
         attributes);
   }
 
   byte[] encodeChunk() {
-    return chunkEncoder.get();
-  }
-
-  /** The codec vlen-utf8 has the count, and then the length and the bytes of each string. */
-  private static byte[] encodeStrings(List<Object> strings) {
-    List<byte[]> items =
-        strings.stream().map(text -> ((String) text).getBytes(StandardCharsets.UTF_8)).toList();
-    int length = items.stream().mapToInt(item -> Integer.BYTES + item.length).sum();
-    ByteBuffer chunk = ByteBuffer.allocate(Integer.BYTES + length).order(ByteOrder.LITTLE_ENDIAN);
-    chunk.putInt(items.size());
-    items.forEach(item -> chunk.putInt(item.length).put(item));
-    return chunk.array();
-  }
-
-  private static byte[] encodeNumbers(int length, IntToLongFunction elementBits) {
     ByteBuffer chunk = ByteBuffer.allocate(length * Long.BYTES).order(ByteOrder.LITTLE_ENDIAN);
     for (int index = 0; index < length; index++) {
       chunk.putLong(elementBits.applyAsLong(index));

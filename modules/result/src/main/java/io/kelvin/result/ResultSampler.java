@@ -12,28 +12,28 @@ import java.util.TreeSet;
 import java.util.stream.IntStream;
 
 /**
- * A small raster of one layer of one result array, in which each pixel has the value of one cell,
- * or the total of a histogram's bins. Row 0 is the southernmost.
+ * A small raster of one step of one result array, in which each pixel has the value of one cell, or
+ * the total of a histogram's bins. Row 0 is the southernmost.
  */
 public final class ResultSampler {
   private static final int MAX_SIDE_LENGTH = 360;
 
   /**
-   * If the blocks of a layer are larger in all, only every n-th row and column of blocks is read.
+   * If the blocks of a step are larger in all, only every n-th row and column of blocks is read.
    */
   private static final long MAX_DECODED_BYTES = 256 << 20;
 
   private final BlockLayout layout;
   private final ResultArray array;
-  private final int layer;
+  private final int step;
   private final int[] rows;
   private final int[] columns;
   private final double[] values;
 
-  public ResultSampler(BlockLayout layout, ResultArray array, int layer) {
+  public ResultSampler(BlockLayout layout, ResultArray array, int step) {
     this.layout = layout;
     this.array = array;
-    this.layer = layer;
+    this.step = step;
     Grid grid = layout.grid();
     double scale = Math.min(1, (double) MAX_SIDE_LENGTH / Math.max(grid.width(), grid.height()));
     double totalBytes = (double) getBlockBytes() * layout.getSpatialBlockCount();
@@ -63,7 +63,7 @@ public final class ResultSampler {
     int[] blockColumns = getBlockPositions(columns, layout.widthLog2());
     for (int blockRow : getBlockPositions(rows, layout.heightLog2())) {
       for (int blockColumn : blockColumns) {
-        blocks.add(layout.getBlockIndex(layer / layout.layersPerBlock(), blockRow, blockColumn));
+        blocks.add(layout.getBlockIndex(step / layout.stepsPerBlock(), blockRow, blockColumn));
       }
     }
     return blocks;
@@ -78,7 +78,7 @@ public final class ResultSampler {
     int[] pixelColumns = findPixels(columns, layout.widthLog2(), layout.getBlockColumn(block));
     for (int y : findPixels(rows, layout.heightLog2(), layout.getBlockRow(block))) {
       for (int x : pixelColumns) {
-        int firstElement = layout.getCellInBlock(layer, rows[y], columns[x]) * binCount;
+        int firstElement = layout.getCellInBlock(step, rows[y], columns[x]) * binCount;
         double total = 0;
         for (int bin = 0; bin < binCount; bin++) {
           total += array.dataType().getElement(elements, firstElement + bin);

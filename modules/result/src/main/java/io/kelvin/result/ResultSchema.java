@@ -6,14 +6,12 @@ import io.kelvin.core.Grid;
 import io.kelvin.core.Json;
 import io.kelvin.core.Query;
 import io.kelvin.core.ResultArray;
-import io.kelvin.core.ZoneMapping;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The Zarr v3 group of a query's result. Each block is one chunk of each array, and a chunk that is
@@ -32,33 +30,16 @@ public final class ResultSchema {
   private final BlockLayout layout;
   private final List<ResultArray> arrays;
   private final long snapshotVersion;
-  private final @Nullable String clusterId;
   private final String gridMappingName;
-
-  /** The dimensions that all arrays start with. */
-  private final BlockDimensions blockDimensions;
 
   public ResultSchema(
       Query query, BlockLayout layout, List<ResultArray> arrays, long snapshotVersion) {
-    this(query, layout, arrays, snapshotVersion, null);
-  }
-
-  /** The attribute {@code clusterId} tells whose {@code snapshotVersion} it is. */
-  public ResultSchema(
-      Query query,
-      BlockLayout layout,
-      List<ResultArray> arrays,
-      long snapshotVersion,
-      @Nullable String clusterId) {
-    this.clusterId = clusterId;
     this.query = query;
     this.layout = layout;
     this.arrays = List.copyOf(arrays);
     this.snapshotVersion = snapshotVersion;
-    blockDimensions = new BlockDimensions(layout);
-    List<String> names = new ArrayList<>(arrays.stream().map(ResultArray::name).toList());
-    blockDimensions.getDimensions().forEach(dimension -> names.add(dimension.name()));
-    gridMappingName = chooseUnusedName(GridMapping.DEFAULT_NAME, names);
+    gridMappingName =
+        chooseUnusedName(GridMapping.DEFAULT_NAME, arrays.stream().map(ResultArray::name).toList());
   }
 
   /** Returns {@code name}, with as many underscores as make it differ from {@code arrayNames}. */
@@ -83,11 +64,8 @@ public final class ResultSchema {
       objects.put(coordinate.name() + CHUNK_PREFIX + 0, coordinate.encodeChunk());
     }
     Map<String, Object> groupAttributes = createGroupAttributes();
-    if (isRaster()) {
-      arrayMetadata.put(
-          gridMappingName, GridMapping.describeArray(layout.grid().mapping()).toJson());
-      groupAttributes.put(COORDINATES_ATTRIBUTE, gridMappingName);
-    }
+    arrayMetadata.put(gridMappingName, GridMapping.describeArray(layout.grid().mapping()).toJson());
+    groupAttributes.put(COORDINATES_ATTRIBUTE, gridMappingName);
     for (ResultArray array : arrays) {
       arrayMetadata.put(array.name(), describeArray(array).toJson());
     }
@@ -102,10 +80,6 @@ public final class ResultSchema {
     return objects;
   }
 
-  private boolean isRaster() {
-    return !(layout.grid().mapping() instanceof ZoneMapping);
-  }
-
   private Map<String, Object> createGroupAttributes() {
     Map<String, Object> attributes = new LinkedHashMap<>();
     attributes.put("Conventions", "CF-1.10");
@@ -113,9 +87,6 @@ public final class ResultSchema {
     attributes.put("dataset", query.dataset());
     attributes.put("query", query.json());
     attributes.put("snapshot_version", snapshotVersion);
-    if (clusterId != null) {
-      attributes.put("cluster_id", clusterId);
-    }
     return attributes;
   }
 
@@ -125,13 +96,8 @@ public final class ResultSchema {
     if (grid.hasTimeStep()) {
       coordinates.add(Coordinate.createTime(grid));
     }
-    grid.grouping().getAxes().forEach(axis -> coordinates.add(Coordinate.createGroups(axis)));
-    if (grid.mapping() instanceof ZoneMapping zones) {
-      coordinates.add(Coordinate.createZones(zones));
-    } else {
-      coordinates.add(Coordinate.createRows(grid.mapping()));
-      coordinates.add(Coordinate.createColumns(grid.mapping()));
-    }
+    coordinates.add(Coordinate.createRows(grid.mapping()));
+    coordinates.add(Coordinate.createColumns(grid.mapping()));
     for (Aggregate aggregate : query.aggregates()) {
       for (ResultArray array : arrays) {
         if (aggregate instanceof Aggregate.Histogram histogram
@@ -145,16 +111,20 @@ public final class ResultSchema {
 
   private ArrayMetadata describeArray(ResultArray array) {
     Grid grid = layout.grid();
-    List<Dimension> dimensions = new ArrayList<>(blockDimensions.getDimensions());
+    List<Dimension> dimensions = new ArrayList<>();
+    if (grid.hasTimeStep()) {
+      dimensions.add(new Dimension(Coordinate.TIME, grid.getStepCount(), layout.stepsPerBlock()));
+    }
+    List<String> names = grid.mapping().getDimensionNames();
+    dimensions.add(new Dimension(names.getFirst(), grid.height(), 1 << layout.heightLog2()));
+    dimensions.add(new Dimension(names.getLast(), grid.width(), 1 << layout.widthLog2()));
     if (array.binCount() > 0) {
       String name = Coordinate.getBinName(array.name());
       dimensions.add(new Dimension(name, array.binCount(), array.binCount()));
     }
     Map<String, Object> attributes = new LinkedHashMap<>(array.attributes());
-    if (isRaster()) {
-      attributes.put(GridMapping.ATTRIBUTE_NAME, gridMappingName);
-    }
-    if (isRaster() && GridMapping.needsTransform(grid)) {
+    attributes.put(GridMapping.ATTRIBUTE_NAME, gridMappingName);
+    if (GridMapping.needsTransform(grid)) {
       attributes.putAll(GridMapping.describeTransform(grid));
     }
     return new ArrayMetadata(
@@ -168,10 +138,12 @@ public final class ResultSchema {
   /** Returns the key of a block's chunk, such as {@code sst_max/c.3.7}. */
   public String getChunkKey(int arrayIndex, int block) {
     ResultArray array = arrays.get(arrayIndex);
-    return array.name()
-        + CHUNK_PREFIX
-        + blockDimensions.formatChunkIndices(block)
-        + (array.binCount() > 0 ? ".0" : "");
+    StringBuilder key = new StringBuilder(array.name()).append(CHUNK_PREFIX);
+    if (layout.grid().hasTimeStep()) {
+      key.append(layout.getStepGroup(block)).append('.');
+    }
+    key.append(layout.getBlockRow(block)).append('.').append(layout.getBlockColumn(block));
+    return key.append(array.binCount() > 0 ? ".0" : "").toString();
   }
 
   /** Returns the stand-in for the absent chunk {@code key}, if its empty cells are 0. */
@@ -187,12 +159,36 @@ public final class ResultSchema {
     for (int arrayIndex = 0; arrayIndex < arrays.size(); arrayIndex++) {
       String prefix = arrays.get(arrayIndex).name() + CHUNK_PREFIX;
       if (key.startsWith(prefix)) {
-        int block = blockDimensions.parseBlock(key.substring(prefix.length()));
+        int block = parseBlock(key.substring(prefix.length()).split("\\.", 4));
         if (block >= 0 && getChunkKey(arrayIndex, block).equals(key)) {
           return OptionalInt.of(block);
         }
       }
     }
     return OptionalInt.empty();
+  }
+
+  /** Returns the block at the leading chunk indices, or -1. */
+  private int parseBlock(String[] indices) {
+    int rowPosition = layout.grid().hasTimeStep() ? 1 : 0;
+    if (indices.length < rowPosition + 2) {
+      return -1;
+    }
+    int stepGroup = rowPosition == 0 ? 0 : parseIndex(indices[0], layout.getStepGroupCount());
+    int row = parseIndex(indices[rowPosition], layout.getBlockRowCount());
+    int column = parseIndex(indices[rowPosition + 1], layout.getBlockColumnCount());
+    return stepGroup < 0 || row < 0 || column < 0
+        ? -1
+        : layout.getBlockIndex(stepGroup, row, column);
+  }
+
+  /** Returns a negative number unless {@code text} is an integer in [0, limit). */
+  private static int parseIndex(String text, int limit) {
+    try {
+      int index = Integer.parseInt(text);
+      return index < limit ? index : -1;
+    } catch (NumberFormatException notAnInteger) {
+      return -1;
+    }
   }
 }

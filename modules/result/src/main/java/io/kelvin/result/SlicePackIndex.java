@@ -45,7 +45,11 @@ public final class SlicePackIndex {
   public record Entry(String key, long offset, int length, int checksum) {
     /** Throws unless the remaining bytes of {@code value} are this entry's. */
     public void verify(ByteBuffer value) {
-      if (computeChecksum(value) != checksum) {
+      verifyChecksum(computeChecksum(value));
+    }
+
+    void verifyChecksum(int actualChecksum) {
+      if (actualChecksum != checksum) {
         throw createError("the value of " + key + " has a wrong checksum");
       }
     }

@@ -3,11 +3,13 @@ package io.kelvin.result;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.zip.CRC32C;
 
 /**
  * Reads the objects of a slice pack from a stream, in order, and verifies them. Every key is safe
@@ -70,31 +72,28 @@ public final class SlicePackReader {
 
   /** Returns the verified value of the current entry. */
   public byte[] readValue() throws IOException {
-    if (!isValueUnread) {
-      throw new IllegalStateException("there is no unread value");
-    }
-    isValueUnread = false;
     byte[] value = new byte[getValueLength()];
-    readFully(value, 0, value.length);
-    entries.get(entryIndex).verify(ByteBuffer.wrap(value));
+    transferValue(OutputStream.nullOutputStream(), value);
     return value;
   }
 
   /**
-   * Reads the verified values of the next {@code count} entries into the start of {@code buffer}.
+   * Copies the value of the current entry to {@code output} through {@code buffer}. If this throws,
+   * the bytes that it wrote must be discarded.
    */
-  public void readValues(int count, byte[] buffer) throws IOException {
-    int offset = 0;
-    for (int index = 0; index < count && nextEntry(); index++) {
-      isValueUnread = false;
-      offset += getValueLength();
+  public void transferValue(OutputStream output, byte[] buffer) throws IOException {
+    if (!isValueUnread || (buffer.length == 0 && getValueLength() > 0)) {
+      throw new IllegalStateException("there is no unread value, or the buffer is empty");
     }
-    readFully(buffer, 0, offset);
-    offset = 0;
-    for (SlicePackIndex.Entry entry : entries.subList(entryIndex + 1 - count, entryIndex + 1)) {
-      entry.verify(ByteBuffer.wrap(buffer, offset, entry.length()));
-      offset += entry.length();
+    isValueUnread = false;
+    CRC32C checksum = new CRC32C();
+    for (int remaining = getValueLength(); remaining > 0; remaining -= buffer.length) {
+      int length = Math.min(remaining, buffer.length);
+      readFully(buffer, 0, length);
+      checksum.update(buffer, 0, length);
+      output.write(buffer, 0, length);
     }
+    entries.get(entryIndex).verifyChecksum((int) checksum.getValue());
   }
 
   private void readFully(byte[] buffer, int offset, int length) throws IOException {

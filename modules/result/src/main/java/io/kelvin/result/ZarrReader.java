@@ -26,11 +26,8 @@ public final class ZarrReader {
               if (!SlicePackIndex.isValidKey(name)) {
                 throw new IllegalArgumentException("invalid array name " + Json.describe(name));
               }
-              Map<String, Object> array = Json.asObject(json, name);
-              // The query has the labels of zones too.
-              if (!ArrayMetadata.STRING.equals(array.get("data_type"))) {
-                arrays.put(name, new ZarrArray(name, store, ArrayMetadata.fromJson(array)));
-              }
+              ArrayMetadata metadata = ArrayMetadata.fromJson(Json.asObject(json, name));
+              arrays.put(name, new ZarrArray(name, store, metadata));
             });
   }
 
@@ -62,10 +59,7 @@ public final class ZarrReader {
   /** Returns the names of the result arrays, in the order of the query, without coordinates. */
   public List<String> getArrayNames() {
     return arrays.values().stream()
-        .filter(
-            array ->
-                array.getDimensions().stream()
-                    .anyMatch(dimension -> !dimension.name().equals(array.getName())))
+        .filter(array -> array.getDimensions().size() > 1)
         .map(ZarrArray::getName)
         .toList();
   }

@@ -7,7 +7,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 
-/** A chunk whose elements are all 0; see {@link GroupMetadata}. */
+/** A chunk whose elements are all 0; see {@link ExplicitZeros}. */
 public record ZeroChunk(long elementCount, long elementBytes) {
   private static final int MAX_CHUNK_BYTES = 1 << 30;
 
@@ -55,11 +55,12 @@ public record ZeroChunk(long elementCount, long elementBytes) {
         new byte
             [isCompressed ? lastBlockOffset + lastBlock.length : BloscFrame.HEADER_BYTES + length];
     ByteBuffer frame = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
-    int flags =
-        BloscFrame.LZ4_FLAGS
-            | BloscFrame.SHUFFLE_FLAG
-            | (isCompressed ? 0 : BloscFrame.UNCOMPRESSED_FLAG);
-    BloscFrame.putHeader(frame, flags, (int) elementBytes, length, blockBytes, bytes.length);
+    frame.put(BloscFrame.FORMAT_VERSION).put(BloscEncoder.LZ4_VERSION);
+    frame.put(
+        (byte)
+            ((byte) (BloscFrame.LZ4_FLAGS | BloscFrame.SHUFFLE_FLAG)
+                | (isCompressed ? 0 : BloscFrame.UNCOMPRESSED_FLAG)));
+    frame.put((byte) elementBytes).putInt(length).putInt(blockBytes).putInt(bytes.length);
     if (isCompressed) {
       for (int block = 0; block < blockCount; block++) {
         frame.putInt(block < length / blockBytes ? blockOffset : lastBlockOffset);

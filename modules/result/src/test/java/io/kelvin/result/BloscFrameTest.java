@@ -5,12 +5,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.kelvin.core.DataType;
-import io.kelvin.core.ResultArray;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
-import java.util.Map;
 import java.util.Random;
 import net.jpountz.lz4.LZ4Factory;
 import org.junit.jupiter.api.Test;
@@ -74,27 +71,6 @@ final class BloscFrameTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 128, 129, 191, 192, 1001, 16384, 100_003})
-  void roundTripRestoresValuesBetweenGaps(int elementCount) {
-    Random random = new Random(elementCount);
-    int sparseCount = 0;
-    for (int trial = 0; trial < 200 + 1_000_000 / elementCount; trial++) {
-      DataType dataType = DataType.values()[random.nextInt(DataType.values().length)];
-      double fillValue = dataType.isFloatingPoint() && random.nextBoolean() ? Double.NaN : 0;
-      var array = new ResultArray("a", dataType, 0, Map.of(), fillValue);
-      byte[] bytes =
-          generateSparseElements(
-              random, array, elementCount, 1 << random.nextInt(6), 1 << random.nextInt(16));
-      ByteBuffer source = ByteBuffer.allocate(bytes.length + 3).position(3).put(bytes);
-      byte[] frame = ChunkEncoder.encode(array, source.position(3));
-      assertTrue(frame.length <= bytes.length + 16);
-      assertArrayEquals(bytes, BloscFrame.decodeFrame(frame, bytes.length));
-      sparseCount += (frame[2] & BloscFrame.SHUFFLE_FLAG) == 0 ? 1 : 0;
-    }
-    assertEquals(elementCount > 1, sparseCount > 0);
-  }
-
   @Test
   void decodesAnUnshuffledFrame() {
     byte[] bytes = generateElements(new Random(1), 4096, Integer.BYTES, 2);
@@ -107,37 +83,6 @@ final class BloscFrameTest {
     frame.putInt(bytes.length).putInt(bytes.length).putInt(frame.capacity());
     frame.putInt(streamOffset).putInt(stream.length).put(stream);
     assertArrayEquals(bytes, BloscFrame.decodeFrame(frame.array(), bytes.length));
-  }
-
-  @Test
-  void isolatedValueTakesAboutFourMoreBytes() {
-    var array = new ResultArray("a", DataType.FLOAT64, 0, Map.of());
-    byte[] bytes = generateSparseElements(new Random(1), array, 1 << 16, 1, 40);
-    int valueCount = (1 << 16) / 21;
-    assertTrue(ChunkEncoder.encode(array, ByteBuffer.wrap(bytes)).length < 13 * valueCount);
-  }
-
-  /**
-   * Returns runs of values and gaps of random lengths. A value shares some bytes with the fill
-   * value.
-   */
-  private static byte[] generateSparseElements(
-      Random random, ResultArray array, int elementCount, int maxRunLength, int maxGapLength) {
-    int elementBytes = array.dataType().getByteCount();
-    ByteBuffer elements =
-        ByteBuffer.allocate(elementCount * elementBytes).order(ByteOrder.LITTLE_ENDIAN);
-    for (boolean isGap = random.nextBoolean(); elements.hasRemaining(); isGap = !isGap) {
-      int length = 1 + random.nextInt(isGap ? maxGapLength : maxRunLength);
-      for (; length > 0 && elements.hasRemaining(); length--) {
-        long difference = isGap ? 0 : random.nextLong() >>> random.nextInt(Long.SIZE);
-        if (elementBytes == Long.BYTES) {
-          elements.putLong(Double.doubleToLongBits(array.fillValue()) ^ difference);
-        } else {
-          elements.putInt(Float.floatToIntBits((float) array.fillValue()) ^ (int) difference);
-        }
-      }
-    }
-    return elements.array();
   }
 
   @Test

@@ -62,7 +62,7 @@ final class ResultSchemaTest {
         ByteBuffer.allocate(LAYOUT.getCellsPerBlock() * array.getBytesPerCell())
             .order(ByteOrder.LITTLE_ENDIAN);
     for (int cell = 0; cell < LAYOUT.getCellsPerBlock(); cell++) {
-      int step = LAYOUT.getLayerRange(block) * 2 + cell / 128;
+      int step = LAYOUT.getStepGroup(block) * 2 + cell / 128;
       int row = LAYOUT.getBlockRow(block) * 8 + cell / 16 % 8;
       int column = LAYOUT.getBlockColumn(block) * 16 + cell % 16;
       for (int bin = 0; bin < Math.max(1, array.binCount()); bin++) {
@@ -123,6 +123,19 @@ final class ResultSchemaTest {
     assertArrayEquals(
         new double[] {207311, 207321, 208311, 208321},
         reader.getArray("spread").readRegion(new int[] {2, 7, 31, 1}, new int[] {1, 2, 2, 1}));
+  }
+
+  @Test
+  void explicitZerosKeepEveryValueAndUseNoFillValueOfZero() throws IOException {
+    ZarrReader sparse = writeResult();
+    List<double[]> expected =
+        ARRAYS.stream().map(array -> sparse.getArray(array.name()).readAll()).toList();
+    ExplicitZeros.convertDirectory(directory);
+    for (int index = 0; index < ARRAYS.size(); index++) {
+      ZarrArray array = ZarrReader.open(directory).getArray(ARRAYS.get(index).name());
+      assertTrue(array.getFillValue() != 0);
+      assertArrayEquals(expected.get(index), array.readAll());
+    }
   }
 
   @ParameterizedTest

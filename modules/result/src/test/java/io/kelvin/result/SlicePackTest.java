@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -39,12 +40,10 @@ final class SlicePackTest {
   private static Map<String, String> readPack(byte[] pack) throws IOException {
     Map<String, String> objects = new TreeMap<>();
     SlicePackReader reader = new SlicePackReader(new ByteArrayInputStream(pack));
-    byte[] values = new byte[pack.length];
-    reader.readValues(reader.getEntries().size(), values);
-    int offset = 0;
-    for (SlicePackIndex.Entry entry : reader.getEntries()) {
-      objects.put(entry.key(), new String(values, offset, entry.length(), StandardCharsets.UTF_8));
-      offset += entry.length();
+    while (reader.nextEntry()) {
+      ByteArrayOutputStream value = new ByteArrayOutputStream();
+      reader.transferValue(value, new byte[4]);
+      objects.put(reader.getKey(), value.toString(StandardCharsets.UTF_8));
     }
     return objects;
   }

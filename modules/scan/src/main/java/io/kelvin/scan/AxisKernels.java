@@ -7,7 +7,6 @@ import static io.kelvin.scan.Species.INTS;
 import static io.kelvin.scan.Species.INT_LANES;
 
 import io.kelvin.core.GeographicMapping;
-import java.util.Arrays;
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorMask;
@@ -95,26 +94,6 @@ final class AxisKernels {
           DoubleVector.broadcast(DOUBLES, -1.0)
               .blend(coordinate.sub(start).add(tolerance).mul(scale), isSelected);
       ((IntVector) position.convertShape(VectorOperators.D2I, HALF_INTS, 0))
-          .intoArray(output, index);
-    }
-  }
-
-  /** Maps each value to the closed range, of alternating bounds, that has it, or to -1. */
-  static void mapRanges(double[] values, double[] bounds, int[] output, int count) {
-    Arrays.fill(output, 0, count, -1);
-    for (int range = 0; range < bounds.length / 2; range++) {
-      markRange(values, bounds[2 * range], bounds[2 * range + 1], range, output, count);
-    }
-  }
-
-  private static void markRange(
-      double[] values, double min, double max, int range, int[] output, int count) {
-    for (int index = 0; index < count; index += DOUBLE_LANES) {
-      DoubleVector value = DoubleVector.fromArray(DOUBLES, values, index);
-      VectorMask<Double> isInside =
-          value.compare(VectorOperators.GE, min).and(value.compare(VectorOperators.LE, max));
-      IntVector.fromArray(HALF_INTS, output, index)
-          .blend(range, isInside.cast(HALF_INTS))
           .intoArray(output, index);
     }
   }

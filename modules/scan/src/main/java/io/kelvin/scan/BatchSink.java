@@ -13,9 +13,6 @@ public interface BatchSink {
     return true;
   }
 
-  /** Is called during a page that can take long, to show that the scan advances. */
-  default void recordProgress() {}
-
   /**
    * Returns false if the block's batches would be discarded. A scan of footprints asks before each
    * batch, because one chunk can yield any number of them.

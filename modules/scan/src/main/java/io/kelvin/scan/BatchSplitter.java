@@ -18,7 +18,7 @@ final class BatchSplitter {
   private static final int MAX_PASS_COUNT = 8;
   private static final int BUFFER_COUNT = 4;
   private static final int INDEX_CACHE_SIZE = 64;
-  static final BatchSink NO_SINK = (_, _) -> {};
+  private static final BatchSink NO_SINK = (_, _) -> {};
 
   private final ScanPlan plan;
   private final PageColumn[] columns;

@@ -8,7 +8,6 @@ import io.kelvin.core.CellMapping;
 import io.kelvin.core.GeographicMapping;
 import io.kelvin.core.Grid;
 import io.kelvin.core.ProjectedMapping;
-import io.kelvin.core.ZoneMapping;
 import io.kelvin.format.ChunkShape;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorOperators;
@@ -38,7 +37,6 @@ abstract class CellMapper {
     return switch (layout.grid().mapping()) {
       case GeographicMapping mapping -> new GeographicCellMapper(layout, mapping);
       case ProjectedMapping mapping -> new ProjectedCellMapper(layout, mapping);
-      case ZoneMapping _ -> throw new IllegalArgumentException("zones need their index");
     };
   }
 
@@ -53,7 +51,7 @@ abstract class CellMapper {
       ChunkPlan chunkPlan,
       PageColumn latitudes,
       PageColumn longitudes,
-      int layer,
+      int step,
       long[] selection,
       int start,
       int count);
@@ -82,43 +80,18 @@ abstract class CellMapper {
     }
   }
 
-  /** Moves readings that were mapped to layer 0 to their {@code layers}. */
-  void applyLayers(int[] layers, int count) {
-    int layersPerBlock = layout.layersPerBlock();
-    int layerShift = layout.widthLog2() + layout.heightLog2();
-    int spatialBlockCount = layout.getSpatialBlockCount();
-    // Unlike a division, this product is vectorized. It is at least half a layer from an integer.
-    double rangesPerLayer = 1.0 / layersPerBlock;
-    int[] layerRanges = rows;
-    for (int index = 0; index < count; index++) {
-      layerRanges[index] = (int) ((layers[index] + 0.5) * rangesPerLayer);
-    }
-    for (int index = 0; index < count; index += INT_LANES) {
-      IntVector layerRange = IntVector.fromArray(INTS, layerRanges, index);
-      IntVector.fromArray(INTS, layers, index)
-          .sub(layerRange.mul(layersPerBlock))
-          .lanewise(VectorOperators.LSHL, layerShift)
-          .add(IntVector.fromArray(INTS, cells, index))
-          .intoArray(cells, index);
-      layerRange
-          .mul(spatialBlockCount)
-          .add(IntVector.fromArray(INTS, blockKeys, index))
-          .intoArray(blockKeys, index);
-    }
-  }
-
-  static int getBlockKey(BlockLayout layout, int layer, int row, int column) {
-    return getFirstKey(layout, layer)
+  static int getBlockKey(BlockLayout layout, int step, int row, int column) {
+    return getFirstKey(layout, step)
         + (row >> layout.heightLog2()) * layout.getBlockColumnCount()
         + (column >> layout.widthLog2());
   }
 
-  static int getFirstKey(BlockLayout layout, int layer) {
-    return layer / layout.layersPerBlock() * layout.getSpatialBlockCount();
+  static int getFirstKey(BlockLayout layout, int step) {
+    return step / layout.stepsPerBlock() * layout.getSpatialBlockCount();
   }
 
   /** Computes {@link #cells} and {@link #blockKeys} from {@link #rows} and {@link #columns}. */
-  void combineIndices(int layer, int count) {
+  void combineIndices(int step, int count) {
     int lastColumn = grid.width() - 1;
     int lastRow = grid.height() - 1;
     int widthLog2 = layout.widthLog2();
@@ -126,8 +99,8 @@ abstract class CellMapper {
     int columnMask = (1 << widthLog2) - 1;
     int rowMask = (1 << heightLog2) - 1;
     int blockColumnCount = layout.getBlockColumnCount();
-    int firstCell = layout.getCellInBlock(layer, 0, 0);
-    int firstKey = getFirstKey(layout, layer);
+    int firstCell = layout.getCellInBlock(step, 0, 0);
+    int firstKey = getFirstKey(layout, step);
     for (int index = 0; index < count; index += INT_LANES) {
       IntVector column = IntVector.fromArray(INTS, columns, index).min(lastColumn);
       IntVector row = IntVector.fromArray(INTS, rows, index).min(lastRow);

@@ -22,7 +22,7 @@ final class CentreRasterizer extends Rasterizer {
   }
 
   @Override
-  void addRow(int layer, int row) {
+  void addRow(int step, int row) {
     double level = polygon.getLevel(row + 0.5);
     for (int side = 0; side < polygon.starts.count; side++) {
       // Both neighbours compute the crossing from the lower end, and so get the same bits.
@@ -36,7 +36,7 @@ final class CentreRasterizer extends Rasterizer {
         differences[column - firstColumn] += isRising ? 1 : -1;
       }
     }
-    int firstCell = layout.getCellInBlock(layer, row, firstColumn);
+    int firstCell = layout.getCellInBlock(step, row, firstColumn);
     long windingNumber = 0;
     for (int index = 0; index < endColumn - firstColumn; index++) {
       windingNumber += differences[index];

@@ -17,8 +17,7 @@ import org.jspecify.annotations.Nullable;
  *     to {@code longitude - west}; otherwise NaN
  * @param quantumAxes present if lat and lon can be mapped from their quanta
  * @param float32Axes present if lat and lon are decoded as float32, for the mapping alone
- * @param layer the layer of all readings, or -1 if it must be found per reading
- * @param layerIndices see {@link LayerPlanner#findIndices}
+ * @param step the time step of all readings, or -1 if it must be found per reading
  * @param blockKey the key of the block of all readings, or -1 if it must be found per reading
  * @param conditions the conjuncts of {@code where} that may be false or missing
  * @param dropsMissing whether some reading may lack every primary input
@@ -33,8 +32,7 @@ record ChunkPlan(
     double longitudeShift,
     @Nullable QuantumAxes quantumAxes,
     @Nullable Float32Axes float32Axes,
-    int layer,
-    int[] layerIndices,
+    int step,
     int blockKey,
     Condition[] conditions,
     boolean needsMask,
@@ -53,7 +51,6 @@ record ChunkPlan(
           null,
           null,
           0,
-          new int[0],
           0,
           new Condition[0],
           false,

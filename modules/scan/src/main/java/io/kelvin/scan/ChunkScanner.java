@@ -4,7 +4,6 @@ import static io.kelvin.format.TileIndex.LAT_COLUMN;
 import static io.kelvin.format.TileIndex.LON_COLUMN;
 import static io.kelvin.format.TileIndex.TIME_COLUMN;
 
-import io.kelvin.core.ZoneMapping;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -28,11 +27,6 @@ public final class ChunkScanner {
   private final PageFilter[] filters;
 
   private final CellMapper mapper;
-
-  /** The mapper if the grid is zones. */
-  private final @Nullable ZoneCellMapper zoneMapper;
-
-  private final LayerMapper layerMapper;
   private final BatchSplitter splitter;
 
   /** Replaces the mapper and the splitter if the query has footprints. */
@@ -49,15 +43,7 @@ public final class ChunkScanner {
         plan.conjuncts.stream()
             .map(conjunct -> new PageFilter(conjunct, columns))
             .toArray(PageFilter[]::new);
-    zoneMapper =
-        plan.layout.grid().mapping() instanceof ZoneMapping
-            ? new ZoneCellMapper(
-                plan.layout,
-                plan.geometryIndexes,
-                plan.distanceColumn < 0 ? null : constants[plan.distanceColumn])
-            : null;
-    mapper = zoneMapper == null ? CellMapper.create(plan.layout) : zoneMapper;
-    layerMapper = new LayerMapper(plan.layerPlanner, columns);
+    mapper = CellMapper.create(plan.layout);
     splitter = new BatchSplitter(plan, columns, mapper);
     spreader = plan.layout.grid().hasFootprints() ? new FootprintSpreader(plan, columns) : null;
   }
@@ -80,9 +66,6 @@ public final class ChunkScanner {
     }
     mapper.beginChunk(reader.getShape());
     splitter.beginChunk(chunkPlan, sink);
-    if (zoneMapper != null) {
-      zoneMapper.setSink(sink);
-    }
     if (spreader != null) {
       spreader.beginChunk(chunkPlan, sink);
     }
@@ -94,55 +77,6 @@ public final class ChunkScanner {
       return;
     }
     Page.selectAll(selection, count);
-    if (zoneMapper != null) {
-      scanZones(zoneMapper, start, count);
-      return;
-    }
-    filterReadings(count);
-    if (spreader != null) {
-      if (chunkPlan.layer() < 0) {
-        layerMapper.mapPage(chunkPlan, selection, count);
-      }
-      spreader.addPage(selection, layerMapper.layers, count);
-    } else if (!Page.isEmpty(selection)) {
-      mapPositions(start, count);
-      mapLayers(count);
-      splitter.addPage(selection, count);
-    }
-  }
-
-  void endChunk() {
-    splitter.endChunk();
-    if (zoneMapper != null) {
-      zoneMapper.setSink(BatchSplitter.NO_SINK);
-    }
-    // An idle scanner must not keep the decoders that the reader discards.
-    System.arraycopy(constants, 0, columns, 0, columns.length);
-    if (spreader != null) {
-      spreader.endChunk();
-    }
-  }
-
-  private void scanZones(ZoneCellMapper zones, int start, int count) {
-    // The distance differs between a reading's zones, so a filter that can read it follows each.
-    boolean filtersRounds = plan.distanceColumn >= 0;
-    if (!filtersRounds) {
-      filterReadings(count);
-    }
-    if (Page.isEmpty(selection)) {
-      return;
-    }
-    mapPositions(start, count);
-    do {
-      if (filtersRounds) {
-        filterReadings(count);
-      }
-      mapLayers(count);
-      splitter.addPage(selection, count);
-    } while (zones.tryMapNextRound(Math.max(chunkPlan.layer(), 0), selection, count));
-  }
-
-  private void filterReadings(int count) {
     if (chunkPlan.dropsMissing() && plan.primaryColumns.length > 0) {
       deselectMissing();
     }
@@ -150,6 +84,21 @@ public final class ChunkScanner {
       if (!Page.isEmpty(selection)) {
         filters[condition.conjunct()].applyCondition(selection, count);
       }
+    }
+    if (spreader != null) {
+      spreader.addPage(selection, count);
+    } else if (!Page.isEmpty(selection)) {
+      mapReadings(start, count);
+      splitter.addPage(selection, count);
+    }
+  }
+
+  void endChunk() {
+    splitter.endChunk();
+    // An idle scanner must not keep the decoders that the reader discards.
+    System.arraycopy(constants, 0, columns, 0, columns.length);
+    if (spreader != null) {
+      spreader.endChunk();
     }
   }
 
@@ -170,24 +119,14 @@ public final class ChunkScanner {
     Page.intersect(selection, present, selection);
   }
 
-  private void mapPositions(int start, int count) {
-    int layer = Math.max(chunkPlan.layer(), 0);
+  private void mapReadings(int start, int count) {
+    int step = Math.max(chunkPlan.step(), 0);
     PageColumn latitudes = columns[LAT_COLUMN];
     PageColumn longitudes = columns[LON_COLUMN];
-    mapper.mapPage(chunkPlan, latitudes, longitudes, layer, selection, start, count);
-  }
-
-  /** Applies the mask, and moves the mapped readings to their layers. */
-  private void mapLayers(int count) {
+    mapper.mapPage(chunkPlan, latitudes, longitudes, step, selection, start, count);
     applyMask();
-    if (chunkPlan.layer() >= 0) {
-      return;
-    }
-    if (plan.layerPlanner.keys.isEmpty()) {
+    if (chunkPlan.step() < 0) {
       mapper.applyTimes(columns[TIME_COLUMN].getValues(), selection, count);
-    } else {
-      layerMapper.mapPage(chunkPlan, selection, count);
-      mapper.applyLayers(layerMapper.layers, count);
     }
   }
 }

@@ -1,6 +1,5 @@
 package io.kelvin.scan;
 
-import io.kelvin.core.Bounds;
 import io.kelvin.core.BucketFilter;
 import io.kelvin.format.TileIndex;
 import org.jspecify.annotations.Nullable;
@@ -15,16 +14,11 @@ interface CoordinatePlanner {
       ChunkPlan.@Nullable Float32Axes float32Axes,
       int blockKey) {}
 
-  /** Returns false only if no position within bounds that intersect the grid is in a cell. */
-  default boolean reachesCells(Bounds bounds) {
-    return true;
-  }
-
   /**
    * Plans a chunk, and updates the elements LAT_COLUMN and LON_COLUMN of the three arrays, which
    * are indexed by the query's column.
    *
-   * @param layer see {@link ChunkPlan#layer}
+   * @param step see {@link ChunkPlan#step}
    * @param isNeeded whether a column is decoded; on entry, whether an expression reads it. A
    *     coordinate that is not decoded maps as its least value does
    * @param sourceColumns the tile's column to decode
@@ -33,7 +27,7 @@ interface CoordinatePlanner {
   Plan planChunk(
       TileIndex index,
       int chunk,
-      int layer,
+      int step,
       boolean needsMask,
       boolean[] isNeeded,
       int[] sourceColumns,

@@ -6,7 +6,7 @@ import java.util.List;
 /**
  * The edges of a mask in a grid of cells, for the exact test of one point. Immutable.
  *
- * <p>The test needs only the edges near the point's cell, because {@link Edge#getTerm} of any other
+ * <p>The test needs only the edges near the point's cell, because {@link #getTerm} of any other
  * edge is constant within the cell.
  */
 final class EdgeIndex {
@@ -74,9 +74,19 @@ final class EdgeIndex {
         return true;
       }
       polygon = edge.polygon();
-      isInside ^= constantTerms[entry] ^ edge.getTerm(latitude, longitude, meridian);
+      isInside ^= constantTerms[entry] ^ getTerm(edge, latitude, longitude, meridian);
     }
     return isInside;
+  }
+
+  /**
+   * Returns the parity of the ray's crossing of the edge, and of the edge's ends that are south of
+   * the point and east of {@code meridian}. The ends cancel in a ring, where each occurs twice.
+   */
+  private static boolean getTerm(Edge edge, double latitude, double longitude, double meridian) {
+    return (edge.spansLatitude(latitude) && longitude < edge.getCrossingLongitude(latitude))
+        ^ (edge.southLatitude() <= latitude && edge.southLongitude() > meridian)
+        ^ (edge.northLatitude() <= latitude && edge.northLongitude() > meridian);
   }
 
   /** An axis gets few intervals if each of its boundaries cuts many edges. */
@@ -137,7 +147,7 @@ final class EdgeIndex {
         boolean addsParity = edge.polygon() != polygon && polygons.get(edge.polygon());
         polygon = edge.polygon();
         coveringCount -= addsParity ? 1 : 0;
-        constantTerms[entry] = addsParity ^ edge.getTerm(latitude, meridian, meridian);
+        constantTerms[entry] = addsParity ^ getTerm(edge, latitude, meridian, meridian);
       }
       coveredCells.set(cell, coveringCount > 0);
       crossHalfCell(row, column, /* isEastHalf= */ false, polygons);
@@ -147,9 +157,14 @@ final class EdgeIndex {
   private void crossHalfCell(int row, int column, boolean isEastHalf, BitSet polygons) {
     int cell = row * columns.count() + column;
     double latitude = rows.getValue(row + 0.5);
+    double meridian = columns.getValue(column + 0.5);
     for (int entry = cellStarts[cell]; entry < cellStarts[cell + 1]; entry++) {
-      if (entries[entry].crossesHalfCell(latitude, columns, column, isEastHalf)) {
-        polygons.flip(entries[entry].polygon());
+      Edge edge = entries[entry];
+      if (edge.spansLatitude(latitude)) {
+        double crossing = edge.getCrossingLongitude(latitude);
+        if (columns.getIndex(crossing) == column && (meridian < crossing) == isEastHalf) {
+          polygons.flip(edge.polygon());
+        }
       }
     }
   }

@@ -3,6 +3,7 @@ package io.kelvin.scan;
 import static io.kelvin.core.FootprintColumns.CORNER_COUNT;
 import static io.kelvin.format.TileIndex.LAT_COLUMN;
 import static io.kelvin.format.TileIndex.LON_COLUMN;
+import static io.kelvin.format.TileIndex.TIME_COLUMN;
 import static io.kelvin.scan.OutlineTracer.MAX_RING_COUNT;
 
 import io.kelvin.core.CellMapping;
@@ -50,7 +51,8 @@ final class FootprintSpreader {
     this.plan = plan;
     this.columns = columns;
     grid = plan.layout.grid();
-    registers = plan.inputProgram.createPageRegisters(columns.length);
+    registers = new double[plan.inputProgram.registerCount()][];
+    Arrays.setAll(registers, register -> new double[register < columns.length ? 0 : Page.LENGTH]);
     selections = new long[plan.inputProgram.selectionCount()][Page.WORD_COUNT];
     tracer = new OutlineTracer(grid.mapping().getCutLongitude());
     locator = grid.mapping().newLocator();
@@ -83,8 +85,7 @@ final class FootprintSpreader {
     }
   }
 
-  /** Reads {@code layers} only if the chunk has no {@link ChunkPlan#layer}. */
-  void addPage(long[] selection, int[] layers, int count) {
+  void addPage(long[] selection, int count) {
     if (Page.isEmpty(selection)) {
       return;
     }
@@ -106,7 +107,7 @@ final class FootprintSpreader {
       cells.setCount(positions.count);
       locator.locate(positions.y, positions.x, positions.count, cells.x, cells.y);
       for (int index = 0; index < readingCount; index++) {
-        spreadReading(readings[index], layers, MAX_RING_COUNT * index);
+        spreadReading(readings[index], MAX_RING_COUNT * index);
       }
     }
   }
@@ -131,8 +132,14 @@ final class FootprintSpreader {
     tracer.traceRings(cornerLatitudes, cornerLongitudes, positions, ringEnds, ringOffset);
   }
 
-  private void spreadReading(int reading, int[] layers, int ringOffset) {
-    int layer = chunkPlan.layer() >= 0 ? chunkPlan.layer() : layers[reading];
+  private void spreadReading(int reading, int ringOffset) {
+    int step =
+        chunkPlan.step() >= 0
+            ? chunkPlan.step()
+            : grid.findStep((long) columns[TIME_COLUMN].getValues()[reading]);
+    if (step < 0) {
+      return;
+    }
     for (int input = 0; input < batches.values.length; input++) {
       batches.values[input] = registers[plan.inputProgram.outputs()[input]][reading];
     }
@@ -143,22 +150,22 @@ final class FootprintSpreader {
             || limiter.tryConfine(
                 polygon, positions, ringEnds[ringOffset], ringEnds[ringOffset + MAX_RING_COUNT]))
         && !InvertedLobes.hasInvertedLobe(polygon)) {
-      rasterizer.addCells(layer);
+      rasterizer.addCells(step);
     } else if (!grid.samplesCentres()) {
-      addPoint(reading, layer);
+      addPoint(reading, step);
     }
   }
 
   /** Adds a reading without an area: all of it lies in one cell, of which it covers nothing. */
-  private void addPoint(int reading, int layer) {
+  private void addPoint(int reading, int step) {
     long cell =
         grid.mapping()
             .findCell(
                 columns[LAT_COLUMN].getValues()[reading], columns[LON_COLUMN].getValues()[reading]);
     int row = (int) (cell / grid.width());
     int column = (int) (cell % grid.width());
-    if (cell >= 0 && batches.selectBlock(layer, row, column)) {
-      batches.addCell(plan.layout.getCellInBlock(layer, row, column), 0, 1);
+    if (cell >= 0 && batches.selectBlock(step, row, column)) {
+      batches.addCell(plan.layout.getCellInBlock(step, row, column), 0, 1);
       batches.completeReading();
     }
   }

@@ -59,7 +59,7 @@ final class GeographicCellMapper extends CellMapper {
       ChunkPlan chunkPlan,
       PageColumn latitudes,
       PageColumn longitudes,
-      int layer,
+      int step,
       long[] selection,
       int start,
       int count) {
@@ -74,9 +74,9 @@ final class GeographicCellMapper extends CellMapper {
         Page.intersect(selection, latitudes.getPresent(), selection);
         longitudeKeys = selectQuanta(latitudeKeys, longitudeKeys, quantumAxes, selection, count);
       }
-      mapQuanta(latitudeKeys, longitudeKeys, quantumAxes, layer, needsKeys, count);
+      mapQuanta(latitudeKeys, longitudeKeys, quantumAxes, step, needsKeys, count);
     } else if (hasImageAxes || ImageMapper.canMap(latitudes, longitudes)) {
-      ImageMapper image = prepareImage(latitudes, longitudes, layer);
+      ImageMapper image = prepareImage(latitudes, longitudes, step);
       image.mapCells(start, count, cells);
       if (needsKeys) {
         image.mapKeys(start, count, blockKeys);
@@ -90,24 +90,24 @@ final class GeographicCellMapper extends CellMapper {
           longitudes.getFloats(false),
           axes,
           chunkPlan.longitudeShift(),
-          layer,
+          step,
           count);
     } else if (!chunkPlan.isInterior()) {
-      mapBoundary(latitudes.getValues(), longitudes.getValues(), layer, selection, count);
+      mapBoundary(latitudes.getValues(), longitudes.getValues(), step, selection, count);
     } else if (latitudes.isConstant() && longitudes.isConstant()) {
-      mapConstant(latitudes.getValues()[0], longitudes.getValues()[0], layer, count);
+      mapConstant(latitudes.getValues()[0], longitudes.getValues()[0], step, count);
     } else {
       mapInterior(
-          latitudes.getValues(), longitudes.getValues(), chunkPlan.longitudeShift(), layer, count);
+          latitudes.getValues(), longitudes.getValues(), chunkPlan.longitudeShift(), step, count);
     }
   }
 
-  private ImageMapper prepareImage(PageColumn latitudes, PageColumn longitudes, int layer) {
+  private ImageMapper prepareImage(PageColumn latitudes, PageColumn longitudes, int step) {
     if (imageMapper == null) {
       imageMapper = new ImageMapper(layout, grid);
     }
     if (!hasImageAxes) {
-      imageMapper.mapAxes(latitudes, longitudes, shape, layer);
+      imageMapper.mapAxes(latitudes, longitudes, shape, step);
       hasImageAxes = true;
     }
     return imageMapper;
@@ -115,16 +115,16 @@ final class GeographicCellMapper extends CellMapper {
 
   /** Maps readings that are all in the grid, at {@code (longitude - west) + longitudeShift}. */
   void mapInterior(
-      double[] latitudes, double[] longitudes, double longitudeShift, int layer, int count) {
+      double[] latitudes, double[] longitudes, double longitudeShift, int step, int count) {
     AxisKernels.mapInterior(
         longitudes, grid.west(), longitudeShift, tolerance, columnScale, columns, count);
     AxisKernels.mapInterior(latitudes, grid.south(), 0, tolerance, rowScale, rows, count);
-    combineIndices(layer, count);
+    combineIndices(step, count);
   }
 
   /** Maps readings that are all in the cell of the given coordinates. */
-  void mapConstant(double latitude, double longitude, int layer, int count) {
-    setCell(0, layer, grid.findRow(latitude), grid.findColumn(longitude));
+  void mapConstant(double latitude, double longitude, int step, int count) {
+    setCell(0, step, grid.findRow(latitude), grid.findColumn(longitude));
     Arrays.fill(cells, 0, count, cells[0]);
     Arrays.fill(blockKeys, 0, count, blockKeys[0]);
   }
@@ -168,7 +168,7 @@ final class GeographicCellMapper extends CellMapper {
       int[] latitudes,
       int[] longitudes,
       ChunkPlan.QuantumAxes axes,
-      int layer,
+      int step,
       boolean needsKeys,
       int count) {
     float rowBias = axes.rows().getBias();
@@ -180,10 +180,10 @@ final class GeographicCellMapper extends CellMapper {
     int columnMask = (1 << widthLog2) - 1;
     int rowMask = ((1 << heightLog2) - 1) << widthLog2;
     int blockColumnCount = layout.getBlockColumnCount();
-    int firstCell = layout.getCellInBlock(layer, 0, 0);
+    int firstCell = layout.getCellInBlock(step, 0, 0);
     // The bits of INTEGER_BIAS lie above those of a cell, and add a constant to every key.
     int firstKey =
-        getFirstKey(layout, layer)
+        getFirstKey(layout, step)
             - (INTEGER_BIAS_BITS >>> heightLog2) * blockColumnCount
             - (INTEGER_BIAS_BITS >>> widthLog2);
     for (int index = 0; index < count; index += INT_LANES) {
@@ -221,35 +221,34 @@ final class GeographicCellMapper extends CellMapper {
       float[] longitudes,
       ChunkPlan.Float32Axes axes,
       double longitudeShift,
-      int layer,
+      int step,
       int count) {
-    approximateCells(latitudes, longitudes, axes.rows(), axes.columns(), layer, count);
+    approximateCells(latitudes, longitudes, axes.rows(), axes.columns(), step, count);
     if (Page.countSelected(uncertain) > MAX_CORRECTION_COUNT) {
       AxisKernels.mapInterior(
           longitudes, grid.west(), longitudeShift, tolerance, columnScale, columns, count);
       AxisKernels.mapInterior(latitudes, grid.south(), 0, tolerance, rowScale, rows, count);
-      combineIndices(layer, count);
+      combineIndices(step, count);
       return;
     }
     for (int index = Page.findSelected(uncertain, 0);
         index >= 0 && index < count;
         index = Page.findSelected(uncertain, index + 1)) {
-      setCell(index, layer, grid.findRow(latitudes[index]), grid.findColumn(longitudes[index]));
+      setCell(index, step, grid.findRow(latitudes[index]), grid.findColumn(longitudes[index]));
     }
   }
 
-  private void setCell(int index, int layer, int row, int column) {
-    cells[index] = layout.getCellInBlock(layer, row, column);
-    blockKeys[index] = getBlockKey(layout, layer, row, column);
+  private void setCell(int index, int step, int row, int column) {
+    cells[index] = layout.getCellInBlock(step, row, column);
+    blockKeys[index] = getBlockKey(layout, step, row, column);
   }
 
   /** Maps any readings, and removes those outside the grid from {@code selection}. */
-  void mapBoundary(
-      double[] latitudes, double[] longitudes, int layer, long[] selection, int count) {
+  void mapBoundary(double[] latitudes, double[] longitudes, int step, long[] selection, int count) {
     AxisKernels.mapAnyLongitudes(longitudes, grid, columns, count);
     AxisKernels.mapAnyLatitudes(latitudes, grid, rows, count);
     AxisKernels.deselectNegative(columns, rows, selection, count);
-    combineIndices(layer, count);
+    combineIndices(step, count);
   }
 
   /**
@@ -261,15 +260,15 @@ final class GeographicCellMapper extends CellMapper {
       float[] longitudes,
       Float32Axis rowAxis,
       Float32Axis columnAxis,
-      int layer,
+      int step,
       int count) {
     int widthLog2 = layout.widthLog2();
     int heightLog2 = layout.heightLog2();
     int columnMask = (1 << widthLog2) - 1;
     int rowMask = (1 << heightLog2) - 1;
     int blockColumnCount = layout.getBlockColumnCount();
-    int firstCell = layout.getCellInBlock(layer, 0, 0);
-    int firstKey = getFirstKey(layout, layer);
+    int firstCell = layout.getCellInBlock(step, 0, 0);
+    int firstKey = getFirstKey(layout, step);
     Arrays.fill(uncertain, 0);
     long bits = 0;
     for (int index = 0; index < Page.getWordCount(count) * Long.SIZE; index += INT_LANES) {

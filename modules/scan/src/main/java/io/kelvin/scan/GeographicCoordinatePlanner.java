@@ -32,7 +32,7 @@ final class GeographicCoordinatePlanner implements CoordinatePlanner {
   public Plan planChunk(
       TileIndex index,
       int chunk,
-      int layer,
+      int step,
       boolean needsMask,
       boolean[] isNeeded,
       int[] sourceColumns,
@@ -81,7 +81,7 @@ final class GeographicCoordinatePlanner implements CoordinatePlanner {
             : createFloat32Axes(index, sourceColumns, latitudes, longitudes, shift);
     isNeeded[LAT_COLUMN] |= decodesLatitudes;
     isNeeded[LON_COLUMN] |= decodesLongitudes;
-    int blockKey = isInterior && layer >= 0 ? findBlockKey(layer, latitudes, longitudes) : -1;
+    int blockKey = isInterior && step >= 0 ? findBlockKey(step, latitudes, longitudes) : -1;
     return new Plan(bucketFilters, shift, quantumAxes, axes, blockKey);
   }
 
@@ -100,13 +100,13 @@ final class GeographicCoordinatePlanner implements CoordinatePlanner {
   }
 
   /** Returns {@link ChunkPlan#blockKey} for an interior chunk, whose mapping is monotonic. */
-  private int findBlockKey(int layer, ValueRange latitudes, ValueRange longitudes) {
+  private int findBlockKey(int step, ValueRange latitudes, ValueRange longitudes) {
     int minKey =
         CellMapper.getBlockKey(
-            layout, layer, mapping.findRow(latitudes.min()), mapping.findColumn(longitudes.min()));
+            layout, step, mapping.findRow(latitudes.min()), mapping.findColumn(longitudes.min()));
     int maxKey =
         CellMapper.getBlockKey(
-            layout, layer, mapping.findRow(latitudes.max()), mapping.findColumn(longitudes.max()));
+            layout, step, mapping.findRow(latitudes.max()), mapping.findColumn(longitudes.max()));
     return minKey == maxKey ? minKey : -1;
   }
 

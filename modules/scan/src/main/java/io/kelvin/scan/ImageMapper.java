@@ -38,13 +38,13 @@ final class ImageMapper {
   }
 
   /** Maps the axes of a chunk that it {@link #canMap}. */
-  void mapAxes(PageColumn latitudes, PageColumn longitudes, ChunkShape shape, int layer) {
+  void mapAxes(PageColumn latitudes, PageColumn longitudes, ChunkShape shape, int step) {
     rowLength = shape.rowLength();
     int rowCount = shape.getRowCount();
     latitudes.convertAxis(degrees, rowCount);
     AxisKernels.mapAnyLatitudes(degrees, grid, rowCells, rowCount);
-    int firstCell = layout.getCellInBlock(layer, 0, 0);
-    int firstKey = CellMapper.getFirstKey(layout, layer);
+    int firstCell = layout.getCellInBlock(step, 0, 0);
+    int firstKey = CellMapper.getFirstKey(layout, step);
     for (int index = 0; index < rowCount; index++) {
       int row = Math.min(rowCells[index], grid.height() - 1);
       rowKeys[index] = firstKey + (row >> layout.heightLog2()) * layout.getBlockColumnCount();

@@ -22,7 +22,7 @@ final class MaskIndex {
 
   private static final int RASTER_SIDE = 512;
 
-  static final double MAX_LATITUDE = Math.nextDown(90.0);
+  private static final double MAX_LATITUDE = Math.nextDown(90.0);
   private static final byte OUTSIDE_BIT = 1;
   private static final byte INSIDE_BIT = 2;
   private static final byte NEAR_EDGE = OUTSIDE_BIT | INSIDE_BIT;

@@ -55,13 +55,13 @@ final class OverlapBatches {
    * Directs {@link #addCell} to the block of a cell, until {@link #completeReading}. Returns false
    * if the sink does not need that block.
    */
-  boolean selectBlock(int layer, int row, int column) {
+  boolean selectBlock(int step, int row, int column) {
     current = slots[2 * ((row >> layout.heightLog2()) & 1) + ((column >> layout.widthLog2()) & 1)];
-    int blockKey = CellMapper.getBlockKey(layout, layer, row, column);
+    int blockKey = CellMapper.getBlockKey(layout, step, row, column);
     if (current.blockKey != blockKey) {
       emitBatch(current);
       current.blockKey = blockKey;
-      current.block = layout.getBlockOfCell(layer, row, column);
+      current.block = layout.getBlockOfCell(step, row, column);
       current.isNeeded = sink.isBlockNeeded(current.block);
     }
     rowCount = current.batch.count;

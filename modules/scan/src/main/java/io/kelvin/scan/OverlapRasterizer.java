@@ -41,7 +41,7 @@ final class OverlapRasterizer extends Rasterizer {
   }
 
   @Override
-  void addRow(int layer, int row) {
+  void addRow(int step, int row) {
     double low = getLevel(row);
     double high = getLevel(row + 1);
     if (high <= low) {
@@ -68,7 +68,7 @@ final class OverlapRasterizer extends Rasterizer {
       }
     }
     emitRow(
-        layout.getCellInBlock(layer, row, firstColumn),
+        layout.getCellInBlock(step, row, firstColumn),
         unitArea / (high - low),
         unitArea / Math.abs(polygon.signedArea));
   }

@@ -87,15 +87,6 @@ final class PageColumn {
     }
   }
 
-  /** Gives a column without a decoder these values, of which any may be missing. */
-  void setValues(double[] newValues, int count) {
-    values = newValues;
-    isFloat32 = false;
-    SelectionKernels.selectPresent(values, present, count);
-    hasValues = true;
-    hasPresent = true;
-  }
-
   boolean isConstant() {
     return decoder == null;
   }

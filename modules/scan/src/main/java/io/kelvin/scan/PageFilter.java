@@ -34,7 +34,8 @@ final class PageFilter {
     where = conjunct.program();
     this.columns = columns;
     keyFilter = conjunct.keyCondition() == null ? null : new KeyFilter(conjunct.keyCondition());
-    registers = where.createPageRegisters(columns.length);
+    registers = new double[where.registerCount()][];
+    Arrays.setAll(registers, register -> new double[register < columns.length ? 0 : Page.LENGTH]);
     selections = new long[where.selectionCount()][Page.WORD_COUNT];
   }
 

@@ -1,6 +1,5 @@
 package io.kelvin.scan;
 
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -25,13 +24,6 @@ record Program(
   interface Instruction {
     void execute(
         double[][] registers, long[][] selections, boolean[] float32Columns, int readingCount);
-  }
-
-  /** Returns registers for a page; the caller sets those of the columns before each execution. */
-  double[][] createPageRegisters(int columnCount) {
-    double[][] registers = new double[registerCount][];
-    Arrays.setAll(registers, register -> new double[register < columnCount ? 0 : Page.LENGTH]);
-    return registers;
   }
 
   boolean isOutput(int register) {

@@ -122,8 +122,6 @@ final class ProgramCompiler {
           (x, y, _, output, count) -> BitwiseKernels.combineBits(x, y, -1, -1, output, count);
       case BIT_XOR ->
           (x, y, _, output, count) -> BitwiseKernels.combineBits(x, y, 0, -1, output, count);
-      case YEAR, MONTH, DAY, DAYOFYEAR, HOUR ->
-          (x, _, _, output, count) -> ScalarKernel.applyCalendar(operator, x, output, count);
       case SHIFT_RIGHT ->
           (x, y, _, output, count) -> BitwiseKernels.shiftRight(x, y, output, count);
       default ->

@@ -20,7 +20,7 @@ final class ProjectedCellMapper extends CellMapper {
       ChunkPlan chunkPlan,
       PageColumn latitudes,
       PageColumn longitudes,
-      int layer,
+      int step,
       long[] selection,
       int start,
       int count) {
@@ -29,6 +29,6 @@ final class ProjectedCellMapper extends CellMapper {
     AxisKernels.mapRange(fractionalColumns, 0, layout.grid().width(), 0, 1, columns, count);
     AxisKernels.mapRange(fractionalRows, 0, layout.grid().height(), 0, 1, rows, count);
     AxisKernels.deselectNegative(columns, rows, selection, count);
-    combineIndices(layer, count);
+    combineIndices(step, count);
   }
 }

@@ -13,7 +13,7 @@ record ProjectedCoordinatePlanner(ProjectedMapping mapping) implements Coordinat
   public Plan planChunk(
       TileIndex index,
       int chunk,
-      int layer,
+      int step,
       boolean needsMask,
       boolean[] isNeeded,
       int[] sourceColumns,

@@ -25,10 +25,10 @@ abstract sealed class Rasterizer permits CentreRasterizer, OverlapRasterizer {
   }
 
   /** Adds the polygon's cells in one row of the current block to the batches. */
-  abstract void addRow(int layer, int row);
+  abstract void addRow(int step, int row);
 
   /** Adds the cells of the polygon, whose area must be finite and not 0, to the batches. */
-  final void addCells(int layer) {
+  final void addCells(int step) {
     int minColumn = clampEdge(Math.floor(polygon.minColumn), grid.width());
     int columnLimit = clampEdge(Math.ceil(polygon.maxColumn), grid.width());
     int rowLimit = clampEdge(Math.ceil(polygon.maxRow), grid.height());
@@ -38,12 +38,12 @@ abstract sealed class Rasterizer permits CentreRasterizer, OverlapRasterizer {
       endRow = Math.min(rowLimit, getBlockEnd(firstRow, layout.heightLog2()));
       for (firstColumn = minColumn; firstColumn < columnLimit; firstColumn = endColumn) {
         endColumn = Math.min(columnLimit, getBlockEnd(firstColumn, layout.widthLog2()));
-        if (batches.selectBlock(layer, firstRow, firstColumn)) {
+        if (batches.selectBlock(step, firstRow, firstColumn)) {
           if (differences.length < endColumn - firstColumn + 1) {
             differences = new long[2 * (endColumn - firstColumn)];
           }
           for (int row = firstRow; row < endRow; row++) {
-            addRow(layer, row);
+            addRow(step, row);
           }
           batches.completeReading();
         }

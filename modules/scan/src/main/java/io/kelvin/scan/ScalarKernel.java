@@ -1,6 +1,5 @@
 package io.kelvin.scan;
 
-import io.kelvin.core.CalendarFunctions;
 import io.kelvin.core.Operator;
 
 /**
@@ -33,26 +32,6 @@ final class ScalarKernel {
     }
     for (; index < count; index++) {
       output[index] = operator.apply(first[index], second[index], 0);
-    }
-  }
-
-  /** Computes a calendar function once for each run of times within one hour. */
-  static void applyCalendar(Operator operator, double[] seconds, double[] output, int count) {
-    double hourStart = Double.NaN;
-    double field = Double.NaN;
-    for (int index = 0; index < count; index++) {
-      double time = seconds[index];
-      if (!(time >= hourStart && time < hourStart + CalendarFunctions.SECONDS_PER_HOUR)) {
-        field = operator.apply(time, 0, 0);
-        long wholeSeconds = (long) Math.floor(time);
-        hourStart =
-            Double.isNaN(field)
-                ? Double.NaN
-                : (double)
-                    (wholeSeconds
-                        - Math.floorMod(wholeSeconds, CalendarFunctions.SECONDS_PER_HOUR));
-      }
-      output[index] = field;
     }
   }
 

@@ -4,14 +4,14 @@ import io.kelvin.core.Aggregate;
 import io.kelvin.core.BlockLayout;
 import io.kelvin.core.Expression;
 import io.kelvin.core.GeographicMapping;
+import io.kelvin.core.Mask;
 import io.kelvin.core.ProjectedMapping;
 import io.kelvin.core.Query;
 import io.kelvin.core.ScanMemory;
-import io.kelvin.core.ZoneGeometry;
-import io.kelvin.core.ZoneMapping;
 import io.kelvin.format.TileIndex;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** What a query needs from every chunk, compiled once. Thread-safe. */
@@ -37,23 +37,20 @@ public final class ScanPlan {
   final int[] footprintColumns;
 
   final CoordinatePlanner coordinatePlanner;
-  final LayerPlanner layerPlanner;
 
   private final Query query;
 
-  /** The plans of {@link #addCondition} share them. */
-  final GeometryIndexes geometryIndexes;
-
-  /** The column of {@link ZoneMapping#DISTANCE}, or -1 if no expression has that operand. */
-  final int distanceColumn;
+  /** Also the lock of its construction. The plans of {@link #addCondition} share it. */
+  private final AtomicReference<@Nullable MaskIndex> maskIndex;
 
   public ScanPlan(Query query, BlockLayout layout) {
-    this(query, layout, new GeometryIndexes(query));
+    this(query, layout, new AtomicReference<>());
   }
 
-  private ScanPlan(Query query, BlockLayout layout, GeometryIndexes geometryIndexes) {
+  private ScanPlan(
+      Query query, BlockLayout layout, AtomicReference<@Nullable MaskIndex> maskIndex) {
     this.query = query;
-    this.geometryIndexes = geometryIndexes;
+    this.maskIndex = maskIndex;
     this.layout = layout;
     inputs = query.getInputs();
     whereNode = graph.add(query.where() == null ? new Expression.Constant(1) : query.where());
@@ -64,11 +61,9 @@ public final class ScanPlan {
                     graph.add(
                         input instanceof Expression.Overlap overlap ? overlap.factor() : input))
             .toList();
-    layout.grid().grouping().getAxes().forEach(axis -> graph.add(axis.getKey()));
     footprintColumns =
         layout.grid().hasFootprints() ? FootprintSpreader.addColumns(graph) : new int[0];
     conjuncts = query.where() == null ? List.of() : Conjunct.splitCondition(graph, query.where());
-    layerPlanner = new LayerPlanner(layout.grid(), graph);
     inputProgram = ProgramCompiler.compileValues(graph, inputNodes);
     primaryInputs = findPrimaryInputs(query.aggregates(), inputs);
     int[] registers = Arrays.stream(primaryInputs).map(i -> inputProgram.outputs()[i]).toArray();
@@ -79,35 +74,39 @@ public final class ScanPlan {
         switch (layout.grid().mapping()) {
           case GeographicMapping mapping -> new GeographicCoordinatePlanner(layout, mapping);
           case ProjectedMapping mapping -> new ProjectedCoordinatePlanner(mapping);
-          case ZoneMapping _ -> new ZoneCoordinatePlanner(layout, geometryIndexes);
         };
-    distanceColumn =
-        layout.grid().hasDistances() ? graph.getColumnNames().indexOf(ZoneMapping.DISTANCE) : -1;
   }
 
-  /** Returns the plan for the readings that also meet {@code condition}, with these indexes. */
+  /** Returns the plan for the readings that also meet {@code condition}, with this mask index. */
   public ScanPlan addCondition(Expression condition) {
-    return new ScanPlan(query.addCondition(condition), layout, geometryIndexes);
+    return new ScanPlan(query.addCondition(condition), layout, maskIndex);
   }
 
-  /** Returns whether the query has a mask or zones whose index has not been built. */
-  public boolean needsGeometryIndexes() {
-    return !geometryIndexes.isBuilt();
+  /** Returns whether the query has a mask whose index has not been built. */
+  public boolean needsMaskIndex() {
+    return query.mask() != null && maskIndex.get() == null;
   }
 
   /**
-   * Builds those indexes, which the first scan would do otherwise. It can take seconds.
+   * Builds the mask's index, which the first scan would do otherwise. It can take seconds.
    *
-   * @param uploaded the geometry of zones that the query names by its hash, and otherwise null
-   * @param onStep called every few milliseconds; it can throw to abandon the indexes
+   * @param onStep called every few milliseconds; it can throw to abandon the index
    */
-  public void buildGeometryIndexes(@Nullable ZoneGeometry uploaded, Runnable onStep) {
-    geometryIndexes.buildIndexes(uploaded, onStep);
+  public void buildMaskIndex(Runnable onStep) {
+    Mask mask = query.mask();
+    synchronized (maskIndex) {
+      if (mask != null && maskIndex.get() == null) {
+        maskIndex.set(new MaskIndex(mask, onStep));
+      }
+    }
   }
 
   /** Returns null if the query has no mask. */
   @Nullable MaskIndex findMaskIndex() {
-    return geometryIndexes.findMaskIndex();
+    if (needsMaskIndex()) {
+      buildMaskIndex(() -> {});
+    }
+    return maskIndex.get();
   }
 
   /** Returns the number of the query's columns, with lat, lon and time. */
@@ -121,9 +120,6 @@ public final class ScanPlan {
     int registerCount =
         inputProgram.registerCount()
             + conjuncts.stream().mapToInt(c -> c.program().registerCount() - columnCount).sum()
-            + layerPlanner.keys.stream()
-                .mapToInt(k -> k.program().registerCount() - columnCount)
-                .sum()
             - columnCount;
     return ScanMemory.estimateScannerBytes(
         layout.grid(), columnCount, inputProgram.columns().length, registerCount);

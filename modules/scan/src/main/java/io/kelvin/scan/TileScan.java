@@ -38,9 +38,7 @@ public final class TileScan {
     float32Columns = new boolean[names.size()];
     for (int column = 0; column < tileColumns.length; column++) {
       tileColumns[column] =
-          column <= TIME_COLUMN
-              ? column
-              : column == plan.distanceColumn ? -1 : index.getColumnIndex(names.get(column));
+          column <= TIME_COLUMN ? column : index.getColumnIndex(names.get(column));
       float32Columns[column] =
           tileColumns[column] > TIME_COLUMN && index.decodesToFloat32(tileColumns[column]);
     }
@@ -73,15 +71,12 @@ public final class TileScan {
       return ChunkPlan.SKIPPED;
     }
     Bounds bounds = index.getBounds(chunk);
-    if (!grid.intersects(bounds) || !plan.coordinatePlanner.reachesCells(bounds)) {
+    if (!grid.intersects(bounds)) {
       return ChunkPlan.SKIPPED;
     }
     ValueRange[] columnRanges = new ValueRange[tileColumns.length];
     for (int column = 0; column < columnRanges.length; column++) {
       columnRanges[column] = ValueRange.ofColumn(index, chunk, tileColumns[column]);
-    }
-    if (plan.distanceColumn >= 0) {
-      columnRanges[plan.distanceColumn] = ValueRange.UNKNOWN;
     }
     ValueRange[] ranges = plan.graph.computeRanges(columnRanges, float32Columns);
     ValueRange where = ranges[plan.whereNode.id()];
@@ -101,14 +96,11 @@ public final class TileScan {
     if (coverage == MaskIndex.Coverage.OUTSIDE) {
       return ChunkPlan.SKIPPED;
     }
-    int[] layerIndices = plan.layerPlanner.findIndices(bounds, ranges, float32Columns);
-    if (layerIndices == null) {
-      return ChunkPlan.SKIPPED;
-    }
+    int firstStep = grid.findStep(bounds.minTimeMillis());
     return chooseColumns(
         chunk,
         columnRanges,
-        layerIndices,
+        firstStep == grid.findStep(bounds.maxTimeMillis()) ? firstStep : -1,
         coverage == MaskIndex.Coverage.PARTIAL,
         findConditions(ranges, columnRanges),
         mayLackAllInputs);
@@ -118,7 +110,7 @@ public final class TileScan {
   private ChunkPlan chooseColumns(
       int chunk,
       ValueRange[] ranges,
-      int[] layerIndices,
+      int step,
       boolean needsMask,
       ChunkPlan.Condition[] conditions,
       boolean dropsMissing) {
@@ -134,15 +126,11 @@ public final class TileScan {
         isNeeded[column] = true;
       }
     }
-    plan.layerPlanner.markColumns(layerIndices, isNeeded);
-    if (plan.distanceColumn >= 0) {
-      isNeeded[plan.distanceColumn] = false;
-    }
-    int layer = plan.layerPlanner.getLayer(layerIndices);
     int[] sourceColumns = tileColumns.clone();
     CoordinatePlanner.Plan coordinates =
         plan.coordinatePlanner.planChunk(
-            index, chunk, layer, needsMask, isNeeded, sourceColumns, ranges);
+            index, chunk, step, needsMask, isNeeded, sourceColumns, ranges);
+    isNeeded[TIME_COLUMN] |= step < 0;
     int[] decodedColumns = new int[ranges.length];
     int[] decodedTileColumns = new int[ranges.length];
     int[] constantColumns = new int[ranges.length];
@@ -169,8 +157,7 @@ public final class TileScan {
         coordinates.longitudeShift(),
         coordinates.quantumAxes(),
         coordinates.float32Axes(),
-        layer,
-        layerIndices,
+        step,
         coordinates.blockKey(),
         conditions,
         needsMask,

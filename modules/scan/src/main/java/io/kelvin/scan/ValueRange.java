@@ -1,6 +1,5 @@
 package io.kelvin.scan;
 
-import io.kelvin.core.CalendarFunctions;
 import io.kelvin.core.Operator;
 import io.kelvin.format.BitSummary;
 import io.kelvin.format.TileIndex;
@@ -15,7 +14,8 @@ import io.kelvin.format.TileIndex;
 record ValueRange(double min, double max, boolean mayBeMissing, BitSummary bits) {
   static final ValueRange MISSING =
       new ValueRange(Double.POSITIVE_INFINITY, Double.NEGATIVE_INFINITY, true);
-  static final ValueRange UNKNOWN = new ValueRange(-Double.MAX_VALUE, Double.MAX_VALUE, true);
+  private static final ValueRange UNKNOWN =
+      new ValueRange(-Double.MAX_VALUE, Double.MAX_VALUE, true);
 
   ValueRange(double min, double max, boolean mayBeMissing) {
     this(min, max, mayBeMissing, BitSummary.UNKNOWN);
@@ -101,10 +101,6 @@ record ValueRange(double min, double max, boolean mayBeMissing, BitSummary bits)
       case LESS, LESS_EQUAL, GREATER, GREATER_EQUAL, ADD, SUBTRACT, MULTIPLY, MIN, MAX ->
           applyToCorners(operator, first, second, mayBeMissing);
       case NEGATE, SQRT, FLOOR, CEIL, ROUND -> applyToCorners(operator, first, first, mayBeMissing);
-      case YEAR, MONTH, DAY, DAYOFYEAR, HOUR ->
-          CalendarFunctions.isMonotonic(operator, first.min, first.max)
-              ? applyToCorners(operator, first, first, mayBeMissing)
-              : UNKNOWN;
       case DIVIDE ->
           second.mayBeFalse() ? UNKNOWN : applyToCorners(operator, first, second, mayBeMissing);
       case WRAP_LONGITUDE ->

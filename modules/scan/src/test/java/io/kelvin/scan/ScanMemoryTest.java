@@ -92,9 +92,9 @@ class ScanMemoryTest {
   void planWithAnAddedConditionSharesTheMaskIndex() {
     ScanPlan plan = createPlan(MASKED_GRID);
     ScanPlan filtered = plan.addCondition(Expression.parse("time < 5"));
-    plan.buildGeometryIndexes(null, () -> {});
+    plan.buildMaskIndex(() -> {});
 
-    assertFalse(filtered.needsGeometryIndexes());
+    assertFalse(filtered.needsMaskIndex());
     assertSame(plan.findMaskIndex(), filtered.findMaskIndex());
   }
 

@@ -11,8 +11,6 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.regex.Pattern;
-import java.util.stream.StreamSupport;
 import java.util.zip.CRC32;
 import java.util.zip.CheckedInputStream;
 import java.util.zip.ZipException;
@@ -31,9 +29,6 @@ public final class Archives {
 
   private static final int MAX_TAR_PADDING_BYTES = 4 << 20;
   private static final int MAX_LINK_BYTES = 4096;
-
-  private static final Pattern ZARR_METADATA =
-      Pattern.compile("(.*/)?(zarr\\.json|\\.z(array|attrs|group|metadata))");
 
   private Archives() {}
 
@@ -73,7 +68,7 @@ public final class Archives {
             String target = new String(stream.readNBytes(MAX_LINK_BYTES), StandardCharsets.UTF_8);
             linkTargets.put(entry.getName(), Path.of(entry.getName()).resolveSibling(target));
           }
-        } else if (!entry.isDirectory() && !isOutdatedZarrMetadata(zip, entry)) {
+        } else if (!entry.isDirectory()) {
           try (var stream = new CheckedInputStream(zip.getInputStream(entry), new CRC32())) {
             writeMember(entry.getName(), stream, staging);
             if (stream.getChecksum().getValue() != entry.getCrc()) {
@@ -83,13 +78,6 @@ public final class Archives {
         }
       }
     }
-  }
-
-  /** A Zarr writer updates a zipped store's metadata by appending an entry of the same name. */
-  private static boolean isOutdatedZarrMetadata(ZipFile zip, ZipArchiveEntry entry) {
-    return ZARR_METADATA.matcher(entry.getName()).matches()
-        && StreamSupport.stream(zip.getEntries(entry.getName()).spliterator(), false)
-            .anyMatch(other -> other.getLocalHeaderOffset() > entry.getLocalHeaderOffset());
   }
 
   private static void extractTar(

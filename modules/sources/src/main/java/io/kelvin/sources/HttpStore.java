@@ -134,31 +134,6 @@ final class HttpStore implements AutoCloseable {
           .toList();
     }
 
-    /** The query is kept, since a signature can be valid for a whole container. */
-    @Override
-    public SourceFile resolveChild(String relativePath) {
-      return replacePath(
-          uri.getRawPath() + "/" + Urls.encodeSegment(relativePath).replace("%2F", "/"));
-    }
-
-    @Override
-    public SourceFile resolveParent() {
-      return replacePath(uri.getRawPath().replaceFirst("/[^/]*$", ""));
-    }
-
-    private HttpFile replacePath(String rawPath) {
-      String query = uri.getRawQuery() == null ? "" : "?" + uri.getRawQuery();
-      return new HttpFile(
-          URI.create(uri.getScheme() + "://" + uri.getRawAuthority() + rawPath + query),
-          null,
-          credentialUri);
-    }
-
-    @Override
-    public Optional<List<String>> listDirectories() {
-      return Optional.empty();
-    }
-
     private void checkStatus(Reply reply) throws IOException {
       int status = reply.response().getCode();
       if (status != 200) {

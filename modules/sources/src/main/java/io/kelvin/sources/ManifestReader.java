@@ -7,7 +7,6 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
-import java.io.LineNumberReader;
 import java.io.Reader;
 import java.nio.charset.Charset;
 import java.util.List;
@@ -36,8 +35,7 @@ public final class ManifestReader {
             .get();
     Charset charset =
         Charset.forName(Objects.requireNonNullElse(bytes.getBOMCharsetName(), "UTF-8"));
-    // This reader turns CR and CRLF into LF.
-    Reader reader = new LineNumberReader(new InputStreamReader(bytes, charset));
+    Reader reader = new BufferedReader(new InputStreamReader(bytes, charset));
     long lineNumber = 0;
     for (String line; (line = readLine(name, reader)) != null; ) {
       lineNumber++;
@@ -76,6 +74,9 @@ public final class ManifestReader {
   private static SourceEntry parseEntry(String text, SourceStores stores) {
     if (LocalFile.isUndecodable(text)) {
       throw createError("the line is not valid UTF-8; save the manifest in that encoding");
+    }
+    if (text.indexOf('\r') >= 0) {
+      throw createError("the line contains a carriage return; end lines with LF or CRLF");
     }
     if (!text.startsWith("{")) {
       return SourceEntry.ofFile(stores.getFile(text));

@@ -4,7 +4,6 @@ import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import java.io.FilterInputStream;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,13 +23,11 @@ import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.regions.providers.DefaultAwsRegionProviderChain;
 import software.amazon.awssdk.services.s3.S3Client;
-import software.amazon.awssdk.services.s3.model.CommonPrefix;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.S3Exception;
-import software.amazon.awssdk.services.s3.model.S3Object;
 
 /** Reads {@code s3://BUCKET/KEY}, with the AWS SDK's usual settings. Thread-safe. */
 final class S3Store implements AutoCloseable {
@@ -104,62 +101,30 @@ final class S3Store implements AutoCloseable {
           .toList();
     }
 
-    private String getPrefix() {
-      return key.isEmpty() || key.endsWith("/") ? key : key + "/";
-    }
-
-    @Override
-    public SourceFile resolveChild(String relativePath) {
-      return new S3File(bucket, getPrefix() + relativePath, null);
-    }
-
-    @Override
-    public SourceFile resolveParent() {
-      return new S3File(bucket, key.substring(0, Math.max(0, key.lastIndexOf('/'))), null);
-    }
-
-    @Override
-    public Optional<List<String>> listDirectories() {
-      List<String> names = new ArrayList<>();
-      int start = getPrefix().length();
-      listPages(
-          "/",
-          page ->
-              page.commonPrefixes().stream()
-                  .map(CommonPrefix::prefix)
-                  .forEach(prefix -> names.add(prefix.substring(start, prefix.length() - 1))));
-      return Optional.of(names);
-    }
-
     /** Passes each object below this prefix to {@code consumer}, with its relative path. */
     void listObjects(Consumer<Map.Entry<String, S3File>> consumer) {
-      int start = getPrefix().length();
-      listPages(
-          null,
-          page -> {
-            for (S3Object object : page.contents()) {
-              String revision = formatRevision(object.size(), object.eTag());
-              consumer.accept(
-                  Map.entry(
-                      object.key().substring(start), new S3File(bucket, object.key(), revision)));
-            }
-          });
-    }
-
-    private void listPages(@Nullable String delimiter, Consumer<ListObjectsV2Response> consumer) {
+      String prefix = key.isEmpty() || key.endsWith("/") ? key : key + "/";
       String token = null;
       do {
         ListObjectsV2Request request =
             ListObjectsV2Request.builder()
                 .bucket(bucket)
-                .prefix(getPrefix())
-                .delimiter(delimiter)
+                .prefix(prefix)
                 .continuationToken(token)
                 .build();
         ListObjectsV2Response page =
             Retries.runTransfer(
                 getLocation(), () -> sendRequest(() -> client.listObjectsV2(request)));
-        consumer.accept(page);
+        page.contents()
+            .forEach(
+                object ->
+                    consumer.accept(
+                        Map.entry(
+                            object.key().substring(prefix.length()),
+                            new S3File(
+                                bucket,
+                                object.key(),
+                                formatRevision(object.size(), object.eTag())))));
         token = page.nextContinuationToken();
       } while (token != null);
     }

@@ -31,15 +31,4 @@ public interface SourceFile {
 
   /** Returns the files of {@code names} in the same directory, or none if that is inaccessible. */
   List<SourceFile> resolveSiblings(List<String> names);
-
-  /** Takes this file for a directory. {@code relativePath} has slashes between its segments. */
-  SourceFile resolveChild(String relativePath);
-
-  /**
-   * Returns the directory of this file, which for a URL with a trailing slash is that without it.
-   */
-  SourceFile resolveParent();
-
-  /** Returns the names of the directories in this one, or nothing if the host cannot list them. */
-  Optional<List<String>> listDirectories() throws IOException;
 }

@@ -94,7 +94,7 @@ record StacAssets(SourceStores stores, @Nullable String assetKey, Predicate<Stri
     // The texts "nan", "inf" and "-inf" name values that are always missing.
     Object stated = band.get("nodata");
     Double nodata =
-        stated == null || String.valueOf(stated).matches("(?i)nan|[-+]?inf(inity)?")
+        stated == null || String.valueOf(stated).matches("(?i)nan|[-+]?inf")
             ? null
             : Json.asDouble(stated, "nodata");
     return new SourceEntry.Band(

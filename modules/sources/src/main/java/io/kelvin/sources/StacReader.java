@@ -102,7 +102,7 @@ public final class StacReader {
           ErrorCode.TOO_LARGE,
           "it exceeds " + MAX_DOCUMENT_BYTES + " bytes; request smaller pages");
     }
-    return PythonJson.parseObject(bytes);
+    return Json.parseObject(Json.decodeText(bytes));
   }
 
   /** Returns whether {@code document} has a link of {@code relation}. */

@@ -1,6 +1,7 @@
 package io.kelvin.cli.command;
 
 import io.kelvin.cli.console.Arguments;
+import io.kelvin.client.KelvinClient;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -9,11 +10,9 @@ public enum CommandType {
   DEMO("demo", "", "Run a query on a small cluster, and write Zarr and a PNG"),
   QUERY("query", "[QUERY.json]", "Run a query and write its result; '-' reads standard input"),
   EXPLAIN("explain", "[QUERY.json]", "Show the predicted cost of a query under each strategy"),
-  PROVENANCE("provenance", "OUTPUT", "List the tiles that a result was computed from"),
   INGEST("ingest", "DATASET [PATH_OR_URL]...", "Add files, directories, archives or URLs of tiles"),
   INSPECT("inspect", "FILE...", "Show what ingest would take from a file"),
   GENERATE("generate", "DATASET", "Fill a dataset with synthetic swaths"),
-  ZONES_UPLOAD("zones upload", "FILE", "Upload GeoJSON zones that are too large for a query"),
   DATASET_LIST("dataset list", "", "List the datasets"),
   DATASET_DESCRIBE("dataset describe", "DATASET", "Show variables, extent and size"),
   DATASET_TILES("dataset tiles", "DATASET", "List the tiles and their replicas"),
@@ -26,9 +25,6 @@ public enum CommandType {
   DATASET_UNDELETE("dataset undelete", "DATASET", "Undo the deletion of a dataset"),
   DATASET_LAYOUTS("dataset layouts", "DATASET", "Show the layouts that are saved with a dataset"),
   DATASET_REMOVE_LAYOUT("dataset remove-layout", "DATASET NAME", "Remove a saved layout"),
-  SNAPSHOT_PIN("snapshot pin", "DATASET NAME", "Keep a version of a dataset for later queries"),
-  SNAPSHOT_UNPIN("snapshot unpin", "DATASET NAME", "Stop keeping a pinned version"),
-  SNAPSHOT_LIST("snapshot list", "[DATASET]", "List the pinned versions"),
   QUERIES_LIST("queries list", "", "List queued, running and recent queries"),
   QUERIES_STATUS(
       "queries status", "QUERY_ID", "Show the state, progress and statistics of a query"),
@@ -87,14 +83,12 @@ public enum CommandType {
       case DEMO -> new DemoCommand();
       case QUERY -> new QueryCommand();
       case EXPLAIN -> new ExplainCommand();
-      case PROVENANCE -> new ProvenanceCommand();
       case INGEST -> new IngestCommand();
       case INSPECT -> new InspectCommand();
-      case ZONES_UPLOAD -> new ZonesUploadCommand();
       case GENERATE -> new GenerateCommand();
       case DATASET_LIST ->
           new ListCommand(
-              (client, _) -> client.listDatasets(),
+              KelvinClient::listDatasets,
               "datasets",
               List.of("name", "tile_count", "reading_count", "stored_bytes"));
       case DATASET_DESCRIBE ->
@@ -118,14 +112,9 @@ public enum CommandType {
           RequestCommand.of(
               (client, arguments) ->
                   client.removeLayout(arguments.getOperand(0), arguments.getOperand(1)));
-      case SNAPSHOT_PIN ->
-          RequestCommand.of(SnapshotCommands::pinSnapshot, SnapshotCommands.VERSION);
-      case SNAPSHOT_UNPIN -> RequestCommand.of(SnapshotCommands::unpinSnapshot);
-      case SNAPSHOT_LIST ->
-          new ListCommand(SnapshotCommands::listSnapshots, "snapshots", SnapshotCommands.COLUMNS);
       case QUERIES_LIST ->
           new ListCommand(
-              (client, _) -> client.listQueries(),
+              KelvinClient::listQueries,
               "queries",
               List.of(
                   "query_id", "user", "accepted_at", "state", "progress", "strategy", "reason"));
@@ -158,9 +147,7 @@ public enum CommandType {
       case USER_ADD -> RequestCommand.of(AdminCommands::addUser, AdminCommands.ROLE);
       case USER_LIST ->
           new ListCommand(
-              (client, _) -> client.getAdmin().listUsers(),
-              "users",
-              List.of("name", "role", "limits"));
+              client -> client.getAdmin().listUsers(), "users", List.of("name", "role", "limits"));
       case USER_SET_LIMITS ->
           RequestCommand.of(
               AdminCommands::setUserLimits,

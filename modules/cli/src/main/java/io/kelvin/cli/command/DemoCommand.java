@@ -55,7 +55,8 @@ final class DemoCommand implements Command {
       cluster.ingestTiles("demo", SyntheticDataset.ofSwaths(TILE_COUNT, TILE_SIZE, 1));
       terminal.printNote("Computing the mean sea surface temperature on a 0.5 degree grid");
       Map<String, Object> report = new QueryRunner(client, terminal).runQuery(QUERY, zarr);
-      picture.publishExport(zarr.path(), pictureOutput);
+      pictureOutput.publish(
+          picture.convertResult(zarr.path(), pictureOutput.getStagingDirectory()));
       report.put("picture", picture.path().toString());
       terminal.printResult(
           report,

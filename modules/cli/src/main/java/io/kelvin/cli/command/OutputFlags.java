@@ -11,15 +11,13 @@ import java.util.List;
 
 /** The flags that say where and how a result is written. */
 final class OutputFlags {
-  /** Each further connection costs CPU time, and on loopback only a large result gains by it. */
+  /** Loopback has no latency to hide, and each further connection costs CPU time. */
   private static final int LOCAL_CONNECTION_COUNT = 4;
 
   private static final Flag OUTPUT =
-      new Flag("output", "PATH", "The result: .zarr, .nc, .csv, .tif or .png (required)");
+      new Flag("output", "PATH", "The result: .zarr, .nc, .tif or .png (required)");
   private static final Flag ARRAY =
-      new Flag("array", "NAME", "The only array to write to a .nc, .csv, .tif or .png");
-  private static final Flag SHARDS =
-      new Flag("shards", "Write a .zarr as few large files, which GDAL reads from 3.13");
+      new Flag("array", "NAME", "The only array to write to a .nc, .tif or .png");
   private static final Flag CONNECTIONS =
       new Flag(
           "connections",
@@ -28,21 +26,20 @@ final class OutputFlags {
               + QueryRunner.DEFAULT_CONNECTION_COUNT
               + "; "
               + LOCAL_CONNECTION_COUNT
-              + " from a local cluster without --shards)");
+              + " from a local cluster)");
 
-  static final List<Flag> ALL = List.of(OUTPUT, ARRAY, SHARDS, CONNECTIONS);
+  static final List<Flag> ALL = List.of(OUTPUT, ARRAY, CONNECTIONS);
 
   private OutputFlags() {}
 
   static OutputFormat parseFormat(Arguments arguments) {
-    return new OutputFormat(
-        arguments.getPath(OUTPUT), arguments.getOptional(ARRAY), arguments.has(SHARDS));
+    return new OutputFormat(arguments.getPath(OUTPUT), arguments.getOptional(ARRAY));
   }
 
   static QueryRunner createRunner(Arguments arguments, boolean keepResult, Terminal terminal)
       throws IOException {
     int defaultCount =
-        ConnectionFlags.isRemote(arguments) || arguments.has(SHARDS)
+        ConnectionFlags.isRemote(arguments)
             ? QueryRunner.DEFAULT_CONNECTION_COUNT
             : LOCAL_CONNECTION_COUNT;
     int connectionCount = arguments.getInt(CONNECTIONS, defaultCount, 1, 256);

@@ -3,15 +3,9 @@ package io.kelvin.cli.command;
 import io.kelvin.cli.console.Arguments;
 import io.kelvin.cli.console.Flag;
 import io.kelvin.core.Json;
-import io.kelvin.core.QueryLimits;
-import java.io.IOException;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.stream.LongStream;
 
 /** Builds the JSON of a query from a file, from flags, or from a file that flags override. */
 final class QueryFlags {
@@ -27,11 +21,6 @@ final class QueryFlags {
       new Flag("extent", "X0,Y0,X1,Y1", "The area of a projected grid, in the unit of --crs");
   private static final Flag SIZE = new Flag("size", "WIDTHxHEIGHT", "The cell counts of the grid");
   private static final Flag TIME_STEP = new Flag("time-step", "DURATION", "For example P1D");
-  private static final Flag GROUP_BY =
-      new Flag(
-          "group-by",
-          "NAME=VALUE:GROUPS",
-          "For example 'month=month(time):1..12' or class=sst:edges=270,290,310; repeats");
   private static final Flag WHERE = new Flag("where", "EXPRESSION", "The readings to select");
   private static final Flag MASK = new Flag("mask", "FILE", "GeoJSON polygons to select");
   private static final Flag FOOTPRINTS =
@@ -44,7 +33,6 @@ final class QueryFlags {
   private static final Flag STRATEGY =
       new Flag("strategy", "NAME", "auto, replicated, partitioned or hybrid");
   private static final Flag GROUP_COUNT = new Flag("group-count", "N", "The groups of hybrid");
-  private static final Flag SNAPSHOT = new Flag("snapshot", "NAME", "Read a pinned snapshot");
   private static final Flag SNAPSHOT_VERSION =
       new Flag("snapshot-version", "N", "Read an earlier snapshot");
   private static final Flag NO_CACHE =
@@ -59,29 +47,19 @@ final class QueryFlags {
           EXTENT,
           RESOLUTION,
           SIZE,
-          ZoneFlags.ZONES,
-          ZoneFlags.ZONE_ID,
-          ZoneFlags.RADIUS,
           TIME_STEP,
-          GROUP_BY,
           WHERE,
           MASK,
           FOOTPRINTS,
           AGGREGATE,
           STRATEGY,
           GROUP_COUNT,
-          SNAPSHOT,
           SNAPSHOT_VERSION,
           NO_CACHE);
 
   private QueryFlags() {}
 
-  /** Returns the query's text. Zones that are too large for it are uploaded. */
-  static String readQuery(Arguments arguments) throws IOException {
-    return ZoneFlags.shortenQuery(createText(arguments), arguments);
-  }
-
-  private static String createText(Arguments arguments) throws IOException {
+  static String readQuery(Arguments arguments) {
     boolean hasFlags = false;
     for (Flag flag : ALL) {
       hasFlags |= arguments.has(flag);
@@ -92,26 +70,20 @@ final class QueryFlags {
     }
     if (!arguments.has(DATASET)
         || !arguments.has(AGGREGATE)
-        || !(arguments.has(RESOLUTION) || arguments.has(SIZE) || arguments.has(ZoneFlags.ZONES))) {
+        || !(arguments.has(RESOLUTION) || arguments.has(SIZE))) {
       throw Arguments.createError(
-          "give a query file, or %s, %s (or %s or %s) and %s"
-              .formatted(DATASET, RESOLUTION, SIZE, ZoneFlags.ZONES, AGGREGATE));
+          "give a query file, or %s, %s (or %s) and %s"
+              .formatted(DATASET, RESOLUTION, SIZE, AGGREGATE));
     }
     var query = Json.createObject("dataset", "");
-    if (!arguments.has(CRS) && !arguments.has(ZoneFlags.ZONES)) {
+    if (!arguments.has(CRS)) {
       query.put("bbox", List.of(-180, -90, 180, 90));
     }
     return Json.write(applyFlags(query, arguments));
   }
 
-  private static Map<String, Object> applyFlags(Map<String, Object> query, Arguments arguments)
-      throws IOException {
-    if (arguments.has(SNAPSHOT) || arguments.has(SNAPSHOT_VERSION)) {
-      // Either flag replaces the file's choice of a snapshot.
-      query.remove("snapshot");
-      query.remove("snapshot_version");
-    }
-    for (Flag flag : List.of(DATASET, WHERE, STRATEGY, SNAPSHOT)) {
+  private static Map<String, Object> applyFlags(Map<String, Object> query, Arguments arguments) {
+    for (Flag flag : List.of(DATASET, WHERE, STRATEGY)) {
       if (arguments.has(flag)) {
         query.put(flag.name(), arguments.getString(flag));
       }
@@ -130,13 +102,8 @@ final class QueryFlags {
         || arguments.has(SIZE)
         || arguments.has(TIME_STEP)
         || arguments.has(CRS)
-        || arguments.has(EXTENT)
-        || ZoneFlags.hasAnyFlag(arguments)) {
+        || arguments.has(EXTENT)) {
       query.put("grid", createGrid(query, arguments));
-    }
-    if (arguments.has(GROUP_BY)) {
-      query.put(
-          "group_by", arguments.getAll(GROUP_BY).stream().map(QueryFlags::parseGroupAxis).toList());
     }
     if (arguments.has(MASK)) {
       query.put("mask", Json.parseObject(TextFiles.readText(arguments.getString(MASK))));
@@ -162,19 +129,11 @@ final class QueryFlags {
     return query;
   }
 
-  private static Map<String, Object> createGrid(Map<String, Object> query, Arguments arguments)
-      throws IOException {
+  private static Map<String, Object> createGrid(Map<String, Object> query, Arguments arguments) {
     Map<String, Object> grid =
         query.containsKey("grid") ? Json.getObject(query, "grid") : new LinkedHashMap<>();
-    if (arguments.has(ZoneFlags.ZONES)) {
-      grid.keySet().retainAll(List.of("time_step", "zones"));
-    } else if (arguments.has(RESOLUTION) || arguments.has(SIZE)) {
-      grid.keySet().removeAll(List.of("resolution", "width", "height", "zones"));
-    }
-    if (ZoneFlags.hasAnyFlag(arguments)) {
-      Map<String, Object> zones =
-          grid.get("zones") == null ? new LinkedHashMap<>() : Json.getObject(grid, "zones");
-      grid.put("zones", ZoneFlags.applyFlags(zones, arguments));
+    if (arguments.has(RESOLUTION) || arguments.has(SIZE)) {
+      grid.keySet().removeAll(List.of("resolution", "width", "height"));
     }
     if (arguments.has(RESOLUTION)) {
       grid.put("resolution", Arguments.parseDouble(RESOLUTION, arguments.getString(RESOLUTION)));
@@ -204,30 +163,6 @@ final class QueryFlags {
     return arguments.getList(flag).stream().map(text -> Arguments.parseDouble(flag, text)).toList();
   }
 
-  private static Map<String, Object> parseGroupAxis(String text) {
-    Matcher axis = Pattern.compile("([^=]+)=(.+):\\s*(edges=)?([^:]+)").matcher(text);
-    if (!axis.matches()) {
-      throw Arguments.createError(
-          "%s '%s' is not of the form NAME=VALUE:1,2,5..9 or NAME=VALUE:edges=0,0.5,1"
-              .formatted(GROUP_BY, text));
-    }
-    List<Number> numbers = new ArrayList<>();
-    for (String item : axis.group(4).split(",", -1)) {
-      String[] ends = item.strip().split("\\.\\.", 2);
-      if (ends.length == 1) {
-        numbers.add(Arguments.parseDouble(GROUP_BY, ends[0]));
-      } else {
-        long first = Arguments.parseLong(GROUP_BY, ends[0], Integer.MIN_VALUE, Integer.MAX_VALUE);
-        long maxLast = first + QueryLimits.MAX_GROUP_AXIS_LENGTH;
-        LongStream.rangeClosed(first, Arguments.parseLong(GROUP_BY, ends[1], first, maxLast))
-            .forEach(numbers::add);
-      }
-    }
-    String listKey = axis.group(3) == null ? "values" : "edges";
-    return Json.createObject(
-        "name", axis.group(1).strip(), "value", axis.group(2), listKey, numbers);
-  }
-
   private static void addAggregate(Map<String, Object> aggregates, String text) {
     String[] headAndValue = text.split(":", 2);
     String value = headAndValue.length == 2 ? headAndValue[1].strip() : null;
@@ -240,14 +175,6 @@ final class QueryFlags {
       name = value + "_" + name;
     }
     Map<String, Object> aggregate = Json.createObject("op", operator, "value", value);
-    if (operator.equals("regression")) {
-      String[] inputs = String.valueOf(value).split(":", -1);
-      if (inputs.length != 2) {
-        throw Arguments.createError(
-            AGGREGATE + " '" + text + "' is not of the form regression:X:Y");
-      }
-      aggregate = Json.createObject("op", operator, "x", inputs[0], "y", inputs[1]);
-    }
     if (operator.matches("p[0-9.]+")) {
       aggregate.put("op", "percentile");
       aggregate.put("q", Arguments.parseDouble(AGGREGATE, operator.substring(1)));

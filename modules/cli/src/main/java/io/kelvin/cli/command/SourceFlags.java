@@ -36,9 +36,7 @@ final class SourceFlags {
       new Flag("time-from-name", "PATTERN", "Take the time from each name, as in _%Y%m%d_");
   static final Flag SCENES =
       new Flag(
-          "scenes",
-          "BAND,...",
-          "Join these bands of each Landsat, HLS or Sentinel-2 scene, as in red,nir");
+          "scenes", "BAND,...", "Join these bands of each Landsat or HLS scene, as in red,nir");
   private static final Flag MEMORY =
       new Flag("memory", "SIZE", "The limit on the heap (4GiB, or more for one larger file)");
   private static final Flag STAGING_DIRECTORY =

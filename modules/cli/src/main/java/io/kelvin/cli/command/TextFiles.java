@@ -18,16 +18,12 @@ final class TextFiles {
 
   /** Returns the text of {@code path}, or of standard input for "-". */
   static String readText(String path) {
-    return readText(path, MAX_FILE_BYTES);
-  }
-
-  static String readText(String path, int maxBytes) {
     try (InputStream input = path.equals("-") ? System.in : new FileInputStream(path)) {
       // FileInputStream.readNBytes asks for the file position, which a pipe does not have.
-      byte[] bytes = new BufferedInputStream(input).readNBytes(maxBytes + 1);
-      if (bytes.length > maxBytes) {
+      byte[] bytes = new BufferedInputStream(input).readNBytes(MAX_FILE_BYTES + 1);
+      if (bytes.length > MAX_FILE_BYTES) {
         throw new KelvinException(
-            ErrorCode.TOO_LARGE, path + " is larger than " + ByteSize.format(maxBytes));
+            ErrorCode.TOO_LARGE, path + " is larger than " + ByteSize.format(MAX_FILE_BYTES));
       }
       return Json.decodeText(bytes);
     } catch (IOException failure) {

@@ -19,7 +19,7 @@ enum FileKind {
   private static final Pattern UNSUPPORTED_NAME =
       Pattern.compile(
           "[^.].*\\.(grib[12]?|grb[12]?|p?grb2\\.[\\w.]*f\\d+|bufr?|img|bil|bip|bsq|sid|ecw|ntf|nitf"
-              + "|n1|nat|hrit|la[sz]|7z|rar|xz|z|zst|lz4)|zarr\\.json|\\.zarray");
+              + "|jp2|j2k|h4|he4|hdf4|n1|nat|hrit|la[sz]|7z|rar|xz|z|zst|lz4)|zarr\\.json|\\.zarray");
 
   static FileKind classifyName(String fileName) {
     String name = Packaging.getUncompressedName(fileName);
@@ -31,11 +31,6 @@ enum FileKind {
   }
 
   static KelvinException createUnsupportedError(String location) {
-    if (location.matches("(?s).*/(zarr\\.json|\\.zarray)")) {
-      return Arguments.createError(
-          location
-              + ": it is in no Zarr store that this listing recognizes; name the zarr.json or .zgroup of the store's root");
-    }
     return Arguments.createError(
         location
             + ": its format is not supported; convert it to NetCDF or GeoTIFF, or move it away");

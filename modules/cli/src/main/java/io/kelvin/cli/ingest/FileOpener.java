@@ -8,7 +8,6 @@ import io.kelvin.ingest.TileSource;
 import io.kelvin.ingest.layout.Layout;
 import io.kelvin.ingest.layout.LayoutRequest;
 import io.kelvin.ingest.layout.TimeExpression;
-import io.kelvin.ingest.zarr.ZarrSlice;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,10 +56,6 @@ public record FileOpener(
 
   TileSource openFile(Path file, FileLabel label) {
     return addFootprintsIfRequested(TileReader.open(file, label, createRequest()));
-  }
-
-  TileSource openSlice(ZarrSlice slice, FileLabel label) {
-    return addFootprintsIfRequested(TileReader.open(slice, label, createRequest()));
   }
 
   private TileSource addFootprintsIfRequested(TileSource source) {

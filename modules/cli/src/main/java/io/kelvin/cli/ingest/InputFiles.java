@@ -5,7 +5,6 @@ import io.kelvin.cli.console.Terminal;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.ingest.geotiff.Sidecars;
-import io.kelvin.ingest.zarr.ZarrStore;
 import io.kelvin.sources.LocalFile;
 import io.kelvin.sources.SourceEntry;
 import java.io.IOException;
@@ -115,9 +114,6 @@ public final class InputFiles {
       KelvinException failure = null;
       if (!Files.exists(file)) {
         failure = createError(file, "no such file");
-      } else if (ZarrStore.isStore(entry.file())) {
-        // Of two stores with one name, the second's tiles must have the content of the first's.
-        failure = null;
       } else if (!Files.isRegularFile(file) || !Files.isReadable(file)) {
         failure = createError(file, "not a readable file");
       } else if (unsupportedFiles.contains(file)) {
@@ -157,10 +153,6 @@ public final class InputFiles {
         new SimpleFileVisitor<>() {
           @Override
           public FileVisitResult preVisitDirectory(Path entry, BasicFileAttributes attributes) {
-            if (!isHidden(entry) && ZarrStore.isStore(new LocalFile(entry))) {
-              files.add(entry);
-              return FileVisitResult.SKIP_SUBTREE;
-            }
             return isHidden(entry) ? FileVisitResult.SKIP_SUBTREE : FileVisitResult.CONTINUE;
           }
 

@@ -19,7 +19,7 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 
-/** The local rasters that make one tile, with one variable each. */
+/** The local GeoTIFFs that make one tile, with one variable each. */
 record Scene(List<Member> members) {
   private static final String FILE_VARIABLE_NAME = "band_1";
 
@@ -52,7 +52,7 @@ record Scene(List<Member> members) {
       }
       Set<String> flagNames =
           members.stream()
-              .filter(member -> member.band.units().isEmpty())
+              .filter(member -> member.band.scale() == null)
               .map(Member::name)
               .collect(Collectors.toSet());
       return new TileContent(

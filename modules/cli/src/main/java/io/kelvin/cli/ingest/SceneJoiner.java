@@ -41,13 +41,12 @@ public record SceneJoiner(List<String> bandNames) {
         filesBySceneId
             .computeIfAbsent(match.get().sceneId(), _ -> new LinkedHashMap<>())
             .put(match.get(), source);
-      } else if (source.failure() != null
-          || !SceneProduct.isAncillaryName(source.getFile().getName())) {
+      } else {
         joined.add(refuseSingleFile(source));
       }
     }
     filesBySceneId.values().forEach(files -> joined.add(createSource(files)));
-    return joined.isEmpty() ? sources.stream().map(this::refuseSingleFile).toList() : joined;
+    return joined;
   }
 
   /** Returns {@code source}, which is in no scene, with a failure if the command joins scenes. */
@@ -58,7 +57,7 @@ public record SceneJoiner(List<String> bandNames) {
     KelvinException failure =
         Arguments.createError(
             source.getLocation()
-                + ": --scenes takes the bands of Landsat Collection 2 Level 2, HLS 2.0 and Sentinel-2 Level 2A under"
+                + ": --scenes takes the GeoTIFFs of Landsat Collection 2 Level 2 and of HLS 2.0 under"
                 + " their original names, as local operands or in archives");
     return new Source(source.entry(), failure, source.member(), null);
   }

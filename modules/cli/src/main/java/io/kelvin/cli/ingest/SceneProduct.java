@@ -13,13 +13,13 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A product that has one file per band, all on one grid, with a fixed scaling. Bands are named by
- * what they measure, since sensors number them differently.
+ * A product that has one GeoTIFF per band, all on one grid, with a fixed scaling. Bands are named
+ * by what they measure, since sensors number them differently.
  *
  * @param fileName has the scene's id and the band's suffix as its groups
  */
 record SceneProduct(Pattern fileName, Map<String, Band> bandsByName) {
-  /** Flags have no {@code units}. {@code scale} is null if the file's reader knows it. */
+  /** The {@code scale} of flags is null. */
   record Band(String suffix, @Nullable Scale scale, double fillValue, String units) {}
 
   record Match(SceneProduct product, String sceneId, String suffix) {}
@@ -32,8 +32,7 @@ record SceneProduct(Pattern fileName, Map<String, Band> bandsByName) {
           createLandsat("L[CO]0[89]", "SR_B1 SR_B2 SR_B3 SR_B4 SR_B5 SR_B6 SR_B7", "ST_B10"),
           createLandsat("(?:LT0[45]|LE07)", "- SR_B1 SR_B2 SR_B3 SR_B4 SR_B5 SR_B7", "ST_B6"),
           createHls("L30", "B01 B02 B03 B04 B05 B06 B07"),
-          createHls("S30", "B01 B02 B03 B04 B8A B11 B12"),
-          createSentinel2());
+          createHls("S30", "B01 B02 B03 B04 B8A B11 B12"));
 
   static Optional<Match> matchName(String name) {
     for (SceneProduct product : PRODUCTS) {
@@ -68,22 +67,9 @@ record SceneProduct(Pattern fileName, Map<String, Band> bandsByName) {
     return new SceneProduct(Pattern.compile("(" + sceneId + ")\\.(\\w+)\\.(?i:tiff?)"), bands);
   }
 
-  /** Level 2A at 20 m, the finest grid that has all these bands. */
-  private static SceneProduct createSentinel2() {
-    Map<String, Band> bands =
-        createReflectances("B01_20m B02_20m B03_20m B04_20m B8A_20m B11_20m B12_20m", null, 0);
-    bands.put("scl", new Band("SCL_20m", null, 0, ""));
-    return new SceneProduct(Pattern.compile("(T\\d\\d[A-Z]{3}_\\d{8}T\\d{6})_(\\w+)\\.jp2"), bands);
-  }
-
-  /** Returns whether {@code name} is that of a product's file that does not name its scene. */
-  static boolean isAncillaryName(String name) {
-    return name.matches("MSK_\\w+\\.jp2");
-  }
-
   /** {@code suffixes} follows {@link #REFLECTANCE_NAMES}, with "-" for a band that is absent. */
   private static Map<String, Band> createReflectances(
-      String suffixes, @Nullable Scale scale, double fillValue) {
+      String suffixes, Scale scale, double fillValue) {
     Map<String, Band> bands = new HashMap<>();
     List<String> words = Arrays.asList(suffixes.split(" ", -1));
     for (int index = 0; index < words.size(); index++) {

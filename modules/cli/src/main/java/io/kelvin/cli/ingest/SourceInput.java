@@ -1,13 +1,11 @@
 package io.kelvin.cli.ingest;
 
-import io.kelvin.cli.console.Arguments;
 import io.kelvin.cli.console.Terminal;
 import io.kelvin.core.Json;
 import io.kelvin.core.TileMetadata;
 import io.kelvin.format.TileData;
 import io.kelvin.ingest.FileLabel;
 import io.kelvin.ingest.TileSource;
-import io.kelvin.ingest.zarr.ZarrStore;
 import io.kelvin.sources.LocalFile;
 import io.kelvin.sources.Packaging;
 import io.kelvin.sources.SourceFile;
@@ -113,10 +111,6 @@ final class SourceInput implements TileInput {
   public Runnable stageData() {
     getOpener(); // fails before the download if the name has no time
     SourceFile file = source.getFile();
-    if (source.slice() != null) {
-      revision = SourceRevisions.fetchRevision(source);
-      return () -> {};
-    }
     if (file instanceof LocalFile local && Packaging.findByName(file.getName()) == Packaging.NONE) {
       revision = SourceRevisions.fetchRevision(source);
       path = local.path();
@@ -147,18 +141,10 @@ final class SourceInput implements TileInput {
       return source.scene().readData(getOpener(), reserveHeap, warnings);
     }
     FileLabel label = createLabel();
-    try (TileSource tile =
-        source.slice() == null
-            ? getOpener().openFile(Objects.requireNonNull(path), label)
-            : getOpener().openSlice(source.slice(), label)) {
+    try (TileSource tile = getOpener().openFile(Objects.requireNonNull(path), label)) {
       tile.getDescription().warnings().forEach(warnings);
       reserveHeap.accept(tile.getDescription().estimatedHeapBytes());
       TileData data = tile.read(warnings);
-      if (source.slice() != null && !SourceRevisions.fetchRevision(source).equals(revision)) {
-        throw Arguments.createError(
-            label.name()
-                + ": the store changed while it was being read; ingest it once its writer has finished");
-      }
       getOpener().saveLayoutIfRequested(tile, context.terminal());
       return context
           .options()
@@ -179,10 +165,7 @@ final class SourceInput implements TileInput {
     }
     String text =
         source.getFile() instanceof LocalFile(Path file) ? file.toString() : getLocation();
-    // Only this name of a remote store is recognized whatever its suffix.
-    boolean needsMetadataName = source.slice() != null && !ZarrStore.isStore(source.getFile());
-    String suffix = source.slice() == null ? "" : source.slice().getIdSuffix();
-    return new FileLabel(text + suffix, needsMetadataName ? text + "/zarr.json" : text);
+    return new FileLabel(text, text);
   }
 
   @Override

@@ -4,7 +4,6 @@ import io.kelvin.cli.console.Arguments;
 import io.kelvin.cli.console.Terminal;
 import io.kelvin.client.TileUploader;
 import io.kelvin.core.KelvinException;
-import io.kelvin.ingest.zarr.ZarrStore;
 import io.kelvin.sources.Archives;
 import io.kelvin.sources.LocalFile;
 import io.kelvin.sources.ManifestReader;
@@ -20,14 +19,10 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +32,6 @@ import org.jspecify.annotations.Nullable;
 public final class SourceLoader implements SourceListener {
   private static final int MAX_STAGED_FILE_COUNT = 16;
   private static final int MAX_STAGED_ARCHIVE_COUNT = 4;
-  private static final Pattern STORE_PREFIX = Pattern.compile("(?is).*?\\.zarr/");
 
   private final IngestPipeline pipeline;
   private final SourceStores stores;
@@ -120,7 +114,6 @@ public final class SourceLoader implements SourceListener {
                     List.of(path), entry.tileId(), options.timePattern() != null, terminal);
             sources.forEach(source -> addSource(inheritTime(source, entry)));
           } else if (entry.tileId() != null
-              || ZarrStore.isStore(file)
               || FileKind.classifyName(file.getName()) == FileKind.DATA
               || !listObjects(entry)) {
             addSource(sources.getFirst());
@@ -132,21 +125,11 @@ public final class SourceLoader implements SourceListener {
   private boolean listObjects(SourceEntry entry) {
     var skippedFiles = new SkippedFiles(entry.file().getLocation());
     long[] counts = new long[2];
-    Set<String> storePaths = new HashSet<>();
     stores.listObjects(
         entry.file(),
         (relativePath, file) -> {
           counts[0]++;
-          Matcher store = STORE_PREFIX.matcher(relativePath);
-          if (store.lookingAt() && !("/" + store.group()).contains("/.")) {
-            if (storePaths.add(store.group())) {
-              counts[1]++;
-              addSource(
-                  inheritTime(
-                      Source.ofEntry(SourceEntry.ofFile(entry.file().resolveChild(store.group()))),
-                      entry));
-            }
-          } else if (!("/" + relativePath).contains("/.") && !relativePath.matches("(?s)(.*/)?")) {
+          if (!("/" + relativePath).contains("/.") && !relativePath.matches("(?s)(.*/)?")) {
             skippedFiles
                 .classifyFile(file)
                 .ifPresent(

@@ -19,9 +19,6 @@ final class SourceRevisions {
       return source.scene().fetchRevision();
     }
     Source.Member member = source.member();
-    if (member == null && source.slice() != null) {
-      return source.slice().fetchRevision();
-    }
     return member != null
         ? member.archiveRevision().map(revision -> revision + " " + member.path())
         : addSidecars(

@@ -39,11 +39,7 @@ final class TileSubmitter {
   private List<Source> announceSources(List<Source> sources) {
     List<Source> selected =
         sources.stream()
-            .flatMap(source -> source.splitStore().stream())
-            .filter(
-                source ->
-                    source.isFailedStore()
-                        || context.options().shard().containsTile(source.getTileId()))
+            .filter(source -> context.options().shard().containsTile(source.getTileId()))
             .toList();
     synchronized (submittedByHash) {
       selected.forEach(

@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.StringJoiner;
@@ -20,12 +19,6 @@ public record Machine(int coreCount, long memoryBytes, long maxThreadCount) {
   private static final int MAX_WARMED_NODES_PER_CORE = 2;
   private static final int MAX_CORES_PER_LOOP_CORE = 3;
   private static final long MIN_OPTIMIZED_MEMORY_BYTES = 64 * ByteSize.MIB;
-
-  /**
-   * A cluster of the default size has its first results sooner without a warm-up, whose duration
-   * exceeds what it saves the first ingest and queries; see journal/small-cluster-start.md.
-   */
-  private static final int MAX_UNWARMED_NODE_COUNT = 2;
 
   public static Machine detect() {
     return new Machine(
@@ -98,22 +91,17 @@ public record Machine(int coreCount, long memoryBytes, long maxThreadCount) {
     if (node.role() != Role.COMPUTE) {
       return List.of();
     }
-    List<String> settings = new ArrayList<>();
-    List<ClusterLayout.Node> computeNodes = layout.getNodes(Role.COMPUTE);
     int nodeCoreCount = getSizing(layout, Role.COMPUTE).coreCount();
     if (nodeCoreCount > 1 && nodeCoreCount <= MAX_CORES_PER_LOOP_CORE) {
-      settings.add("node.loop_core=" + (computeNodes.indexOf(node) * nodeCoreCount + 1));
+      int index = layout.getNodes(Role.COMPUTE).indexOf(node);
+      return List.of("node.loop_core=" + (index * nodeCoreCount + 1));
     }
-    if (layout.computeMemoryBytes() >= MIN_OPTIMIZED_MEMORY_BYTES
-        && !layout.settings().containsKey("node.warmup_seconds")) {
-      if (computeNodes.size() <= MAX_UNWARMED_NODE_COUNT) {
-        settings.add("node.warmup_seconds=0");
-      } else if (computeNodes.size() > MAX_WARMED_NODES_PER_CORE * coreCount) {
-        // Nodes with less of a core could not finish their warm-up anyway.
-        settings.add("node.warmup_seconds=8");
-      }
-    }
-    return settings;
+    // Nodes with less of a core could not finish their warm-up anyway.
+    return layout.getNodes(Role.COMPUTE).size() > MAX_WARMED_NODES_PER_CORE * coreCount
+            && layout.computeMemoryBytes() >= MIN_OPTIMIZED_MEMORY_BYTES
+            && !layout.settings().containsKey("node.warmup_seconds")
+        ? List.of("node.warmup_seconds=8")
+        : List.of();
   }
 
   private boolean isOversubscribed(ClusterLayout layout) {

@@ -59,8 +59,8 @@ public final class QueryRunner {
       RemoteQuery query = submission.submitQuery();
       ResultDownloader.Download download;
       try {
-        download = createDownloader(query, output, format).download();
-        format.publishResult(download, output).ifPresent(terminal::printNote);
+        download = createDownloader(query, output).download();
+        publishResult(download, output, format);
       } catch (IOException | RuntimeException failure) {
         if (keepResult) {
           terminal.printNote("query " + query.getId() + " has not been cancelled or released");
@@ -89,8 +89,8 @@ public final class QueryRunner {
         var _ = new ShutdownHook(() -> suspendDownload(output), terminal)) {
       ResultDownloader.Download download;
       try {
-        download = createDownloader(query, output, format).resumeDownload();
-        format.publishResult(download, output).ifPresent(terminal::printNote);
+        download = createDownloader(query, output).resumeDownload();
+        publishResult(download, output, format);
       } catch (IOException | RuntimeException failure) {
         suspendDownload(output);
         throw failure;
@@ -99,14 +99,17 @@ public final class QueryRunner {
     }
   }
 
-  private ResultDownloader createDownloader(
-      RemoteQuery query, StagedOutput output, OutputFormat format) {
+  private ResultDownloader createDownloader(RemoteQuery query, StagedOutput output) {
     return new ResultDownloader(
-        query,
-        output.getStagingDirectory(),
-        format.getLayout(),
-        connectionCount,
-        this::showProgress);
+        query, output.getStagingDirectory(), connectionCount, this::showProgress);
+  }
+
+  private void publishResult(
+      ResultDownloader.Download download, StagedOutput output, OutputFormat format)
+      throws IOException {
+    output
+        .publish(format.convertResult(download.zarrDirectory(), output.getStagingDirectory()))
+        .ifPresent(terminal::printNote);
   }
 
   /** Releases the result unless it is to be kept, and returns the report. */

@@ -7,8 +7,8 @@ import io.kelvin.cli.launcher.ClusterDirectory;
 import io.kelvin.cli.launcher.Installation;
 import io.kelvin.client.FileTrees;
 import io.kelvin.client.ZarrChecksum;
+import io.kelvin.core.Json;
 import io.kelvin.result.SlicePackWriter;
-import io.kelvin.result.ZeroChunk;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -34,16 +35,6 @@ public final class ClientCacheTrainer {
        "reason": null, "is_released": false, "strategy": "replicated", "cursor": "1:1",
        "stats": {"bytes_read": 123456789012345, "seconds": 0.12345678901234567, "phases": {"read": 1.5e-3}},
        "plan_hash": "1", "slice_count": 1, "slices": [{"slice": 0, "length": 1, "urls": ["PACK_URL"]}]}
-      """;
-
-  /** An array with one chunk in the pack, and so many empty ones that the chunks are merged. */
-  private static final String GROUP =
-      """
-      {"consolidated_metadata": {"metadata": {"array": {
-       "shape": [8192, 16384], "dimension_names": ["lat", "lon"], "data_type": "uint32", "fill_value": 0,
-       "chunk_grid": {"configuration": {"chunk_shape": [256, 256]}},
-       "chunk_key_encoding": {"name": "default", "configuration": {"separator": "."}},
-       "codecs": [{"name": "bytes"}, {"name": "blosc"}], "attributes": {}}}}}
       """;
 
   private ClientCacheTrainer() {}
@@ -87,11 +78,7 @@ public final class ClientCacheTrainer {
       byte[] body;
       if (path.endsWith("/metadata") || path.equals("/pack")) {
         SlicePackWriter pack = new SlicePackWriter();
-        if (path.equals("/pack")) {
-          pack.add("array/c.0.0", new ZeroChunk(256 * 256, Integer.BYTES).encodeChunk());
-        } else {
-          pack.add("zarr.json", createGroup());
-        }
+        pack.add(path.equals("/pack") ? "array/c/0/0" : "zarr.json", createGroup());
         body = pack.toByteArray();
       } else {
         String packUrl = "http://127.0.0.1:" + exchange.getLocalAddress().getPort() + "/pack?a=%2F";
@@ -105,6 +92,6 @@ public final class ClientCacheTrainer {
   }
 
   private static byte[] createGroup() {
-    return GROUP.getBytes(StandardCharsets.UTF_8);
+    return Json.writeBytes(Map.of("consolidated_metadata", Map.of("metadata", Map.of())));
   }
 }

@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class QueryFlagsTest {
   @Test
-  void buildsQueryFromFlagsAlone() throws IOException {
+  void buildsQueryFromFlagsAlone() {
     assertEquals(
         Json.parse(
             """
@@ -52,13 +52,13 @@ class QueryFlagsTest {
   }
 
   @Test
-  void refusesTwoAggregatesOfOneName() throws IOException {
+  void refusesTwoAggregatesOfOneName() {
     assertThrows(
         KelvinException.class,
         () -> readQuery("--dataset d --size 1x1 --aggregate sum:a+b --aggregate sum:a-b"));
   }
 
-  private static Object readQuery(String words, String... operands) throws IOException {
+  private static Object readQuery(String words, String... operands) {
     List<String> arguments =
         Stream.concat(Stream.of(words.split(" ")), Stream.of(operands)).toList();
     return Json.parse(QueryFlags.readQuery(Arguments.parse(QueryFlags.ALL, arguments)));

@@ -45,18 +45,6 @@ class MachineTest {
   }
 
   @Test
-  void skipsTheWarmupOfUpToTwoNodesUnlessItIsSet() {
-    assertEquals(List.of("node.warmup_seconds=0"), getComputeSettings(2, GIB));
-    assertEquals(List.of(), getComputeSettings(3, GIB));
-    List<ClusterLayout.Node> nodes = createLayout(2, 2, GIB).nodes();
-    ClusterLayout layout = new ClusterLayout(nodes, GIB, GIB, Map.of("node.warmup_seconds", "60"));
-    assertEquals(
-        List.of("node.loop_core=1"),
-        new Machine(4, 125 * GIB, 32_768)
-            .getNodeSettings(layout, layout.getNodes(Role.COMPUTE).getFirst()));
-  }
-
-  @Test
   void pinsTheLoopsOnlyOfNodesWithFewCores() {
     assertEquals(List.of("node.loop_core=1"), getComputeSettings(8, GIB));
     assertEquals(List.of(), getComputeSettings(4, GIB));

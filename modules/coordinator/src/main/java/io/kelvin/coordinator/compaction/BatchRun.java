@@ -111,10 +111,6 @@ final class BatchRun {
     return files;
   }
 
-  boolean isRebuild() {
-    return !replacedBlobIds.isEmpty();
-  }
-
   long getInputBytes() {
     return InputFile.sumLengths(files);
   }
@@ -282,9 +278,9 @@ final class BatchRun {
   }
 
   private List<Long> listInputBlobIds() {
-    return isRebuild()
-        ? List.copyOf(replacedBlobIds)
-        : inputs.stream().map(CompactionInput::getBlobId).toList();
+    return replacedBlobIds.isEmpty()
+        ? inputs.stream().map(CompactionInput::getBlobId).toList()
+        : List.copyOf(replacedBlobIds);
   }
 
   private CompletableFuture<Void> submitSwap() {

@@ -9,10 +9,8 @@ import io.kelvin.protocol.proto.FileLayout;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -45,7 +43,6 @@ final class DatasetCompactor {
   private final Deque<List<InputFile>> pendingBatches = new ArrayDeque<>();
   private final List<BatchRun> runningBatches = new ArrayList<>();
   private final Set<Long> unreadableBlobIds = new HashSet<>();
-  private final Map<Long, FileScan.OversizedFile> oversizedFiles = new HashMap<>();
   private @Nullable Request request;
   private @Nullable String waitingReason;
   private boolean isScanning;
@@ -55,7 +52,7 @@ final class DatasetCompactor {
   private int rebuildCount;
   private long nextRebuildMillis = Long.MIN_VALUE;
 
-  /** Halves after a batch that was too large for a compute node's disk, and recovers slowly. */
+  /** Halves after a batch that was too large for a node or a command, and recovers slowly. */
   private double maxBatchBytes = Double.POSITIVE_INFINITY;
 
   DatasetCompactor(CompactionContext context, String dataset) {
@@ -113,20 +110,6 @@ final class DatasetCompactor {
     }
   }
 
-  /**
-   * Fails the pass if it waits for the space that a lost segment of {@code damagedDataset} holds.
-   */
-  void failWaitingPass(String damagedDataset) {
-    if (runningBatches.isEmpty() && !pendingBatches.isEmpty() && waitingReason != null) {
-      pendingBatches.clear();
-      failPass(
-          new KelvinException(
-              ErrorCode.DATA_UNAVAILABLE,
-              "a new segment of dataset %s and one of its inputs have no readable replica, and its other inputs hold the space of compaction; start their nodes, or ingest or delete its tiles"
-                  .formatted(damagedDataset)));
-    }
-  }
-
   /** Starts what can start now. */
   void advance() {
     while (!pendingBatches.isEmpty() && runningBatches.size() < MAX_RUNNING_BATCH_COUNT) {
@@ -181,9 +164,7 @@ final class DatasetCompactor {
     hasPassFailed = false;
     Request served = request;
     long maxVersion = served == null ? Long.MAX_VALUE : served.maxVersion();
-    long maxMemoryBytes = context.slots().getMaxMemoryBytes();
-    oversizedFiles.values().removeIf(file -> file.maxMemoryBytes() < maxMemoryBytes);
-    FileScan scan = new FileScan(context, dataset, maxVersion, unreadableBlobIds, oversizedFiles);
+    FileScan scan = new FileScan(context, dataset, maxVersion, unreadableBlobIds);
     context
         .rollbackCheck()
         .awaitClearance(ErrorCode.UNAVAILABLE)
@@ -195,7 +176,7 @@ final class DatasetCompactor {
               if (failure != null) {
                 failPass(KelvinException.from(failure));
               } else if (pendingBatches.isEmpty()) {
-                finishPasses(served, scan);
+                finishPasses(served, scan.describeSkippedFiles());
               } else {
                 advance();
               }
@@ -221,9 +202,8 @@ final class DatasetCompactor {
   }
 
   /** Follows a scan that has found no batch. */
-  private void finishPasses(@Nullable Request served, FileScan scan) {
+  private void finishPasses(@Nullable Request served, Optional<String> skippedFiles) {
     unreadableBlobIds.clear();
-    Optional<String> skippedFiles = scan.describeSkippedFiles();
     if (skippedFiles.isPresent()) {
       failPass(new KelvinException(ErrorCode.DATA_UNAVAILABLE, skippedFiles.get()));
       return;
@@ -235,13 +215,7 @@ final class DatasetCompactor {
       delayNextScan();
       request = null;
       if (current != null) {
-        scan.describeOversizedFiles()
-            .ifPresentOrElse(
-                message ->
-                    current
-                        .completion()
-                        .completeExceptionally(new KelvinException(ErrorCode.TOO_LARGE, message)),
-                () -> current.completion().complete(null));
+        current.completion().complete(null);
       }
     }
   }
@@ -282,33 +256,21 @@ final class DatasetCompactor {
       return;
     }
     ErrorCode code = error.getCode();
-    if (code == ErrorCode.TOO_LARGE && !batch.isRebuild()) {
-      bisectBatch(batch.getFiles(), error);
-      return;
-    }
-    if (code == ErrorCode.DISK_FULL) {
+    boolean isSplittable = batch.getFiles().size() > 1;
+    if (code == ErrorCode.TOO_LARGE && isSplittable) {
+      maxBatchBytes = batch.getInputBytes() / 2.0;
+    } else if (code == ErrorCode.DISK_FULL) {
       maxBatchBytes =
           Math.max(
               batch.getInputBytes() / 2.0, (double) context.getOptions().shape().getSegmentBytes());
     }
     // An error of this batch's files must not keep the other batches from ever running.
-    if (code != ErrorCode.INTERNAL && code != ErrorCode.CORRUPT_DATA) {
+    if (code != ErrorCode.INTERNAL
+        && code != ErrorCode.CORRUPT_DATA
+        && (code != ErrorCode.TOO_LARGE || isSplittable)) {
       pendingBatches.clear();
     }
     failPass(error);
-  }
-
-  /** Isolates a file that no node can hold, and leaves the others in a few large batches. */
-  private void bisectBatch(List<InputFile> files, KelvinException error) {
-    if (files.size() > 1) {
-      pendingBatches.addFirst(files.subList(files.size() / 2, files.size()));
-      pendingBatches.addFirst(files.subList(0, files.size() / 2));
-    } else {
-      LOG.warn("compaction of dataset {} skips a file: {}", dataset, error.getMessage());
-      oversizedFiles.put(
-          files.getFirst().blobId(),
-          new FileScan.OversizedFile(context.slots().getMaxMemoryBytes(), error.getMessage()));
-    }
   }
 
   private void failPass(KelvinException error) {

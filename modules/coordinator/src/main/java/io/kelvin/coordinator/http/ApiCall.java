@@ -31,13 +31,13 @@ record ApiCall(HttpRequest request, UserRecord user, LeaderServices leader) {
     return Math.min(MAX_WAIT_MILLIS, request.getLongParameter("wait_millis", 0));
   }
 
-  /** Returns the {@code step} parameter, which must be a layer of {@code grid}. */
+  /** Returns the {@code step} parameter, which must be a time step of {@code grid}. */
   int getStep(Grid grid) {
     long step = request.getLongParameter("step", 0);
-    if (step >= grid.getLayerCount()) {
+    if (step >= grid.getStepCount()) {
       throw new KelvinException(
           ErrorCode.INVALID_INPUT,
-          "parameter step must be from 0 to %d, got %d".formatted(grid.getLayerCount() - 1, step));
+          "parameter step must be from 0 to %d, got %d".formatted(grid.getStepCount() - 1, step));
     }
     return (int) step;
   }

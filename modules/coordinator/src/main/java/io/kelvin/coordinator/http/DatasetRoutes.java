@@ -45,7 +45,6 @@ final class DatasetRoutes {
     router.addJsonRoute("/v1/datasets/{name}/tiles/{tile_id...}", DatasetRoutes::getTile);
     FingerprintRoutes.addTo(router);
     DeletionRoutes.addTo(router);
-    PinRoutes.addTo(router);
     router.addRoute(
         "GET", "/v1/datasets/{name}/duplicates", USER_ROLE_INGEST, DatasetRoutes::listDuplicates);
     router.addRoute(

@@ -9,8 +9,6 @@ import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
-import io.kelvin.protocol.CoordinatorMemory;
-import io.kelvin.protocol.CoordinatorMemory.Share;
 import io.kelvin.transport.http.HttpHandler;
 import io.kelvin.transport.http.HttpRequest;
 import io.kelvin.transport.http.HttpResponse;
@@ -25,7 +23,8 @@ import java.util.concurrent.Executor;
 /** Assembles the routes of one coordinator. docs/http-api.md describes them. */
 public final class HttpApi implements HttpHandler {
   private static final String FORWARDED_PATTERN = "/{path...}";
-
+  private static final int RESPONSE_HEAP_DIVISOR = 8;
+  private static final int QUEUED_WRITE_HEAP_DIVISOR = 32;
   private static final List<String> METHODS =
       List.of("GET", "POST", "PUT", "DELETE", "PATCH", "OPTIONS");
 
@@ -44,22 +43,22 @@ public final class HttpApi implements HttpHandler {
     Authenticator authenticator =
         new Authenticator(config.cluster().readAdminToken(), config.cluster().secret(), catalog);
     leaderRouter = new LeaderRouter(coordinator, authenticator);
-    CoordinatorMemory memory = environment.options().getMemory();
+    long heapBytes = environment.options().heapBytes();
     ResponseBudget responses =
         new ResponseBudget(
-            memory.getBytes(Share.RESPONSES),
+            heapBytes / RESPONSE_HEAP_DIVISOR,
             new ResponseFiles(
                 config.dataDirectory(),
                 config.dataDirectory().toFile()::getUsableSpace,
                 worker,
-                memory.getBytes(Share.RESPONSE_FILE_WRITES)));
+                heapBytes / QUEUED_WRITE_HEAP_DIVISOR));
     Forwarder forwarder =
         new Forwarder(config, coordinator, leaderRouter, authenticator, responses);
 
     new QueryRoutes(worker).addTo(leaderRouter);
     SliceMapRoute.addTo(leaderRouter, worker);
     new ResultRoutes(urls, worker).addTo(leaderRouter, authenticator);
-    new GeoTiffRoute(forwarder, responses, memory).addTo(localRouter);
+    new GeoTiffRoute(forwarder, responses, heapBytes).addTo(localRouter);
     DatasetRoutes.addTo(leaderRouter, urls);
     CompactionRoute.addTo(leaderRouter);
     LayoutRoutes.addTo(leaderRouter);

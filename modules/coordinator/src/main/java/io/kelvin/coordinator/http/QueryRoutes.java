@@ -54,7 +54,6 @@ final class QueryRoutes {
     router.addRoute("GET", PATH + "/{id}", USER_ROLE_QUERY, QueryRoutes::getQuery);
     router.addRoute("DELETE", PATH + "/{id}", USER_ROLE_QUERY, QueryRoutes::cancelQuery);
     router.addRoute("POST", "/v1/explain", USER_ROLE_QUERY, this::explainQuery);
-    router.addRoute("POST", ProvenanceRoute.PATH, USER_ROLE_QUERY, this::listProvenance);
   }
 
   static long getQueryId(ApiCall call) {
@@ -112,16 +111,6 @@ final class QueryRoutes {
               .formatted(Integer.MAX_VALUE, seconds));
     }
     return (int) seconds;
-  }
-
-  private CompletableFuture<HttpResponse> listProvenance(ApiCall call) {
-    return readAndHandleQuery(
-        call, query -> CompletableFuture.completedFuture(ProvenanceRoute.listTiles(call, query)));
-  }
-
-  private <T> CompletableFuture<T> readAndHandleQuery(
-      ApiCall call, Function<Query, CompletableFuture<T>> handler) {
-    return call.readBody().thenCompose(body -> parseAndHandleQuery(call, body, handler));
   }
 
   /** Runs {@code handler} on the event loop with the query that {@code body} contains. */
@@ -211,8 +200,13 @@ final class QueryRoutes {
   }
 
   private CompletableFuture<HttpResponse> explainQuery(ApiCall call) {
-    return readAndHandleQuery(
-            call, query -> call.leader().queries().explainQuery(query, call.user().getName()))
+    return call.readBody()
+        .thenCompose(
+            body ->
+                parseAndHandleQuery(
+                    call,
+                    body,
+                    query -> call.leader().queries().explainQuery(query, call.user().getName())))
         .thenApply(
             json ->
                 HttpResponse.bytes(200, "application/json", json.getBytes(StandardCharsets.UTF_8)));

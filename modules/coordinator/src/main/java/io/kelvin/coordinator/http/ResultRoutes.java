@@ -12,8 +12,6 @@ import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
 import io.kelvin.core.Query;
 import io.kelvin.protocol.BlockLayouts;
-import io.kelvin.protocol.CoordinatorMemory;
-import io.kelvin.protocol.CoordinatorMemory.Share;
 import io.kelvin.protocol.QueryIds;
 import io.kelvin.protocol.QuerySpecs;
 import io.kelvin.protocol.StatsMessages;
@@ -22,7 +20,7 @@ import io.kelvin.protocol.proto.QueryPhase;
 import io.kelvin.protocol.proto.QueryRecord;
 import io.kelvin.protocol.proto.QuerySpec;
 import io.kelvin.protocol.proto.SliceResult;
-import io.kelvin.result.GroupMetadata;
+import io.kelvin.result.ExplicitZeros;
 import io.kelvin.result.ResultSchema;
 import io.kelvin.result.SlicePackWriter;
 import io.kelvin.result.ZeroChunk;
@@ -52,12 +50,8 @@ final class ResultRoutes {
   private static final int MAX_CACHED_SCHEMA_COUNT = 32;
   private static final Pattern CHUNK_KEY = Pattern.compile(".+/c[./][0-9./]+");
 
-  /**
-   * A schema holds its query's text and mask, which take about four times the text's length. The
-   * cache and the requests in progress each get this length.
-   */
-  private static final long MAX_CACHED_TEXT_LENGTH =
-      CoordinatorMemory.ofThisProcess().getBytes(Share.RESULT_SCHEMAS) / (2 * 4);
+  /** A schema holds its query's text and mask, which take about four times the text's length. */
+  private static final long MAX_CACHED_TEXT_LENGTH = Runtime.getRuntime().maxMemory() / 128;
 
   private static final int MAX_UNCHARGED_TEXT_LENGTH = 4 << 10;
 
@@ -204,7 +198,7 @@ final class ResultRoutes {
       }
       throw createStateError(status, "has no plan");
     }
-    return getSchema(call, status.record().getSpec(), shape)
+    return getSchema(status.record().getSpec(), shape)
         .thenApplyAsync(
             schema -> {
               SlicePackWriter pack = new SlicePackWriter();
@@ -224,7 +218,7 @@ final class ResultRoutes {
       throw createReleasedError(queryId);
     }
     QueryRecord record = getRecordWithResult(call);
-    return getSchema(call, record.getSpec(), record.getShape())
+    return getSchema(record.getSpec(), record.getShape())
         .thenComposeAsync(
             schema -> {
               OptionalInt block = schema.findBlock(key);
@@ -246,7 +240,7 @@ final class ResultRoutes {
 
   private CompletableFuture<HttpResponse> getPreview(ApiCall call) {
     QueryRecord record = getRecordWithResult(call);
-    return getSchema(call, record.getSpec(), record.getShape())
+    return getSchema(record.getSpec(), record.getShape())
         .thenComposeAsync(
             schema -> Previews.fetchPreview(call, record, schema, worker),
             call.leader().term().getLoop());
@@ -284,8 +278,8 @@ final class ResultRoutes {
       return listGroup(queryId, objects.keySet());
     }
     objects.putAll(
-        new GroupMetadata(Objects.requireNonNull(objects.get(ResultSchema.METADATA_KEY)))
-            .encodeChangedObjects());
+        ExplicitZeros.convertMetadata(
+            Objects.requireNonNull(objects.get(ResultSchema.METADATA_KEY))));
     byte[] bytes = objects.get(key);
     if (bytes == null) {
       throw new KelvinException(ErrorCode.NOT_FOUND, "the result has no key " + Json.describe(key));
@@ -328,13 +322,12 @@ final class ResultRoutes {
     throw new KelvinException(ErrorCode.INTERNAL, "no slice of the result has block " + block);
   }
 
-  private CompletableFuture<ResultSchema> getSchema(ApiCall call, QuerySpec spec, PlanShape shape) {
+  private CompletableFuture<ResultSchema> getSchema(QuerySpec spec, PlanShape shape) {
     SchemaKey key =
         new SchemaKey(spec.getQueryId(), shape.getPlanHash(), spec.getQueryJsonBytes().size());
     CompletableFuture<ResultSchema> schema = schemas.get(key);
     if (schema == null) {
-      String clusterId = ProvenanceRoute.formatClusterId(call.leader().term().getCatalog());
-      schema = CompletableFuture.supplyAsync(() -> createSchema(spec, shape, clusterId), worker);
+      schema = CompletableFuture.supplyAsync(() -> createSchema(spec, shape), worker);
     }
     schemas.putLast(key, schema);
     while (schemas.size() > MAX_CACHED_SCHEMA_COUNT
@@ -354,14 +347,13 @@ final class ResultRoutes {
     return entry.getKey().textLength() + 2L * stepCount;
   }
 
-  private static ResultSchema createSchema(QuerySpec spec, PlanShape shape, String clusterId) {
+  private static ResultSchema createSchema(QuerySpec spec, PlanShape shape) {
     Query query = QuerySpecs.parseQuery(spec);
     return new ResultSchema(
         query,
         BlockLayouts.create(query.grid(), shape),
         AccumulatorLayout.create(query, StatsMessages.getDatasetStats(spec)).getResultArrays(),
-        spec.getSnapshotVersion(),
-        clusterId);
+        spec.getSnapshotVersion());
   }
 
   private static QueryStatus getStatus(ApiCall call) {

@@ -9,7 +9,6 @@ import io.kelvin.core.Grid;
 import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
 import io.kelvin.core.ProjectedMapping;
-import io.kelvin.core.ZoneMapping;
 import io.kelvin.protocol.BlockLayouts;
 import io.kelvin.protocol.DriverMethods;
 import io.kelvin.protocol.QuerySpecs;
@@ -89,8 +88,7 @@ final class SliceMapRoute {
       ApiCall call, QueryRecord record, DescribeSlicesResponse response) {
     Grid grid = QuerySpecs.parseGrid(record.getSpec());
     CellMapping.Extent extent = grid.mapping().getExtent();
-    int layer = call.getStep(grid);
-    int step = layer / grid.grouping().getGroupCount();
+    int step = call.getStep(grid);
     Map<String, Object> json =
         Json.createObject(
             "bbox",
@@ -100,21 +98,13 @@ final class SliceMapRoute {
             "height",
             grid.height(),
             "step_count",
-            grid.getLayerCount());
+            grid.getStepCount());
     if (grid.hasTimeStep()) {
       json.put(
           "step_time",
           List.of(
               Instant.ofEpochMilli(grid.getStepStartMillis(step)).toString(),
               Instant.ofEpochMilli(grid.getStepStartMillis(step + 1)).toString()));
-    }
-    if (!grid.grouping().isEmpty()) {
-      json.put(
-          "step_group", grid.grouping().describeGroup(layer % grid.grouping().getGroupCount()));
-    }
-    if (grid.mapping() instanceof ZoneMapping) {
-      json.put("bbox", List.of(0, 0, grid.width(), 1));
-      json.put("units", "zones");
     }
     if (grid.mapping() instanceof ProjectedMapping mapping) {
       json.put("crs", mapping.crs().identifier());
@@ -125,14 +115,14 @@ final class SliceMapRoute {
     if (response.getSlicesCount() > 0) {
       json.putAll(
           sampleBlocks(
-              BlockLayouts.create(grid, response.getShape()), layer, response.getSlicesList()));
+              BlockLayouts.create(grid, response.getShape()), step, response.getSlicesList()));
     }
     return json;
   }
 
   /** Returns the slice of each block, or of every n-th block of an axis that has too many. */
   private static Map<String, Object> sampleBlocks(
-      BlockLayout layout, int layer, List<SliceProgress> slices) {
+      BlockLayout layout, int step, List<SliceProgress> slices) {
     TreeMap<Integer, Integer> slicesByFirstBlock = new TreeMap<>();
     int firstBlock = 0;
     for (int index = 0; index < slices.size(); index++) {
@@ -145,7 +135,7 @@ final class SliceMapRoute {
     for (int row = 0; row < layout.getBlockRowCount(); row += rowStride) {
       List<Integer> indices = new ArrayList<>();
       for (int column = 0; column < layout.getBlockColumnCount(); column += columnStride) {
-        int block = layout.getBlockIndex(layer / layout.layersPerBlock(), row, column);
+        int block = layout.getBlockIndex(step / layout.stepsPerBlock(), row, column);
         indices.add(Objects.requireNonNull(slicesByFirstBlock.floorEntry(block)).getValue());
       }
       rows.add(indices);

@@ -11,7 +11,6 @@ import io.kelvin.core.Json;
 import io.kelvin.core.KelvinException;
 import io.kelvin.core.LanguageVersion;
 import io.kelvin.core.Query;
-import io.kelvin.core.ZoneMapping;
 import io.kelvin.planner.Feasibility;
 import io.kelvin.planner.QueryModel;
 import io.kelvin.protocol.DriverMethods;
@@ -151,7 +150,7 @@ public final class QueryService {
         QueryModel.create(term.getCatalog().createSpec(command.build()), query),
         getUsableNodes(),
         term.getOptions().maxResultBytes());
-    CoordinateLimit.checkSize(query, term.getOptions().getMemory());
+    CoordinateLimit.checkSize(query, term.getOptions().heapBytes());
     checkQueueLength(user);
     RecordBudget.applyLimits(term, command);
     Node node = chooseComputeNode();
@@ -374,19 +373,6 @@ public final class QueryService {
   }
 
   private AcceptQuery.Builder createAcceptance(Query query, String user) {
-    int level = term.getCatalog().getFeatureLevel();
-    if (level < FeatureLevels.QUERY_EXTENSIONS) {
-      query
-          .findExtension()
-          .ifPresent(
-              name -> FeatureLevels.checkEnabled(name, FeatureLevels.QUERY_EXTENSIONS, level));
-    }
-    if (query.grid().mapping() instanceof ZoneMapping zones && zones.geometry() == null) {
-      String hash = zones.summary().hash();
-      if (term.getCatalog().findLiveTile(ZoneMapping.UPLOAD_DATASET, hash).isEmpty()) {
-        throw ZoneMapping.createMissingUploadError(hash);
-      }
-    }
     AcceptQuery.Builder command =
         AcceptQuery.newBuilder()
             .setQueryId(term.getRandom().nextLong(1, Long.MAX_VALUE))
@@ -396,7 +382,6 @@ public final class QueryService {
             .setDataset(query.dataset())
             .addAllVariableNames(query.getVariableNames());
     query.snapshotVersion().ifPresent(command::setSnapshotVersion);
-    Optional.ofNullable(query.snapshotName()).ifPresent(command::setSnapshotName);
     return command;
   }
 

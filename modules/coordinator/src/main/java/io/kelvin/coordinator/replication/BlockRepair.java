@@ -5,7 +5,6 @@ import io.kelvin.coordinator.membership.Node;
 import io.kelvin.coordinator.membership.Permission;
 import io.kelvin.coordinator.placement.ReplicaHealth;
 import io.kelvin.coordinator.term.LeaderTerm;
-import io.kelvin.core.Backoff;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.protocol.proto.BlobCopy;
@@ -41,7 +40,7 @@ public final class BlockRepair {
   /** The number of targets that may fail in one round. */
   private static final int MAX_FAILED_TARGET_COUNT = 3;
 
-  private static final Backoff BACKOFF = new Backoff(1_000, 60_000);
+  private static final long MAX_RETRY_DELAY_MILLIS = 60_000;
 
   /** Partial files are verified by salvaging them again, which writes only what is damaged. */
   private static final long VERIFICATION_INTERVAL_MILLIS = 3_600_000;
@@ -225,7 +224,7 @@ public final class BlockRepair {
 
   private boolean mayNodeReturn() {
     return membership.getNodes(node -> node.isStorage() && !node.isLive()).stream()
-        .anyMatch(node -> !membership.isLastinglyDead(node));
+        .anyMatch(node -> !membership.isLastinglyUnavailable(node));
   }
 
   private Optional<TileRecord> findUnavailableTile(long blobId) {
@@ -239,9 +238,9 @@ public final class BlockRepair {
     if (round == null || !round.isCurrent()) {
       return true;
     }
-    long intervalMillis = round.hasReadError ? BACKOFF.maxMillis() : verificationIntervalMillis;
+    long intervalMillis = round.hasReadError ? MAX_RETRY_DELAY_MILLIS : verificationIntervalMillis;
     if (round.failureCount > 0) {
-      intervalMillis = BACKOFF.getDelayMillis(round.failureCount);
+      intervalMillis = Math.min(MAX_RETRY_DELAY_MILLIS, 1000L * round.failureCount);
     }
     return term.getMillis() - round.endMillis >= intervalMillis;
   }

@@ -10,10 +10,8 @@ import io.kelvin.coordinator.placement.ReplicaHealth;
 import io.kelvin.coordinator.term.LeaderTerm;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
-import io.kelvin.core.ZoneMapping;
 import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.CommandResult;
-import io.kelvin.protocol.proto.CompareTilesRequest;
 import io.kelvin.protocol.proto.Empty;
 import io.kelvin.protocol.proto.LocateTilesRequest;
 import io.kelvin.protocol.proto.LocateTilesResponse;
@@ -132,21 +130,6 @@ public final class Replication {
 
   public BlockRepair getBlockRepair() {
     return blockRepair;
-  }
-
-  /** See {@link io.kelvin.protocol.LeaderMethods#LOCATE_ZONES}. */
-  public CompareTilesRequest.Tile locateZones(String hash) {
-    TileRecord record =
-        term.getCatalog()
-            .findLiveTile(ZoneMapping.UPLOAD_DATASET, hash)
-            .orElseThrow(() -> ZoneMapping.createMissingUploadError(hash));
-    CompareTilesRequest.Tile.Builder tile =
-        CompareTilesRequest.Tile.newBuilder()
-            .setTileId(hash)
-            .setBlobId(record.getBlobId())
-            .setIndexLength(record.getIndexLength());
-    DuplicateScan.locateTile(term, replicaSets, tile);
-    return tile.build();
   }
 
   public DuplicateScan getDuplicateScan() {

@@ -174,41 +174,6 @@ paths:
           description: The plan
           content: {application/json: {schema: {$ref: "#/components/schemas/Plan"}}}
         default: {$ref: "#/components/responses/Error"}
-  /v1/provenance:
-    post:
-      summary: List the tiles of a snapshot whose bounds meet a query's area and time, in order of version
-      x-role: query
-      parameters:
-        - {name: snapshot_version, in: query, description: That of the result. By default the one that the query would get, schema: {type: integer}}
-        - {name: cluster_id, in: query, description: The attribute of the result. Another cluster answers 409, schema: {type: string}}
-        - {name: after, in: query, description: The next_after of the previous page, schema: {type: integer}}
-        - {name: limit, in: query, schema: {type: integer, default: 1000, maximum: 10000}}
-      requestBody: {$ref: "#/components/requestBodies/Query"}
-      responses:
-        "200":
-          description: A page, which can be empty before the last
-          content:
-            application/json:
-              schema:
-                required: [snapshot_version, tiles]
-                properties:
-                  snapshot_version: {type: integer}
-                  next_after: {type: integer, description: Absent from the last page}
-                  tiles:
-                    type: array
-                    items:
-                      required: [tile_id, version, content_hash]
-                      properties: {tile_id: {type: string}, version: {type: integer}, source: {type: string}, content_hash: {type: string}}
-        default: {$ref: "#/components/responses/Error"}
-  /v1/snapshots:
-    get:
-      summary: List the pinned snapshots of all datasets
-      x-role: query
-      responses:
-        "200":
-          description: The pins, by dataset and name
-          content: {application/json: {schema: {$ref: "#/components/schemas/Snapshots"}}}
-        default: {$ref: "#/components/responses/Error"}
   /v1/datasets:
     get:
       summary: List the datasets
@@ -450,41 +415,6 @@ paths:
           content:
             application/json:
               schema: {required: [tile_id, version], properties: {tile_id: {type: string}, version: {type: integer}}}
-        default: {$ref: "#/components/responses/Error"}
-  /v1/datasets/{name}/snapshots:
-    get:
-      summary: List the pinned snapshots of a dataset
-      x-role: query
-      parameters: [$ref: "#/components/parameters/Name"]
-      responses:
-        "200":
-          description: The pins, by name
-          content: {application/json: {schema: {$ref: "#/components/schemas/Snapshots"}}}
-        default: {$ref: "#/components/responses/Error"}
-  /v1/datasets/{name}/snapshots/{snapshot}:
-    parameters:
-      - $ref: "#/components/parameters/Name"
-      - $ref: "#/components/parameters/IdempotencyKey"
-      - {name: snapshot, in: path, required: true, schema: {type: string, maxLength: 128}}
-    put:
-      summary: Keep the tiles of a version until it is unpinned
-      x-role: ingest
-      requestBody:
-        content:
-          application/json:
-            schema:
-              properties:
-                version: {type: integer, description: A retained or pinned version; by default the latest}
-      responses:
-        "200":
-          description: The pin
-          content: {application/json: {schema: {$ref: "#/components/schemas/Snapshot"}}}
-        default: {$ref: "#/components/responses/Error"}
-    delete:
-      summary: Unpin a snapshot. Only the user who pinned it, or an admin, may
-      x-role: ingest
-      responses:
-        "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Error"}
   /v1/datasets/{name}/layouts:
     get:
@@ -741,7 +671,7 @@ components:
     QueryId: {name: id, in: path, required: true, schema: {type: string, pattern: "^[0-9a-f]{16}$"}}
     NodeId: {name: id, in: path, required: true, schema: {type: string, maxLength: 64}}
     Name: {name: name, in: path, required: true, schema: {type: string, maxLength: 128}}
-    Step: {name: step, in: query, description: "The index of a time step; with group_by, of a time step and group in row-major order", schema: {type: integer, minimum: 0, default: 0}}
+    Step: {name: step, in: query, description: The index of a time step, schema: {type: integer, minimum: 0, default: 0}}
     WaitMillis:
       {name: wait_millis, in: query, description: "Larger values count as 30,000", schema: {type: integer, minimum: 0}}
     IdempotencyKey:
@@ -787,41 +717,20 @@ components:
             resolution: {type: number}
             crs: {type: [string, integer], description: An EPSG code or a PROJ string, examples: ["EPSG:6931"]}
             extent: {description: "x_min, y_min, x_max, y_max, in the unit of crs", $ref: "#/components/schemas/Box"}
-            zones:
-              description: In place of the cells. docs/zones.md has the semantics.
-              properties:
-                features: {type: object, description: A GeoJSON FeatureCollection}
-                id: {type: string}
-                radius_m: {type: number}
-                hash: {type: string, description: "In place of features and id, with the other keys that `kelvin zones upload` prints"}
             time_step: {type: string, examples: [P7D]}
-        group_by:
-          type: array
-          maxItems: 4
-          items:
-            description: A dimension of the result, with either values or edges.
-            required: [name, value]
-            properties:
-              name: {type: string}
-              value: {type: string, examples: [month(time)]}
-              values: {type: array, items: {type: number}, minItems: 1}
-              edges: {type: array, items: {type: number}, minItems: 2}
         where: {type: string, examples: ["quality >= 3"]}
         mask: {type: object, description: GeoJSON polygons}
         footprints: {enum: [false, true, centre]}
         aggregates: {additionalProperties: {$ref: "#/components/schemas/Aggregate"}}
         strategy: {enum: [auto, replicated, partitioned, hybrid]}
         group_count: {type: integer}
-        snapshot: {type: string, description: The name of a pinned snapshot}
         snapshot_version: {type: integer}
         cache: {type: boolean}
         disabled_optimizations: {$ref: "#/components/schemas/Strings"}
     Aggregate:
       required: [op]
       properties:
-        op: {enum: [count, sum, mean, min, max, histogram, best, variance, std, percentile, median, mode, regression, coverage]}
-        x: {type: string}
-        y: {type: string}
+        op: {enum: [count, sum, mean, min, max, histogram, best, variance, std, percentile, median, coverage]}
         value: {type: string}
         range: {type: array, items: {type: number}, minItems: 2, maxItems: 2}
         bins: {type: integer}
@@ -896,8 +805,7 @@ components:
         bbox: {$ref: "#/components/schemas/Box"}
         width: {type: integer}
         height: {type: integer}
-        step_count: {type: integer, description: The time steps times the groups}
-        step_group: {type: array, description: "The label on each group axis, as NAME=LABEL", items: {type: string}}
+        step_count: {type: integer}
         step_time: {type: array, description: The start and end of the time step, items: {type: string}}
         slices:
           description: Empty before the plan, after a failure, and some time after the result's release
@@ -923,13 +831,6 @@ components:
         width: {type: integer}
         height: {type: integer}
         values: {description: "By row, from the south; null if not finite", type: array, items: {type: [number, "null"]}}
-    Snapshot:
-      required: [dataset, name, version, user, pinned_at]
-      properties: {dataset: {type: string}, name: {type: string}, version: {type: integer}, user: {type: string}, pinned_at: {type: string}}
-    Snapshots:
-      required: [snapshots]
-      properties:
-        snapshots: {type: array, items: {$ref: "#/components/schemas/Snapshot"}}
     DatasetDeletion:
       required: [name, tile_count, stored_bytes]
       properties:

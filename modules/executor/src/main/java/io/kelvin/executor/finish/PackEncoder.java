@@ -27,9 +27,7 @@ final class PackEncoder {
             if (!ChunkEncoder.isEmpty(arrays.get(index), values[index])) {
               writer.add(
                   layout.schema().getChunkKey(index, block),
-                  layout.allowsUnshuffledChunks()
-                      ? ChunkEncoder.encode(arrays.get(index), values[index])
-                      : ChunkEncoder.encodeShuffled(arrays.get(index), values[index]));
+                  ChunkEncoder.encode(arrays.get(index), values[index]));
             }
           }
           AccumulatorLayout.releaseResults(values);

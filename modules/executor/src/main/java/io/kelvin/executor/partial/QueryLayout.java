@@ -31,8 +31,7 @@ public record QueryLayout(
     int[] sliceStarts,
     Map<TaskKind, ScannerPool> scannerPools,
     AccumulatorLayout accumulator,
-    ResultSchema schema,
-    boolean allowsUnshuffledChunks) {
+    ResultSchema schema) {
 
   public static QueryLayout create(OpenQueryRequest request) {
     Query query = QuerySpecs.parseQuery(request.getSpec());
@@ -48,8 +47,7 @@ public record QueryLayout(
         ScannerPool.createPools(query, blocks, request.getShape()),
         accumulator,
         new ResultSchema(
-            query, blocks, accumulator.getResultArrays(), request.getSpec().getSnapshotVersion()),
-        request.getSpec().getAllowsUnshuffledChunks());
+            query, blocks, accumulator.getResultArrays(), request.getSpec().getSnapshotVersion()));
   }
 
   public ScannerPool getScannerPool(RunTask task) {

@@ -39,9 +39,6 @@ public final class SharedBlock {
 
     /** Whether an update has thrown midway, or is running. */
     boolean isInconsistent;
-
-    /** Whether a spill has found the stripe locked. Not guarded by the lock. */
-    volatile boolean hasMissedSpill;
   }
 
   private final QueryLayout layout;
@@ -87,8 +84,7 @@ public final class SharedBlock {
     } finally {
       stripe.lock.unlock();
     }
-    if (addedBytes > 0 || stripe.hasMissedSpill) {
-      stripe.hasMissedSpill = false;
+    if (addedBytes > 0) {
       spiller.spillExcess();
     }
   }
@@ -150,9 +146,7 @@ public final class SharedBlock {
   long spillStripes() {
     long byteCount = 0;
     for (Stripe stripe : stripes) {
-      stripe.hasMissedSpill = true;
       if (stripe.lock.tryLock()) {
-        stripe.hasMissedSpill = false;
         try {
           List<SpillFile.Extent> extents = new ArrayList<>();
           for (int piece = 0;

@@ -18,8 +18,6 @@ import io.kelvin.transport.Payload;
 import io.kelvin.transport.Transport;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -33,7 +31,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads and verifies ranges of tiles, in requests of whole {@link ReadUnits}. The storage nodes
+ * Reads and verifies ranges of tiles, in requests of whole {@link DiskReads}. The storage nodes
  * order the requests by deadline. A range goes to the {@link Replica} with the least backlog, and
  * fails over to the others. An overdue range is hedged at another replica, and the first intact
  * bytes count. Confined to the event loop.
@@ -43,7 +41,7 @@ final class ReplicaReader {
    * In stored bytes. A response that has started delays all more urgent ones, and longer requests
    * save no seeks; see journal/storage-priority.md.
    */
-  private static final int MAX_REQUEST_BYTES = ReadUnits.MAX_READ_LENGTH;
+  private static final int MAX_REQUEST_BYTES = DiskReads.MAX_LENGTH;
 
   /** A job's further ranges stay free to go to whichever replica turns out to be faster. */
   private static final int MAX_JOB_BYTES_PER_REPLICA = 4 << 20;
@@ -56,6 +54,9 @@ final class ReplicaReader {
    * many times as long.
    */
   private static final double PREFERENCE_WAIT_RATIO = 2;
+
+  /** At a busy disk, a read of its preferred tiles can also be joined or have been read ahead. */
+  private static final double DISK_PREFERENCE_WAIT_RATIO = 4;
 
   private static final int MAX_REQUEST_RANGES = 1024;
   private static final long VERIFY_TIMEOUT_MILLIS = 10_000;
@@ -119,10 +120,6 @@ final class ReplicaReader {
     private final long deadlineMillis;
     private final Set<Request> pendingRequests = new LinkedHashSet<>();
     private long freeBytes = Long.MAX_VALUE;
-
-    /** If set, it gets the bytes, and the ranges get no contents. */
-    private PrefetchBuffer.@Nullable Area area;
-
     private int unreadRangeCount;
     private boolean hasUnreadableTile;
     private boolean isAborted;
@@ -140,7 +137,7 @@ final class ReplicaReader {
 
     /** Reads the ranges, or fails with {@link UnreadableTilesException}. Called once. */
     CompletableFuture<Void> readRanges(List<? extends TileRange> ranges) {
-      ReadUnits.measureUnits(ranges);
+      DiskReads.groupRanges(ranges);
       unsentRanges.addAll(ranges);
       unreadRangeCount = ranges.size();
       sendRanges();
@@ -150,11 +147,6 @@ final class ReplicaReader {
     /** Makes the reads fail if {@code ranges} exceed their estimates by more than a response. */
     void limitToEstimates(List<? extends TileRange> ranges) {
       freeBytes = MAX_REQUEST_BYTES + ranges.stream().mapToLong(TileRange::estimateLength).sum();
-    }
-
-    /** Makes the reads fail with {@link PrefetchDroppedException} if {@code area} is dropped. */
-    void prefetchInto(PrefetchBuffer.Area area) {
-      this.area = area;
     }
 
     /** Withdraws the pending requests, and fails the reads unless they are complete. */
@@ -186,7 +178,7 @@ final class ReplicaReader {
       hasUnreadableTile = false;
       Request request = null;
       for (TileRange range : ranges) {
-        if (!needsRange(range)) {
+        if (range.isRead()) {
           continue;
         }
         if (request != null
@@ -223,11 +215,6 @@ final class ReplicaReader {
       completeIfDone();
     }
 
-    /** A prefetched range can be unread again after these reads end, and then belongs to others. */
-    private boolean needsRange(TileRange range) {
-      return !range.isRead() && !completion.isDone();
-    }
-
     private boolean tryStartTrial() {
       if (trialReads == null) {
         trialReads = this;
@@ -240,51 +227,33 @@ final class ReplicaReader {
      * Returns the replica with the least wait, or null if {@code range} must wait for a response.
      */
     private @Nullable Replica chooseReplica(TileRange range, Map<Replica, Request> openRequests) {
-      List<Replica> candidates = listHealthiestReplicas(range);
-      if (candidates.isEmpty()) {
-        return null;
-      }
+      List<Replica> candidates = range.getUsableReplicas();
       long nowMillis = loop.getMillis();
-      Replica best;
-      if (candidates.stream().anyMatch(Replica::readsFromDisk)
-          && candidates.stream().noneMatch(Replica::isLinkBound)) {
-        best = range.tile.chooseDisk(candidates, range.unitNumber, nowMillis);
-      } else {
-        Collections.rotate(candidates, -random.nextInt(candidates.size()));
-        best =
-            Collections.min(
-                candidates,
-                Comparator.comparingDouble(
-                    replica ->
-                        replica.estimateWaitMillis(nowMillis)
-                            / getWaitRatio(range, replica, openRequests.get(replica))));
-      }
-      return acceptsRequest(best) ? best : null;
-    }
-
-    /** Leaves out the replica at which {@code range} is overdue. */
-    private List<Replica> listHealthiestReplicas(TileRange range) {
-      List<Replica> healthiest = new ArrayList<>();
+      Replica best = null;
       int bestRank = Integer.MAX_VALUE;
-      for (Replica replica : range.getUsableReplicas()) {
-        int rank =
-            peers.isSuspected(replica.address) ? 2 : replica.isOverdue(loop.getMillis()) ? 1 : 0;
-        if (replica != range.overdueReplica && rank <= bestRank) {
-          if (rank < bestRank) {
-            healthiest.clear();
-          }
+      double bestMillis = 0;
+      int start = random.nextInt(candidates.size());
+      for (int index = 0; index < candidates.size(); index++) {
+        Replica replica = candidates.get((start + index) % candidates.size());
+        int rank = peers.isSuspected(replica.address) ? 2 : replica.isOverdue(nowMillis) ? 1 : 0;
+        double millis =
+            replica.estimateWaitMillis(nowMillis)
+                / getWaitRatio(range, replica, openRequests.get(replica));
+        if (replica != range.overdueReplica
+            && (rank < bestRank || (rank == bestRank && millis < bestMillis))) {
+          best = replica;
           bestRank = rank;
-          healthiest.add(replica);
+          bestMillis = millis;
         }
       }
-      return healthiest;
+      return best != null && acceptsRequest(best) ? best : null;
     }
 
     private static double getWaitRatio(
         TileRange range, Replica replica, @Nullable Request openRequest) {
       // Where the links are the limit, unequal queues only leave one idle.
       if (replica == range.tile.preferredReplica && !replica.isLinkBound()) {
-        return PREFERENCE_WAIT_RATIO;
+        return replica.isDiskBound() ? DISK_PREFERENCE_WAIT_RATIO : PREFERENCE_WAIT_RATIO;
       }
       // A disk without a measurement gets reads too, since a slow one is found by comparison.
       return replica.getDiskReadMicros() == 0
@@ -295,7 +264,7 @@ final class ReplicaReader {
 
     private boolean acceptsRequest(Replica replica) {
       return pendingBytesByReplica.getOrDefault(replica, 0)
-          < (replica.readsFromDisk() ? MAX_JOB_BYTES_PER_BUSY_DISK : MAX_JOB_BYTES_PER_REPLICA);
+          < (replica.isDiskBound() ? MAX_JOB_BYTES_PER_BUSY_DISK : MAX_JOB_BYTES_PER_REPLICA);
     }
 
     private void completeIfDone() {
@@ -359,8 +328,7 @@ final class ReplicaReader {
 
     boolean hasCapacity(TileRange range) {
       return ranges.size() < MAX_REQUEST_RANGES
-          && storedBytes + range.remainingUnitBytes <= MAX_REQUEST_BYTES
-          && (!replica.readsFromDisk() || ranges.getLast().hasUnitOf(range));
+          && storedBytes + range.remainingReadBytes <= MAX_REQUEST_BYTES;
     }
 
     void addRange(TileRange range) {
@@ -450,19 +418,9 @@ final class ReplicaReader {
       if (length <= 0 || length > source.remaining()) {
         return () -> retryMissingRange(range);
       }
-      ByteBuffer bytes = source.slice(source.position(), length);
+      Runnable store = range.verifyBytes(source.slice(source.position(), length));
       source.position(source.position() + length);
-      Runnable store = range.verifyBytes(bytes);
-      if (store == null) {
-        return () -> rejectRange(range);
-      }
-      if (reads.area == null) {
-        return () -> storeRange(range, length, store);
-      }
-      int position = reads.area.appendBytes(bytes);
-      return position < 0
-          ? () -> reads.abortReads(new PrefetchDroppedException())
-          : () -> storeRange(range, length, () -> range.markPrefetched(position, length));
+      return store != null ? () -> storeRange(range, store) : () -> rejectRange(range);
     }
 
     private void acceptResponse(@Nullable Envelope<ReadBlobsResponse> response, Throwable failure) {
@@ -480,7 +438,7 @@ final class ReplicaReader {
         reads.byteCount += response.payload().getLength();
         int earlierUnreadCount = reads.unreadRangeCount;
         outcomes.forEach(Runnable::run);
-        if (reads.unreadRangeCount < earlierUnreadCount && reads.area == null) {
+        if (reads.unreadRangeCount < earlierUnreadCount) {
           reads.payloads.add(response.payload());
         } else {
           response.payload().close();
@@ -515,11 +473,11 @@ final class ReplicaReader {
       }
     }
 
-    private void storeRange(TileRange range, int length, Runnable store) {
-      if (reads.needsRange(range)) {
+    private void storeRange(TileRange range, Runnable store) {
+      if (!range.isRead()) {
         reads.unreadRangeCount--;
         store.run();
-        reads.freeBytes -= length;
+        reads.freeBytes -= range.getContents().limit();
       }
     }
 
@@ -529,7 +487,7 @@ final class ReplicaReader {
         reads.slowRequests.add(this);
       }
       for (TileRange range : ranges) {
-        if (range.overdueReplica == null && reads.needsRange(range)) {
+        if (range.overdueReplica == null) {
           range.overdueReplica = replica;
           reads.unsentRanges.add(range);
         }
@@ -543,7 +501,7 @@ final class ReplicaReader {
     /** Hedges the ranges that no other replica can serve at this one. Both requests stay valid. */
     private void resendRanges() {
       List<TileRange> unreadRanges =
-          ranges.stream().filter(range -> reads.needsRange(range) && isLastReplica(range)).toList();
+          ranges.stream().filter(range -> !range.isRead() && isLastReplica(range)).toList();
       if (call == null || unreadRanges.isEmpty()) {
         return;
       }

@@ -32,31 +32,4 @@ public record ExecutorContext(
     Path spillDirectory,
     CacheDisk cacheDisk,
     CacheDisk stateDisk,
-    BiFunction<BlobId, ByteBuffer, CompletableFuture<BlobCopy>> packWriter,
-    ZoneSource zoneSource) {
-  /** Creates a context without uploaded zones. */
-  public ExecutorContext(
-      NodeInfo node,
-      EventLoop loop,
-      Transport transport,
-      Executor threads,
-      Executor promotedThreads,
-      RandomGenerator random,
-      Path spillDirectory,
-      CacheDisk cacheDisk,
-      CacheDisk stateDisk,
-      BiFunction<BlobId, ByteBuffer, CompletableFuture<BlobCopy>> packWriter) {
-    this(
-        node,
-        loop,
-        transport,
-        threads,
-        promotedThreads,
-        random,
-        spillDirectory,
-        cacheDisk,
-        stateDisk,
-        packWriter,
-        ZoneSource.NONE);
-  }
-}
+    BiFunction<BlobId, ByteBuffer, CompletableFuture<BlobCopy>> packWriter) {}

@@ -3,8 +3,6 @@ package io.kelvin.executor.session;
 import com.google.protobuf.MessageLite;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
-import io.kelvin.core.ZoneGeometry;
-import io.kelvin.core.ZoneMapping;
 import io.kelvin.executor.partial.PartialTable;
 import io.kelvin.executor.partial.QueryLayout;
 import io.kelvin.executor.read.ChunkSource;
@@ -62,8 +60,8 @@ public final class QuerySession {
   private final long startMillis;
   private long callCount;
 
-  /** The actions that wait for the geometry's indexes, in order of arrival. */
-  private final List<Consumer<@Nullable Throwable>> geometryWaiters = new ArrayList<>();
+  /** The actions that wait for the mask's index, in order of arrival. */
+  private final List<Consumer<@Nullable Throwable>> maskWaiters = new ArrayList<>();
 
   /** Workers read this. */
   private volatile boolean isClosed;
@@ -111,47 +109,33 @@ public final class QuerySession {
   }
 
   /**
-   * Calls {@code action} once the query's mask and zones have their indexes, or with the failure to
-   * build them. A worker builds them, because that can take seconds.
+   * Calls {@code action} once the query's mask, if any, has its index, or with the failure to build
+   * it. A worker builds it, because that can take seconds.
    */
-  public void runWithGeometryIndexes(Consumer<@Nullable Throwable> action) {
-    if (geometryWaiters.isEmpty() && !layout.getUnfilteredPlan().needsGeometryIndexes()) {
+  public void runWithMaskIndex(Consumer<@Nullable Throwable> action) {
+    if (maskWaiters.isEmpty() && !layout.getUnfilteredPlan().needsMaskIndex()) {
       action.accept(null);
       return;
     }
-    geometryWaiters.add(action);
-    if (geometryWaiters.size() == 1) {
-      submitGeometryIndexes()
+    maskWaiters.add(action);
+    if (maskWaiters.size() == 1) {
+      resources
+          .workers()
+          .submitScan(priority, this::buildMaskIndex)
           .whenComplete(
               (_, failure) -> {
-                List<Consumer<@Nullable Throwable>> waiters = List.copyOf(geometryWaiters);
-                geometryWaiters.clear();
+                List<Consumer<@Nullable Throwable>> waiters = List.copyOf(maskWaiters);
+                maskWaiters.clear();
                 waiters.forEach(waiter -> waiter.accept(failure));
               });
     }
   }
 
-  private CompletableFuture<Boolean> submitGeometryIndexes() {
-    if (layout.query().grid().mapping() instanceof ZoneMapping zones && zones.geometry() == null) {
-      return resources
-          .context()
-          .zoneSource()
-          .readGeometry(zones, this::isOpen)
-          // A failure must reach the event loop too.
-          .whenCompleteAsync((_, _) -> {}, resources.context().loop())
-          .thenCompose(
-              geometry ->
-                  resources.workers().submitScan(priority, () -> buildGeometryIndexes(geometry)));
-    }
-    return resources.workers().submitScan(priority, () -> buildGeometryIndexes(null));
-  }
-
-  private boolean buildGeometryIndexes(@Nullable ZoneGeometry uploaded) {
+  private boolean buildMaskIndex() {
     checkOpen();
     layout
         .getUnfilteredPlan()
-        .buildGeometryIndexes(
-            uploaded,
+        .buildMaskIndex(
             () -> {
               checkOpen();
               resources.workers().recordStep();

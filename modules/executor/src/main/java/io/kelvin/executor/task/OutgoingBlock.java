@@ -41,7 +41,7 @@ final class OutgoingBlock implements AutoCloseable {
    * Returns whether neither a task's readings nor its blocks bound the size of its contributions.
    */
   static boolean hasUnboundedRows(QueryLayout layout) {
-    return layout.query().grid().canRepeatReadings() && !isCombinable(layout);
+    return layout.query().grid().hasFootprints() && !isCombinable(layout);
   }
 
   void add(Batch batch) {

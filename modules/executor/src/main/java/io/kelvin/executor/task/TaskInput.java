@@ -147,13 +147,13 @@ final class TaskInput {
 
   /** Returns a bound on the memory for the contributions. */
   long getContributionBytes() {
-    boolean repeatsReadings = layout.query().grid().canRepeatReadings();
+    boolean hasFootprints = layout.query().grid().hasFootprints();
     long blockCount =
-        repeatsReadings ? countRemoteBlocks() : Math.min(remoteReadingCount, countRemoteBlocks());
+        hasFootprints ? countRemoteBlocks() : Math.min(remoteReadingCount, countRemoteBlocks());
     long outgoingBytes = remoteReadingCount * layout.accumulator().getRowBytes();
     if (OutgoingBlock.isCombinable(layout)) {
       long blockBytes = blockCount * layout.getBlockBytes();
-      outgoingBytes = repeatsReadings ? blockBytes : Math.min(outgoingBytes, blockBytes);
+      outgoingBytes = hasFootprints ? blockBytes : Math.min(outgoingBytes, blockBytes);
     } else if (OutgoingBlock.hasUnboundedRows(layout) && remoteReadingCount > 0) {
       outgoingBytes = plannedContributionBytes;
     }

@@ -92,7 +92,7 @@ public final class TaskRun implements TaskScheduler.Task<TaskRun> {
 
   /** Completes when the report is filled in; never, if the session closes before the start. */
   public CompletableFuture<?> run() {
-    session.runWithGeometryIndexes(
+    session.runWithMaskIndex(
         failure -> {
           if (failure == null) {
             enqueue(session.layout.query().isEnabled(Optimization.SHARED_SCANS));
@@ -128,11 +128,6 @@ public final class TaskRun implements TaskScheduler.Task<TaskRun> {
   @Override
   public long getDeadlineMillis() {
     return deadlineMillis;
-  }
-
-  @Override
-  public long getInputBytes() {
-    return command.getInputBytes();
   }
 
   @Override
@@ -188,8 +183,7 @@ public final class TaskRun implements TaskScheduler.Task<TaskRun> {
     }
     return inputBytes
             <= Math.min(MAX_BATCH_BYTES, (long) (MAX_BATCH_POOL_SHARE * (double) poolBytes))
-        && resources.chunkSource().isStorageSlow()
-        && resources.chunkSource().getPrefetchBytes() == 0;
+        && resources.chunkSource().isStorageSlow();
   }
 
   boolean mayShareWith(TaskRun other) {

@@ -73,13 +73,8 @@ final class TaskScan implements BatchSink {
   }
 
   @Override
-  public void recordProgress() {
-    run.session.resources.workers().recordStep();
-  }
-
-  @Override
   public boolean isBlockNeeded(int block) {
-    recordProgress();
+    run.session.resources.workers().recordStep();
     return isActive() && router.isBlockNeeded(block);
   }
 

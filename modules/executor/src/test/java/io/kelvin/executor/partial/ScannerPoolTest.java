@@ -34,10 +34,10 @@ class ScannerPoolTest {
 
   @Test
   void plansOfAQueryWithABaseHaveOneMaskIndex() {
-    pool.getPlan().buildGeometryIndexes(null, () -> {});
+    pool.getPlan().buildMaskIndex(() -> {});
 
     assertEquals(3, pools.size());
-    pools.values().forEach(other -> assertFalse(other.getPlan().needsGeometryIndexes()));
+    pools.values().forEach(other -> assertFalse(other.getPlan().needsMaskIndex()));
   }
 
   private WeakReference<ChunkScanner> releaseNewScanner() {

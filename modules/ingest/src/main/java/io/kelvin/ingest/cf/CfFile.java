@@ -24,10 +24,7 @@ final class CfFile {
   CfFile(Container container, String fileName, IngestOptions options) {
     this.container = container;
     this.fileName = fileName;
-    conventions =
-        new FileConventions(
-            container.groupAttributes().getFirst().get(),
-            container.format().equals(Container.HDF4));
+    conventions = new FileConventions(container.groupAttributes().getFirst().get());
     VariableCatalog stored = new VariableCatalog(container);
     overrides = new Overrides(options, (flag, name) -> stored.resolve(flag, name).path());
     catalog =

@@ -79,7 +79,6 @@ record ColumnReader(
     if (!variable.attributes().contains("_FillValue")) {
       Number defaultValue = MissingValues.getDefaultFillValue(variable.type());
       if (type.getByteCount() > 1
-          && variable.storage().hasDefaultFillValue()
           && type == variable.type()
           && !variable.attributes().contains("_Unsigned")
           && !hasFlagInSignBit(variable)) {

@@ -1,12 +1,11 @@
 package io.kelvin.ingest.cf;
 
-import static io.kelvin.ingest.cf.CoordinateDecoder.NO_OVERRIDES;
-
 import io.kelvin.core.KelvinException;
 import io.kelvin.core.crs.CoordinateSystem;
 import io.kelvin.core.crs.ProjectionMethod;
 import io.kelvin.format.PackedType;
 import io.kelvin.format.Packing;
+import io.kelvin.ingest.IngestOptions;
 import io.kelvin.ingest.projection.MapProjection;
 import io.kelvin.ingest.source.ArrayStorage;
 import io.kelvin.ingest.source.Attributes;
@@ -34,6 +33,9 @@ final class ProjectedGrid {
 
   /** Exceeds the rounding error of a longitude in float32. */
   private static final double FLOAT32_TOLERANCE_DEGREES = 2e-5;
+
+  private static final Overrides NO_OVERRIDES =
+      new Overrides(IngestOptions.DEFAULTS, (_, name) -> name);
 
   private static final MapProjection GEOGRAPHIC =
       (xs, _, start, end) -> {

@@ -31,7 +31,6 @@ final class ScalingAttributes {
   private final PackedType type;
   private final Attributes attributes;
   private final boolean isFromHdf4;
-  private final boolean isHdf4;
   private final boolean declaresCf;
   private final @Nullable NumericAttribute scale;
   private final @Nullable NumericAttribute offset;
@@ -39,7 +38,6 @@ final class ScalingAttributes {
   ScalingAttributes(
       String path, PackedType type, Attributes attributes, FileConventions conventions) {
     declaresCf = conventions.declaresCf;
-    isHdf4 = conventions.isHdf4;
     this.path = path;
     this.type = type;
     this.attributes = attributes;
@@ -131,16 +129,15 @@ final class ScalingAttributes {
         attributes.values().values().stream()
             .anyMatch(value -> value instanceof String text && CF_EQUATION.matcher(text).find());
     // HDF4's offset is in packed units: less than one step, or 0 K above packed 0, is implausible.
-    boolean isConvertedOffset =
-        Math.abs(stated.offset()) < 1
-            || (stated.offset() > 0 && attributes.getText("units").matches("K|(?i:kelvins?)"));
-    if (statesCfEquation || stated.offset() == 0 || (isConvertedOffset && !isHdf4)) {
+    if (statesCfEquation
+        || Math.abs(stated.offset()) < 1
+        || (stated.offset() > 0 && attributes.getText("units").matches("K|(?i:kelvins?)"))) {
       return stated;
     }
     Scaling subtracting = new Scaling(stated.factor(), -stated.factor() * stated.offset(), false);
     double packedSpan = IntegerTypes.getMaxValue(IntegerTypes.toUnsigned(type));
     // A converter's offset, factor * packed offset, cannot exceed the span of the scaled values.
-    if (!isHdf4 && -stated.offset() > Math.abs(stated.factor()) * packedSpan) {
+    if (-stated.offset() > Math.abs(stated.factor()) * packedSpan) {
       // That of negative values that a tool has packed again can. It is their midpoint, which
       // is usually far smaller than a packed offset, and the factor is fitted to their extremes.
       boolean isPackedOffset =

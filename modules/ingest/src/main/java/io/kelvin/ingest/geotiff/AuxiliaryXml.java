@@ -64,17 +64,6 @@ record AuxiliaryXml(
         getMetadataItems(root), bandItems, getChildText(root, "SRS"), geoTransform);
   }
 
-  /** Returns this content, with each part of {@code defaults} that it lacks. */
-  AuxiliaryXml withDefaults(AuxiliaryXml defaults) {
-    Map<BandItem, String> items = new HashMap<>(defaults.bandItems);
-    items.putAll(bandItems);
-    return new AuxiliaryXml(
-        fileItems,
-        items,
-        coordinateSystem.isEmpty() ? defaults.coordinateSystem : coordinateSystem,
-        geoTransform.isEmpty() ? defaults.geoTransform : geoTransform);
-  }
-
   /** Returns the projection of {@link #coordinateSystem}, or nothing if that is geographic. */
   Optional<MapProjection> createProjection() {
     return convertSystem(MapProjection::createIfProjected);
@@ -153,7 +142,7 @@ record AuxiliaryXml(
     return children;
   }
 
-  static Element parseRoot(String text) {
+  private static Element parseRoot(String text) {
     try {
       DocumentBuilderFactory factory = DocumentBuilderFactory.newDefaultInstance();
       factory.setFeature("http://apache.org/xml/features/disallow-doctype-decl", true);

@@ -14,7 +14,6 @@ import io.kelvin.ingest.FileDescription.Skipped;
 import io.kelvin.ingest.IngestOptions;
 import io.kelvin.ingest.cf.FileConventions;
 import io.kelvin.ingest.cf.PackingAttributes;
-import io.kelvin.ingest.jpeg2000.Jp2File;
 import io.kelvin.ingest.layout.Candidate;
 import io.kelvin.ingest.layout.Layout;
 import io.kelvin.ingest.layout.LayoutRequest;
@@ -50,18 +49,14 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The full-resolution image of a GeoTIFF or JPEG 2000 file as a tile: one reading at the centre of
- * each pixel.
- */
+/** A GeoTIFF's full-resolution image as a tile: one reading at the centre of each pixel. */
 public final class GeoTiffPlan implements TilePlan {
   private record Band(int index, String name, String units, Packing packing) {}
 
   private record Plane(NumericArray array, BitSet omitted) {}
 
   private final @Nullable String granuleKey;
-  private final RasterFile content;
-  private final Raster raster;
+  private final TiffRaster raster;
   private final PixelMasks masks;
   private final PixelTransform transform;
   private final @Nullable MapProjection projection;
@@ -73,30 +68,32 @@ public final class GeoTiffPlan implements TilePlan {
   private final List<Skipped> skipped = new ArrayList<>();
   private final List<String> warnings = new ArrayList<>();
 
-  /** {@code location} is the path or URL that the file at {@code path} may be a copy of. */
-  public GeoTiffPlan(
-      InputFile file, Path path, String location, Layout layout, LayoutRequest request) {
+  public GeoTiffPlan(InputFile file, Path path, Layout layout, LayoutRequest request) {
     IngestOptions options = layout.options();
     granuleKey = layout.granuleKey();
     if (options.lat() != null || options.lon() != null) {
       throw Failures.createInvalid(
           "--lat and --lon do not apply to GeoTIFF, whose tags give the coordinates");
     }
-    content = RasterFile.parse(file, location, options.assumesComplete());
-    List<TiffDirectory> directories = content.directories();
-    int imageCount = RasterFile.listImages(directories).size();
-    if (imageCount > 1) {
-      warnings.add("only the first of the file's " + imageCount + " images is ingested");
+    List<TiffDirectory> directories = TiffDirectory.readAll(file);
+    List<TiffDirectory> images =
+        directories.stream().filter(image -> !image.isOverview() && !image.isMask()).toList();
+    if (images.isEmpty()) {
+      throw Failures.createInvalid("the TIFF file has no full-resolution image");
+    } else if (images.size() > 1) {
+      warnings.add("only the first of the file's " + images.size() + " images is ingested");
     }
-    TiffDirectory image = content.tags();
-    raster = content.raster();
+    TiffDirectory image = images.getFirst();
+    raster = new TiffRaster(image);
+    if (!options.assumesComplete()) {
+      TiffRaster.checkFinished(directories);
+    }
     Sidecars sidecars = new Sidecars(path);
     AuxiliaryXml auxiliaryXml =
         sidecars
             .findAuxiliaryXml()
             .map(xmlPath -> Sidecars.parseText(xmlPath, AuxiliaryXml::parse))
-            .orElse(AuxiliaryXml.EMPTY)
-            .withDefaults(content.declarations());
+            .orElse(AuxiliaryXml.EMPTY);
     GeoKeys keys = new GeoKeys(image);
     transform = PixelTransform.parse(image, keys.isPixelPoint(), auxiliaryXml, sidecars);
     boolean hasSidecarSystem = !auxiliaryXml.coordinateSystem().isEmpty();
@@ -205,9 +202,6 @@ public final class GeoTiffPlan implements TilePlan {
 
   private Band createBand(int index, String name, Overrides overrides, @Nullable String mode) {
     boolean hasStatedScale = overrides.findScale(name, false) != null;
-    if (!content.scalingProblem().isEmpty() && !hasStatedScale && !metadata.hasOwnScaling(index)) {
-      throw Failures.createInvalid(content.scalingProblem());
-    }
     CopiedScaling copied =
         metadata.hasOwnScaling(index) ? null : ScalingItems.find(metadata, index).orElse(null);
     boolean isOpen = copied != null && !hasStatedScale && !masks.isAlphaBand(index);
@@ -299,7 +293,7 @@ public final class GeoTiffPlan implements TilePlan {
                 * (raster.type.isShortInteger() ? Float.BYTES : Double.BYTES);
     double coordinateBytes = isRegularGrid() ? 0 : 2.0 * Double.BYTES * pixelCount;
     return new FileDescription(
-        content.format(),
+        "GeoTIFF",
         isRegularGrid() ? "grid" : "swath",
         List.of((long) raster.rowCount, (long) raster.columnCount),
         pixelCount,
@@ -429,11 +423,7 @@ public final class GeoTiffPlan implements TilePlan {
     return new PackedColumn(name, "", PackedType.FLOAT64, degrees, strides, Packing.IDENTITY);
   }
 
-  /** Returns whether {@code file} begins as a TIFF, BigTIFF or JPEG 2000 file does. */
-  public static boolean hasRasterSignature(InputFile file) {
-    return hasTiffSignature(file) || Jp2File.hasSignature(file);
-  }
-
+  /** Returns whether {@code file} begins as a TIFF or BigTIFF does, whatever its name. */
   public static boolean hasTiffSignature(InputFile file) {
     ByteBuffer signature = file.readMetadata(0, Math.min(file.getSize(), 4));
     return List.of("II*\0", "MM\0*", "II+\0", "MM\0+")

@@ -19,7 +19,7 @@ final class PixelMasks {
   private static final int ASSOCIATED_ALPHA = 1;
   private static final int UNASSOCIATED_ALPHA = 2;
 
-  private final Raster raster;
+  private final TiffRaster raster;
   private final @Nullable TiffRaster internalMask;
   private final @Nullable Path maskPath;
   private final List<Integer> alphaBands;
@@ -28,7 +28,7 @@ final class PixelMasks {
   PixelMasks(
       List<TiffDirectory> directories,
       TiffDirectory image,
-      Raster raster,
+      TiffRaster raster,
       GdalMetadata metadata,
       Sidecars sidecars) {
     this.raster = raster;
@@ -110,7 +110,7 @@ final class PixelMasks {
         : interpretation.equalsIgnoreCase("Alpha");
   }
 
-  private static boolean matchesImage(Raster mask, Raster image) {
+  private static boolean matchesImage(TiffRaster mask, TiffRaster image) {
     return mask.rowCount == image.rowCount
         && mask.columnCount == image.columnCount
         && (mask.bandCount == 1 || mask.bandCount == image.bandCount);
@@ -149,7 +149,7 @@ final class PixelMasks {
   }
 
   /** Returns the indices of the pixels whose sample in {@code band} equals {@code value}. */
-  private static BitSet findPixels(Raster source, NumericArray plane, int band, double value) {
+  private static BitSet findPixels(TiffRaster source, NumericArray plane, int band, double value) {
     double sample = source.type == PackedType.FLOAT32 ? (float) value : value;
     Strides strides = source.getStrides(band);
     BitSet pixels = new BitSet();

@@ -62,7 +62,7 @@ record PixelTransform(
     throw Failures.createInvalid(
         tie.length > 6
             ? "the image is located by ground control points, which are not supported; rectify it with gdalwarp"
-            : "the file has no georeferencing tags; embed them with gdal_translate");
+            : "the TIFF file has no georeferencing tags; embed them with gdal_translate");
   }
 
   boolean isAxisAligned() {

@@ -29,7 +29,7 @@ public record Sidecars(Path imagePath) {
   /**
    * Returns the names that the sidecars of {@code imageName} can have.
    *
-   * @param isExhaustive false for only the usual names of an image's sidecars, as each costs a
+   * @param isExhaustive false for only the usual names of a .tif's sidecars, as each costs a
    *     request
    */
   public static List<String> listNames(String imageName, boolean isExhaustive) {
@@ -40,7 +40,7 @@ public record Sidecars(Path imagePath) {
               imageName + AUXILIARY_SUFFIX,
               imageName + MASK_SUFFIX,
               stem + WORLD_SUFFIXES.getFirst())
-          : imageName.matches("(?is).*\\.jp2") ? List.of(imageName + AUXILIARY_SUFFIX) : List.of();
+          : List.of();
     }
     return Stream.concat(
             expandNames(imageName, List.of(AUXILIARY_SUFFIX, MASK_SUFFIX)),
@@ -75,14 +75,14 @@ public record Sidecars(Path imagePath) {
 
   /** GDAL also writes an .aux.xml beside a NetCDF or HDF5 file, which ingest does not read. */
   private List<Optional<Path>> listByKind() {
-    return isRaster()
+    return isTiff()
         ? List.of(findAuxiliaryXml(), findMask(), findWorldFile())
         : Collections.nCopies(3, Optional.empty());
   }
 
-  private boolean isRaster() {
+  private boolean isTiff() {
     try {
-      return Files.isRegularFile(imagePath) && readFile(imagePath, GeoTiffPlan::hasRasterSignature);
+      return Files.isRegularFile(imagePath) && readFile(imagePath, GeoTiffPlan::hasTiffSignature);
     } catch (UncheckedIOException | KelvinException _) {
       return false; // Reading the image reports the failure.
     }

@@ -31,16 +31,7 @@ final class TiffDirectory {
   private final long nextOffset;
   private final long entriesEndOffset;
 
-  /** Creates a directory without tags. */
-  TiffDirectory(InputFile file) {
-    this.file = file;
-    order = ByteOrder.BIG_ENDIAN;
-    nextOffset = 0;
-    entriesEndOffset = 0;
-  }
-
-  private TiffDirectory(
-      InputFile file, ByteOrder order, long baseOffset, long offset, int offsetBytes) {
+  private TiffDirectory(InputFile file, ByteOrder order, long offset, int offsetBytes) {
     this.file = file;
     this.order = order;
     int countBytes = offsetBytes == 8 ? 8 : 2;
@@ -59,8 +50,7 @@ final class TiffDirectory {
       long valueOffset = readUnsigned(entries, offsetBytes);
       if (type != null && length > 0) {
         boolean isInline = length <= offsetBytes / type.getByteCount();
-        entriesByTag.put(
-            tag, new Entry(type, length, isInline ? inlineOffset : baseOffset + valueOffset));
+        entriesByTag.put(tag, new Entry(type, length, isInline ? inlineOffset : valueOffset));
       }
     }
     nextOffset = readUnsigned(entries, offsetBytes);
@@ -68,27 +58,19 @@ final class TiffDirectory {
   }
 
   static List<TiffDirectory> readAll(InputFile file) {
-    return readAll(file, 0);
-  }
-
-  /** Reads the TIFF file that is embedded in {@code file} at {@code baseOffset}. */
-  static List<TiffDirectory> readAll(InputFile file, long baseOffset) {
     ByteOrder order =
-        file.readMetadata(baseOffset, 1).get() == 'I'
-            ? ByteOrder.LITTLE_ENDIAN
-            : ByteOrder.BIG_ENDIAN;
-    int offsetBytes = file.readMetadata(baseOffset + 2, 2).order(order).getShort() == 43 ? 8 : 4;
+        file.readMetadata(0, 1).get() == 'I' ? ByteOrder.LITTLE_ENDIAN : ByteOrder.BIG_ENDIAN;
+    int offsetBytes = file.readMetadata(2, 2).order(order).getShort() == 43 ? 8 : 4;
     List<TiffDirectory> directories = new ArrayList<>();
     Set<Long> visitedOffsets = new HashSet<>();
     long offset =
-        readUnsigned(
-            file.readMetadata(baseOffset + offsetBytes, offsetBytes).order(order), offsetBytes);
+        readUnsigned(file.readMetadata(offsetBytes, offsetBytes).order(order), offsetBytes);
     for (; offset != 0; offset = directories.getLast().nextOffset) {
       if (!visitedOffsets.add(offset) || directories.size() == MAX_IMAGE_COUNT) {
         throw Failures.createCorrupt(
             "the TIFF directories form a cycle, or exceed " + MAX_IMAGE_COUNT);
       }
-      directories.add(new TiffDirectory(file, order, baseOffset, baseOffset + offset, offsetBytes));
+      directories.add(new TiffDirectory(file, order, offset, offsetBytes));
     }
     return directories;
   }

@@ -1,6 +1,7 @@
 package io.kelvin.ingest.geotiff;
 
 import io.kelvin.format.PackedType;
+import io.kelvin.format.Strides;
 import io.kelvin.ingest.source.BlockBuffer;
 import io.kelvin.ingest.source.BytePlanes;
 import io.kelvin.ingest.source.Failures;
@@ -13,8 +14,11 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** The pixels of one TIFF image. A <em>block</em> is a strip or a TIFF tile. */
-final class TiffRaster extends Raster {
+/**
+ * The pixels of one TIFF image. A <em>block</em> is a strip or a TIFF tile; a <em>plane</em> holds
+ * one band, or all bands interleaved by pixel.
+ */
+final class TiffRaster {
   private static final int IMAGE_WIDTH = 256;
   private static final int IMAGE_LENGTH = 257;
   private static final int BITS_PER_SAMPLE = 258;
@@ -41,7 +45,13 @@ final class TiffRaster extends Raster {
   /** Allows for padding, rational values and the trailer of a cloud-optimized block. */
   private static final int MAX_TRAILER_BYTES = 64;
 
+  final int rowCount;
+  final int columnCount;
+  final int bandCount;
+  final PackedType type;
+
   private final TiffDirectory directory;
+  private final int bandsPerPlane;
   private final int sampleBits;
   private final int predictor;
   private final int blockRowCount;
@@ -52,13 +62,10 @@ final class TiffRaster extends Raster {
   private final NumericArray blockByteCounts;
 
   TiffRaster(TiffDirectory directory) {
-    super(
-        directory.getInt(IMAGE_LENGTH, 0),
-        directory.getInt(IMAGE_WIDTH, 0),
-        directory.getInt(SAMPLES_PER_PIXEL, 1),
-        directory.getInt(PLANAR_CONFIGURATION, 1) == 1,
-        getSampleType(directory.getInt(SAMPLE_FORMAT, 1), directory.getInt(BITS_PER_SAMPLE, 1)));
     this.directory = directory;
+    rowCount = directory.getInt(IMAGE_LENGTH, 0);
+    columnCount = directory.getInt(IMAGE_WIDTH, 0);
+    bandCount = directory.getInt(SAMPLES_PER_PIXEL, 1);
     boolean isTiled = directory.contains(TILE_WIDTH);
     blockRowCount =
         isTiled
@@ -76,7 +83,9 @@ final class TiffRaster extends Raster {
               .formatted(rowCount, columnCount, blockRowCount, blockColumnCount, bandCount));
     }
     TilePlan.checkReadingCount(rowCount, columnCount);
+    bandsPerPlane = directory.getInt(PLANAR_CONFIGURATION, 1) == 1 ? bandCount : 1;
     sampleBits = directory.getInt(BITS_PER_SAMPLE, 1);
+    type = getSampleType(directory.getInt(SAMPLE_FORMAT, 1), sampleBits);
     int compression = directory.getInt(COMPRESSION, TiffCompression.NONE);
     decompressor = TiffCompression.getDecompressor(compression);
     predictor = TiffCompression.usesPredictor(compression) ? directory.getInt(PREDICTOR, 1) : 1;
@@ -94,6 +103,19 @@ final class TiffRaster extends Raster {
     blockOffsets = directory.getNumbers(isTiled ? TILE_OFFSETS : STRIP_OFFSETS);
     blockByteCounts = directory.getNumbers(isTiled ? TILE_BYTE_COUNTS : STRIP_BYTE_COUNTS);
     checkBlocks();
+  }
+
+  int getPlaneIndex(int band) {
+    return band / bandsPerPlane;
+  }
+
+  /** Returns where {@code band} lies in the array of its plane. */
+  Strides getStrides(int band) {
+    return new Strides(band % bandsPerPlane, 0, columnCount * bandsPerPlane, bandsPerPlane);
+  }
+
+  long getPlaneLength() {
+    return (long) rowCount * columnCount * bandsPerPlane;
   }
 
   /**
@@ -130,18 +152,18 @@ final class TiffRaster extends Raster {
   }
 
   /** Returns whether the file omits a block. */
-  @Override
   boolean isSparse() {
     return IntStream.range(0, blocksPerPlane * (bandCount / bandsPerPlane))
         .anyMatch(block -> blockByteCounts.getNumber(block).longValue() == 0);
   }
 
-  @Override
   double getBufferBytes() {
     return 3.0 * blockRowCount * blockColumnCount * bandsPerPlane * type.getByteCount();
   }
 
-  @Override
+  /**
+   * Reads a plane, and adds the elements of the blocks that a sparse file omits to {@code omitted}.
+   */
   NumericArray readPlane(int plane, BitSet omitted) {
     NumericArray target = NumericArray.allocate(type, getPlaneLength());
     BlockBuffer buffer = new BlockBuffer();

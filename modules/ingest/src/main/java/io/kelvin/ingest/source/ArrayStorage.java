@@ -16,11 +16,6 @@ public interface ArrayStorage {
   /** Returns the bytes of buffers that {@link #read} needs besides its target. */
   long getBufferBytes();
 
-  /** Returns whether NetCDF's default fill value is missing, if the variable declares none. */
-  default boolean hasDefaultFillValue() {
-    return true;
-  }
-
   /** Returns the value that the container itself defines for unwritten elements, if any. */
   default @Nullable Number getContainerFillValue() {
     return null;

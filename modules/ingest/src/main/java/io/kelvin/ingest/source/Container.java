@@ -17,9 +17,6 @@ public record Container(
     List<Unreadable> unreadable,
     List<Supplier<Attributes>> groupAttributes) {
 
-  /** The format of a file that the HDF4 library wrote, with or without HDF-EOS structures. */
-  public static final String HDF4 = "HDF4";
-
   /** The largest number of groups, variables and links in a file. */
   public static final int MAX_OBJECT_COUNT = 100_000;
 

@@ -6,10 +6,8 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import java.util.zip.DataFormatException;
 import java.util.zip.Inflater;
-import net.jpountz.lz4.LZ4Exception;
-import net.jpountz.lz4.LZ4Factory;
 
-/** The {@link BlockBuffer.Step}s that the formats have in common. */
+/** The {@link BlockBuffer.Step}s that HDF5 and TIFF have in common. */
 public final class Decompressors {
   private Decompressors() {}
 
@@ -52,16 +50,6 @@ public final class Decompressors {
       return count;
     } catch (DataFormatException e) {
       throw Failures.createCorrupt("a deflate stream is invalid (" + e.getMessage() + ")");
-    }
-  }
-
-  public static int decompressLz4(byte[] input, int length, byte[] output, int capacity) {
-    try {
-      return LZ4Factory.fastestInstance()
-          .safeDecompressor()
-          .decompress(input, 0, length, output, 0, capacity);
-    } catch (LZ4Exception e) {
-      throw Failures.createCorrupt("an LZ4 block is invalid (" + e.getMessage() + ")");
     }
   }
 

@@ -24,10 +24,6 @@ public record NumericArray(PackedType type, Object values) {
         type, Array.newInstance(type.getArrayClass().componentType(), (int) length));
   }
 
-  public static NumericArray ofDoubles(double... values) {
-    return new NumericArray(PackedType.FLOAT64, values);
-  }
-
   /** Reads {@code length} elements, in the byte order of {@code source}, from its position. */
   public static NumericArray decode(PackedType type, ByteBuffer source, long length) {
     if (length > source.remaining() / type.getByteCount()) {

@@ -15,14 +15,6 @@ public record SourceVariable(
     Attributes attributes,
     ArrayStorage storage) {
 
-  public SourceVariable withPath(String replacement) {
-    return new SourceVariable(replacement, type, dimensions, attributes, storage);
-  }
-
-  public SourceVariable withAttributes(Attributes replacement) {
-    return new SourceVariable(path, type, dimensions, replacement, storage);
-  }
-
   public String getName() {
     return path.substring(path.lastIndexOf('/') + 1);
   }

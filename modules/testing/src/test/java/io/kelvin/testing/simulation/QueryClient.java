@@ -42,9 +42,6 @@ final class QueryClient {
   /** The snapshot that the query names, or 0 for the latest. */
   private long requestedVersion;
 
-  /** The pin of that snapshot, or null. */
-  private String pinName;
-
   /** Null for a random one of two users. */
   String user;
 
@@ -72,18 +69,10 @@ final class QueryClient {
     submit(isSuccessRequired);
   }
 
-  void submitAtPin(String name, long version, boolean isSuccessRequired) {
-    pinName = name;
-    submitAtVersion(version, isSuccessRequired);
-  }
-
   void submit(boolean isSuccessRequired) {
     mustSucceed = isSuccessRequired;
     long acknowledgedVersion = writes.getAcknowledgedVersion();
     String prefix = requestedVersion == 0 ? "{" : "{\"snapshot_version\":" + requestedVersion + ",";
-    if (pinName != null) {
-      prefix = "{\"snapshot\":\"" + pinName + "\",";
-    }
     Query parsed = QueryParser.parse(prefix + query.toJson().substring(1));
     String submitter = user != null ? user : "user-" + cluster.random.nextInt(2);
     cluster
@@ -234,7 +223,6 @@ final class QueryClient {
   private void acceptRefusal(KelvinException error) {
     isRefused = true;
     if (error.getCode() == ErrorCode.INVALID_QUERY
-        && pinName == null
         && requestedVersion != 0
         && requestedVersion < cluster.catalog.getOldestVersion()) {
       return;

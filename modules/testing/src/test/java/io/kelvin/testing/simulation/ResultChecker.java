@@ -99,7 +99,7 @@ final class ResultChecker {
         actual.put(
             new TestQuery.Element(
                 array.name(),
-                layout.getLayerRange(block) * layout.layersPerBlock() + cell / width / height,
+                layout.getStepGroup(block) * layout.stepsPerBlock() + cell / width / height,
                 layout.getBlockRow(block) * height + cell / width % height,
                 layout.getBlockColumn(block) * width + cell % width,
                 index % binCount),

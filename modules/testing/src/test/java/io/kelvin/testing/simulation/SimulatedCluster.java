@@ -11,7 +11,6 @@ import io.kelvin.fakes.FakeLoop;
 import io.kelvin.fakes.FakeNetwork;
 import io.kelvin.fakes.FakeProcess;
 import io.kelvin.fakes.FakeRaftGroup;
-import io.kelvin.protocol.FeatureLevels;
 import io.kelvin.protocol.proto.BlobKind;
 import io.kelvin.protocol.proto.Command;
 import io.kelvin.protocol.proto.CommandResult;
@@ -55,7 +54,6 @@ final class SimulatedCluster {
   boolean hasWholeUnits;
 
   CompactionOptions compactionOptions = CompactionOptions.DEFAULT;
-  int maxFeatureLevel = FeatureLevels.SEGMENTS;
 
   final Trace trace;
   final NetworkConditions conditions;

@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.fail;
 import io.kelvin.core.ErrorCode;
 import io.kelvin.core.KelvinException;
 import io.kelvin.fakes.FakeLoop;
-import io.kelvin.protocol.FeatureLevels;
 import io.kelvin.protocol.proto.BlobCopy;
 import io.kelvin.protocol.proto.BlobKind;
 import io.kelvin.protocol.proto.Command;
@@ -35,10 +34,6 @@ final class Simulation {
   private static final long SETTLING_MILLIS = 10_000;
 
   private static final int VARIANT_COUNT = 4;
-  private static final int WRITE_COUNT_AFTER_PINS = 6;
-
-  /** Two of the leader's intervals between expiries. */
-  private static final long EXPIRY_MILLIS = 20_000;
 
   private final DirectedScenario directedScenario;
   private final SimulatedCluster cluster;
@@ -50,7 +45,6 @@ final class Simulation {
   private final PathObserver pathObserver;
   private final List<QueryClient> queries = new ArrayList<>();
   private boolean hasProjectedGrids;
-  private int queryCount;
 
   /** The query whose variants this seed submits one after another, or null. */
   private TestQuery repeatedQuery;
@@ -59,9 +53,6 @@ final class Simulation {
 
   /** Null in a seed without compaction. */
   private CompactionLoad compaction;
-
-  /** Null in a seed without pins. */
-  private PinLoad pins;
 
   /** If {@code directedScenario} is null, the seed draws the load and the faults. */
   Simulation(long seed, DirectedScenario directedScenario, Path spillDirectory, boolean isTraced) {
@@ -132,9 +123,6 @@ final class Simulation {
               }
               schedule.stop();
               runAfterFaults();
-              if (pins != null) {
-                runAfterRetention();
-              }
               checkCleanup();
             });
   }
@@ -179,9 +167,6 @@ final class Simulation {
     }
     if (compaction != null) {
       compaction.startRandomLoad(writes, this::addRandomQuery);
-    }
-    if (pins != null) {
-      pins.startRandomLoad(this::addRandomQuery);
     }
     schedule.start();
     clock.runFor(loadMillis);
@@ -231,10 +216,6 @@ final class Simulation {
 
   private void runAfterFaults() {
     clock.runFor(SETTLING_MILLIS);
-    if (pins != null) {
-      waitUntil(pins::isIdle, QUERY_TIMEOUT_MILLIS, "a pin does not end after the faults");
-    }
-
     addRandomQuery().submit(!schedule.hasDestroyedTiles());
     if (repeatedQuery != null) {
       addQuery(drawVariant()).submit(!schedule.hasDestroyedTiles());
@@ -249,36 +230,6 @@ final class Simulation {
       waitUntil(
           this::haveQueriesEnded, QUERY_TIMEOUT_MILLIS, "P4: a query on segments does not end");
     }
-    checkQueries();
-  }
-
-  /**
-   * Queries each pin when only it keeps its tiles, and downloads the result when only that does.
-   */
-  private void runAfterRetention() {
-    queries.clear();
-    for (int index = 0; index < WRITE_COUNT_AFTER_PINS && !schedule.hasDestroyedTiles(); index++) {
-      writes.startRandomWrite();
-      waitUntil(writes::isIdle, QUERY_TIMEOUT_MILLIS, "a write does not end after the faults");
-    }
-    waitForNoProblem(pins::findWrongTiles);
-    if (compaction != null) {
-      compaction.compactAllTiles();
-    }
-    pins.checkProvenance();
-    cluster.deposeLeader();
-    pins.getVersionsByName()
-        .forEach(
-            (name, version) ->
-                addRandomQuery().submitAtPin(name, version, !schedule.hasDestroyedTiles()));
-    waitUntil(this::haveQueriesEnded, QUERY_TIMEOUT_MILLIS, "P4: a query of a pin does not end");
-    pins.unpinAll();
-    waitUntil(pins::isIdle, QUERY_TIMEOUT_MILLIS, "an unpin does not end");
-    clock.runFor(EXPIRY_MILLIS);
-    checkQueries();
-  }
-
-  private void checkQueries() {
     queries.forEach(QueryClient::checkOutcome);
     queries.forEach(query -> query.checkResult(schedule.hasDestroyedTiles()));
     queries.forEach(QueryClient::checkDownloads);
@@ -306,13 +257,6 @@ final class Simulation {
   /** Compacts the dataset into small segments throughout the seed, and checks every layout. */
   Simulation withCompaction() {
     compaction = new CompactionLoad(cluster, faults, schedule);
-    return this;
-  }
-
-  /** Pins snapshots during the faults, and checks them after their retention. */
-  Simulation withPins() {
-    cluster.maxFeatureLevel = FeatureLevels.PINS;
-    pins = new PinLoad(cluster, writes);
     return this;
   }
 
@@ -345,7 +289,7 @@ final class Simulation {
   }
 
   private QueryClient addQuery(TestQuery query) {
-    queries.add(new QueryClient(cluster, writes, faults, query, "key-" + queryCount++));
+    queries.add(new QueryClient(cluster, writes, faults, query, "key-" + queries.size()));
     return queries.getLast();
   }
 

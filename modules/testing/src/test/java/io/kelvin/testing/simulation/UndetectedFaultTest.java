@@ -2,6 +2,7 @@ package io.kelvin.testing.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.kelvin.fakes.KnownBugs;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -19,8 +20,9 @@ class UndetectedFaultTest {
   @Test
   void uploadsLeaveAHungDiskOnceItIsDetected() {
     new Simulation(0, new DirectedScenario(this::ingestWithHungDisk), directory, false).run();
-    assertTrue(
-        ingestMillis <= MAX_INGEST_MILLIS,
+    KnownBugs.expectFailure(
+        "K15",
+        ingestMillis > MAX_INGEST_MILLIS,
         "uploads waited " + ingestMillis + " ms for a hung disk");
   }
 

@@ -60,7 +60,6 @@ final class WriteLoad implements FakeNetwork.Observer {
   private final Map<String, RepeatedUpload> repeatedUploads = new HashMap<>();
   private final Map<Long, Set<SimulatedDataNode>> holdersBySegment = new HashMap<>();
   private final Set<Long> swapVersions = new HashSet<>();
-  private final Set<String> pinNames = new HashSet<>();
   private int requestCount;
   private int pendingCount;
   private long greatestSnapshotVersion;
@@ -73,7 +72,6 @@ final class WriteLoad implements FakeNetwork.Observer {
     cluster.raft.addCommitListener(this::checkCommit);
     cluster.raft.addCommitListener(this::trackDeletions);
     cluster.raft.addCommitListener(this::trackSwaps);
-    cluster.raft.addCommitListener(this::trackPins);
     cluster.raft.addCommitListener((_, _) -> recordHolders());
     cluster.network.addObserver(this);
   }
@@ -105,7 +103,7 @@ final class WriteLoad implements FakeNetwork.Observer {
   Collection<TestTile> getSnapshot(long version) {
     assertEquals(
         cluster.catalog.getVersion(),
-        changes.size() + swapVersions.size() + pinNames.size(),
+        changes.size() + swapVersions.size(),
         "P3: the catalog has a version that no request was acknowledged with");
     Map<String, TestTile> tiles = new TreeMap<>();
     changes
@@ -113,18 +111,6 @@ final class WriteLoad implements FakeNetwork.Observer {
         .values()
         .forEach(change -> tiles.compute(change.tileId(), (_, _) -> change.tile()));
     return tiles.values();
-  }
-
-  /** Returns the ascending versions of those tiles. */
-  List<Long> getTileVersions(long snapshotVersion) {
-    Map<String, Long> versionsById = new HashMap<>();
-    changes
-        .headMap(snapshotVersion, true)
-        .forEach(
-            (version, change) ->
-                versionsById.compute(
-                    change.tileId(), (_, _) -> change.tile() == null ? null : version));
-    return versionsById.values().stream().sorted().toList();
   }
 
   void ingestNewTile() {
@@ -303,18 +289,6 @@ final class WriteLoad implements FakeNetwork.Observer {
   private void trackSwaps(Command command, CommandResult result) {
     if (command.hasSwapFiles()) {
       swapVersions.add(result.getLayoutVersion());
-    }
-  }
-
-  /** Each pin takes a version. To a retried deletion, a tile that only a pin keeps is purged. */
-  private void trackPins(Command command, CommandResult result) {
-    if (command.hasPinSnapshot()) {
-      pinNames.add(result.getPin().getName());
-    }
-    if (command.hasExpire() && !pinNames.isEmpty()) {
-      deletionsByBlobId.values().stream()
-          .filter(tile -> tile.getEndVersion() <= cluster.catalog.getOldestVersion())
-          .forEach(tile -> purgedDeletions.put(tile.getTileId(), tile.getEndVersion()));
     }
   }
 

@@ -74,8 +74,7 @@ async function refreshSlices(signal) {
   const map = await fetchJson(`v1/queries/${selectedId}/slice-map?step=${stepInput.valueAsNumber}`, signal);
   stepInput.max = map.step_count - 1;
   findElement("#step-control").hidden = map.step_count === 1;
-  const labels = [map.step_time?.map(formatInstant).join(" to "), ...(map.step_group ?? [])];
-  setChildren(findElement("#step-time"), labels.filter(Boolean).join(", "));
+  setChildren(findElement("#step-time"), map.step_time?.map(formatInstant).join(" to ") ?? "");
   showAxes(map);
   showSlices(map, nodeColors, findElement("#slice-coloring").value === "node");
   findElement("#slices").classList.remove("stale");

@@ -1,2 +1,0 @@
-/** A reader of HDF4's scientific datasets, vdatas and vgroups. */
-package io.kelvin.ingest.hdf4;
